@@ -9,7 +9,7 @@
 #include <thread>
 #include <vector>
 
-#include "core/collective/reduction.h"
+#include "core/collective/quick_sum.h"
 #include "core/wire/bytes.h"
 #include "core/wire/codec.h"
 #include "io/cores.h"
@@ -43,14 +43,15 @@ class Exchange {
       if (sent_ < std::min(input_.size(), received_ + kWindowBytes)) send_message();
       if (received_ < sent_) receive_message();
     }
+    finish_streaming();
   }
 
  private:
   // The offset is the nonce, so a lost packet shows as a wrong tag.
-  Tag tag_of(size_t offset, std::span<const std::byte> body) {
+  Tag tag_of(size_t offset, std::span<const std::byte> body, const std::byte* upcoming = nullptr) {
     Gmac::Nonce nonce{};
     store(offset, nonce.data());
-    return gmac_.tag(nonce, OwnHeaderBytes{}, body);
+    return gmac_.tag(nonce, OwnHeaderBytes{}, body, upcoming);
   }
 
   void send_message() {
@@ -58,7 +59,7 @@ class Exchange {
     for (OwnHeaderBytes& header : headers_) {
       const std::span body = input_.subspan(sent_, std::min(payload_, input_.size() - sent_));
       if (body.empty()) break;
-      store(tag_of(sent_, body), header.data());
+      store(tag_of(sent_, body, body.data() + body.size()), header.data());
       pieces_.push_back({header.data(), header.size()});
       pieces_.push_back({const_cast<std::byte*>(body.data()), body.size()});
       sent_ += body.size();
@@ -72,11 +73,19 @@ class Exchange {
       const std::span packet = rest.first(std::min(each_, rest.size()));
       const std::span body = packet.subspan(sizeof(OwnHeaderBytes));
       WEFT_CHECK(load<Tag>(packet.data()) == tag_of(received_, body));
-      reduce(Element::kFloat32, Reduction::kSum, output_ + received_, &input_[received_],
-             body.data(), body.size());
+      add(body);
       received_ += body.size();
       rest = rest.subspan(packet.size());
     }
+  }
+
+  void add(std::span<const std::byte> body) {
+    const QuickSum sum{Element::kFloat32, Reduction::kSum};
+    const std::array<Partial, 2> both{{{body.data()}, {&input_[received_]}}};
+    const Stores stores = input_.size() > kWindowBytes ? Stores::kStreaming : Stores::kCached;
+    std::byte* const to = output_ + received_;
+    if (sum(both, to, body.size(), stores)) return;
+    reduce(sum.element, sum.reduction, to, both[0].bytes, both[1].bytes, body.size());
   }
 
   Descriptor socket_;

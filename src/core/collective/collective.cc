@@ -370,6 +370,7 @@ int most_ranks_in_narrow_sum(const Collective& collective, const Roster& roster)
       !is_float(collective.element) || roster.members() == 1) {
     return 1;
   }
+  if (roster.ranks() == 2) return 1;  // Their only sum is the total.
   if (widening_for_rows(collective) == 0) return roster.ranks();
   size_t most = 1;
   for (int member = 0; member < roster.members(); ++member) {

@@ -6,6 +6,7 @@
 #include <limits>
 #include <vector>
 
+#include "core/base/cache.h"
 #include "core/collective/formats.h"
 
 namespace weft {
@@ -25,7 +26,9 @@ class Codes {
 
   static Bits magnitude_of(Bits bits) { return bits & kNan; }
   bool is_large(Bits bits) const { return magnitude_of(bits) >= first_large_; }
-  bool is_ordinary(Bits bits) const { return magnitude_of(bits) < first_large_ - kBinade; }
+
+  // Added to a magnitude, this reaches the sign unless the number is ordinary.
+  Bits margin() const { return static_cast<Bits>(scaling_ + kBinade); }
 
   Bits scaled_from(Bits code) const {
     const Bits magnitude = magnitude_of(code);
@@ -76,6 +79,26 @@ auto with_codes(Element element, int binades, Visitor visit) {
     default:
       return visit(Codes<int64_t, 52>(binades));
   }
+}
+
+// Takes a word of numbers at a time. No sum carries beyond its number's sign.
+bool reaches_a_sign(std::span<const std::byte> numbers, uint64_t signs, uint64_t margins) {
+  using Words [[gnu::vector_size(32)]] = uint64_t;
+  uint64_t reached = 0;
+  run_vectorised([&] {
+    const size_t whole = numbers.size() / sizeof(Words) * sizeof(Words);
+    Words last{};
+    std::memcpy(&last, numbers.data() + whole, numbers.size() - whole);
+    Words sums = (last & ~signs) + margins;
+    for (size_t at = 0; at < whole; at += sizeof(Words)) {
+      fetch_line(numbers.data(), at + kFetchAhead);
+      Words next;
+      std::memcpy(&next, numbers.data() + at, sizeof(next));
+      sums |= (next & ~signs) + margins;
+    }
+    reached = sums[0] | sums[1] | sums[2] | sums[3];
+  });
+  return (reached & signs) != 0;
 }
 
 bool is_partial(const Partial& operand) {
@@ -142,18 +165,10 @@ Headroom::Headroom(Element element, int most_ranks)
 
 bool Headroom::are_ordinary(const std::byte* numbers, size_t bytes) const {
   return with_codes(element_, binades_, [&]<typename Coding>(const Coding& codes) {
-    using Bits = typename Coding::Bits;
-    bool are_all = false;
-    run_vectorised([&] {
-      Bits greatest = 0;
-#pragma omp simd reduction(max : greatest)
-      for (size_t index = 0; index < bytes / sizeof(Bits); ++index) {
-        const Bits next = Coding::magnitude_of(load<Native<Bits>>(numbers + index * sizeof(Bits)));
-        greatest = next > greatest ? next : greatest;
-      }
-      are_all = codes.is_ordinary(greatest);
-    });
-    return are_all;
+    using Bits = std::make_unsigned_t<typename Coding::Bits>;
+    constexpr uint64_t kInEach = UINT64_MAX / std::numeric_limits<Bits>::max();
+    return !reaches_a_sign({numbers, bytes}, kInEach * static_cast<Bits>(Coding::kMinusZero),
+                           kInEach * static_cast<Bits>(codes.margin()));
   });
 }
 

@@ -20,6 +20,7 @@ class Headroom {
   Headroom(Element element, int most_ranks);
 
   explicit operator bool() const { return binades_ > 0; }
+  int binades() const { return binades_; }
 
   // Whether these mean the same as elements and as partials, and would if they were doubled. So if
   // an addend and the sum are ordinary, the other addend has been read rightly too.

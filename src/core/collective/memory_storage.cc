@@ -4,8 +4,10 @@
 
 #include <array>
 #include <atomic>
-#include <cstring>
+#include <boost/container/small_vector.hpp>
 #include <utility>
+
+#include "core/collective/quick_sum.h"
 
 namespace weft {
 namespace {
@@ -15,14 +17,14 @@ Error too_small(std::string_view what, uint64_t has, uint64_t needs) {
           fmt::format("{} has {} bytes, but this operation needs {}", what, has, needs)};
 }
 
-// A slot is about a page, and the processor's own prefetching starts afresh at each. So the next
-// slot is asked for while this one is worked on. An address beyond the buffer does no harm.
-void fetch_next_slot(const std::byte* slot, int length) {
-  constexpr int kCacheLine = 64;
-  const uintptr_t next = reinterpret_cast<uintptr_t>(slot) + length;
-  for (int offset = 0; offset < length; offset += kCacheLine) {
-    __builtin_prefetch(reinterpret_cast<const void*>(next + offset), 0, 2);
-  }
+using Partials = boost::container::small_vector<Partial, 32>;
+
+// Results that would not stay in a core's own cache are better written past it.
+Stores stores_for_outputs(const OperationMemory& memory) {
+  constexpr size_t kMostBytesCached = 2 << 20;
+  size_t bytes = 0;
+  for (const RankMemory& rank : memory.ranks) bytes += rank.output.size();
+  return bytes > kMostBytesCached ? Stores::kStreaming : Stores::kCached;
 }
 
 Status check_sizes(const Collective& collective, const Roster& roster, HostId self,
@@ -83,6 +85,7 @@ MemoryStorage::MemoryStorage(const Collective& collective, const Roster& roster,
       reduction_(collective.reduction),
       ranks_(roster.ranks()),
       headroom_(collective.element, most_ranks_in_narrow_sum(collective, roster)),
+      output_stores_(stores_for_outputs(memory)),
       memory_(std::move(memory)),
       saved_(std::move(saved)) {}
 
@@ -90,17 +93,16 @@ Payload MemoryStorage::read(const Range& range, uint64_t at, int length) {
   if (range.from.is_none()) return {};
   Payload payload =
       operand_at(range.from + range.in_tensor(at), range.in_tensor(length), range.widening);
-  if (payload.is_borrowed()) fetch_next_slot(payload.data(), length);
   return range.widening == 0 ? as_partial(std::move(payload), range.from, length) : payload;
 }
 
 // This host's input is first brought into the form in which it would have been sent, so that the
-// bits do not depend on which host has the work.
+// bits do not depend on which host has the work. The result goes straight to where write() would
+// put it.
 Payload MemoryStorage::combine(const Range& range, const Terms& terms, uint64_t at, int length) {
   const uint64_t bytes = range.in_tensor(length);
   Payload input;
-  std::vector<Partial> partials;
-  partials.reserve(terms.size());
+  Partials partials;
   for (const Term& term : terms) {
     const Place place = term.place + range.in_tensor(at);
     if (place.buffer == Buffer::kInput) {
@@ -111,40 +113,66 @@ Payload MemoryStorage::combine(const Range& range, const Terms& terms, uint64_t 
       partials.push_back({source(place), term.ranks, place.widening > 0});
     }
   }
-  return reduced(partials, bytes, range.widening);
+  std::byte* const to = destination(range.to + range.in_tensor(at));
+  reduce_all({partials.data(), partials.size()}, to, bytes, range.widening);
+  return Payload::borrow(to);
 }
 
 void MemoryStorage::write(const Range& range, uint64_t at, int length, const Payload& payload) {
   if (range.to.is_none()) return;
   const Place to = range.to + range.in_tensor(at);
-  const uint64_t size = range.in_tensor(length);
-  std::byte* bytes = destination(to);
-  fetch_next_slot(bytes, length);
-  const Payload other = range.with.is_none()
-                            ? Payload()
-                            : operand_at(range.with + range.in_tensor(at), size, range.widening);
-  const bool is_delivery = range.from.is_partial && !to.is_partial;
-  if (headroom_ && range.widening == 0 && (is_delivery || range.with.is_partial)) {
-    add_partials(range, payload, other, bytes, size);
-  } else if (range.with.is_none() && to.widening == range.widening) {
-    std::memcpy(bytes, payload.data(), length);
-  } else if (range.widening == 0) {
-    reduce(element_, reduction_, bytes, payload.data(), other.data(), length);
-  } else {
-    // Wide sums need no weights, and are narrowed only when all ranks are in them.
-    const std::array<Partial, 2> both = {{{payload.data(), ranks_, true}, {other.data(), 0, true}}};
-    weft::combine(element_, reduction_, std::span(both).first(range.with.is_none() ? 1 : 2), bytes,
-                  to.widening > 0, size);
-  }
+  std::byte* const first = destination(to);
+  const Stores stores = to.buffer == Buffer::kOutput ? output_stores_ : Stores::kCached;
+  const bool is_copy =
+      range.with.is_none() && to.widening == range.widening && !has_partials(range);
+  const bool is_for_many = to.rank == Place::kEveryRank && memory_.ranks.size() > 1;
+  if (!is_copy && !is_for_many) return compute(range, at, length, payload, first, stores);
 
-  if (to.rank == Place::kEveryRank) {
-    for (const RankMemory& rank : std::span(memory_.ranks).subspan(1)) {
-      std::memcpy(rank.output.data() + to.offset, bytes, size);
-    }
+  Payload result = Payload::borrow(payload.data());
+  if (!is_copy) {
+    std::byte* cached = nullptr;
+    result = Payload::allocate(length, cached);
+    compute(range, at, length, payload, cached, Stores::kCached);
+  }
+  const uint64_t bytes = range.in_tensor(length) << to.widening;
+  if (result.data() != first) copy_slot(first, result.data(), bytes, stores);
+  if (!is_for_many) return;
+  for (const RankMemory& rank : std::span(memory_.ranks).subspan(1)) {
+    copy_slot(rank.output.data() + to.offset, result.data(), bytes, stores);
   }
 }
 
+// Reduces a slot with the range's other operand, or brings it into another form.
+void MemoryStorage::compute(const Range& range, uint64_t at, int length, const Payload& payload,
+                            std::byte* to, Stores stores) const {
+  const uint64_t size = range.in_tensor(length);
+  const bool is_pair = !range.with.is_none();
+  const bool is_wide = range.widening > 0;
+  const Payload other =
+      is_pair ? operand_at(range.with + range.in_tensor(at), size, range.widening) : Payload();
+  // Wide sums need no weights, and are narrowed only when all ranks are in them.
+  const std::array<Partial, 2> both = {
+      {{payload.data(), ranks_, is_wide}, {other.data(), 0, is_wide}}};
+  const std::span operands = std::span(both).first(is_pair ? 2 : 1);
+  const QuickSum quick_sum{element_, reduction_, headroom_.binades()};
+  if (reduction_ == Reduction::kSum && quick_sum(operands, to, size, stores)) return;
+
+  fetch_lines(to + length, 0, length);
+  if (is_wide) {
+    weft::combine(element_, reduction_, operands, to, range.to.widening > 0, size);
+  } else if (has_partials(range)) {
+    add_partials(range, payload, other, to, size);
+  } else {
+    reduce(element_, reduction_, to, payload.data(), other.data(), length);
+  }
+}
+
+void MemoryStorage::finish_writes() {
+  if (output_stores_ == Stores::kStreaming) finish_streaming();
+}
+
 void MemoryStorage::save(int stream, uint64_t offset) {
+  finish_writes();
   saved_[stream] = offset;
   std::atomic_ref(memory_.progress[stream]).store(offset, std::memory_order_release);
 }
@@ -155,18 +183,20 @@ Payload MemoryStorage::operand_at(Place place, uint64_t bytes, unsigned widening
       (memory_.ranks.size() == 1 && widening == 0 && memory_.ranks.front().factor == 1)) {
     return Payload::borrow(source(place));
   }
-  std::vector<Partial> inputs;
-  inputs.reserve(memory_.ranks.size());
+  Partials inputs;
   for (const RankMemory& rank : memory_.ranks) {
     inputs.push_back({.bytes = rank.input.data() + place.offset, .factor = rank.factor});
   }
-  return reduced(inputs, bytes, widening);
-}
-
-Payload MemoryStorage::reduced(std::span<const Partial> partials, uint64_t bytes,
-                               unsigned widening) const {
   std::byte* to = nullptr;
   Payload payload = Payload::allocate(bytes << widening, to);
+  reduce_all({inputs.data(), inputs.size()}, to, bytes, widening);
+  return payload;
+}
+
+void MemoryStorage::reduce_all(std::span<const Partial> partials, std::byte* to, uint64_t bytes,
+                               unsigned widening) const {
+  const QuickSum quick_sum{element_, reduction_, headroom_.binades()};
+  if (widening == 0 && quick_sum(partials, to, bytes, Stores::kCached)) return;
   if (headroom_) {
     using enum Headroom::Form;
     int ranks = 0;
@@ -176,7 +206,6 @@ Payload MemoryStorage::reduced(std::span<const Partial> partials, uint64_t bytes
   } else {
     weft::combine(element_, reduction_, partials, to, widening > 0, bytes);
   }
-  return payload;
 }
 
 // In pairs, a receiver does not know how many ranks are in an operand, so even one rank's input is
@@ -190,6 +219,11 @@ Payload MemoryStorage::as_partial(Payload operand, Place place, uint64_t bytes) 
   Payload partial = Payload::allocate(bytes, to);
   headroom_.add(std::array{Partial{operand.data()}}, to, Headroom::Form::kPartial, bytes);
   return partial;
+}
+
+bool MemoryStorage::has_partials(const Range& range) const {
+  const bool is_delivery = range.from.is_partial && !range.to.is_partial;
+  return headroom_ && range.widening == 0 && (is_delivery || range.with.is_partial);
 }
 
 void MemoryStorage::add_partials(const Range& range, const Payload& first, Payload second,

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "core/base/cache.h"
 #include "core/base/result.h"
 #include "core/collective/collective.h"
 #include "core/collective/headroom.h"
@@ -41,6 +42,7 @@ class MemoryStorage final : public Storage {
   Payload read(const Range& range, uint64_t at, int length) override;
   Payload combine(const Range& range, const Terms& terms, uint64_t at, int length) override;
   void write(const Range& range, uint64_t at, int length, const Payload& payload) override;
+  void finish_writes() override;
   void save(int stream, uint64_t offset) override;
   uint64_t saved(int stream) const override { return saved_[stream]; }
 
@@ -49,7 +51,11 @@ class MemoryStorage final : public Storage {
                 std::vector<uint64_t> saved);
 
   Payload operand_at(Place place, uint64_t bytes, unsigned widening) const;
-  Payload reduced(std::span<const Partial> partials, uint64_t bytes, unsigned widening) const;
+  void reduce_all(std::span<const Partial> partials, std::byte* to, uint64_t bytes,
+                  unsigned widening) const;
+  void compute(const Range& range, uint64_t at, int length, const Payload& payload, std::byte* to,
+               Stores stores) const;
+  bool has_partials(const Range& range) const;
   Payload as_partial(Payload operand, Place place, uint64_t bytes) const;
   void add_partials(const Range& range, const Payload& first, Payload second, std::byte* to,
                     uint64_t bytes) const;
@@ -61,6 +67,7 @@ class MemoryStorage final : public Storage {
   Reduction reduction_;
   int ranks_;
   Headroom headroom_;
+  Stores output_stores_;
   OperationMemory memory_;
   std::vector<uint64_t> saved_;  // The shared words are read only once, since they are untrusted.
 };

@@ -1,0 +1,124 @@
+#include "core/collective/quick_sum.h"
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <vector>
+
+#include "core/base/random.h"
+#include "core/collective/headroom.h"
+
+namespace weft {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+
+struct Layout {
+  Element element;
+  int mantissa_bits;
+
+  int size() const { return size_of(element); }
+  uint32_t sign() const { return 1U << (8 * size() - 1); }
+  uint32_t binade() const { return 1U << mantissa_bits; }
+  uint32_t infinity() const { return sign() - binade(); }
+};
+
+class QuickSumTest : public testing::TestWithParam<Layout> {
+ protected:
+  void SetUp() override {
+#if defined(__x86_64__)
+    if (__builtin_cpu_supports("avx2")) return;
+#endif
+    GTEST_SKIP() << "this processor has only the general loops";
+  }
+
+  // From `binades` in a row, so that sums have ties and cancel.
+  Bytes draw(size_t count, uint32_t least, uint32_t binades) {
+    Bytes numbers(count * layout.size());
+    for (size_t at = 0; at < numbers.size(); at += layout.size()) {
+      const uint64_t bits = least + random.below(uint64_t{binades} * layout.binade()) +
+                            random.below(2) * layout.sign();
+      std::memcpy(&numbers[at], &bits, layout.size());
+    }
+    return numbers;
+  }
+
+  Layout layout = GetParam();
+  Random random{1};
+};
+
+// Hosts with different processors must give the same bits.
+TEST_P(QuickSumTest, GivesTheBitsOfTheGeneralLoopsAndWritesNothingElse) {
+  for (int trial = 0; trial < 4000; ++trial) {
+    const QuickSum quick{layout.element, trial % 2 == 0 ? Reduction::kSum : Reduction::kAverage};
+    const bool is_aligned = random.chance(0.5);
+    const size_t count = is_aligned ? 32 * (1 + random.below(8)) : 32 + random.below(200);
+    const uint32_t usable = layout.infinity() / layout.binade() - 5;
+    const uint32_t binades = 1 + random.below(random.chance(0.8) ? 3 : usable);
+    const uint32_t least = random.below(usable - binades + 1) * layout.binade();
+    std::vector<Bytes> inputs(random.chance(0.5) ? 2 : 3 + random.below(14));
+    std::vector<Partial> operands;
+    for (Bytes& input : inputs) {
+      input = draw(count, least, binades);
+      operands.push_back({input.data(), 1 + static_cast<int>(random.below(4))});
+    }
+
+    const size_t bytes = inputs.front().size();
+    const size_t start = is_aligned ? kCacheLine : 1 + random.below(kCacheLine);
+    alignas(kCacheLine) std::array<std::byte, 1280> found{};
+    std::array expected = found;
+    combine(quick.element, quick.reduction, operands, &expected[start], false, bytes);
+    ASSERT_TRUE(quick(operands, &found[start], bytes, static_cast<Stores>(random.below(2))));
+    ASSERT_TRUE(found == expected) << "trial " << trial;
+  }
+}
+
+TEST_P(QuickSumTest, LeavesAloneJustWhatHeadroomWouldNotCallOrdinary) {
+  constexpr size_t kCount = 41;
+  for (const int ranks : {1, 2, 8, 1000}) {
+    const Headroom headroom(layout.element, ranks);
+    const QuickSum quick{layout.element, Reduction::kSum, headroom.binades()};
+    const uint32_t limit = layout.infinity() - headroom.binades() * layout.binade();
+    for (size_t index = 0; index < kCount; ++index) {
+      const auto takes = [&](uint32_t one, uint32_t other) {
+        Bytes first(kCount * layout.size()), second = first, sum = first;
+        std::memcpy(&first[index * layout.size()], &one, layout.size());
+        std::memcpy(&second[index * layout.size()], &other, layout.size());
+        EXPECT_EQ(headroom.are_ordinary(first.data(), first.size()), one % layout.sign() < limit);
+        const std::array<Partial, 2> both{{{first.data()}, {second.data()}}};
+        return quick(both, sum.data(), sum.size(), Stores::kCached);
+      };
+      EXPECT_TRUE(takes(layout.sign() + limit - 1, 0));
+      EXPECT_FALSE(takes(limit - 1, limit - 1));
+      EXPECT_FALSE(takes(limit, layout.sign() + limit - 1));
+      EXPECT_FALSE(takes(limit - 1, layout.sign() + limit));
+      EXPECT_FALSE(takes(layout.sign() - 1, 0)) << "a NaN";
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Floats, QuickSumTest,
+                         testing::Values(Layout{Element::kFloat32, 23},
+                                         Layout{Element::kBfloat16, 7},
+                                         Layout{Element::kFloat16, 10}),
+                         [](const auto& each) { return std::string(name_of(each.param.element)); });
+
+TEST(CopySlot, CopiesExactlyItsBytesAtEveryLengthAndAlignment) {
+  Random random(1);
+  Bytes from(3 * kCacheLine + 2);
+  for (std::byte& byte : from) byte = static_cast<std::byte>(random.next() | 1);
+  for (const Stores stores : {Stores::kCached, Stores::kStreaming}) {
+    for (size_t start = 1; start <= kCacheLine; ++start) {
+      for (size_t bytes = 0; bytes < from.size(); ++bytes) {
+        alignas(kCacheLine) std::array<std::byte, 5 * kCacheLine> found{};
+        std::array expected = found;
+        std::memcpy(&expected[start], &from[1], bytes);
+        copy_slot(&found[start], &from[1], bytes, stores);
+        ASSERT_TRUE(found == expected) << bytes << " bytes at " << start;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace weft
