@@ -8,7 +8,7 @@ seemed to have the shortest queue, gained weight, and so came first more often. 
 **The fix.** `SendBatch` holds a flush's packets, groups them, and only then stamps them. Tags are made after that. At 10 Gb/s on four cores the busiest spine now took
 a median of 31% of each 250 ms and at most 41%; without grouping it took 34% and 45%. That is one run.
 
-**The test** is `tests/unit/daemon/send_batch_test.cc`.
+**The test** is `tests/unit/daemon/send_queue_test.cc`. Since [bursts](fewer-passes.md) bring their runs with them, nothing is sorted, and `SendBatch` has gone.
 
 **The cost** is one more copy of each packet's description, which was not timed. Where the processor is slower than the link, or links are unshaped, a batch's later
 packets still leave after their stamps. Nothing was measured above 10 Gb/s.

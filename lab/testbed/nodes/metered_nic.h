@@ -28,8 +28,9 @@ class MeteredNic final : public Nic {
 
   void send(const Burst& burst, Instant start) override {
     const Instant departure = nic_->next_departure();
-    burst.for_each_packet(
-        [&](const Packet& packet) { departures_.emplace_back(packet, departure); });
+    burst.for_each_run([&](const Burst::Run& run, int /*packets*/) {
+      departures_.emplace_back(burst.first(), departure).first.segments = run.segments;
+    });
     nic_->send(burst, start);
   }
 
@@ -49,7 +50,7 @@ class MeteredNic final : public Nic {
   LaneOpener open_lane_;
   Ports& ports_;
   std::mutex& meters_;
-  std::vector<std::pair<Packet, Instant>> departures_;
+  std::vector<std::pair<Packet, Instant>> departures_;  // One for each run.
 };
 
 }  // namespace weft

@@ -175,10 +175,9 @@ Instant NativeNic::next_start(Instant ready_at) const {
 }
 
 void NativeNic::send(const Burst& burst, Instant start) {
-  burst.for_each_packet([&](const Packet& packet) {
-    const Duration time = rate_ ? rate_->time_for(packet.link_bytes()) : Duration();
-    batch_.add(packet, rate_ ? take_link_for(time) : loop_.now(), time);
-  });
+  const Instant departure =
+      rate_ ? take_link_for(rate_->time_for(burst.link_bytes())) : loop_.now();
+  outgoing_.push(burst, codec_, departure, rate_);
   last_start_ = start;
 }
 
@@ -191,19 +190,10 @@ Instant NativeNic::take_link_for(Duration time) {
   return drained_at_ - time;
 }
 
-void NativeNic::encode_batch() {
-  if (outgoing_.groups()) batch_.bring_groups_together();
-  for (const Packet* packet : batch_.stamp()) {
-    outgoing_.push(codec_.encode_own_header(*packet), *packet);
-  }
-  batch_.clear();
-}
-
 Instant NativeNic::flush() {
   // A lane that only receives meets no error that would tell it to look.
   binding_.follow(socket_, loop_.now());
   const Instant held_since = is_blocked_ ? blocked_at_ : loop_.now();
-  encode_batch();
   if (outgoing_.empty()) return binding_.deadline();
   if (clock_now() > held_since + kLongestHold) outgoing_.drop_data();
   if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);

@@ -9,7 +9,6 @@
 #include "config/key_watch.h"
 #include "daemon/arrival_batch.h"
 #include "daemon/native/receive_batch.h"
-#include "daemon/native/send_batch.h"
 #include "daemon/native/send_queue.h"
 #include "daemon/nic.h"
 #include "io/event_loop.h"
@@ -60,7 +59,6 @@ class NativeNic final : public Nic {
                                                  NodeId self, int lane);
 
   Instant take_link_for(Duration time);
-  void encode_batch();
 
   size_t decode(const ReceiveBatch::Message& message);
   void complain(int refusal);
@@ -75,7 +73,6 @@ class NativeNic final : public Nic {
   Watch wake_on_arrival_;
   ReceiveBatch incoming_;
   ArrivalBatch arrivals_;
-  SendBatch batch_;
   SendQueue outgoing_;
   int packets_per_message_;
   int fixed_run_length_;

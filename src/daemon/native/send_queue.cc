@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "srv6/addresses.h"
 
@@ -26,8 +27,8 @@ void add_option(msghdr& message, int level, int type, Value value) {
   message.msg_controllen += CMSG_SPACE(sizeof(value));
 }
 
-size_t packets_in(const mmsghdr& message) {
-  return message.msg_hdr.msg_iovlen / 2;
+bool measures_delay(PacketKind kind) {
+  return kind == PacketKind::kData || kind == PacketKind::kScout || kind == PacketKind::kReference;
 }
 
 // Several times what the kernel takes over one message.
@@ -41,61 +42,92 @@ constexpr Duration kShortestPacketToSendAlone = 16us;
 SendQueue::SendQueue(uint16_t port, bool groups, Duration packet_time)
     : port_(port), groups_(groups), splits_trains_(packet_time >= kShortestPacketToSendAlone) {}
 
-void SendQueue::push(const OwnHeaderBytes& header, const Packet& packet) {
+void SendQueue::push(const Burst& burst, Codec& codec, Instant departure,
+                     std::optional<Rate> rate) {
+  const Duration each = rate ? rate->time_for(burst.first().link_bytes()) : Duration();
+  burst.for_each_packet([&](Packet packet) {
+    if (measures_delay(packet.kind)) packet.sent_at = Timestamp::of(departure);
+    departure += each;
+    add(codec.encode_own_header(packet), packet);
+  });
+}
+
+void SendQueue::add(const OwnHeaderBytes& header, const Packet& packet) {
   const bool goes_alone = splits_trains_ && packet.kind == PacketKind::kProbe && packet.length > 0;
-  entries_.push_back({header, packet.segments, packet.traffic_class_on_wire(), packet.length,
-                      packet.payload, goes_alone});
+  if (goes_alone || runs_.empty() || !can_join(runs_.back(), packet)) {
+    runs_.push_back({packet.segments, packet.traffic_class_on_wire(), false, datagrams_.size(), 0});
+  }
+  datagrams_.push_back({header, packet.length, packet.payload});
+  Run& run = runs_.back();
+  const size_t each = datagrams_[run.first].size();
+  run.is_closed =
+      ++run.count >= most_in_message(each) || goes_alone || datagrams_.back().size() < each;
+}
+
+bool SendQueue::can_join(const Run& run, const Packet& packet) const {
+  return !run.is_closed && run.segments == packet.segments &&
+         run.traffic_class == packet.traffic_class_on_wire() &&
+         packet.length <= datagrams_[run.first].length;
 }
 
 void SendQueue::drop_data() {
-  std::erase_if(entries_,
-                [](const Entry& entry) { return entry.traffic_class >> 2 != kPriorityDscp; });
+  std::erase_if(runs_, [](const Run& run) { return run.traffic_class >> 2 != kPriorityDscp; });
+  keep_only_waiting_datagrams();
+}
+
+// Drops those whose runs have gone. A borrowed payload is an application's memory, which may be
+// gone by the next call, so the others get copies.
+void SendQueue::keep_only_waiting_datagrams() {
+  size_t kept = 0;
+  for (Run& run : runs_) {
+    for (Datagram& each :
+         std::span(datagrams_).subspan(std::exchange(run.first, kept), run.count)) {
+      if (each.borrows()) each.body = Payload::copy_of({each.body.data(), each.length});
+      datagrams_[kept++] = each;
+    }
+  }
+  datagrams_.resize(kept);
+}
+
+void SendQueue::stop_grouping() {
+  spdlog::warn("event=offload_refused errno={}", EIO);
+  groups_ = false;
+  for (const Run& run : std::exchange(runs_, {})) {
+    for (size_t index = run.first; index < run.first + run.count; ++index) {
+      runs_.push_back({run.segments, run.traffic_class, true, index, 1});
+    }
+  }
 }
 
 size_t SendQueue::most_in_message(size_t each) const {
   return groups_ ? std::min(kMostSegments, kMostBytes / each) : 1;
 }
 
-// How many entries can share a message. All but the last must be of one size.
-size_t SendQueue::run_from(size_t first) const {
-  const size_t each = entries_[first].size();
-  const size_t most = most_in_message(each);
-  size_t end = first + 1;
-  while (end < std::min(entries_.size(), first + most) &&
-         entries_[end].goes_with(entries_[first]) && entries_[end - 1].size() == each &&
-         entries_[end].size() <= each) {
-    ++end;
-  }
-  return end - first;
-}
-
-void SendQueue::add_message(size_t first, size_t count) {
-  const Entry& entry = entries_[first];
+void SendQueue::add_message(const Run& run) {
   Envelope& envelope = envelopes_[messages_.size()];
   envelope.to = {.sin6_family = AF_INET6,
                  .sin6_port = htons(port_),
-                 .sin6_addr = srv6::address_of(entry.segments)};
+                 .sin6_addr = srv6::address_of(run.segments)};
   msghdr message{.msg_name = &envelope.to,
                  .msg_namelen = sizeof(envelope.to),
-                 .msg_iov = &pieces_[2 * first],
-                 .msg_iovlen = 2 * count,
+                 .msg_iov = &pieces_[2 * run.first],
+                 .msg_iovlen = 2 * run.count,
                  .msg_control = envelope.control.data()};
-  add_option(message, SOL_IPV6, IPV6_TCLASS, int{entry.traffic_class});
-  if (count > 1) add_option(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(entry.size()));
+  add_option(message, SOL_IPV6, IPV6_TCLASS, int{run.traffic_class});
+  const auto each = static_cast<uint16_t>(datagrams_[run.first].size());
+  if (run.count > 1) add_option(message, SOL_UDP, UDP_SEGMENT, each);
   messages_.push_back({.msg_hdr = message});
 }
 
 std::span<mmsghdr> SendQueue::lay_out() {
   pieces_.clear();
-  for (Entry& entry : entries_) {
-    pieces_.push_back({entry.header.data(), entry.header.size()});
-    pieces_.push_back({const_cast<std::byte*>(entry.body.data()), entry.length});
+  for (Datagram& datagram : datagrams_) {
+    pieces_.push_back({datagram.header.data(), datagram.header.size()});
+    pieces_.push_back({const_cast<std::byte*>(datagram.body.data()), datagram.length});
   }
   messages_.clear();
-  envelopes_.resize(std::max(envelopes_.size(), entries_.size()));
-  for (size_t first = 0; first < entries_.size(); first += packets_in(messages_.back())) {
-    add_message(first, run_from(first));
-  }
+  envelopes_.resize(std::max(envelopes_.size(), runs_.size()));
+  for (const Run& run : runs_) add_message(run);
   return messages_;
 }
 
@@ -109,27 +141,20 @@ int SendQueue::flush(const Descriptor& socket) {
     if (sent < 0 && errno == EAGAIN) break;
     // A tenant has punched a hole in its memory, which only a copy in user mode gets filled. Other
     // users' packets may be in the same message.
-    has_met_hole = sent < 0 && errno == EFAULT && std::ranges::any_of(entries_, &Entry::borrows);
+    has_met_hole =
+        sent < 0 && errno == EFAULT && std::ranges::any_of(datagrams_, &Datagram::borrows);
     if (has_met_hole) break;
     // Before Linux 6.11, GSO needs an interface that computes checksums.
-    tries_singly = sent < 0 && errno == EIO && packets_in(rest.front()) > 1;
+    tries_singly = sent < 0 && errno == EIO && runs_[done].count > 1;
     if (tries_singly) break;
     if (sent < 0) refusal = errno;
-    for (const mmsghdr& message : rest.first(std::max(sent, 1))) done += packets_in(message);
+    done += std::max(sent, 1);
     rest = rest.subspan(std::max(sent, 1));
   }
-  entries_.erase(entries_.begin(), entries_.begin() + static_cast<ptrdiff_t>(done));
-  if (tries_singly) {
-    spdlog::warn("event=offload_refused errno={}", EIO);
-    groups_ = false;
-    return flush(socket);
-  }
-
-  // A borrowed payload is an application's memory, which may be gone by the next call.
-  for (Entry& entry : entries_) {
-    if (entry.borrows()) entry.body = Payload::copy_of({entry.body.data(), entry.length});
-  }
-  return has_met_hole ? flush(socket) : refusal;
+  runs_.erase(runs_.begin(), runs_.begin() + static_cast<ptrdiff_t>(done));
+  keep_only_waiting_datagrams();
+  if (tries_singly) stop_grouping();
+  return has_met_hole || tries_singly ? flush(socket) : refusal;
 }
 
 }  // namespace weft
