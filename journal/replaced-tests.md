@@ -486,3 +486,8 @@ A second reader found the old test wrong, and a first replacement, which allowed
 
 `test_it_waits_no_longer_than_their_timeout` must start 400 sends within the second after which the library gives up on a frozen daemon. A call now waits for its source's reader,
 and at a load of 120 on 32 cores they took 0.4 to 2.4 s, so the last were refused, as is documented. Sixteen threads now make the same calls, in 0.2 to 0.3 s. The count, the timeout and the check are unchanged.
+
+## Stamps and tags of the native NIC
+
+`send_batch_test.cc` checked that packets which were sorted by path got the stamps of their new turns. Nothing is sorted now. Three tests in `send_queue_test.cc` check the same property,
+that stamps follow the order of leaving, and read it from the encoded packets. `GmacTest` compared ipsec-mb with OpenSSL. It now compares each of our three loops, at the same lengths and at longer ones.

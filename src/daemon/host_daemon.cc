@@ -15,6 +15,9 @@ namespace {
 // operation.
 constexpr size_t kRunsLogged = 8192;
 
+// An operation that lasts longer gains little from being spared its wake-ups.
+constexpr Duration kLongestSmallOperation = 300us;
+
 // Without the file a peer may time out after a restart, or a tenant get a second share of memory.
 // That is no reason not to start.
 std::span<uint64_t> map_notes(const std::filesystem::path& path, size_t count) {
@@ -134,6 +137,7 @@ Instant HostDaemon::poll() {
   if (devices_.nic.is_backed_up()) host_.note_link_backed_up(kFirstPlane, loop_.now());
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
+  loop_.expect_events_until(clients_->last_served() + kLongestSmallOperation);
   return link_.deadline();
 }
 

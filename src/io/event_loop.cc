@@ -1,6 +1,7 @@
 #include "io/event_loop.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
 #include <sys/syscall.h>
@@ -41,7 +42,8 @@ void EventLoop::run() {
 void EventLoop::run_once(Instant deadline) {
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
   std::array<epoll_event, 256> events;
-  const int ready = wait(events, deadline);
+  int ready = now_ < expects_until_ ? poll_briefly(events, deadline) : 0;
+  if (ready == 0) ready = wait(events, deadline);
   now_ = clock_now();
   for (int index = 0; index < ready; ++index) {
     const uint64_t id = events[index].data.u64;
@@ -53,6 +55,20 @@ void EventLoop::run_once(Instant deadline) {
     }
   }
   run_timers();
+}
+
+int EventLoop::poll_briefly(std::span<epoll_event> events, Instant deadline) {
+  const Instant began = clock_now();
+  const Instant until = std::min(deadline, poll_budget_.grant(began));
+  if (until <= began) return 0;
+  int ready = wait(events, began);
+  if (ready != 0) return ready;
+  do {
+    sched_yield();  // Whoever is to cause the event may need this very core.
+    ready = wait(events, began);
+  } while (refresh_now() < until && ready == 0);
+  poll_budget_.note_poll(began, now_, ready > 0);
+  return ready;
 }
 
 int EventLoop::wait(std::span<epoll_event> events, Instant deadline) {

@@ -14,6 +14,7 @@
 #include "core/base/time.h"
 #include "io/clock.h"
 #include "io/descriptor.h"
+#include "io/poll_budget.h"
 
 namespace weft {
 
@@ -27,6 +28,9 @@ class EventLoop {
 
   // Waits until something is ready, but not beyond `deadline`, and calls its handlers.
   void run_once(Instant deadline = kNever);
+
+  // Until then events are likely to come within microseconds, so it may poll before it sleeps.
+  void expect_events_until(Instant time) { expects_until_ = time; }
 
   void run();
   void stop() { stopped_ = true; }
@@ -46,6 +50,7 @@ class EventLoop {
   using Timers = std::multimap<Instant, class Timer*>;
 
   int wait(std::span<epoll_event> events, Instant deadline);
+  int poll_briefly(std::span<epoll_event> events, Instant deadline);
   void run_posted();
   void run_timers();
 
@@ -54,6 +59,8 @@ class EventLoop {
   bool stopped_ = false;
   bool has_fine_timeouts_ = true;
   Instant now_ = clock_now();
+  Instant expects_until_{};
+  PollBudget poll_budget_;
 
   uint64_t last_watch_ = 0;
   std::unordered_map<uint64_t, std::shared_ptr<Handler>> handlers_;

@@ -1,0 +1,44 @@
+#include "io/poll_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace weft {
+namespace {
+
+// A thread that would poll once every `period`.
+struct Poller {
+  // The share of 100 s that it spends polling, if each poll takes so long.
+  double share(Duration period, Duration each, bool finds_event) {
+    Duration polled{};
+    for (const Instant end = now + 100s; now < end; now += period) {
+      if (budget.grant(now) == now) continue;
+      budget.note_poll(now, now + each, finds_event);
+      polled += each;
+    }
+    return ratio(polled, 100s);
+  }
+
+  PollBudget budget;
+  Instant now;
+};
+
+TEST(PollBudget, PollsEveryTimeWhileEventsComeSoon) {
+  EXPECT_DOUBLE_EQ(Poller().share(1ms, 20us, true), 0.02);
+}
+
+TEST(PollBudget, WastesUnderOnePercentIfEventsComeLate) {
+  EXPECT_LT(Poller().share(200us, PollBudget::kLongestPoll, false), 0.01);
+}
+
+TEST(PollBudget, LosesUnderOnePercentToThreadsThatKeepTheCore) {
+  EXPECT_LT(Poller().share(4ms, 3ms, true), 0.01);
+}
+
+TEST(PollBudget, ResumesOnceItPaysAgain) {
+  Poller poller;
+  poller.share(100s, 100s, true);
+  EXPECT_GT(poller.share(1ms, 20us, true), 0.019);
+}
+
+}  // namespace
+}  // namespace weft
