@@ -43,6 +43,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [timeouts-and-weights](timeouts-and-weights.md) | Idle hosts subscribe to their peers' progress, and files yield to training in both directions. |
 | [one-outcome](one-outcome.md) | The library and a frozen daemon can both end an operation, so one compare-and-swap decides. |
 | [client-waiting-and-copies](client-waiting-and-copies.md) | How a rank waits, and how its bytes are copied. |
+| [one-queue-for-each-group](one-queue-for-each-group.md) | Calls wait in their client, and take effect as if in their order. |
 | [python-binding](python-binding.md), [nccl-plugin](nccl-plugin.md) | Fitting PyTorch and NCCL onto the C API. |
 | [a-drop-in-backend](a-drop-in-backend.md) | Be a backend and not a group. Receiving from any rank, and exchanging with 16,384. |
 | [torchft](torchft.md) | A host that has lost only the fabric still sends heartbeats, so it must take itself out. |

@@ -491,3 +491,13 @@ and at a load of 120 on 32 cores they took 0.4 to 2.4 s, so the last were refuse
 
 `send_batch_test.cc` checked that packets which were sorted by path got the stamps of their new turns. Nothing is sorted now. Three tests in `send_queue_test.cc` check the same property,
 that stamps follow the order of leaving, and read it from the encoded packets. `GmacTest` compared ipsec-mb with OpenSSL. It now compares each of our three loops, at the same lengths and at longer ones.
+
+## Calls wait in their client
+
+| was | is | why |
+|---|---|---|
+| `test_requests_are_bounded` | `test_requests_about_files_are_bounded`, `test_thousands_wait_and_outlast_a_restart` | The 1,025th call now waits, and is not refused. |
+| the obstacle `no_free_request` in `test_api_retries.py` | the two other obstacles | Calls can no longer keep a join out. |
+| `test_a_peek_copies_nothing_and_keeps_the_request` | `test_a_peek_tells_that_the_output_is_in_place_and_keeps_the_request` | A call has ended only once its output is in place. |
+
+The slot that a hostile client names, and the part of a frozen daemon's memory that is searched, have moved with the larger table of slots.

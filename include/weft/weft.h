@@ -157,10 +157,14 @@ WEFT_API void weft_group_destroy(weft_group* group);
 
 /* ---- Requests ------------------------------------------------------------------------------ */
 
-/* An operation in flight. A client may have 1,024 at once, and they finish in any order. Leave an
- * operation's buffers alone until weft_wait or weft_test has returned something other than
- * WEFT_PENDING, which releases the request. After an error inputs are intact, in place too, and
- * other outputs hold anything. */
+/* An operation in flight. A client may have any number, and they advance whether or not anybody
+ * waits. A group's calls take effect as if in their order, so one may read or overwrite what an
+ * unfinished one uses. Those that share no memory overlap. Collectives end in their order.
+ *
+ * Otherwise leave an operation's buffers alone, inputs too, until it has ended: until weft_wait or
+ * weft_test has returned something other than WEFT_PENDING, which releases the request, or
+ * weft_peek or weft_notify has told so. After an error inputs are intact, in place too, and other
+ * outputs hold anything. Of requests about files, a client may have 1,024 at once. */
 typedef struct weft_request weft_request;
 
 #define WEFT_FOREVER (-1.0)
@@ -181,8 +185,20 @@ WEFT_API void weft_discard(weft_request* request);
 WEFT_API weft_status weft_reap(weft_request* request, double seconds);
 
 /* WEFT_PENDING while the operation goes on, and WEFT_OK once it has ended, well or badly. Unlike
- * weft_test, it copies no output and does not release the request. */
+ * weft_test, it does not release the request. */
 WEFT_API weft_status weft_peek(weft_request* request);
+
+/* Has `done` called exactly once, when a collective or a message has ended and its output is in
+ * place. `message` is as from weft_last_error, and lasts until `done` returns. The request must
+ * still be released: by `done` or by any thread, before or after.
+ *
+ * A client's functions run one at a time on a thread of its own, in the order in which their
+ * operations end, and at the latest in weft_disconnect. They may start operations and wait for
+ * them, but must not disconnect or wait for one another. */
+WEFT_API weft_status weft_notify(weft_request* request,
+                                 void (*done)(void* context, weft_status status,
+                                              const char* message),
+                                 void* context);
 
 /* For a send or a receive that is started long before it is needed. It goes on as ever, but its
  * timeout stands still, as does that of those queued behind it. Once it is let go, the timeout

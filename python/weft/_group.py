@@ -69,6 +69,7 @@ class Group:
         self._undestroyed = [handle]
         self._callers: dict[object, int] = {}  # The thread of each call that uses the handle.
         self._unfinished: set[Request] = set()
+        self._sweep_at = MOST_REQUESTS
         self.rank: int = library().weft_group_rank(handle)
         self.size: int = library().weft_group_size(handle)
         client._groups.add(self)
@@ -342,9 +343,10 @@ class Group:
     def _request(
         self, function: str, raw: Sequence[object], finish: Callable[[], Result], kept_alive: object
     ) -> Request[Result]:
-        if len(self._unfinished) >= MOST_REQUESTS:
+        if len(self._unfinished) >= self._sweep_at:
             for request in list(self._unfinished):  # Some may have been dropped unwaited.
                 request.done()
+            self._sweep_at = max(MOST_REQUESTS, 2 * len(self._unfinished))
         started = create(function, *raw)
         return Request(started, finish, (self, self._connection, kept_alive), self._unfinished)
 

@@ -151,7 +151,7 @@ weft_status start(weft_group* group, PlainCall plain, weft_type type, weft_reque
                                   plain.receives, *group->membership);
     if (!call) return call.error();
     call->type_name = std::move(named.name);
-    return hand_over(client, client.start(group->membership, *call), request);
+    return hand_over(client, client.start(group->membership, std::move(*call)), request);
   });
 }
 
@@ -476,10 +476,24 @@ void weft_discard(weft_request* request) {
 weft_status weft_peek(weft_request* request) {
   bool has_ended = true;
   const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
-    has_ended = client.slot_of(operation).is_concluded();
+    has_ended = client.peek(operation);
     return Status();
   });
   return has_ended ? status : WEFT_PENDING;
+}
+
+weft_status weft_notify(weft_request* request, void (*done)(void*, weft_status, const char*),
+                        void* context) {
+  return with_request(request, [&](Client& client, Operation& operation) -> Status {
+    if (done == nullptr || !operation.sequence) {
+      return invalid("weft_notify needs a function, and the request of a collective or a message");
+    }
+    client.notify(operation, [done, context](const Status& outcome) {
+      if (outcome) return done(context, WEFT_OK, "");
+      done(context, to_public(outcome.error().code), outcome.error().message.c_str());
+    });
+    return {};
+  });
 }
 
 weft_status weft_hold_timeout(weft_request* request, int is_held) {
@@ -487,8 +501,7 @@ weft_status weft_hold_timeout(weft_request* request, int is_held) {
     if (operation.sequence.value_or(0) < kFirstSendSequence) {
       return invalid("only the timeout of a send or a receive can be held");
     }
-    Slot& slot = client.slot_of(operation);
-    is_held != 0 ? slot.hold_timeout() : slot.let_timeout_run();
+    client.hold_timeout(operation, is_held != 0);
     return {};
   });
 }
@@ -567,7 +580,7 @@ weft_status weft_start(weft_group* group, const weft_call* call, weft_request** 
       if (!timeout) return timeout.error();
       made->timeout = *timeout;
     }
-    return hand_over(client, client.start(group->membership, *made), request);
+    return hand_over(client, client.start(group->membership, std::move(*made)), request);
   });
 }
 

@@ -25,6 +25,8 @@ constexpr uint64_t kTableBytes = round_up(sizeof(SlotTable), kPageBytes);
 // end up strewn over all of them, and leave no gap for a large tensor's scratch.
 constexpr uint64_t kRotatedBytes = uint64_t{4} << 30;
 
+constexpr size_t kMostSpares = 3072;
+
 // Each is a mapping, and counts as a page of private memory.
 constexpr size_t kMostIdleGuards = 1024;
 
@@ -277,7 +279,7 @@ void Arena::give_back(Extent extent) {
 }
 
 void Arena::trim_spares(uint64_t most_bytes) {
-  while (spare_bytes_ > most_bytes || spares_.size() > 3 * kSlots) {
+  while (spare_bytes_ > most_bytes || spares_.size() > kMostSpares) {
     spare_bytes_ -= spares_.back().bytes;
     release(blocks_.find(spares_.back().offset));
     spares_.pop_back();
@@ -352,9 +354,12 @@ Status Arena::commit(Extent extent) {
   return {};
 }
 
-Status Arena::commit_tables(size_t members) {
-  const Status slots = commit({0, kTableBytes});
-  return slots ? commit({kFailureNotesOffset, FailureNotes::bytes_for(members)}) : slots;
+Status Arena::commit_slot(uint32_t slot) {
+  return commit({0, SlotTable::kSlotsOffset + (slot + 1) * sizeof(Slot)});
+}
+
+Status Arena::commit_failure_notes(size_t members) {
+  return commit({kFailureNotesOffset, FailureNotes::bytes_for(members)});
 }
 
 Status Arena::copy_in(Extent to, const void* from) const {

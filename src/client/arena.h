@@ -50,7 +50,8 @@ class Arena {
   // Before the daemon is told of them. A page counts against whoever touches it first, and a tenant
   // has only a share of what counts against the daemon. For the operator these do nothing.
   Status commit(Extent extent);
-  Status commit_tables(size_t members);
+  Status commit_slot(uint32_t slot);
+  Status commit_failure_notes(size_t members);
 
   // Through the kernel, which turns a bad pointer into an error.
   Status copy_in(Extent to, const void* from) const;

@@ -34,6 +34,29 @@ void with_constant_size(uint64_t bytes, Loop loop) {
   loop(bytes);
 }
 
+using Hull = std::span<std::byte>;
+
+bool any_overlap(std::span<const Hull> some, std::span<const Hull> others) {
+  const auto start_of = [](Hull hull) { return address_of(hull.data()); };
+  const auto end_of = [](Hull hull) { return address_of(hull.data()) + hull.size(); };
+  const auto share_bytes = [&](Hull a, Hull b) {
+    return start_of(a) < end_of(b) && start_of(b) < end_of(a);
+  };
+  if (some.size() <= 1 || others.size() <= 1) {
+    return std::ranges::find_first_of(some, others, share_bytes) != some.end();
+  }
+  std::vector<Hull> ours(some.begin(), some.end());
+  std::vector<Hull> theirs(others.begin(), others.end());
+  std::ranges::sort(ours, {}, start_of);
+  std::ranges::sort(theirs, {}, start_of);
+  for (auto our = ours.begin(), their = theirs.begin();
+       our != ours.end() && their != theirs.end();) {
+    if (share_bytes(*our, *their)) return true;
+    ++(end_of(*our) <= start_of(*their) ? our : their);
+  }
+  return false;
+}
+
 }  // namespace
 
 bool Buffers::append(std::byte* data, uint64_t row_bytes, std::span<const weft_axis> axes) {
@@ -67,25 +90,28 @@ bool Buffers::append(std::byte* data, uint64_t row_bytes, std::span<const weft_a
 }
 
 bool Buffers::overlap(const Buffers& other) const {
-  using Hull = std::span<std::byte>;
-  const auto start_of = [](Hull hull) { return address_of(hull.data()); };
-  const auto end_of = [](Hull hull) { return address_of(hull.data()) + hull.size(); };
-  const auto share_bytes = [&](Hull a, Hull b) {
-    return start_of(a) < end_of(b) && start_of(b) < end_of(a);
-  };
-  if (hulls_.size() <= 1 || other.hulls_.size() <= 1) {
-    return std::ranges::find_first_of(hulls_, other.hulls_, share_bytes) != hulls_.end();
+  return any_overlap(hulls_, other.hulls_);
+}
+
+bool Buffers::share_bytes_with(const Buffers& other) const {
+  if (!overlap(other)) return false;
+  return regions_.front().data == other.regions_.front().data || any_overlap(rows(), other.rows());
+}
+
+std::vector<std::span<std::byte>> Buffers::rows() const {
+  std::vector<std::span<std::byte>> rows;
+  for (const Region& region : regions_) {
+    uint64_t count = 1;
+    for (const Axis& axis : region.axes) count *= axis.count;
+    for (uint64_t row = 0; row < count; ++row) rows.emplace_back(region.row(row), region.row_bytes);
   }
-  std::vector<Hull> ours = hulls_;
-  std::vector<Hull> theirs = other.hulls_;
-  std::ranges::sort(ours, {}, start_of);
-  std::ranges::sort(theirs, {}, start_of);
-  for (auto our = ours.begin(), their = theirs.begin();
-       our != ours.end() && their != theirs.end();) {
-    if (share_bytes(*our, *their)) return true;
-    ++(end_of(*our) <= start_of(*their) ? our : their);
-  }
-  return false;
+  return rows;
+}
+
+bool Buffers::have_readable_ends() const {
+  return std::ranges::all_of(hulls_, [](std::span<std::byte> hull) {
+    return is_usable(&hull.front(), 1, false) && is_usable(&hull.back(), 1, false);
+  });
 }
 
 bool Buffers::read(uint64_t offset, std::span<std::byte> to) const {

@@ -26,8 +26,13 @@ class Buffers {
   std::span<const std::span<std::byte>> hulls() const { return hulls_; }
   bool overlap(const Buffers& other) const;
 
+  // Exact, and slower: two columns of a matrix overlap, but share no bytes.
+  bool share_bytes_with(const Buffers& other) const;
+
   // Whether each byte of the two tensors lies at the same address.
   bool operator==(const Buffers& other) const { return regions_ == other.regions_; }
+
+  bool have_readable_ends() const;
 
   // These return false if the memory cannot be read, or cannot be written.
   [[nodiscard]] bool read(uint64_t offset, std::span<std::byte> to) const;
@@ -50,6 +55,7 @@ class Buffers {
   };
   enum class Access : uint8_t { kRead, kWrite };
 
+  std::vector<std::span<std::byte>> rows() const;
   template <Access kAccess>
   bool copy(uint64_t offset, std::span<std::byte> flat) const;
   template <Access kAccess>

@@ -218,9 +218,4 @@ bool is_in_place(const Call& call) {
   return call.inputs.overlap(call.outputs);
 }
 
-bool depends_on(const Call& later, const Call& earlier) {
-  return later.inputs.overlap(earlier.outputs) || later.outputs.overlap(earlier.outputs) ||
-         later.outputs.overlap(earlier.inputs);
-}
-
 }  // namespace weft::clients

@@ -43,7 +43,4 @@ Call make_roll_call(const Membership& membership, std::span<Incarnation> answer)
 // Whether it writes any of what it reads.
 bool is_in_place(const Call& call);
 
-// Whether either writes what the other reads or writes.
-bool depends_on(const Call& later, const Call& earlier);
-
 }  // namespace weft::clients

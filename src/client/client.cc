@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/undo.h"
 #include "client_protocol/abort_log.h"
 #include "client_protocol/group_key.h"
 #include "core/base/random.h"
-#include "core/collective/opening.h"
 #include "core/collective/rank_records.h"
 #include "io/clock.h"
 
@@ -34,22 +34,6 @@ UsedIds* const used_ids = [] {
   pthread_atfork([] { used_ids->mutex.lock(); }, unlock, unlock);
   return made;
 }();
-
-// Runs on every way out of a scope, exceptions included, unless it has been cancelled.
-template <typename Action>
-class Undo {
- public:
-  explicit Undo(Action action) : action_(std::move(action)) {}
-  Undo(const Undo&) = delete;
-  ~Undo() {
-    if (is_due_) action_();
-  }
-  void cancel() { is_due_ = false; }
-
- private:
-  Action action_;
-  bool is_due_ = true;
-};
 
 uint64_t use_of(const GroupKey& key, int rank) {
   return mix(mix(key[0], key[1]), rank);
@@ -82,10 +66,6 @@ GroupKey key_of_subset(const Membership& parent, uint64_t hash_of_ranks, uint64_
   return with_round_trip(
       {mix(mix(salt, parent.key[0]), parent.key[1]), mix(mix(~salt, parent.key[1]), parent.key[0])},
       parent.roster.round_trip());
-}
-
-uint32_t to_milliseconds(Duration duration) {
-  return static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
 }
 
 }  // namespace
@@ -148,19 +128,22 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
                                                             .timeout = timeout});
 
   std::unique_lock lock(mutex_);
+  if (broken_) return *broken_;
+  if (Status made = arena_.commit_failure_notes(memberships_.size() + 1); !made)
+    return made.error();
   const Result<Extent> peers = arena_.borrow(peer_words(membership->roster) * sizeof(uint64_t));
   if (!peers) return peers.error();
   arena_.clear(*peers);
   membership->peers = *peers;
   membership->incarnation = fresh_seed() | uint64_t{1} << 63;
-  const Result<Operation*> taken = take_slot(timeout);
+  const Result<Operation*> taken = take_slot(Requests::Kind::kQuestion, timeout, membership);
   if (!taken) {
-    release_if_unused(*membership);
+    forget(*membership);
     return taken.error();
   }
   Operation& operation = **taken;
   membership->number = ++members_made_;
-  memberships_[membership->number] = operation.membership = membership;
+  memberships_[membership->number] = membership;
   launch(operation, {encode_join(*membership, operation.slot)});
   lock.unlock();
 
@@ -170,8 +153,7 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
   if (admitted || admitted.error().code == ErrorCode::kInvalid) give_id_back.cancel();
   if (admitted) return membership;
   lock.lock();
-  memberships_.erase(membership->number);
-  release_if_unused(*membership);
+  forget(*membership);
   return admitted.error();
 }
 
@@ -231,13 +213,12 @@ void Client::fail(Membership& membership, const Error& error) {
       append_abort(link_.abort_log(), {membership.key, membership.roster.hosts(), error});
     }
   }
-  if (!link_.is_up()) fail_unfinished(membership, *membership.failure);
-}
-
-// Only while no daemon holds the operations' memory.
-void Client::fail_unfinished(const Membership& membership, const Error& error) {
-  for (Operation* operation : unfinished()) {
-    if (operation->membership.get() == &membership) take_back(*operation, error);
+  calls_.drop_waiting(membership);
+  if (link_.is_up()) return;
+  // No daemon holds these operations' memory.
+  for (Operation* operation : requests_.unfinished()) {
+    if (operation->membership.get() != &membership) continue;
+    requests_.take_back(*operation, *membership.failure);
   }
 }
 
@@ -246,20 +227,18 @@ void Client::leave(Membership& membership) {
   depart(membership);
 }
 
-void Client::abort_for_leaving(Membership& membership) {
+void Client::abort_if_unfinished(Membership& membership) {
+  if (!calls_.has_unfinished(membership)) return;
   fail(membership,
        {ErrorCode::kAborted, fmt::format("rank {} on {} left its group with operations unfinished",
                                          membership.rank, name_)});
 }
 
 void Client::depart(Membership& membership) {
-  for (const Operation& operation : operations_) {
-    if (!operation.is_active || operation.membership.get() != &membership) continue;
-    if (slot_of(operation).is_concluded()) {
-      settle(operation);
-    } else {
-      abort_for_leaving(membership);
-    }
+  abort_if_unfinished(membership);
+  for (const Operation* operation : requests_.with_slots()) {
+    if (operation->membership.get() != &membership || !slot_of(*operation).is_concluded()) continue;
+    requests_.settle(*operation);
   }
   send({encode(Leave{.member = membership.number})});
   departed_.push_back({.number = membership.number,
@@ -273,111 +252,19 @@ void Client::depart(Membership& membership) {
   while (link_.is_up() && departed_.size() > kMostDeparted + messages_unread()) {
     departed_.pop_front();
   }
+  forget(membership);
+}
+
+void Client::forget(Membership& membership) {
   const auto kept_alive = memberships_.extract(membership.number);
-  release_if_unused(membership);
-}
-
-// The daemon may write to a rank's record of its peers until the last of its operations has ended.
-void Client::release_if_unused(Membership& membership) {
-  if (memberships_.contains(membership.number) || membership.peers.bytes == 0) return;
-  const auto uses_it = [&](const Operation& each) { return each.membership.get() == &membership; };
-  if (std::ranges::none_of(operations_, uses_it)) {
-    arena_.give_back(std::exchange(membership.peers, {}));
-  }
-}
-
-Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, const Call& call) {
-  std::unique_lock lock(mutex_);
-  if (membership->failure) return *membership->failure;
-  Loan loan;
-  Status status = arrange(loan, *membership, call);
-  lock.unlock();
-  if (status) status = loan.stage_input(arena_);
-  lock.lock();
-  if (status) status = open_group(membership, call);
-  return submit(membership, call, loan, status);
-}
-
-Status Client::arrange(Loan& loan, const Membership& membership, const Call& call) {
-  const Status pinned = loan.pin(arena_, call);
-  return pinned ? loan.arrange(arena_, call, membership, welcome_) : pinned;
-}
-
-Status Client::open_group(const std::shared_ptr<Membership>& membership, const Call& call) {
-  if (!needs_roll_call(call.collective, membership->roster,
-                       membership->operations_started[kOpeningSequence])) {
-    return {};
-  }
-  // If the call itself were then refused, the roll call would wait alone and fail the group.
-  if (const Status room = check_room_for(2); !room) return room;
-  const Roster& roster = membership->roster;
-  std::vector<Incarnation> answer =
-      answer_to_roll_call(roster, membership->rank, membership->incarnation);
-  const Call roll_call = make_roll_call(*membership, answer);
-  Loan loan;
-  Status status = arrange(loan, *membership, roll_call);
-  if (status) status = loan.stage_input(arena_);
-  const Result<Operation*> submitted = submit(membership, roll_call, loan, status);
-  if (!submitted) return submitted.error();
-  roll_calls_.push_back(*submitted);
-  return {};
-}
-
-// No application waits for them. One that has failed has failed its group.
-void Client::release_roll_calls() {
-  std::erase_if(roll_calls_, [this](Operation* roll_call) {
-    if (!slot_of(*roll_call).is_concluded()) return false;
-    settle(*roll_call);
-    free_slot(*roll_call);
-    return true;
-  });
-}
-
-// `status` says whether the loan is in order. On any error, it is returned to the arena.
-Result<Operation*> Client::submit(const std::shared_ptr<Membership>& membership, const Call& call,
-                                  Loan& loan, Status status) {
-  const Collective& collective = call.collective;
-  // A rank's sends to itself and its receives from itself are counted apart.
-  uint64_t& started = membership->operations_started[sequence_of(collective, call.receives)];
-  if (status && membership->failure) status = *membership->failure;
-  if (status && is_exiting_) status = Error{ErrorCode::kInvalid, "the client has been closed"};
-  if (status && started == most_operations(collective)) {
-    status = Error{ErrorCode::kInvalid, "these two ranks have made 2^31 sends: form a new group"};
-  }
-  const Duration timeout = call.timeout.value_or(membership->timeout);
-  const Result<Operation*> taken = status ? take_slot(timeout) : status.error();
-  if (!taken) {
-    loan.return_to(arena_);
-    return taken;
-  }
-  Operation& operation = **taken;
-  Submit message = loan.submission_of(call);
-  message.slot = operation.slot;
-  message.member = membership->number;
-  message.number = started;
-  message.timeout_ms = to_milliseconds(timeout);
-  message.peers = membership->peers;
-  message.incarnation = membership->incarnation;
-  message.weight = membership->weight;
-  operation.membership = membership;
-  operation.sequence = sequence_of(collective, message.number);
-  operation.loan = loan;
-  const Finish finish = finish_after_opening(*operation.sequence);
-  // Even for want of memory no number may be skipped: a retry would meet the others' next call.
-  try {
-    launch(operation, {encode(message, encode(finish, call.type_name))});
-  } catch (...) {
-    free_slot(operation);
-    throw;
-  }
-  ++started;
-  return &operation;
+  membership.has_left = true;
+  requests_.release_if_unused(membership);
 }
 
 template <typename Question>
 Result<int> Client::ask(Question question, Duration timeout, std::string_view tail) {
   std::unique_lock lock(mutex_);
-  const Result<Operation*> taken = take_slot(timeout);
+  const Result<Operation*> taken = take_slot(Requests::Kind::kQuestion, timeout);
   if (!taken) return taken.error();
   Operation& operation = **taken;
   question.slot = operation.slot;
@@ -436,129 +323,46 @@ Result<bool> Client::offer_send(Membership& membership, int receiver, bool annou
   return *answer == 1;
 }
 
-bool Client::wait(Operation& operation, Instant deadline) {
-  if (operation.sends_file()) {
-    const std::lock_guard lock(mutex_);
-    operation.awaited_until = std::max({operation.awaited_until, deadline, clock_now()});
-    if (broken_) take_back(operation, *broken_);  // give_up() has left it to the daemon.
-  }
-  Slot& slot = slot_of(operation);
-  while (!slot.is_concluded()) {
-    const Instant now = clock_now();
-    if (now >= deadline) return false;
-    slot.sleep(std::min<Duration>(deadline - now, 1h));
-  }
-  return true;
-}
-
 Status Client::release(Operation& operation, Outcome outcome) {
-  // The lock also waits for give_up(), which has yet to put the buffers out of the daemon's reach.
-  std::unique_lock lock(mutex_);
-  Status status = outcome_of(operation);
-  lock.unlock();
-  if (status) status = operation.loan.deliver_output(arena_);
-  lock.lock();
-  settle(operation);
-  // It has counted on every rank. If the group went on, a retry would meet the others' next call.
-  if (!status && operation.sequence && !operation.membership->failure) {
-    fail(*operation.membership,
-         {ErrorCode::kAborted,
-          fmt::format("rank {} on {} could not take a result: {}", operation.membership->rank,
-                      name_, status.error().message)});
+  const std::lock_guard lock(mutex_);
+  Status status =
+      operation.sequence ? std::move(operation.outcome) : requests_.outcome_of(operation);
+  if (!operation.sequence) {
+    requests_.settle(operation);
+    if (outcome == Outcome::kSeen || !failure_of_send(operation)) note_failure_seen(operation);
   }
-  if (outcome == Outcome::kSeen || !failure_of_send(operation)) note_failure_seen(operation);
-  free_slot(operation);
-  release_roll_calls();
+  requests_.release(operation);
   return status;
 }
 
-// Ends an operation without the daemon. Returns false if that has decided its outcome first.
-bool Client::take_back(Operation& operation, const Error& error) {
-  if (!slot_of(operation).take_back()) return false;
-  operation.taken_back = error;
-  return true;
-}
-
-Status Client::outcome_of(const Operation& operation) const {
-  return operation.taken_back ? *operation.taken_back : slot_of(operation).outcome();
-}
-
-// Records the outcome of a concluded operation for the next daemon. Harmless to repeat.
-void Client::settle(const Operation& operation) {
-  Membership* const membership = operation.membership.get();
-  if (membership == nullptr) return;
-  const Status status = outcome_of(operation);
-  if (!status) {
-    if (!membership->failure) membership->failure = status.error();
-  } else if (operation.sequence) {
-    record_success(operation);
-  } else {
-    membership->is_admitted = true;
-  }
-}
-
-void Client::record_success(const Operation& operation) {
-  SequenceSet& sequences = operation.membership->succeeded[slot_of(operation).incarnation];
-  sequences.add(*operation.sequence, *operation.sequence);
-}
-
-Status Client::check_room_for(size_t requests) const {
-  if (operations_.size() - free_slots_.size() + requests <= kSlots) return {};
-  return Error{ErrorCode::kInvalid,
-               fmt::format("a client may have {} requests at once: wait for some", kSlots)};
-}
-
-Result<Operation*> Client::take_slot(Duration timeout) {
+Result<Operation*> Client::take_slot(Requests::Kind kind, Duration timeout,
+                                     std::shared_ptr<Membership> membership) {
   if (broken_) return *broken_;
-  if (const Status room = check_room_for(1); !room) return room.error();
-  if (const Status made = arena_.commit_tables(memberships_.size() + 1); !made) return made.error();
-  if (free_slots_.empty()) {
-    free_slots_.push_back(static_cast<uint32_t>(operations_.size()));
-    operations_.push_back({this, free_slots_.back()});
-  }
-  Operation& operation = operations_[free_slots_.back()];
-  free_slots_.pop_back();
-  slot_of(operation).clear();
-  operation.is_active = true;
-  // Strictly rising even on a coarse clock, since requests are repeated in this order.
-  operation.started = last_started_ = std::max(clock_now(), last_started_ + Duration(1));
-  operation.timeout = timeout;
+  Operation& operation = requests_.make(timeout, std::move(membership));
+  Undo release([&] { requests_.release(operation); });
+  if (Status taken = requests_.take_slot(operation, kind, clock_now()); !taken)
+    return taken.error();
+  release.cancel();
   return &operation;
-}
-
-void Client::free_slot(Operation& operation) {
-  if (operation.sends_file()) arena_.table().sends[operation.slot].clear();
-  operation.loan.return_to(arena_);
-  const std::shared_ptr<Membership> membership = std::move(operation.membership);
-  operation = {this, operation.slot};
-  if (membership != nullptr) release_if_unused(*membership);
-  free_slots_.push_back(operation.slot);
 }
 
 void Client::launch(Operation& operation, Outgoing message) {
   operation.message = message;
   send(std::move(message));
-  const Duration tick = std::max<Duration>(operation.timeout / 16, 10ms);
-  if (tick < tick_) {
-    tick_ = tick;
-    wake_keeper();
-  }
+  operation.stage = Operation::Stage::kSubmitted;
+  watch_more_often(operation.timeout);
+}
+
+void Client::watch_more_often(Duration timeout) {
+  const Duration tick = std::max<Duration>(timeout / 16, 10ms);
+  if (tick >= tick_) return;
+  tick_ = tick;
+  wake_keeper();
 }
 
 void Client::send(Outgoing message) {
   link_.send(std::move(message));
   if (link_.has_backlog()) wake_keeper();
-}
-
-// In the order in which they were started.
-std::vector<Operation*> Client::unfinished() {
-  std::vector<Operation*> operations;
-  for (Operation& operation : operations_) {
-    if (operation.is_active && !slot_of(operation).is_concluded()) operations.push_back(&operation);
-  }
-  std::stable_sort(operations.begin(), operations.end(),
-                   [](const Operation* a, const Operation* b) { return a->started < b->started; });
-  return operations;
 }
 
 }  // namespace weft::clients

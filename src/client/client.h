@@ -11,18 +11,20 @@
 #include <thread>
 
 #include "client/at_exit.h"
+#include "client/call_engine.h"
 #include "client/named_types.h"
-#include "client/operation.h"
+#include "client/notifier.h"
 #include "client/source_reader.h"
+#include "client/spinner.h"
 
 namespace weft::clients {
 
 // An application's connection to its host's daemon, which outlasts the daemon's restarts.
 //
-// Callers talk to the daemon themselves and sleep on their slots, so an operation crosses no thread
-// of ours. The one thread, the watchdog (watchdog.cc), only watches the daemon's health and
-// reconnects.
-class Client {
+// Callers talk to the daemon themselves, and finish the calls that they wait for, so those cross no
+// thread of ours. The progress thread (progress.cc) drives the calls for which nobody waits. The
+// watchdog (watchdog.cc) watches the daemon's health and reconnects.
+class Client final : private CallEngine::Driver {
  public:
   static Result<std::unique_ptr<Client>> connect(const std::filesystem::path& socket);
   ~Client();
@@ -58,7 +60,9 @@ class Client {
   void abort(Membership& membership, const Error& error);
   void leave(Membership& membership);
 
-  Result<Operation*> start(const std::shared_ptr<Membership>& membership, const Call& call);
+  Result<Operation*> start(const std::shared_ptr<Membership>& membership, Call call);
+  void hold_timeout(Operation& call, bool is_held);
+  void notify(Operation& call, std::function<void(const Status&)> tell);
 
   // Reads the whole file first, and gives up if `go_on`, which it asks now and then, says no.
   Result<Operation*> send_file(const FileOrder& order, const std::string& path,
@@ -82,9 +86,10 @@ class Client {
 
   // Returns whether the operation has ended. Then release() gives its outcome.
   bool wait(Operation& operation, Instant deadline);
+  bool peek(const Operation& operation);
   enum class Outcome { kSeen, kUnseen };  // By the application.
   Status release(Operation& operation, Outcome outcome = Outcome::kSeen);
-  Slot& slot_of(const Operation& operation) const { return arena_.table().slots[operation.slot]; }
+  Slot& slot_of(const Operation& operation) const { return requests_.slot_of(operation); }
 
  private:
   Client(Arena arena, const std::filesystem::path& socket);
@@ -105,26 +110,22 @@ class Client {
   void report_lost_sends_at_exit();
 
   // All of these need the lock.
-  Status arrange(Loan& loan, const Membership& membership, const Call& call);
-  Status open_group(const std::shared_ptr<Membership>& membership, const Call& call);
-  void release_roll_calls();
-  Result<Operation*> submit(const std::shared_ptr<Membership>& membership, const Call& call,
-                            Loan& loan, Status status);
-  Status check_room_for(size_t requests) const;
-  Result<Operation*> take_slot(Duration timeout);
-  void free_slot(Operation& operation);
-  void launch(Operation& operation, Outgoing message);
-  void send(Outgoing message);
-  bool take_back(Operation& operation, const Error& error);
-  Status outcome_of(const Operation& operation) const;
-  void settle(const Operation& operation);
+  Result<Operation*> take_slot(Requests::Kind kind, Duration timeout,
+                               std::shared_ptr<Membership> membership = nullptr);
+  void launch(Operation& operation, Outgoing message) override;
+  void send(Outgoing message) override;
+  void watch_more_often(Duration timeout);
   void fail(Membership& membership, const Error& error);
-  void fail_unfinished(const Membership& membership, const Error& error);
-  void abort_for_leaving(Membership& membership);
+  void abort_if_unfinished(Membership& membership);
   void depart(Membership& membership);
-  void release_if_unused(Membership& membership);
-  void record_success(const Operation& operation);
-  std::vector<Operation*> unfinished();
+  void forget(Membership& membership);
+
+  // Driving calls.
+  void abort_for(Operation& call, std::string_view what_failed, const Error& cause) override;
+  void tell(std::list<Notification>& notifications) override;
+  bool make_copy(Operation* only, std::unique_lock<std::mutex>& lock);
+  bool has_ended(const Operation& operation) const;
+  void run_progress();
 
   // The watchdog.
   Status meet_daemon();
@@ -132,6 +133,8 @@ class Client {
   void wake_keeper();
   void tend_link(Instant now);
   void reintroduce();
+  void repeat_announcements();
+  Duration shortest_timeout_at(const Operation& operation) const;
   void watch_silence(Instant now);
   void give_up(const Error& error, bool daemon_may_wake);
   void drain_backlog();
@@ -157,10 +160,13 @@ class Client {
   std::string job_;
   NamedTypes types_;
 
-  std::deque<Operation> operations_;  // By slot. Never shrinks, so a stale request can be told.
-  std::vector<uint32_t> free_slots_;
-  Instant last_started_{};
-  std::vector<Operation*> roll_calls_;
+  Requests requests_{this, arena_};
+  CallEngine calls_{arena_, requests_, welcome_, *this};
+  Spinner spinner_;
+  std::unique_ptr<Notifier> notifier_;  // Made for the first who asks.
+  bool is_closing_ = false;
+  std::thread progress_;
+
   MemberNumber members_made_ = 0;
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;
 

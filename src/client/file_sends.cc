@@ -115,7 +115,8 @@ std::optional<uint64_t> Client::await_reading(const SendCall& send) {
 
 Result<Operation*> Client::order_file(FileOrder order, std::string_view name, Source source) {
   const std::lock_guard lock(mutex_);
-  const Result<Operation*> taken = take_slot(std::chrono::milliseconds(order.timeout_ms));
+  const Result<Operation*> taken =
+      take_slot(Requests::Kind::kFile, std::chrono::milliseconds(order.timeout_ms));
   if (!taken) return taken;
   order.slot = (*taken)->slot;
   slot_of(**taken).set_source(source.stamp);
@@ -123,7 +124,8 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, So
       found != keys_of_hosts_found_.end()) {
     slot_of(**taken).set_receiver_key(found->second);
   }
-  for (Operation& each : operations_) each.is_overridden |= overrides(order, name, each);
+  for (Operation* each : requests_.with_slots())
+    each->is_overridden |= overrides(order, name, *each);
   if (source.file != nullptr) {
     slot_of(**taken).found = kPlaceWanted;
     arena_.table().sends[order.slot].offset_in_log = 0;
@@ -150,7 +152,7 @@ bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
 // Gives again the orders for which the daemon now has places.
 void Client::claim_places() {
   awaits_places_ = false;
-  for (const Operation* operation : unfinished()) {
+  for (const Operation* operation : requests_.unfinished()) {
     if (!operation->sends_file()) continue;
     std::atomic<int32_t>& place = slot_of(*operation).found;
     awaits_places_ |= place != kPlaceTaken;
@@ -165,7 +167,7 @@ bool Client::hand_over_files() {
   const bool may_bequeath = is_about_to_give_up(clock_now());
   const std::set<const Descriptor*> unsent = link_.attachments_in_backlog();
   bool is_done = true;
-  for (Operation* operation : unfinished()) {
+  for (Operation* operation : requests_.unfinished()) {
     if (!operation->sends_file()) continue;
     const bool is_needed = unsent.contains(operation->message.attachment.get()) ||
                            needs_this_client(*operation, may_bequeath);
@@ -189,7 +191,7 @@ bool Client::await_delivery_of_files(Instant deadline) {
 
 std::optional<Error> Client::failure_of_send(const Operation& operation) const {
   if (!operation.sends_file() || !slot_of(operation).is_concluded()) return std::nullopt;
-  const Status outcome = outcome_of(operation);
+  const Status outcome = requests_.outcome_of(operation);
   if (outcome) return std::nullopt;
   if (operation.is_overridden && outcome.error().code == ErrorCode::kAborted) return std::nullopt;
   return Error{outcome.error().code, fmt::format("the send of {} has failed: {}",
@@ -215,7 +217,8 @@ void Client::discard(Operation& operation) {
 // printed are printed once, and the daemon still records them, since nobody may read that.
 std::vector<Error> Client::take_failures_of_sends(Outcome outcome) {
   std::vector<Error> failures = std::exchange(discarded_failures_, {});
-  for (Operation& operation : operations_) {
+  for (Operation* each : requests_.with_slots()) {
+    Operation& operation = *each;
     if (!slot_of(operation).is_concluded()) continue;
     const std::optional<Error> failure = failure_of_send(operation);
     if (outcome == Outcome::kSeen || !failure) note_failure_seen(operation);
@@ -251,7 +254,7 @@ void Client::report_lost_sends_at_exit() {
   }
   report_lost_sends();
   const std::set<const Descriptor*> unsent = link_.attachments_in_backlog();
-  for (const Operation* operation : unfinished()) {
+  for (const Operation* operation : requests_.unfinished()) {
     if (!operation->sends_file()) continue;
     const int32_t place = slot_of(*operation).found;
     const bool is_given = link_.is_up() && !link_.is_hung_up() && place != kPlaceAwaited &&

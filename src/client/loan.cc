@@ -83,6 +83,10 @@ void Loan::add_buffers_to(Arena::InUse& in_use) const {
   if (output_.is_in_place) in_use.outputs.push_back(output_.extent);
 }
 
+Status Loan::probe_input() const {
+  return input_.buffers.have_readable_ends() ? Status() : unusable("input", input_.buffers);
+}
+
 Status Loan::stage_input(const Arena& arena) const {
   if (!input_.is_borrowed || input_.buffers.read(0, arena.bytes_of(input_.extent))) return {};
   return unusable("input", input_.buffers);

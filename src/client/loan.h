@@ -22,6 +22,14 @@ class Loan {
   // For an operation that is taken back from a daemon which may yet wake and use them.
   void add_buffers_to(Arena::InUse& in_use) const;
 
+  // For an input that will be copied later. Fails if either end of a buffer cannot be read.
+  Status probe_input() const;
+
+  uint64_t bytes_to_stage() const { return input_.is_borrowed ? input_.extent.bytes : 0; }
+  uint64_t bytes_to_deliver() const {
+    return output_.is_borrowed && !output_.buffers.empty() ? output_.extent.bytes : 0;
+  }
+
   // The copies, which need no lock.
   Status stage_input(const Arena& arena) const;
   Status deliver_output(const Arena& arena) const;

@@ -28,10 +28,13 @@ struct Membership {
   // Under the client's lock.
   Duration timeout{};
   bool is_admitted = false;
+  bool has_left = false;
+  size_t requests = 0;                              // That have not been released.
   std::map<Sequence, uint64_t> operations_started;  // By the first sequence of each space.
   Weight weight = kDefaultWeight;
   Successes succeeded;
   std::optional<Error> failure;
+  uint64_t first_failed_collective = UINT64_MAX;
   // By the hash of their ranks. The greatest stands for all that follow it.
   std::map<uint64_t, std::set<uint64_t>> unused_subset_numbers;
 };

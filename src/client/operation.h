@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -12,21 +14,50 @@ namespace weft::clients {
 
 class Client;
 
-// A request that the application has not released: a join, a collective, a send or a file.
+// A function of the application's, and the outcome that it is to be told.
+struct Notification {
+  std::function<void(const Status&)> tell;
+  Status outcome;
+};
+
+// A request that the application has not released: a call, which is a collective or a message, or
+// else a join, a question or a file. Only a call has any stage but kSubmitted.
 struct Operation {
+  enum class Stage {
+    kWaiting,     // For its turn. It has no slot.
+    kStaging,     // Its input is to be copied.
+    kSubmitted,   // The daemon has it, or the next one will.
+    kDelivering,  // It has succeeded, and its output is to be copied.
+    kEnded,       // It has its outcome, and no slot or loan any more.
+  };
+
   Client* client = nullptr;
-  uint32_t slot = 0;
   bool is_active = false;
+  Stage stage = Stage::kWaiting;
+  uint32_t slot = kNoSlot;
 
   Outgoing message;  // Kept, to be sent again to a restarted daemon.
-  Instant started;
+  Instant started;   // When it took its slot.
   Duration timeout{};
 
   std::shared_ptr<Membership> membership;  // None for a file or a question.
-  std::optional<Sequence> sequence;        // None for a join.
-  Loan loan;
+  std::optional<Error> taken_back;         // Why the library, and not the daemon, has ended it.
 
-  std::optional<Error> taken_back;  // Why the library, and not the daemon, has ended it.
+  // For a call.
+  std::optional<Sequence> sequence;
+  Call call;
+  uint64_t number = 0;  // As in Submit.
+  uint64_t place = 0;   // Among all the client's calls, while it is in a queue.
+  Weight weight = kDefaultWeight;
+  std::vector<Incarnation> answer;  // The input of a roll call.
+  Loan loan;
+  enum class Room { kUnsought, kRefused, kLent } room = Room::kUnsought;
+  bool is_held = false;
+  bool is_being_copied = false;
+  bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.
+  int waiters = 0;
+  std::list<Notification> notifications;
+  Status outcome;
 
   // For a send of a file.
   bool is_left_to_daemon = false;  // The application was told that it needs us no more.

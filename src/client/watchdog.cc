@@ -31,12 +31,20 @@ void await(std::span<pollfd> descriptors, Duration at_most) {
   ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
 }
 
-// The allocator gives a thread its heap at its first request. The watchdog's could otherwise come
-// when the process may have no more memory, and it has no caller to whom it could report that.
-void take_heap_for_this_thread() {
+// The allocator gives a thread its heap at its first request. That could otherwise come when the
+// process may have no more memory, and the thread has no caller to whom it could report that.
+template <typename Work>
+std::thread start_with_heap(Work work) {
   constexpr size_t kBytes = 64 << 10;
-  void* volatile block = std::malloc(kBytes);
-  std::free(block);
+  const auto has_heap = std::make_shared<std::promise<void>>();
+  std::thread thread = start_without_signals([work, has_heap] {
+    void* volatile block = std::malloc(kBytes);
+    std::free(block);
+    has_heap->set_value();
+    work();
+  });
+  has_heap->get_future().wait();
+  return thread;
 }
 
 std::string remedy(const DaemonLink& silent) {
@@ -56,13 +64,8 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& soc
   std::unique_ptr<Client> client(new Client(std::move(*arena), std::filesystem::absolute(socket)));
   if (!client->doorbell_.is_open()) return system_error("cannot make an eventfd");
   if (Status met = client->meet_daemon(); !met) return met.error();
-  const auto has_heap = std::make_shared<std::promise<void>>();
-  client->watchdog_ = start_without_signals([self = client.get(), has_heap] {
-    take_heap_for_this_thread();
-    has_heap->set_value();
-    self->run_watchdog();
-  });
-  has_heap->get_future().wait();
+  client->watchdog_ = start_with_heap([self = client.get()] { self->run_watchdog(); });
+  client->progress_ = start_with_heap([self = client.get()] { self->run_progress(); });
   return client;
 }
 
@@ -73,12 +76,17 @@ Client::Client(Arena arena, const std::filesystem::path& socket)
 
 Client::~Client() {
   std::unique_lock lock(mutex_);
+  is_closing_ = is_exiting_ = true;
   while (!memberships_.empty()) depart(*memberships_.begin()->second);
-  // No peer must hear that these have arrived. Files are left, since they go on without us.
-  for (Operation* operation : unfinished()) {
-    if (operation->sequence) slot_of(*operation).take_back();
-  }
   lock.unlock();
+  arena_.table().doorbell.wake_all();
+  if (progress_.joinable()) progress_.join();
+  lock.lock();
+  // Files are left, since they go on without us.
+  calls_.abandon({ErrorCode::kAborted, "the client has disconnected"});
+  lock.unlock();
+  arena_.table().doorbell.wake_all();
+  notifier_.reset();
   await_delivery_of_files(kNever);
   lock.lock();
   is_stopping_ = true;
@@ -93,9 +101,7 @@ Client::~Client() {
 void Client::prepare_exit() {
   std::unique_lock lock(mutex_);
   is_exiting_ = true;
-  for (const Operation* operation : unfinished()) {
-    if (operation->sequence) abort_for_leaving(*operation->membership);
-  }
+  for (const auto& [number, membership] : memberships_) abort_if_unfinished(*membership);
   const Instant deadline = clock_now() + kLongestParting;
   while (!link_.in_backlog(MessageKind::kAbort).empty() && clock_now() < deadline) {
     lock.unlock();
@@ -129,9 +135,10 @@ Status Client::meet_daemon() {
 
 // The first operation whose timeout a frozen daemon outlasts makes the watchdog take back all.
 bool Client::is_about_to_give_up(Instant now) {
-  return silent_since_ && std::ranges::any_of(unfinished(), [&](const Operation* operation) {
+  return silent_since_ &&
+         std::ranges::any_of(requests_.unfinished(), [&](const Operation* operation) {
            const Duration silence = now - std::max(*silent_since_, operation->started);
-           return silence >= std::max(operation->timeout, kShortestFreeze) * 3 / 4;
+           return silence >= std::max(shortest_timeout_at(*operation), kShortestFreeze) * 3 / 4;
          });
 }
 
@@ -185,6 +192,7 @@ void Client::run_watchdog() {
     lock.lock();
     const Instant now = clock_now();
     tend_link(now);
+    repeat_announcements();
     if (!broken_) watch_silence(now);
     if (awaits_places_) claim_places();
   }
@@ -202,14 +210,12 @@ void Client::tend_link(Instant now) {
     retry_delay_ = kFirstRetryDelay;
     // A daemon that dies before it has read what we repeat to it can time nothing out.
     silent_since_ = lost_at_ = lost_at_.value_or(now);
-    for (Operation& operation : operations_) {
-      if (!operation.is_active) continue;
-      // The daemon may have died between storing an outcome and waking its waiter, or before it
-      // acted on an abort.
-      slot_of(operation).wake();
-      Membership* const membership = operation.membership.get();
-      if (membership && membership->failure) take_back(operation, *membership->failure);
+    // The daemon may have died before it acted on an abort.
+    for (Operation* operation : requests_.unfinished()) {
+      const Membership* const membership = operation->membership.get();
+      if (membership && membership->failure) requests_.take_back(*operation, *membership->failure);
     }
+    arena_.table().doorbell.wake_all();
   } else if (!*welcome) {
     link_.flush();
   } else if ((*welcome)->host == host() && (*welcome)->shape_of_plane() == shape()) {
@@ -228,13 +234,12 @@ void Client::tend_link(Instant now) {
 void Client::reintroduce() {
   if (!job_.empty()) link_.send({encode(NameJob{}, job_)});
   std::vector<Operation*> succeeded_unheard;
-  for (Operation& operation : operations_) {
-    if (!operation.is_active) continue;
-    if (slot_of(operation).is_concluded()) {
-      settle(operation);
-    } else if (slot_of(operation).is_claimed()) {
-      record_success(operation);
-      succeeded_unheard.push_back(&operation);
+  for (Operation* operation : requests_.with_slots()) {
+    if (slot_of(*operation).is_concluded()) {
+      requests_.settle(*operation);
+    } else if (slot_of(*operation).is_claimed()) {
+      requests_.record_success(*operation);
+      succeeded_unheard.push_back(operation);
     }
   }
   for (const auto& [number, error] : arena_.failure_notes().read()) {
@@ -270,8 +275,8 @@ void Client::reintroduce() {
   }
 
   // Only now that the daemon has been told: this rank may be the only one here that knows.
-  for (Operation* operation : succeeded_unheard) slot_of(*operation).conclude({});
-  for (Operation* operation : unfinished()) {
+  for (Operation* operation : succeeded_unheard) arena_.table().conclude(operation->slot, {});
+  for (Operation* operation : requests_.unfinished()) {
     if (operation->sends_file()) {
       slot_of(*operation).found = kPlaceWanted;
       operation->is_left_to_daemon = false;
@@ -284,6 +289,22 @@ void Client::reintroduce() {
   link_.send({encode(Ping{})});
 }
 
+// The daemon may die or freeze between storing an outcome and waking whoever waits for it.
+void Client::repeat_announcements() {
+  bool has_any = false;
+  for (const Operation* operation : requests_.with_slots()) {
+    has_any = true;
+    if (slot_of(*operation).is_concluded()) arena_.table().announce(operation->slot);
+  }
+  if (has_any) arena_.table().doorbell.wake_all();
+}
+
+// Its own, or that of a call which waits behind it.
+Duration Client::shortest_timeout_at(const Operation& operation) const {
+  const Duration behind = slot_of(operation).timeout_behind_ms.load() * 1ms;
+  return behind > 0s ? std::min(behind, operation.timeout) : operation.timeout;
+}
+
 // Operations are timed out by the daemon, so this must catch a daemon that no longer answers.
 void Client::watch_silence(Instant now) {
   const uint64_t heartbeat = arena_.table().heartbeat;
@@ -294,7 +315,7 @@ void Client::watch_silence(Instant now) {
   // A daemon that reads is not frozen. `lost_at_` stays, since it may die before it has read all.
   const uint64_t read = arena_.table().messages_read;
   if (std::exchange(messages_read_, read) != read && link_.is_up()) silent_since_.reset();
-  const std::vector<Operation*> waiting = unfinished();
+  const std::vector<Operation*> waiting = requests_.unfinished();
   if (waiting.empty()) return;
   if (!silent_since_) {
     link_.send({encode(Ping{})});
@@ -304,7 +325,7 @@ void Client::watch_silence(Instant now) {
   for (Operation* operation : waiting) {
     const Instant unanswered_since = std::max(*silent_since_, operation->started);
     const Duration silence = now - unanswered_since;
-    if (silence < operation->timeout || slot_of(*operation).is_concluded()) continue;
+    if (silence < shortest_timeout_at(*operation) || slot_of(*operation).is_concluded()) continue;
     if (link_.is_up() && silence < kShortestFreeze) continue;
     // A send that was left to the daemon times out only for somebody who still waits for it.
     const bool is_awaited = operation->awaited_until >= unanswered_since + operation->timeout;
@@ -320,7 +341,7 @@ void Client::watch_silence(Instant now) {
     if (operation->membership != nullptr) {
       fail(*operation->membership, error);
     } else {
-      take_back(*operation, error);
+      requests_.take_back(*operation, error);
     }
   }
 }
@@ -334,14 +355,17 @@ void Client::give_up(const Error& error, bool daemon_may_wake) {
   broken_ = error;
   Arena::InUse in_use;
   const Instant now = clock_now();
-  for (Operation* operation : unfinished()) {
+  for (Operation* operation : requests_.unfinished()) {
     if (daemon_may_wake && operation->is_left_to_daemon && operation->awaited_until < now) continue;
-    if (take_back(*operation, error)) operation->loan.add_buffers_to(in_use);
+    if (requests_.take_back(*operation, error)) operation->loan.add_buffers_to(in_use);
   }
   arena_.withdraw(in_use);
   link_.close_for_good();
-  // The daemon may be frozen between storing an outcome and waking its waiter.
-  for (const Operation& operation : operations_) slot_of(operation).wake();
+  for (const auto& [number, membership] : memberships_) {
+    if (!membership->failure) membership->failure = error;
+    calls_.drop_waiting(*membership);
+  }
+  repeat_announcements();
 }
 
 }  // namespace weft::clients

@@ -67,8 +67,8 @@ std::optional<std::span<std::byte>> ClientMemory::find(Extent extent) const {
 }
 
 std::optional<Reply> Reply::open(std::shared_ptr<Account> account, uint32_t slot) {
-  if (slot >= kSlots || account->requests >= kSlots) return std::nullopt;
-  ++account->requests;
+  if (slot >= kSlots || account->free_slots_like(slot) == 0) return std::nullopt;
+  --account->free_slots_like(slot);
   --account->budget->requests;
   return Reply(std::move(account), slot);
 }

@@ -67,8 +67,13 @@ struct Account {
   std::shared_ptr<ClientMemory> memory;
   UserId user = kOperator;
   std::shared_ptr<Budget> budget;
-  uint32_t requests = 0;
+  uint32_t free_file_slots = kFileSlots;
+  uint32_t free_other_slots = kSlots - kFileSlots;
   bool has_just_bequeathed = false;  // Its last message left the daemon a descriptor to keep.
+
+  uint32_t& free_slots_like(uint32_t slot) {
+    return slot < kFileSlots ? free_file_slots : free_other_slots;
+  }
 };
 
 // The means to answer one request: its slot in the client's memory.
@@ -80,12 +85,15 @@ class Reply {
   Reply(Reply&&) = default;
   ~Reply() {
     if (account_ == nullptr) return;
-    --account_->requests;
+    ++account_->free_slots_like(slot_);
     ++account_->budget->requests;
   }
 
   Account& account() const { return *account_; }
   Slot& slot() const { return account_->memory->table().slots[slot_]; }
+  void conclude(const Status& status) const { account_->memory->table().conclude(slot_, status); }
+
+  // Only for one of the slots of files.
   SendNotes& send_notes() const { return account_->memory->table().sends[slot_]; }
 
  private:

@@ -51,6 +51,7 @@ enum class MessageKind : uint32_t {
   kFindHost,
   kOfferSend,
   kFindFileFailure,
+  kReviewTimeouts,
   kWelcome = kHello - 1,
 };
 
@@ -159,6 +160,12 @@ struct Submit {
                     call.root, call.peer, self.input, self.output, self.workspace, self.peers,
                     self.incarnation, self.weight, self.counts, self.factor);
   }
+};
+
+// Slot::timeout_behind_ms has changed for some of this member's operations.
+struct ReviewTimeouts {
+  MessageKind kind = MessageKind::kReviewTimeouts;
+  MemberNumber member = 0;
 };
 
 // Tail: the error's message.

@@ -1,14 +1,7 @@
 #include "client_protocol/slot.h"
 
-#include <linux/futex.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <climits>
 #include <cstring>
-
-#include "io/clock.h"
 
 namespace weft::clients {
 
@@ -18,6 +11,7 @@ void Slot::clear() {
   progress_owner_ = 0;
   receiver_key_ = 0;
   hold_ = 0;
+  timeout_behind_ms = 0;
   found = -1;
   state_ = kPending;
 }
@@ -68,25 +62,12 @@ void Slot::conclude(const Status& status) {
     outcome = kFirstError + static_cast<uint32_t>(status.error().code);
   }
   if (!change(kPending, outcome)) change(kClaimed, kSuccess);
-  wake();
 }
 
 bool Slot::take_back() {
   const bool has_won = change(kPending, kTakenBack);
   if (!has_won) change(kClaimed, kSuccess);
-  wake();
   return has_won;
-}
-
-// std::atomic::wait would not do: it neither crosses processes nor takes a timeout.
-void Slot::wake() {
-  syscall(SYS_futex, &state_, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
-}
-
-void Slot::sleep(Duration at_most) {
-  const timespec timeout = to_timespec(at_most);
-  const uint32_t state = state_;
-  if (!is_final(state)) syscall(SYS_futex, &state_, FUTEX_WAIT, state, &timeout, nullptr, 0);
 }
 
 Status Slot::outcome() const {
@@ -94,6 +75,16 @@ Status Slot::outcome() const {
   if (outcome == kSuccess) return {};
   return Error{static_cast<ErrorCode>(outcome - kFirstError),
                std::string(message_.data(), strnlen(message_.data(), message_.size()))};
+}
+
+void SlotTable::announce(uint32_t slot) {
+  announced[slot / 64] |= uint64_t{1} << slot % 64;
+  doorbell.ring(Doorbell::conclusion_of(slot) | Doorbell::kAnyConclusion);
+}
+
+void SlotTable::conclude(uint32_t slot, const Status& status) {
+  slots[slot].conclude(status);
+  announce(slot);
 }
 
 std::string SendNotes::turn() const {

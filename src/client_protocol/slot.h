@@ -2,11 +2,13 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "client_protocol/doorbell.h"
 #include "core/base/digest.h"
 #include "core/base/last_progress.h"
 #include "core/base/result.h"
@@ -33,6 +35,10 @@ struct SourceStamp {
   Digest digest;
 };
 
+// A stalled operation asks after its peer several times in each timeout. With a short one that
+// never ran out, it would fill the control class.
+inline constexpr Duration kShortestTimeoutToHold = 1s;
+
 // Where the daemon reports on one request. It lies in the client's memory, so it outlives the
 // daemon, and the daemon believes nothing in it that could harm anyone but that client's group.
 //
@@ -53,8 +59,8 @@ class Slot {
   // just then, the host's other ranks must be able to tell without it.
   bool claim_success();
 
-  // Stores the outcome, unless it is decided already, and wakes whoever waits. A claimed success
-  // stands, whatever `status` is.
+  // Stores the outcome, unless it is decided already. A claimed success stands, whatever `status`
+  // is. Nobody hears of it before SlotTable::announce().
   void conclude(const Status& status);
 
   // By the library, when it gives up on its daemon. False if it has lost, and the request then has
@@ -67,10 +73,6 @@ class Slot {
 
   // Once it is concluded, and was not taken back.
   Status outcome() const;
-
-  // May return early.
-  void sleep(Duration at_most);
-  void wake();
 
   // How many plans the operation has had. While it is zero, the workspace holds nothing of worth.
   std::atomic<uint64_t> plans;
@@ -92,6 +94,10 @@ class Slot {
   // runs from the beginning.
   void hold_timeout() { hold_ = kHeld; }
   void let_timeout_run();
+
+  // By the library: the shortest timeout of the calls that wait there behind this one, if it is
+  // shorter than this one's. Otherwise 0.
+  std::atomic<uint32_t> timeout_behind_ms;
 
   // By the daemon. take_end_of_hold() is true once after each hold.
   bool is_timeout_held() const { return hold_ == kHeld; }
@@ -130,8 +136,8 @@ class Slot {
   static bool is_final(uint32_t state) { return state != kPending && state != kClaimed; }
   bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }
 
-  std::atomic<uint32_t> state_;    // A futex.
-  std::array<char, 912> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::atomic<uint32_t> state_;
+  std::array<char, 904> message_;  // Only the daemon writes it, since it may do so before it loses.
   std::atomic<uint32_t> hold_;
 
   SourceStamp source_;
@@ -170,12 +176,32 @@ class SendNotes {
   std::array<char, kTurnBytes> turn_;
 };
 
-inline constexpr uint32_t kSlots = 1024;
+// The first slots are for requests about files. The others are enough for a send to each of 16,384
+// ranks and a receive from each. Only those that are used take memory.
+inline constexpr uint32_t kFileSlots = 1024;
+inline constexpr uint32_t kSlots = 34 * 1024;
 
 // The start of a client's shared memory. All zeros at first.
 struct SlotTable {
+  static constexpr size_t kSlotsOffset = 152 << 10;
+
+  // Tells the client's threads that a slot has been concluded. Harmless to repeat.
+  void announce(uint32_t slot);
+  void conclude(uint32_t slot, const Status& status);  // And announces it.
+
+  // By the library. Visits the slots below `end` that were announced since it last did, but for
+  // those of files. If `visit` throws, some are not visited until they are announced again.
+  template <typename Visit>
+  void take_announced(uint32_t end, Visit visit) {
+    for (uint32_t first = kFileSlots; first < end; first += 64) {
+      std::atomic<uint64_t>& word = announced[first / 64];
+      for (uint64_t bits = word != 0 ? word.exchange(0) : 0; bits != 0; bits &= bits - 1) {
+        visit(first + std::countr_zero(bits));
+      }
+    }
+  }
+
   std::atomic<uint64_t> heartbeat;
-  std::array<Slot, kSlots> slots;
   std::array<char, 64> host_name;  // For messages. The daemon writes it before its welcome.
   Duration round_trip;             // Likewise. For the ids that the client draws: see group_key.h.
   // By the daemon, as 1, before its welcome to a tenant: see HoleFiller.
@@ -189,8 +215,13 @@ struct SlotTable {
   // many they are. Its ranks have left once those are heard.
   std::atomic<uint64_t> unsent_aborts_offset;
   std::atomic<uint64_t> unsent_aborts;
-  std::array<SendNotes, kSlots> sends;
+
+  alignas(64) Doorbell doorbell;
+  std::array<std::atomic<uint64_t>, kSlots / 64> announced;  // A bit for each slot.
+  std::array<SendNotes, kFileSlots> sends;
+  alignas(4096) std::array<Slot, kSlots> slots;
 };
+static_assert(sizeof(SlotTable) == SlotTable::kSlotsOffset + kSlots * sizeof(Slot));
 
 // Each is the message with its reason, cut or filled with zeros to this size.
 inline constexpr size_t kUnsentAbortBytes = 528;

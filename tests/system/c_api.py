@@ -37,6 +37,7 @@ class Library:
     def __init__(self, path):
         self.raw = load(path)
         self.clients = []
+        self.in_use = {}  # By request: the arrays that the library may yet read or write.
 
     def call(self, name, *arguments):
         status = getattr(self.raw, "weft_" + name)(*map(as_argument, arguments))
@@ -120,6 +121,7 @@ class Request:
         self.library = library
         self.arguments = arguments  # Keeps the arrays alive.
         self.handle = library.make(name, *arguments)
+        library.in_use[self.handle.value] = arguments
 
     def wait(self, seconds=-1.0):
         return self.library.call("wait", self.handle, seconds)

@@ -12,7 +12,7 @@ FINISH_ALONE = 0
 WELCOME, HELLO, REFUSAL, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
     0x77656674 - 1, 0x77656674 + 10)
 VERSION = 5
-NO_SLOT = 0xffffffff
+SLOTS, NO_SLOT = 34 * 1024, 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
 PENDING, SUCCEEDED, TIMED_OUT, CLAIMED = 0, 1, 5, 0x100
@@ -36,10 +36,10 @@ class Memory:
 
     @staticmethod
     def _slot(slot):
-        return 8 + 1024 * slot
+        return (152 << 10) + 1024 * slot
 
     def outcome(self, slot):
-        state = struct.unpack_from("I", self.bytes, self._slot(slot) + 40)[0]
+        state = struct.unpack_from("I", self.bytes, self._slot(slot) + 48)[0]
         return PENDING if state == CLAIMED else state
 
     def has_started(self, slot):
@@ -47,7 +47,7 @@ class Memory:
         return struct.unpack_from("Q", self.bytes, self._slot(slot) + 8)[0] != 0
 
     def awaits_place(self, slot: int) -> bool:
-        return struct.unpack_from("i", self.bytes, self._slot(slot) + 16)[0] == AWAITS_PLACE
+        return struct.unpack_from("i", self.bytes, self._slot(slot) + 20)[0] == AWAITS_PLACE
 
     def describe_source(self, slot: int, content: bytes) -> None:
         """As the library does before it orders a send, but for the version."""
@@ -56,13 +56,13 @@ class Memory:
 
     def bequeath(self, slot):
         """As the library marks a send of a file that it leaves to a frozen daemon."""
-        struct.pack_into("i", self.bytes, self._slot(slot) + 16, BEQUEATHED)
+        struct.pack_into("i", self.bytes, self._slot(slot) + 20, BEQUEATHED)
 
     def message(self, slot):
-        return self.bytes[self._slot(slot) + 44:self._slot(slot + 1)].split(b"\0")[0].decode()
+        return self.bytes[self._slot(slot) + 52:self._slot(slot + 1)].split(b"\0")[0].decode()
 
     def conclude(self, slot, outcome=SUCCEEDED):
-        struct.pack_into("I", self.bytes, self._slot(slot) + 40, outcome)
+        struct.pack_into("I", self.bytes, self._slot(slot) + 48, outcome)
 
     def mark_succeeded(self, slot):
         self.conclude(slot, CLAIMED)

@@ -154,12 +154,11 @@ def test_the_bench_takes_a_type(fabric: Fabric) -> None:
     assert (row["count"], row["in_place"]["wrong"], row["out_of_place"]["wrong"]) == (32768, 0, 0)
 
 
-def test_a_peek_copies_nothing_and_keeps_the_request(fabric, library):
+def test_a_peek_tells_that_the_output_is_in_place_and_keeps_the_request(fabric, library):
     sender, receiver = library.form(fabric, [0, 2])
     received = np.zeros(8)
     request = receiver.receive(received, 0)
     assert library.call("peek", request.handle) == PENDING
     sender.send(np.ones(8), 1).wait()
     wait_for(lambda: library.call("peek", request.handle) == OK)
-    assert not received.any()
-    assert request.wait() == OK and received.all()
+    assert received.all() and request.wait() == OK

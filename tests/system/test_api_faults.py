@@ -149,7 +149,7 @@ def test_a_rank_that_was_not_told_needs_nobody_else(library, tmp_path):
         memory.mark_succeeded(struct.unpack_from("II", next_of(connection, protocol.SUBMIT))[1])
         connection.close()
         connection, memory = greet()
-        assert struct.unpack("I4x16x8xQQ", next_of(connection, protocol.RECALL))[1:] == (0, 0)
+        assert struct.unpack("I4x16x8x4Q", next_of(connection, protocol.RECALL))[1:] == (0, 0, 0, 0)
         assert outcome.result(PATIENCE) == OK
 
 
@@ -185,7 +185,7 @@ def test_a_frozen_daemon_never_sends_what_was_written_after_the_error(fabric, li
     with open(f"/proc/{daemon}/maps") as maps:
         views = [int(line.split("-")[0], 16) for line in maps if "memfd:weft " in line]
     with open(f"/proc/{daemon}/mem", "rb", buffering=0) as memory:
-        seen = b"".join(os.pread(memory.fileno(), 2 << 20, view) for view in views)
+        seen = b"".join(os.pread(memory.fileno(), 36 << 20, view) for view in views)
     assert b"\1" * 1000 in seen and b"\2" * 1000 not in seen
     os.kill(daemon, signal.SIGCONT)
     assert failure_of(receiving.wait).status == PEER_LOST

@@ -1,9 +1,12 @@
 """A wrong call gets an error that says what is wrong, and harms no other job."""
+from pathlib import Path
+
 import numpy as np
 import pytest
 
 from c_api import (ABORTED, AUTO, FLOAT32, INVALID, MISMATCH, PEER_LOST, PENDING, SUM, TIMED_OUT,
-                   UNAVAILABLE, check_sum, failure_of, wait_all)
+                   UNAVAILABLE, Library, check_sum, failure_of, wait_all)
+from fabrics import Fabric
 
 
 def expect(status, words, action):
@@ -56,14 +59,13 @@ def test_wrong_arguments_leave_the_group_usable(fabric, library):
     check_sum(ranks)
 
 
-def test_requests_are_bounded(fabric, library):
-    sender, receiver = library.form(fabric, [0, 2])
-    numbers = np.arange(1024, dtype=np.int32).reshape(-1, 1)
-    requests = [sender.send(number, 1) for number in numbers]
-    expect(INVALID, "1024 requests", sender.barrier)
-    received = np.zeros_like(numbers)
-    wait_all(requests + [receiver.receive(place, 0) for place in received])
-    assert np.array_equal(received, numbers)
+def test_requests_about_files_are_bounded(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+    ranks = library.form(fabric, [0, 2])
+    (source := tmp_path / "source").touch()
+    sends = [ranks[0].client.send_file("one", 2, source, "one") for _ in range(1024)]
+    expect(INVALID, "1024 requests", lambda: ranks[0].client.ask_file("one", 2))
+    check_sum(ranks)
+    wait_all(sends)
 
 
 def test_an_id_forms_one_group(fabric, library):

@@ -17,14 +17,6 @@ HOSTS = [0, 2]
 
 
 @contextmanager
-def no_free_request(fabric, ranks):
-    number = np.zeros(1, np.int32)
-    sends = [ranks[0].send(number, 1) for _ in range(1024)]
-    yield INVALID, LONG
-    wait_all([ranks[1].receive(number.copy(), 0) for _ in sends] + sends)
-
-
-@contextmanager
 def no_daemon(fabric, ranks):
     fabric.run("fault", "kill", "host0")
     wait_for(lambda: fabric.pid("host0") is None)
@@ -43,7 +35,7 @@ def too_many_groups(fabric, ranks):
         other.leave()
 
 
-OBSTACLES = pytest.mark.parametrize("obstacle", [no_free_request, no_daemon, too_many_groups])
+OBSTACLES = pytest.mark.parametrize("obstacle", [no_daemon, too_many_groups])
 
 
 @pytest.mark.sanitized

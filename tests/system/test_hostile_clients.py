@@ -53,7 +53,7 @@ def test_nothing_outside_a_clients_own_memory_is_reached(fabric):
         extents = honest[:field] + [value] + honest[field + 1:]
         assert member(fabric).request(protocol.submit(4, extents=extents), 1) > SUCCEEDED
     client = member(fabric)
-    client.socket.send(protocol.submit(4, slot=1024))
+    client.socket.send(protocol.submit(4, slot=protocol.SLOTS))
     assert client.is_dropped()
 
 

@@ -150,7 +150,7 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
   FileRequest request = request_of(user, order, name, reply);
   const auto offer = offered_.extract(&reply.slot());
   if (!survives_arrival(reply.slot(), request, now)) {
-    return reply.slot().conclude(
+    return reply.conclude(
         Error{ErrorCode::kTimedOut,
               fmt::format("a request about a file made no progress for {:g} s: {}",
                           to_seconds(request.timeout), keeps_restarting(daemon_.self)),
@@ -367,7 +367,7 @@ void FileDispatcher::cancel_unbegun(const FileCompletion& cancellation) {
       return false;
     }
     release_log(order.request, order.reply);
-    order.reply.slot().conclude(
+    order.reply.conclude(
         error_of_cancelled_send(daemon_.self, order.request.name, cancellation.status));
     return true;
   };
@@ -385,7 +385,7 @@ void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
   const bool was_left = is_send && (!request.is_awaited || reply.slot().found == kPlaceBequeathed);
   request.is_late = was_left && reply.send_notes().ordered_at.load() <= now - request.timeout;
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
-    return is_send ? fail_send(request, reply, taken.error(), now) : reply.slot().conclude(taken);
+    return is_send ? fail_send(request, reply, taken.error(), now) : reply.conclude(taken);
   }
   if (request.action != FileAction::kQuery) unseen_failures_.drop(request.id);
   if (is_send) {
@@ -437,7 +437,7 @@ void FileDispatcher::fail_send(const FileRequest& request, const Reply& reply, E
                                Instant now) {
   release_log(request, reply);
   if (request.is_awaited) return tell_of_failure(reply, failure_of(request, std::move(error)));
-  reply.slot().conclude(error);
+  reply.conclude(error);
   if (!reply.slot().is_taken_back()) {
     daemon_.host.files().failures().add(failure_of(request, std::move(error)), now);
   }
@@ -446,17 +446,18 @@ void FileDispatcher::fail_send(const FileRequest& request, const Reply& reply, E
 void FileDispatcher::tell_of_failure(const Reply& reply, const FailedSend& failure) {
   if (reply.slot().is_concluded()) return;
   unseen_failures_.add(reply.account(), reply.send_notes(), failure, clock_now());
-  reply.slot().conclude(failure.error);
+  reply.conclude(failure.error);
 }
 
-void FileDispatcher::find_failure(const User& user, const FileOrder& order, Slot& slot) const {
+void FileDispatcher::find_failure(const User& user, const FileOrder& order,
+                                  const Reply& reply) const {
   const FailedSends& failures = daemon_.host.files().failures();
   const FailedSend* const failure = failures.find(user.transfer_id(order.transfer));
-  slot.found = failure != nullptr ? 1 : 0;
-  if (failure != nullptr) return slot.conclude(failure->error);
-  if (failures.is_loaded()) return slot.conclude({});
-  slot.conclude(Error{ErrorCode::kUnavailable,
-                      fmt::format("{} has yet to read its disk; ask again", daemon_.name())});
+  reply.slot().found = failure != nullptr ? 1 : 0;
+  if (failure != nullptr) return reply.conclude(failure->error);
+  if (failures.is_loaded()) return reply.conclude({});
+  reply.conclude(Error{ErrorCode::kUnavailable,
+                       fmt::format("{} has yet to read its disk; ask again", daemon_.name())});
 }
 
 void FileDispatcher::hand_out_completions() {
@@ -490,7 +491,7 @@ void FileDispatcher::complete(const FileCompletion& completion) {
       waiter->second.failure.error = completion.status.error();
       tell_of_failure(waiter->second.reply, std::move(waiter->second.failure));
     } else {
-      slot.conclude(completion.status);
+      waiter->second.reply.conclude(completion.status);
     }
     waiter = waiters_.erase(waiter);
   }

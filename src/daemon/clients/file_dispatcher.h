@@ -29,7 +29,7 @@ class FileDispatcher {
   void hand_out_completions();
 
   // Answers an order of the kind kFindFileFailure.
-  void find_failure(const User& user, const FileOrder& order, Slot& slot) const;
+  void find_failure(const User& user, const FileOrder& order, const Reply& reply) const;
 
   // Records the failure of a send that was left to an earlier daemon.
   void record_loss(const User& user, const LeftSend& send, Instant now) const;

@@ -72,7 +72,7 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
   if (const auto incarnation = daemon_.host.outcomes().succeeded_for({id_, sequence})) {
     // It succeeded just before the daemon restarted, and this rank had not heard.
     if (part.reply.slot().incarnation == *incarnation) {
-      part.reply.slot().conclude({});
+      part.reply.conclude({});
       resumed_ended_at_[queue_of(sequence)] = now;
       return kNever;
     }
@@ -80,13 +80,13 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
   }
   hear_of_failure(now);
   if (failure_) {
-    part.reply.slot().conclude(*failure_);
+    part.reply.conclude(*failure_);
     return kNever;
   }
 
   const Duration timeout = std::chrono::milliseconds(submit.timeout_ms);
   if (!first_timeout_) first_timeout_ = timeout;
-  has_mixed_timeouts_ |= timeout != *first_timeout_;
+  has_mixed_timeouts_ |= timeout != *first_timeout_ || part.reply.slot().timeout_behind_ms != 0;
 
   Entry& entry = operations_[sequence];
   if (entry.operation == nullptr) {
@@ -119,15 +119,23 @@ void LocalGroup::watch_waiting_calls(Sequence sequence, Instant now) {
   Duration shortest = Duration::max();
   LastProgress so_far;
   LastProgress last;
+  const auto consider = [&](Sequence waiting, Duration timeout, const LastProgress& since) {
+    if (timeout_in_transport(timeout) >= shortest) return;
+    call.sequence = waiting;
+    shortest = timeout_in_transport(timeout);
+    last = since;
+  };
   for (auto entry = operations_.lower_bound(start_of_queue(call).sequence);
        entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
     LocalOperation& operation = *entry->second.operation;
     const bool counts = !operation.is_running() && !operation.puts_off_timeout(now);
     so_far.follow(operation.last_progress());
-    if (!counts || timeout_in_transport(operation.timeout()) >= shortest) continue;
-    call.sequence = entry->first;
-    shortest = timeout_in_transport(operation.timeout());
-    last = so_far;
+    if (counts) consider(entry->first, operation.timeout(), so_far);
+    if (const auto& behind = operation.find_call_behind(now)) {
+      LastProgress since = so_far;
+      since.follow({behind->first_seen_at});
+      consider(end_of_queue(call).sequence, behind->timeout, since);
+    }
   }
   daemon_.host.watch_for_call(call, shortest, last, now);
 }
@@ -142,6 +150,10 @@ Instant LocalGroup::deadline_of_queue(Operations::iterator first, Instant now) {
     if (entry != first && !operation.is_running() && operation.puts_off_timeout(now)) continue;
     so_far.follow(operation.last_progress());
     deadline = std::min(deadline, so_far.counted_from() + operation.timeout());
+    if (const auto& behind = operation.find_call_behind(now)) {
+      const Instant since = std::max(so_far.counted_from(), behind->first_seen_at);
+      deadline = std::min(deadline, since + behind->timeout);
+    }
   }
   return deadline;
 }
@@ -520,6 +532,11 @@ void LocalGroup::record_failure(const Error& error, Instant now) {
     const bool is_running = entry->second.operation->is_running();
     entry = is_running ? std::next(entry) : conclude(entry, *failure_, now);
   }
+}
+
+Instant LocalGroup::review_timeouts(Instant now) {
+  has_mixed_timeouts_ = true;
+  return expire(now);
 }
 
 Instant LocalGroup::expire(Instant now) {

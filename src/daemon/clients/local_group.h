@@ -81,6 +81,8 @@ class LocalGroup {
   // Starts operations whose turn has come, and fails the group if one has waited too long for a
   // local rank, a plan or room. Returns when to ask next.
   Instant expire(Instant now);
+  // The same, when a call with a timeout of its own has begun or ceased to wait in a client.
+  Instant review_timeouts(Instant now);
 
   // If `id`, or the first of its queue, waits for room behind work that advances.
   std::optional<Transport::WaitForRoom> wait_for_room(const OperationId& id, Instant now);

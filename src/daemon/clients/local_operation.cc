@@ -12,10 +12,6 @@ namespace {
 
 constexpr size_t kCacheLine = 64;
 
-// A stalled operation asks after its peer several times in each timeout. With a short one that
-// never ran out, it would fill the control class.
-constexpr Duration kShortestTimeoutToHold = 1s;
-
 int64_t ranges_in(const Schedule& schedule) {
   int64_t ranges = 0;
   for (const Stream& stream : schedule.incoming) {
@@ -57,7 +53,7 @@ Status LocalOperation::add(Part part) {
   if (is_running()) {
     // Other lanes' threads are reading the parts, so this one cannot join them.
     const Error error = no_part_for(role.rank);
-    part.reply.slot().conclude(error);
+    part.reply.conclude(error);
     return error;
   }
   const std::string description = std::exchange(part.description, {});
@@ -125,6 +121,20 @@ bool LocalOperation::puts_off_timeout(Instant now) {
     }
   }
   return is_held;
+}
+
+const std::optional<LocalOperation::CallBehind>& LocalOperation::find_call_behind(Instant now) {
+  Duration shortest = timeout_;
+  for (const Part& part : parts_) {
+    const Duration timeout = part.reply.slot().timeout_behind_ms.load() * 1ms;
+    if (timeout > 0s) shortest = std::min(shortest, timeout);
+  }
+  if (shortest == timeout_) {
+    call_behind_.reset();
+  } else if (!call_behind_ || call_behind_->timeout != shortest) {
+    call_behind_ = {shortest, now};
+  }
+  return call_behind_;
 }
 
 bool LocalOperation::has_run() const {
@@ -391,7 +401,7 @@ Status LocalOperation::claim_success() {
 }
 
 void LocalOperation::conclude(const Status& status) {
-  for (const Part& part : parts_) part.reply.slot().conclude(status);
+  for (const Part& part : parts_) part.reply.conclude(status);
 }
 
 }  // namespace weft::clients

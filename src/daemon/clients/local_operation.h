@@ -118,6 +118,13 @@ class LocalOperation final : public Requesters {
   Duration timeout() const { return timeout_; }  // The shortest of its parts'.
   void limit_timeout(Duration timeout) { timeout_ = std::min(timeout_, timeout); }
 
+  // Of the calls that wait behind it in its ranks' clients, the one with the shortest timeout.
+  struct CallBehind {
+    Duration timeout;
+    Instant first_seen_at;
+  };
+  const std::optional<CallBehind>& find_call_behind(Instant now);
+
  private:
   struct Role {
     int rank = 0;
@@ -148,6 +155,7 @@ class LocalOperation final : public Requesters {
   const Roster& roster_;
   HostId self_;
   Duration timeout_;
+  std::optional<CallBehind> call_behind_;
   Weight weight_;
   std::string description_;
   std::vector<Role> missing_;

@@ -60,6 +60,8 @@ bool Session::handle(Received& received, Instant now) {
       return recall(message, now);
     case MessageKind::kSubmit:
       return submit(message, now);
+    case MessageKind::kReviewTimeouts:
+      return review_timeouts(message, now);
     case MessageKind::kAbort:
       return abort(message, now);
     case MessageKind::kLeave:
@@ -204,7 +206,7 @@ bool Session::join(std::string_view message, Instant now) {
   }
   const std::optional<Reply> reply = Reply::open(account_, join->slot);
   // A client that has given up on a frozen daemon has been told that its id is still unused.
-  if (reply && !reply->slot().is_concluded()) reply->slot().conclude(admit(*join, hosts, now));
+  if (reply && !reply->slot().is_concluded()) reply->conclude(admit(*join, hosts, now));
   return reply.has_value();
 }
 
@@ -265,7 +267,7 @@ bool Session::submit(std::string_view message, Instant now) {
 
   const auto member = members_.find(submit->member);
   if (member == members_.end()) {
-    reply->slot().conclude(unknown_rank(services_.daemon));
+    reply->conclude(unknown_rank(services_.daemon));
     return true;
   }
   LocalGroup* const group = member->second.group;
@@ -301,6 +303,16 @@ bool Session::submit(std::string_view message, Instant now) {
   return true;
 }
 
+bool Session::review_timeouts(std::string_view message, Instant now) {
+  const std::optional<ReviewTimeouts> review = take<ReviewTimeouts>(message);
+  if (!review) return false;
+  if (const auto member = members_.find(review->member); member != members_.end()) {
+    const Instant due = member->second.group->review_timeouts(now);
+    services_.next_expiry = std::min(services_.next_expiry, due);
+  }
+  return true;
+}
+
 bool Session::abort(std::string_view message, Instant now) {
   const std::optional<Abort> abort = take<Abort>(message);
   if (!abort || abort->code > ErrorCode::kStorage) return false;
@@ -333,7 +345,7 @@ bool Session::find_caller(std::string_view message) {
   if (!reply) return false;
   const std::optional<HostId> caller = services_.groups.caller_of(user_, question->key);
   reply->slot().found = caller ? *caller : -1;
-  reply->slot().conclude({});
+  reply->conclude({});
   return true;
 }
 
@@ -344,7 +356,7 @@ bool Session::find_sender(std::string_view message, Instant now) {
   if (!reply) return false;
   const auto member = members_.find(question->member);
   if (member == members_.end()) {
-    reply->slot().conclude(unknown_rank(services_.daemon));
+    reply->conclude(unknown_rank(services_.daemon));
     return true;
   }
   LocalGroup* const group = member->second.group;
@@ -359,7 +371,7 @@ bool Session::find_sender(std::string_view message, Instant now) {
     answer = group->next_sender_to(rank, static_cast<uint32_t>(question->tag), now);
   }
   reply->slot().found = answer ? *answer : -1;
-  reply->slot().conclude(answer ? Status() : answer.error());
+  reply->conclude(answer ? Status() : answer.error());
   return true;
 }
 
@@ -370,7 +382,7 @@ bool Session::offer_send(std::string_view message, Instant now) {
   if (!reply) return false;
   const auto member = members_.find(offer->member);
   if (member == members_.end()) {
-    reply->slot().conclude(unknown_rank(services_.daemon));
+    reply->conclude(unknown_rank(services_.daemon));
     return true;
   }
   LocalGroup* const group = member->second.group;
@@ -383,7 +395,7 @@ bool Session::offer_send(std::string_view message, Instant now) {
   const Result<bool> is_awaited =
       group->offer_send(sequence_of(send, offer->number), offer->announces != 0, now);
   reply->slot().found = is_awaited && *is_awaited ? 1 : 0;
-  reply->slot().conclude(is_awaited ? Status() : is_awaited.error());
+  reply->conclude(is_awaited ? Status() : is_awaited.error());
   return true;
 }
 
@@ -409,21 +421,21 @@ bool Session::find_host(std::string_view message) {
         fmt::format("{} does not know {}: the cabling that it has been given has no such host",
                     services_.daemon.name(), as_one_line(message.substr(0, kLongestName)))};
   }
-  reply->slot().conclude(status);
+  reply->conclude(status);
   return true;
 }
 
 bool Session::order_file(Received& received, Instant now) {
   std::string_view message = received.message;
   const std::optional<FileOrder> order = take<FileOrder>(message);
-  if (!order) return false;
+  if (!order || order->slot >= kFileSlots) return false;
   std::optional<Reply> reply = Reply::open(account_, order->slot);
   if (!reply) return false;
   if (order->kind == MessageKind::kFindFileFailure) {
-    services_.files.find_failure(user_, *order, reply->slot());
+    services_.files.find_failure(user_, *order, *reply);
   } else if (received.lost_attachment) {
     // Without its file the order would read as a question, whose answer is a success.
-    reply->slot().conclude(out_of_descriptors(services_.daemon));
+    reply->conclude(out_of_descriptors(services_.daemon));
   } else {
     services_.files.order(user_, *order, message, received.attachment, std::move(*reply), now);
   }

@@ -61,6 +61,7 @@ class Session {
   bool join(std::string_view message, Instant now);
   bool recall(std::string_view message, Instant now);
   bool submit(std::string_view message, Instant now);
+  bool review_timeouts(std::string_view message, Instant now);
   bool abort(std::string_view message, Instant now);
   bool leave(std::string_view message, Instant now);
   bool find_caller(std::string_view message);

@@ -12,7 +12,7 @@ namespace {
 constexpr Budget kClientBudget{.members = 4096,
                                .roster_ranks = 1 << 22,
                                .requests = kSlots,
-                               .operations = kSlots,
+                               .operations = 1024,
                                .recalls = 1 << 20,
                                .planned_ranges = 1 << 21};
 
@@ -24,11 +24,11 @@ constexpr int64_t kRangesForAwaited = 1 << 19;
 // waited, other users' packets would leave late.
 constexpr Budget kTenantBudget{.members = 8192,
                                .roster_ranks = 1 << 24,
-                               .requests = 8 * kSlots,
-                               .operations = 2 * kSlots,
+                               .requests = 8192,
+                               .operations = 2048,
                                .recalls = 1 << 20,
                                .planned_ranges = (1 << 22) + kRangesForAwaited,
-                               .reserved_operations = kSlots / 2,
+                               .reserved_operations = 512,
                                .reserved_ranges = (1 << 21) + kRangesForAwaited,
                                .ranges_for_awaited = kRangesForAwaited};
 

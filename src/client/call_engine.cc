@@ -1,0 +1,326 @@
+#include "client/call_engine.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "client/undo.h"
+#include "core/collective/opening.h"
+
+namespace weft::clients {
+namespace {
+
+using enum Operation::Stage;
+
+uint32_t to_milliseconds(Duration duration) {
+  return static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
+}
+
+bool is_collective(const Operation& call) {
+  return call.call.collective.kind != CollectiveKind::kSend;
+}
+
+bool has_quick_copy(const Operation& call) {
+  const uint64_t bytes =
+      call.stage == kDelivering ? call.loan.bytes_to_deliver() : call.loan.bytes_to_stage();
+  return bytes <= CallEngine::kLargestQuickCopy;
+}
+
+}  // namespace
+
+Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membership, Call call,
+                                     Instant now) {
+  // A rank's sends to itself and its receives from itself are counted apart.
+  uint64_t& started = membership->operations_started[sequence_of(call.collective, call.receives)];
+  if (started == most_operations(call.collective)) {
+    return Error{ErrorCode::kInvalid, "these two ranks have made 2^31 sends: form a new group"};
+  }
+  const Duration timeout = call.timeout.value_or(membership->timeout);
+  Operation& operation = requests_.make(timeout, membership);
+  Operation* roll_call = nullptr;
+  Undo withdraw([&] {
+    discard(operation);
+    if (roll_call != nullptr) discard(*roll_call);
+  });
+  operation.call = std::move(call);
+  if (const Status usable = check_early(operation); !usable) return usable.error();
+
+  uint64_t number = started;
+  if (needs_roll_call(operation.call.collective, membership->roster, number)) {
+    roll_call = &requests_.make(timeout, membership);
+    roll_call->answer =
+        answer_to_roll_call(membership->roster, membership->rank, membership->incarnation);
+    roll_call->call = make_roll_call(*membership, roll_call->answer);
+    if (const Status usable = check_early(*roll_call); !usable) return usable.error();
+    enqueue(*roll_call, number++);
+  }
+  enqueue(operation, number++);
+  if (operation.room != Operation::Room::kLent) pass_on_timeouts(operation);
+  withdraw.cancel();
+  started = number;
+  advance(now);
+  return &operation;
+}
+
+// What is found wrong now harms no group.
+Status CallEngine::check_early(Operation& call) {
+  if (Status pinned = call.loan.pin(arena_, call.call); !pinned) return pinned;
+  if (queues_.would_begin(call)) {
+    Status lent = lend(call);
+    if (lent ? has_quick_copy(call) : queues_.under_way() == 0) return lent;
+  }
+  return call.loan.probe_input();
+}
+
+void CallEngine::enqueue(Operation& call, uint64_t number) {
+  call.number = number;
+  call.sequence = sequence_of(call.call.collective, number);
+  call.weight = call.membership->weight;
+  queues_.add(call);
+}
+
+void CallEngine::discard(Operation& call) {
+  queues_.remove(call);
+  requests_.release(call);
+}
+
+// Makes the copy too, if that is quick.
+Status CallEngine::lend(Operation& call) {
+  using Room = Operation::Room;
+  if (call.room == Room::kLent) return {};
+  const auto keep_only_pins = [&] {
+    std::exchange(call.loan, {}).return_to(arena_);
+    std::ignore = call.loan.pin(arena_, call.call);
+    call.room = Room::kUnsought;
+  };
+  if (call.room == Room::kRefused) keep_only_pins();  // An exception has cut the last try short.
+  call.room = Room::kRefused;
+  Status status = call.loan.arrange(arena_, call.call, *call.membership, fabric_);
+  if (status && has_quick_copy(call)) status = call.loan.stage_input(arena_);
+  if (status) {
+    call.room = Room::kLent;
+  } else {
+    keep_only_pins();
+  }
+  return status;
+}
+
+bool CallEngine::advance(Instant now) {
+  Doorbell& doorbell = arena_.table().doorbell;
+  try {
+    while (true) {
+      if (Operation* const copied = next_quick_copy()) {
+        finish_copy(*copied, copied->stage == kStaging ? Status() : copy(*copied));
+      } else if (Operation* const next = queues_.next()) {
+        begin(*next, now);
+      } else {
+        // Before looking, so that whatever is concluded afterwards rings.
+        if (queues_.has_waiting() || watched_ > 0) doorbell.listen(Doorbell::kAnyConclusion);
+        if (!collect()) return true;
+      }
+    }
+  } catch (const std::bad_alloc&) {
+    doorbell.ring(Doorbell::kCopyDue);
+    return false;
+  }
+}
+
+void CallEngine::begin(Operation& call, Instant now) {
+  if (call.membership->failure) return drop_waiting(*call.membership);
+  copies_.reserve(std::bit_ceil(copies_.size() + 1));
+  Status status = lend(call);
+  if (status) status = requests_.take_slot(call, Requests::Kind::kCall, now);
+  if (!status) {
+    const bool may_pass = status.error().code == ErrorCode::kUnavailable && queues_.under_way() > 0;
+    if (may_pass) return queues_.put_off(call);
+  }
+  queues_.begin(call);
+  await_copy(call, kStaging);
+  if (!status) return finish_copy(call, status);
+  if (call.is_held) requests_.slot_of(call).hold_timeout();
+  if (std::max(call.call.sizes.input_bytes, call.call.sizes.output_bytes) > kLargestQuickCopy) {
+    watch(call);
+  }
+}
+
+void CallEngine::await_copy(Operation& call, Operation::Stage stage) {
+  copies_.push_back(&call);
+  call.stage = stage;
+  if (!has_quick_copy(call)) nudge(call);
+}
+
+void CallEngine::nudge(const Operation& call) const {
+  const bool is_due =
+      (call.stage == kStaging || call.stage == kDelivering) && !call.is_being_copied;
+  if (call.waiters > 0) {
+    arena_.table().doorbell.ring(Doorbell::kCallMoved);
+  } else if (is_due) {
+    arena_.table().doorbell.ring(Doorbell::kCopyDue);
+  }
+}
+
+Operation* CallEngine::next_quick_copy() const {
+  const auto found =
+      std::ranges::find_if(copies_, [](const Operation* each) { return has_quick_copy(*each); });
+  return found != copies_.end() ? *found : nullptr;
+}
+
+Operation* CallEngine::take_copy(Operation* only) {
+  for (Operation* each : copies_) {
+    if (each->is_being_copied || has_quick_copy(*each) || (only != nullptr && each != only))
+      continue;
+    each->is_being_copied = true;
+    return each;
+  }
+  return nullptr;
+}
+
+Status CallEngine::copy(const Operation& call) const {
+  return call.stage == kStaging ? call.loan.stage_input(arena_) : call.loan.deliver_output(arena_);
+}
+
+// If this throws, the copy is still listed, and is made again.
+void CallEngine::finish_copy(Operation& call, const Status& status) {
+  call.is_being_copied = false;
+  if (!status) {
+    driver_.abort_for(call, call.stage == kStaging ? "start a call" : "take a result",
+                      status.error());
+  }
+  if (!status || call.stage == kDelivering) {
+    end(call, status);
+  } else if (const std::optional<Error>& failure = call.membership->failure) {
+    end(call, *failure);
+  } else {
+    submit(call);
+  }
+}
+
+void CallEngine::submit(Operation& call) {
+  const Membership& membership = *call.membership;
+  Submit message = call.loan.submission_of(call.call);
+  message.slot = call.slot;
+  message.member = membership.number;
+  message.number = call.number;
+  message.timeout_ms = to_milliseconds(call.timeout);
+  message.peers = membership.peers;
+  message.incarnation = membership.incarnation;
+  message.weight = call.weight;
+  pass_on_timeouts(call);
+  const Finish finish = finish_after_opening(*call.sequence);
+  driver_.launch(call, {encode(message, encode(finish, call.call.type_name))});
+  std::erase(copies_, &call);
+  queues_.note_submitted(call, call.loan.bytes_to_stage() > 0);
+  nudge(call);
+}
+
+void CallEngine::pass_on_timeouts(const Operation& call) {
+  const Duration shortest = queues_.shortest_timeout_waiting_with(call);
+  bool is_news = false;
+  for (const Operation* each : queues_.under_way_with(call)) {
+    if (each->slot == kNoSlot) continue;
+    const uint32_t behind = shortest < each->timeout ? to_milliseconds(shortest) : 0;
+    const uint32_t known = requests_.slot_of(*each).timeout_behind_ms.exchange(behind);
+    is_news |= known != behind && each->stage == kSubmitted;
+  }
+  if (is_news) driver_.send({encode(ReviewTimeouts{.member = call.membership->number})});
+}
+
+// Returns whether any slot had been announced.
+bool CallEngine::collect() {
+  bool has_found = false;
+  arena_.table().take_announced(requests_.end_of_slots(), [&](uint32_t slot) {
+    has_found = true;
+    Operation* const call = requests_.in_slot(slot);
+    if (call == nullptr || !call->sequence || call->stage != kSubmitted) return;
+    if (requests_.slot_of(*call).is_concluded()) conclude(*call);
+  });
+  return has_found;
+}
+
+void CallEngine::conclude(Operation& call) {
+  requests_.settle(call);
+  Status outcome = requests_.outcome_of(call);
+  // Collectives end in order: once ranks have disagreed, a later success may pair the wrong calls.
+  if (outcome && is_collective(call)) {
+    if (queues_.under_way_with(call).front() != &call) return;
+    if (call.number > call.membership->first_failed_collective) outcome = *call.membership->failure;
+  }
+  if (outcome) return await_copy(call, kDelivering);
+  const std::shared_ptr<Membership> membership = call.membership;
+  end(call, std::move(outcome));
+  drop_waiting(*membership);
+}
+
+void CallEngine::drop_waiting(const Membership& membership) {
+  for (Operation* call : queues_.waiting_in(membership)) end(*call, *membership.failure);
+}
+
+void CallEngine::end(Operation& call, Status outcome) {
+  if (is_collective(call)) {
+    uint64_t& first_failed = call.membership->first_failed_collective;
+    if (!outcome) first_failed = std::min(first_failed, call.number);
+    const auto queue = queues_.under_way_with(call);
+    if (queue.size() > 1 && queue[1]->stage == kSubmitted &&
+        requests_.slot_of(*queue[1]).is_concluded()) {
+      arena_.table().announce(queue[1]->slot);
+    }
+  }
+  publish(call, std::move(outcome));
+  requests_.free_slot(call);
+  // No application waits for it. One that has failed has failed its group.
+  if (call.call.collective.kind == CollectiveKind::kRollCall) requests_.release(call);
+}
+
+void CallEngine::publish(Operation& call, Status outcome) {
+  for (Notification& each : call.notifications) each.outcome = outcome;
+  call.outcome = std::move(outcome);
+  call.stage = kEnded;
+  std::erase(copies_, &call);
+  queues_.remove(call);
+  if (std::exchange(call.is_watched, false)) --watched_;
+  if (!call.notifications.empty()) driver_.tell(call.notifications);
+  nudge(call);
+}
+
+void CallEngine::watch(Operation& call) {
+  if (!std::exchange(call.is_watched, true)) ++watched_;
+}
+
+void CallEngine::notify(Operation& call, Notification notification, Instant now) {
+  notification.outcome = call.outcome;
+  call.notifications.push_back(std::move(notification));
+  if (call.stage == kEnded) return driver_.tell(call.notifications);
+  watch(call);
+  advance(now);
+}
+
+void CallEngine::hold_timeout(Operation& call, bool is_held) {
+  call.is_held = is_held;
+  if (call.stage == kWaiting) {
+    queues_.set_held(call, is_held);
+    pass_on_timeouts(call);
+  } else if (call.slot != kNoSlot) {
+    Slot& slot = requests_.slot_of(call);
+    is_held ? slot.hold_timeout() : slot.let_timeout_run();
+  }
+}
+
+bool CallEngine::has_unfinished(const Membership& membership) const {
+  if (membership.requests == 0) return false;
+  const auto is_unfinished = [&](const Operation* each) {
+    return each->membership.get() == &membership && each->sequence &&
+           !requests_.slot_of(*each).is_concluded();
+  };
+  return !queues_.waiting_in(membership).empty() ||
+         std::ranges::any_of(requests_.with_slots(), is_unfinished);
+}
+
+void CallEngine::abandon(const Error& error) {
+  for (Operation* call : requests_.with_slots()) {
+    if (!call->sequence || call->stage == kEnded) continue;
+    // No peer must hear that it has arrived.
+    requests_.slot_of(*call).take_back();
+    publish(*call, error);
+  }
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "client/call_queues.h"
+#include "client/requests.h"
+
+namespace weft::clients {
+
+// Takes a client's calls from their queues to their outcomes. It is passive: it has no thread,
+// lock, clock or socket, and moves only when its driver calls it.
+class CallEngine {
+ public:
+  // Up to here a copy takes less time than waking a thread for it, so advance() makes it itself.
+  static constexpr uint64_t kLargestQuickCopy = 256 << 10;
+
+  class Driver {
+   public:
+    virtual void launch(Operation& operation, Outgoing message) = 0;
+    virtual void send(Outgoing message) = 0;
+
+    // The call has counted, so its group cannot go on: a retry would meet the others' next call.
+    virtual void abort_for(Operation& call, std::string_view what_failed, const Error& cause) = 0;
+
+    // Takes them out of the list.
+    virtual void tell(std::list<Notification>& notifications) = 0;
+
+   protected:
+    ~Driver() = default;
+  };
+
+  CallEngine(Arena& arena, Requests& requests, const Welcome& fabric, Driver& driver)
+      : arena_(arena), requests_(requests), fabric_(fabric), driver_(driver) {}
+
+  // After an error or an exception the call has not counted.
+  Result<Operation*> start(const std::shared_ptr<Membership>& membership, Call call, Instant now);
+  void hold_timeout(Operation& call, bool is_held);
+  void notify(Operation& call, Notification notification, Instant now);
+
+  // Does all that is due, but for large copies. Whenever more may fall due that nobody waits for,
+  // it sees to it that the doorbell rings with kCopyDue or kAnyConclusion. Returns false if it has
+  // run out of memory, and must be called again.
+  bool advance(Instant now);
+
+  // A large copy, of this call or of any, that no other thread is making. The driver calls copy(),
+  // for which it need not keep others out, and then finish_copy().
+  Operation* take_copy(Operation* only);
+  Status copy(const Operation& call) const;
+  void finish_copy(Operation& call, const Status& status);
+
+  // Tells whoever is to see to the call's next step.
+  void nudge(const Operation& call) const;
+
+  // Ends the calls of a group that has failed, unless they have begun.
+  void drop_waiting(const Membership& membership);
+  bool has_unfinished(const Membership& membership) const;
+
+  // Ends every call, and touches no buffer again. Loans stay, as the daemon may still read them.
+  void abandon(const Error& error);
+
+ private:
+  Status check_early(Operation& call);
+  void enqueue(Operation& call, uint64_t number);
+  void discard(Operation& call);
+  Status lend(Operation& call);
+  void begin(Operation& call, Instant now);
+  void await_copy(Operation& call, Operation::Stage stage);
+  Operation* next_quick_copy() const;
+  void submit(Operation& call);
+  bool collect();
+  void conclude(Operation& call);
+  void end(Operation& call, Status outcome);
+  void publish(Operation& call, Status outcome);
+  void watch(Operation& call);
+  void pass_on_timeouts(const Operation& call);
+
+  Arena& arena_;
+  Requests& requests_;
+  const Welcome& fabric_;
+  Driver& driver_;
+  CallQueues queues_;
+  std::vector<Operation*> copies_;  // All that are staging or delivering.
+  size_t watched_ = 0;
+};
+
+}  // namespace weft::clients

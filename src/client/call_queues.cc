@@ -1,0 +1,154 @@
+#include "client/call_queues.h"
+
+#include <algorithm>
+
+namespace weft::clients {
+
+// A rank's sends to itself and its receives from itself are two queues.
+CallQueues::Key CallQueues::key_of(const Operation& call) {
+  return {call.membership->number, sequence_of(call.call.collective, call.call.receives)};
+}
+
+void CallQueues::move(Position queue, std::list<Queue>& to) {
+  to.splice(to.end(), *std::exchange(queue->list, &to), queue);
+}
+
+void CallQueues::retry_stalled() {
+  while (!stalled_.empty()) move(stalled_.begin(), ready_);
+}
+
+bool CallQueues::has_room(const Queue& queue) const {
+  if (queue.under_way.empty()) return true;
+  uint64_t bytes = 0;
+  for (const Operation* each : queue.under_way) {
+    bytes += std::max(each->call.sizes.input_bytes, each->call.sizes.output_bytes);
+  }
+  return queue.unsubmitted == nullptr && queue.under_way.size() < kMostCallsInQueue &&
+         bytes < kMostBytesInQueue && under_way_ < kMostCallsInClient;
+}
+
+bool CallQueues::depends_on_any(const Operation& call, uint64_t place) const {
+  const auto found = groups_.find(call.membership->number);
+  if (found == groups_.end()) return false;
+  const auto& [inputs, outputs] = found->second;
+  return outputs.has_any_before(call.call.inputs, place) ||
+         outputs.has_any_before(call.call.outputs, place) ||
+         inputs.has_any_before(call.call.outputs, place);
+}
+
+bool CallQueues::would_begin(const Operation& call) const {
+  const auto queue = queues_.find(key_of(call));
+  if (queue != queues_.end() && !(queue->second->waiting.empty() && has_room(*queue->second))) {
+    return false;
+  }
+  return !depends_on_any(call, last_place_ + 1);
+}
+
+void CallQueues::add(Operation& call) {
+  if (!queues_.contains(key_of(call))) {
+    std::list<Queue> made(1);
+    made.front().list = &made;
+    queues_.emplace(key_of(call), made.begin());
+    move(made.begin(), resting_);
+  }
+  const auto queue = find(call);
+  call.place = ++last_place_;
+  if (queue->waiting.empty()) move(queue, ready_);
+  queue->waiting.emplace(call.place, &call);
+  ++waiting_;
+  queue->running_timeouts.emplace(call.timeout, call.place);
+  // So that begin() cannot fail.
+  queue->under_way.reserve(kMostCallsInQueue);
+  Group& group = groups_[call.membership->number];
+  group.inputs.add(call.call.inputs, call.place);
+  group.outputs.add(call.call.outputs, call.place);
+}
+
+void CallQueues::remove(Operation& call) {
+  const uint64_t place = std::exchange(call.place, 0);
+  if (place == 0) return;
+  const MemberNumber member = call.membership->number;
+  if (const auto group = groups_.find(member); group != groups_.end()) {
+    group->second.inputs.remove(call.call.inputs, place);
+    group->second.outputs.remove(call.call.outputs, place);
+  }
+  const auto queue = find(call);
+  waiting_ -= queue->waiting.erase(place);
+  under_way_ -= std::erase(queue->under_way, &call);
+  queue->running_timeouts.erase({call.timeout, place});
+  if (queue->unsubmitted == &call) queue->unsubmitted = nullptr;
+  // Those that have waited for memory go before this queue's next call.
+  retry_stalled();
+  move(queue, ready_);
+  if (!queue->waiting.empty() || !queue->under_way.empty()) return;
+  ready_.erase(queue);
+  queues_.erase(key_of(call));
+  if (queues_.lower_bound({member, 0}) == queues_.lower_bound({member + 1, 0})) {
+    groups_.erase(member);
+  }
+}
+
+Operation* CallQueues::next() {
+  while (!ready_.empty()) {
+    const auto queue = ready_.begin();
+    if (queue->waiting.empty() || !has_room(*queue)) {
+      move(queue, resting_);
+      continue;
+    }
+    Operation* const first = queue->waiting.begin()->second;
+    if (!depends_on_any(*first, first->place)) return first;
+    move(queue, stalled_);
+  }
+  return nullptr;
+}
+
+void CallQueues::begin(Operation& call) {
+  Queue& queue = *find(call);
+  queue.under_way.push_back(&call);
+  ++under_way_;
+  waiting_ -= queue.waiting.erase(call.place);
+  queue.running_timeouts.erase({call.timeout, call.place});
+  queue.unsubmitted = &call;
+}
+
+void CallQueues::put_off(Operation& call) {
+  move(find(call), stalled_);
+}
+
+void CallQueues::note_submitted(Operation& call, bool is_input_copied) {
+  const auto queue = find(call);
+  queue->unsubmitted = nullptr;
+  move(queue, ready_);
+  if (!is_input_copied) return;
+  groups_.at(call.membership->number).inputs.remove(call.call.inputs, call.place);
+  retry_stalled();
+}
+
+std::vector<Operation*> CallQueues::waiting_in(const Membership& membership) const {
+  std::vector<Operation*> calls;
+  for (auto queue = queues_.lower_bound({membership.number, 0});
+       waiting_ > 0 && queue != queues_.end() && queue->first.first == membership.number; ++queue) {
+    for (const auto& [place, call] : queue->second->waiting) calls.push_back(call);
+  }
+  return calls;
+}
+
+std::span<Operation* const> CallQueues::under_way_with(const Operation& call) const {
+  return find(call)->under_way;
+}
+
+Duration CallQueues::shortest_timeout_waiting_with(const Operation& call) const {
+  const auto& timeouts = find(call)->running_timeouts;
+  return timeouts.empty() ? Duration::max() : timeouts.begin()->first;
+}
+
+void CallQueues::set_held(Operation& call, bool is_held) {
+  auto& timeouts = find(call)->running_timeouts;
+  if (is_held && call.timeout >= kShortestTimeoutToHold) {
+    timeouts.erase({call.timeout, call.place});
+  } else {
+    timeouts.emplace(call.timeout, call.place);
+  }
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,131 @@
+// Which thread drives a client's calls: one that waits for them, or else the progress thread.
+
+#include <fmt/core.h>
+
+#include "client/client.h"
+#include "client/undo.h"
+#include "io/clock.h"
+
+namespace weft::clients {
+namespace {
+
+constexpr Duration kLongestSleep = 1h;
+constexpr Duration kPauseWithoutMemory = 10ms;
+
+}  // namespace
+
+Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, Call call) {
+  const std::lock_guard lock(mutex_);
+  if (membership->failure) return *membership->failure;
+  if (is_exiting_) return Error{ErrorCode::kInvalid, "the client has been closed"};
+  watch_more_often(call.timeout.value_or(membership->timeout));
+  return calls_.start(membership, std::move(call), clock_now());
+}
+
+void Client::hold_timeout(Operation& call, bool is_held) {
+  const std::lock_guard lock(mutex_);
+  calls_.hold_timeout(call, is_held);
+}
+
+void Client::notify(Operation& call, std::function<void(const Status&)> tell) {
+  const std::lock_guard lock(mutex_);
+  if (notifier_ == nullptr) notifier_ = std::make_unique<Notifier>();
+  calls_.notify(call, {std::move(tell)}, clock_now());
+}
+
+void Client::tell(std::list<Notification>& notifications) {
+  notifier_->add(notifications);
+}
+
+void Client::abort_for(Operation& call, std::string_view what_failed, const Error& cause) {
+  fail(*call.membership,
+       {ErrorCode::kAborted, fmt::format("rank {} on {} could not {}: {}", call.membership->rank,
+                                         name_, what_failed, cause.message)});
+}
+
+// Returns whether there was one to make.
+bool Client::make_copy(Operation* only, std::unique_lock<std::mutex>& lock) {
+  Operation* const call = calls_.take_copy(only);
+  if (call == nullptr) return false;
+  lock.unlock();
+  Status status;
+  try {
+    status = calls_.copy(*call);
+  } catch (const std::bad_alloc&) {
+    status = Error{ErrorCode::kUnavailable, "out of memory"};
+  }
+  lock.lock();
+  calls_.finish_copy(*call, status);
+  return true;
+}
+
+bool Client::has_ended(const Operation& operation) const {
+  return operation.sequence ? operation.stage == Operation::Stage::kEnded
+                            : slot_of(operation).is_concluded();
+}
+
+bool Client::wait(Operation& operation, Instant deadline) {
+  Doorbell& doorbell = arena_.table().doorbell;
+  std::unique_lock lock(mutex_);
+  if (operation.sends_file()) {
+    operation.awaited_until = std::max({operation.awaited_until, deadline, clock_now()});
+    if (broken_) requests_.take_back(operation, *broken_);  // give_up() has left it to the daemon.
+  }
+  ++operation.waiters;
+  const Undo stop_waiting([&] {
+    --operation.waiters;
+    calls_.nudge(operation);
+  });
+  bool may_spin = std::max(operation.call.sizes.input_bytes, operation.call.sizes.output_bytes) <=
+                      CallEngine::kLargestQuickCopy &&
+                  operation.sequence;
+  while (true) {
+    const uint32_t rings = doorbell.rings();
+    const Instant now = clock_now();
+    calls_.advance(now);
+    if (has_ended(operation)) return true;
+    if (now >= deadline) return false;
+    if (make_copy(&operation, lock)) continue;
+
+    const bool is_submitted = operation.stage == Operation::Stage::kSubmitted;
+    const Doorbell::Events events =
+        is_submitted ? Doorbell::conclusion_of(operation.slot) : Doorbell::kCallMoved;
+    lock.unlock();
+    if (!std::exchange(may_spin, false) ||
+        !spinner_.spin(deadline, [&] { return doorbell.rings() != rings; })) {
+      doorbell.listen(events);
+      doorbell.sleep(rings, events, std::min(deadline - now, kLongestSleep));
+    }
+    lock.lock();
+  }
+}
+
+bool Client::peek(const Operation& operation) {
+  const std::lock_guard lock(mutex_);
+  calls_.advance(clock_now());
+  return has_ended(operation);
+}
+
+void Client::run_progress() {
+  Doorbell& doorbell = arena_.table().doorbell;
+  std::unique_lock lock(mutex_);
+  while (!is_closing_) {
+    const uint32_t rings = doorbell.rings();
+    bool has_memory = calls_.advance(clock_now());
+    try {
+      if (make_copy(nullptr, lock)) continue;
+    } catch (const std::bad_alloc&) {
+      has_memory = false;
+    }
+    lock.unlock();
+    if (has_memory) {
+      doorbell.listen(Doorbell::kCopyDue);
+      doorbell.sleep(rings, Doorbell::kCopyDue | Doorbell::kAnyConclusion, kLongestSleep);
+    } else {
+      std::this_thread::sleep_for(kPauseWithoutMemory);
+    }
+    lock.lock();
+  }
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,126 @@
+#include "client/requests.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace weft::clients {
+namespace {
+
+// Each thread of the application can be in a join or a question, however many calls it has made.
+constexpr uint32_t kSlotsKeptForQuestions = 1024;
+
+}  // namespace
+
+Operation& Requests::make(Duration timeout, std::shared_ptr<Membership> membership) {
+  if (released_.empty()) {
+    released_.reserve(std::bit_ceil(operations_.size() + 1));  // So that release() cannot fail.
+    released_.push_back(&operations_.emplace_back(Operation{client_}));
+  }
+  Operation& operation = *released_.back();
+  released_.pop_back();
+  operation.is_active = true;
+  operation.timeout = timeout;
+  operation.membership = std::move(membership);
+  if (operation.membership != nullptr) ++operation.membership->requests;
+  return operation;
+}
+
+void Requests::release(Operation& operation) {
+  free_slot(operation);
+  const std::shared_ptr<Membership> membership = std::move(operation.membership);
+  operation = {client_};
+  released_.push_back(&operation);
+  if (membership == nullptr) return;
+  --membership->requests;
+  release_if_unused(*membership);
+}
+
+// The daemon may write to a rank's record of its peers until the last of its operations has ended.
+void Requests::release_if_unused(Membership& membership) {
+  if (membership.has_left && membership.requests == 0 && membership.peers.bytes > 0) {
+    arena_.give_back(std::exchange(membership.peers, {}));
+  }
+}
+
+Status Requests::take_slot(Operation& operation, Kind kind, Instant now) {
+  Pool& pool = kind == Kind::kFile ? file_slots_ : other_slots_;
+  const size_t end_of_used = pool.first_unused - pool.freed.size();
+  if (kind == Kind::kFile && end_of_used == kFileSlots) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("a client may have {} requests about files at once: wait for some",
+                             kFileSlots)};
+  }
+  if (end_of_used + (kind == Kind::kCall ? kSlotsKeptForQuestions : 0) >= kSlots) {
+    return Error{ErrorCode::kUnavailable, "too many of this client's threads wait for its daemon"};
+  }
+  if (pool.freed.empty()) {
+    if (Status made = arena_.commit_slot(pool.first_unused); !made) return made;
+    by_slot_.resize(std::max<size_t>(by_slot_.size(), pool.first_unused + 1));
+    pool.freed.reserve(std::bit_ceil(pool.first_unused + 1));
+    pool.freed.push_back(pool.first_unused++);
+  }
+  operation.slot = pool.freed.back();
+  pool.freed.pop_back();
+  by_slot_[operation.slot] = &operation;
+  slot_of(operation).clear();
+  // Strictly rising even on a coarse clock, since requests are repeated in this order.
+  operation.started = last_started_ = std::max(now, last_started_ + Duration(1));
+  return {};
+}
+
+void Requests::free_slot(Operation& operation) {
+  std::exchange(operation.loan, {}).return_to(arena_);
+  const uint32_t slot = std::exchange(operation.slot, kNoSlot);
+  if (slot == kNoSlot) return;
+  if (operation.sends_file()) arena_.table().sends[slot].clear();
+  by_slot_[slot] = nullptr;
+  (slot < kFileSlots ? file_slots_ : other_slots_).freed.push_back(slot);
+}
+
+std::vector<Operation*> Requests::with_slots() const {
+  std::vector<Operation*> operations;
+  std::ranges::remove_copy(by_slot_, std::back_inserter(operations), nullptr);
+  std::ranges::sort(operations, {}, &Operation::started);
+  return operations;
+}
+
+std::vector<Operation*> Requests::unfinished() const {
+  std::vector<Operation*> operations = with_slots();
+  std::erase_if(operations, [this](const Operation* each) {
+    return each->stage != Operation::Stage::kSubmitted || slot_of(*each).is_concluded();
+  });
+  return operations;
+}
+
+bool Requests::take_back(Operation& operation, const Error& error) {
+  const bool has_won = slot_of(operation).take_back();
+  if (has_won) operation.taken_back = error;
+  arena_.table().announce(operation.slot);
+  return has_won;
+}
+
+Status Requests::outcome_of(const Operation& operation) const {
+  return operation.taken_back ? *operation.taken_back : slot_of(operation).outcome();
+}
+
+void Requests::settle(const Operation& operation) const {
+  Membership* const membership = operation.membership.get();
+  if (membership == nullptr) return;
+  const Status status = outcome_of(operation);
+  if (!status) {
+    if (!membership->failure) membership->failure = status.error();
+  } else if (operation.sequence) {
+    record_success(operation);
+  } else {
+    membership->is_admitted = true;
+  }
+}
+
+void Requests::record_success(const Operation& operation) const {
+  SequenceSet& sequences = operation.membership->succeeded[slot_of(operation).incarnation];
+  sequences.add(*operation.sequence, *operation.sequence);
+}
+
+}  // namespace weft::clients

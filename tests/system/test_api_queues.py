@@ -1,0 +1,136 @@
+"""Any number of calls wait in their client, and take effect as if in their order."""
+import ctypes
+import queue
+
+import numpy as np
+import pytest
+
+from c_api import (ABORTED, AUTO, INT32, INVALID, MISMATCH, OK, PENDING, SUM, TIMED_OUT, Library,
+                   Request, check_sum, failure_of, wait_all)
+from fabrics import PATIENCE, Fabric
+
+pytestmark = pytest.mark.sanitized
+
+# The library copies the first at once, and leaves the second to its progress thread.
+SIZES = pytest.mark.parametrize("count", [4, 1 << 17])
+DONE = ctypes.CFUNCTYPE(None, ctypes.c_size_t, ctypes.c_int, ctypes.c_char_p)
+
+
+def numbers(count: int, value: int = 0) -> np.ndarray:
+    return np.full(count, value, np.int32)
+
+
+class Listener:
+    def __init__(self) -> None:
+        self.heard: queue.Queue[tuple[int, int, bytes]] = queue.Queue()
+        self.done = DONE(lambda number, status, message: self.heard.put((number, status, message)))
+
+    def follow(self, requests: list[Request]) -> None:
+        for number, request in enumerate(requests):
+            request.library.call("notify", request.handle, self.done, ctypes.c_void_p(number))
+
+    def take(self, count: int) -> list[tuple[int, int, bytes]]:
+        return [self.heard.get(timeout=PATIENCE) for _ in range(count)]
+
+
+@SIZES
+@pytest.mark.parametrize("is_shared", [False, True], ids=["ordinary", "shared"])
+def test_a_call_reads_what_the_one_before_it_wrote(fabric: Fabric, library: Library, count: int,
+                                                   is_shared: bool) -> None:
+    ranks = library.form(fabric, [0, 2])
+    requests, wholes, forwarded = [], [], numbers(2 * count)
+    for rank in ranks:
+        whole, part = numbers(2 * count, rank.rank + 1), numbers(count)
+        if is_shared:
+            whole, part = rank.client.share(whole), rank.client.share(part)
+        wholes.append(whole)
+        requests += [rank.reduce_scatter(whole, part), rank.allgather(part, whole),
+                     rank.send(whole, 1) if rank.rank == 0 else rank.receive(forwarded, 0),
+                     rank.allreduce(whole[1:], whole[1:])]
+    wait_all(requests[::-1])
+    assert (forwarded == 3).all()
+    assert all(whole[0] == 3 and (whole[1:] == 6).all() for whole in wholes)
+
+
+@SIZES
+def test_ranks_swap_a_buffer_in_place(fabric: Fabric, library: Library, count: int) -> None:
+    ranks, arrays = library.form(fabric, [0, 2]), [numbers(count, 1), numbers(count, 2)]
+    wait_all([start(array, 1 - rank.rank) for rank, array in zip(ranks, arrays)
+              for start in (rank.send, rank.receive)])
+    assert (arrays[0] == 2).all() and (arrays[1] == 1).all()
+
+
+def test_thousands_wait_and_outlast_a_restart(fabric: Fabric, library: Library) -> None:
+    ranks = library.form(fabric, [0, 2])
+    sent = np.arange(5000, dtype=np.int32).reshape(-1, 1)
+    received = np.zeros((2, *sent.shape), np.int32)
+    requests = [rank.send(each, 1 - rank.rank) for rank in ranks for each in sent]
+    check_sum(ranks)
+    requests += [ranks[0].receive(each, 1) for each in received[0]]
+    fabric.run("fault", "kill", "host0")
+    fabric.run("fault", "heal")
+    wait_all(requests + [ranks[1].receive(each, 0) for each in received[1]])
+    assert (received == sent).all()
+
+
+def test_the_first_of_every_queue_begins(fabric: Fabric, library: Library) -> None:
+    ranks = library.form(fabric, [0, 2])
+    groups = [[rank.subset([0, 1]) for rank in ranks] for _ in range(1500)]
+    sends = [sender.send(numbers(1, index), 1) for index, (sender, _) in enumerate(groups)]
+    wait_all([groups[-1][1].receive(last := numbers(1), 0), sends[-1]])
+    assert last == len(groups) - 1
+
+
+@SIZES
+def test_calls_end_and_are_told_of_with_nobody_waiting(fabric: Fabric, library: Library,
+                                                       count: int) -> None:
+    ranks, arrays = library.form(fabric, [0, 2]), [numbers(count, 1), numbers(count, 1)]
+    requests = [[rank.allreduce(array, array) for _ in range(20)] for rank, array in zip(ranks, arrays)]
+    listener = Listener()
+    for _ in ("before they end", "after"):
+        listener.follow(requests[0])
+        assert listener.take(20) == [(number, OK, b"") for number in range(20)]
+        assert (arrays[0] == 1 << 20).all()
+    wait_all(requests[0] + requests[1])
+
+
+@pytest.mark.parametrize("disconnects", [False, True])
+def test_calls_that_wait_end_with_their_group(fabric: Fabric, library: Library,
+                                              disconnects: bool) -> None:
+    rank, _ = library.form(fabric, [0, 2])
+    listener = Listener()
+    listener.follow([rank.barrier() for _ in range(40)])
+    (rank.client.close if disconnects else rank.leave)()
+    assert sorted(each[:2] for each in listener.take(40)) == [(number, ABORTED) for number in range(40)]
+    library.close()
+    assert listener.heard.empty()
+
+
+@pytest.mark.parametrize("hosts", [[0, 0], [0, 1]], ids=["one host", "two hosts"])
+def test_a_call_that_waits_keeps_its_own_timeout(fabric: Fabric, library: Library,
+                                                 hosts: list[int]) -> None:
+    rank, _ = library.form(fabric, hosts, 1800)
+    for _ in range(40):
+        rank.send(numbers(1), 1)
+    library.call("group_set_timeout", rank.handle, 1)
+    hasty = rank.send(numbers(1), 1)
+    library.call("hold_timeout", hasty.handle, 1)
+    assert hasty.wait(1.5) == PENDING
+    library.call("hold_timeout", hasty.handle, 0)
+    assert failure_of(lambda: hasty.wait(PATIENCE)).status == TIMED_OUT
+
+
+def test_no_collective_takes_effect_behind_one_that_fails(fabric: Fabric, library: Library) -> None:
+    ranks, arrays = library.form(fabric, [0, 2]), [numbers(4, 1), numbers(4, 1)]
+    check_sum(ranks)
+    requests = [request for rank, array in zip(ranks, arrays)
+                for request in (rank.broadcast(numbers(4 + rank.rank), 0), rank.allreduce(array, array))]
+    assert {failure_of(request.wait).status for request in requests} == {MISMATCH}
+    assert all((array == 1).all() for array in arrays)
+
+
+def test_a_large_input_that_is_not_mapped_harms_no_group(fabric: Fabric, library: Library) -> None:
+    ranks, output = library.form(fabric, [0, 2]), numbers(1 << 17)
+    failure = failure_of(lambda: ranks[0].start("allreduce", 4096, output, output.size, INT32, SUM, AUTO))
+    assert failure.status == INVALID
+    check_sum(ranks)

@@ -1,0 +1,53 @@
+#include "client/buffer_index.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace weft::clients {
+namespace {
+
+TEST(BufferIndexTest, AgreesWithALookAtEveryBuffer) {
+  std::vector<std::byte> memory(1 << 14);
+  std::mt19937 random(1);
+  const auto draw = [&] {
+    const size_t bytes = 1 + random() % (size_t{1} << random() % 10);
+    return std::span(memory).subspan(random() % (memory.size() - bytes) / 8 * 8, bytes);
+  };
+  BufferIndex index;
+  std::map<uint64_t, Buffers> all;
+  for (uint64_t place = 100; place < 20'000; ++place) {
+    index.add(all[place] = Buffers(draw()), place);
+    if (all.size() > 100) {
+      index.remove(all.begin()->second, all.begin()->first);
+      all.erase(all.begin());
+    }
+    const std::span<std::byte> sought = draw();
+    const uint64_t before = place + 1 - random() % 100;
+    const bool expected = std::any_of(all.begin(), all.lower_bound(before), [&](const auto& each) {
+      const std::span<std::byte> held = each.second.hulls().front();
+      return held.begin() < sought.end() && sought.begin() < held.end();
+    });
+    ASSERT_EQ(index.has_any_before(Buffers(sought), before), expected) << place;
+  }
+}
+
+// Otherwise ranks that exchange the edges of a matrix would each wait to receive before they sent.
+TEST(BufferIndexTest, ColumnsOfAMatrixAreApartButCrossItsRows) {
+  std::array<std::byte, 100> matrix{};
+  const auto column = [&](int number) {
+    const weft_axis down{.count = 10, .stride = 10};
+    Buffers buffers;
+    buffers.append(&matrix[number], 1, {&down, 1});
+    return buffers;
+  };
+  const Buffers received = column(3);
+  BufferIndex index;
+  index.add(received, 1);
+  EXPECT_FALSE(index.has_any_before(column(4), 2));
+  EXPECT_TRUE(index.has_any_before(Buffers(std::span(matrix).subspan(50, 10)), 2));
+}
+
+}  // namespace
+}  // namespace weft::clients
