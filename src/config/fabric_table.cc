@@ -14,8 +14,9 @@ void read_fabric_settings(TableReader& table, Settings& settings) {
   Shape& shape = settings.shape;
   for (const char* key : {"leaves", "spines", "hosts_per_leaf"}) table.require(key, "8");
   table.require("link_rate", "\"250Mbps\"");
-  table.integer("leaves", shape.leaves, 1, NodeId::kMostSwitchesPerTier);
-  table.integer("spines", shape.spines, 1, NodeId::kMostSwitchesPerTier);
+  table.integer("planes", shape.planes, 1, Shape::kMostPlanes);
+  table.integer("leaves", shape.leaves, 1, NodeId::kMostSwitchesPerTier / shape.planes);
+  table.integer("spines", shape.spines, 1, NodeId::kMostSwitchesPerTier / shape.planes);
   table.integer("hosts_per_leaf", shape.hosts_per_leaf, 1, NodeId::kMostHosts);
   if (shape.hosts() > NodeId::kMostHosts) {
     table.fail("hosts_per_leaf", fmt::format("that makes {} hosts; use at most {} in all",

@@ -13,25 +13,28 @@
 namespace weft {
 namespace {
 
-// The number that `there` gives to the switch which `here` calls `node`, or none.
+// The number that `there` gives to the node which `here` calls `node`, or none.
 NodeId namesake_of(NodeId node, const Topology& here, const Topology& there) {
-  for (const NodeId other : node.is_spine() ? there.spines() : there.leaves()) {
+  if (there.has_same_node(here, node)) return node;
+  for (const NodeId other : node.is_host() ? there.hosts() : there.switches()) {
+    if (other.is_spine() != node.is_spine()) continue;
     if (there.label_of(other).key() == here.label_of(node).key()) return other;
   }
   return {};
 }
 
 // A new name under the number of one that has gone may be the same switch, renamed.
-NodeId same_switch(NodeId node, const Topology& before, const Topology& next) {
+NodeId same_node(NodeId node, const Topology& before, const Topology& next) {
   const NodeId namesake = namesake_of(node, before, next);
+  if (node.is_host()) return namesake;  // A renamed host keeps its key.
   return namesake.is_none() && namesake_of(node, next, before).is_none() ? node : namesake;
 }
 
 // None if its switch or cable has gone.
 std::optional<Drain> same_drain(Drain drain, const Topology& before, const Topology& next) {
   const auto [from, to] = drain;
-  const Drain moved{same_switch(from, before, next),
-                    to.is_none() ? to : same_switch(to, before, next)};
+  if (from.is_plane()) return drain;
+  const Drain moved{same_node(from, before, next), to.is_none() ? to : same_node(to, before, next)};
   const bool exists =
       to.is_none() ? next.contains(moved.from) : next.has_cable(moved.from, moved.to);
   return exists ? std::optional(moved) : std::nullopt;

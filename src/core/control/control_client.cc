@@ -288,18 +288,25 @@ HostId ControlClient::next_peer() {
   return static_cast<HostId>(last_peer_);
 }
 
-std::optional<PathSet> ControlClient::take_paths() {
-  if (!has_changes_ || !may_use_config()) return std::nullopt;
+std::vector<PathSet> ControlClient::take_paths() {
+  if (!has_changes_ || !may_use_config()) return {};
   has_changes_ = false;
-  PathSet paths = read_plan(plan_.bytes, shape_)->paths_of(self_.index(), shape_);
-  paths.version = config_.version;
-  paths.protocol = config_.protocol;
-  paths.members = config_.members;
-  paths.drained = links_of(config_.drains, shape_);
-  paths.may_be_old =
-      !is_admitted_ || (config_.may_lack_members && std::ranges::count(config_.members, true) <
-                                                        paths.census(self_.index()).hosts);
-  return paths;
+  const PathPlan plan = *read_plan(plan_.bytes, shape_);
+  const bool may_be_old =
+      !is_admitted_ || (config_.may_lack_members &&
+                        std::ranges::count(config_.members, true) < plan.count_hosts(shape_));
+  std::vector<PathSet> sets;
+  for (int plane = 0; plane < shape_.planes; ++plane) {
+    PathSet& paths = sets.emplace_back(plan.paths_of(self_.index(), shape_, plane));
+    paths.version = config_.version;
+    paths.protocol = config_.protocol;
+    paths.members = config_.members;
+    paths.may_be_old = may_be_old;
+  }
+  for (const Link link : links_of(config_.drains, shape_)) {
+    sets[shape_.plane_of(link)].drained.push_back(link);
+  }
+  return sets;
 }
 
 std::string ControlClient::record() const {

@@ -55,9 +55,9 @@ class ControlClient {
   Instant deadline() const { return next_hello_; }
   void expire(Instant now);
 
-  // A path set that is newer than the last one taken. It must be installed before the
-  // next message leaves, since that message may confirm it.
-  std::optional<PathSet> take_paths();
+  // A path set for each plane, if they are newer than the last ones taken, or else none. They must
+  // be installed before the next message leaves, since that message may confirm them.
+  std::vector<PathSet> take_paths();
 
   // Why this host may not join, while the fabric speaks a protocol that it does not.
   const Status& admissibility() const { return admissibility_; }

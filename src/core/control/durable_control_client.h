@@ -31,13 +31,13 @@ class DurableControlClient {
     return found && found->value ? fabric_of_record(*found->value) : 0;
   }
 
-  // Both return a path set if there is a new one, which must be installed at once.
-  std::optional<PathSet> receive(const ControlMessage& message, const Reporter& reporter,
-                                 Instant now) {
+  // Both return each plane's path set if there are new ones, which must be installed at once.
+  std::vector<PathSet> receive(const ControlMessage& message, const Reporter& reporter,
+                               Instant now) {
     client_.receive(message, reporter, now);
     return advance(now);
   }
-  std::optional<PathSet> expire(Instant now) {
+  std::vector<PathSet> expire(Instant now) {
     client_.expire(now);
     return advance(now);
   }
@@ -60,11 +60,11 @@ class DurableControlClient {
     if (has_stored_) record_.store(client_.record());
   }
 
-  std::optional<PathSet> advance(Instant now) {
+  std::vector<PathSet> advance(Instant now) {
     follow_loading(now);
-    std::optional<PathSet> paths = client_.take_paths();
-    if (paths) record_.store(client_.record());
-    has_stored_ |= paths.has_value();
+    std::vector<PathSet> paths = client_.take_paths();
+    if (!paths.empty()) record_.store(client_.record());
+    has_stored_ |= !paths.empty();
     if (!loading_) static_cast<void>(record_.advance(now));
     deadline_ = std::min({client_.deadline(), record_.deadline(), earliest_deadline(loading_)});
     return paths;

@@ -161,8 +161,11 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
   std::optional<std::vector<bool>> members = read_bitmap(in.members(), shape.hosts());
   if (!members) return std::nullopt;
   config.members = std::move(*members);
+  // A node that has fewer planes than the fabric must still keep, and pass on, every drain.
+  Shape widest = shape;
+  widest.planes = Shape::kMostPlanes;
   for (const uint32_t bits : in.drains()) {
-    if (!Drain::from_bits(bits).fits(shape)) return std::nullopt;
+    if (!Drain::from_bits(bits).fits(widest)) return std::nullopt;
     config.drains.insert(Drain::from_bits(bits));
   }
   if (in.has_drain_history()) {
@@ -195,7 +198,8 @@ std::string write_plan(const PathPlan& plan) {
 std::optional<PathPlan> read_plan(std::string_view bytes, const Shape& shape) {
   pb::PathPlan in;
   if (!in.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
-  if (in.leaves_size() != shape.leaves) return std::nullopt;
+  const int planes = in.leaves_size() / shape.leaves;
+  if (planes < 1 || planes > Shape::kMostPlanes) return std::nullopt;
   PathPlan plan{.version = CablingVersion::from_bits(in.cabling_version())};
   for (const pb::PathPlan::Label& label : in.labels()) {
     plan.labels[read_node(label.node())] = {label.name(), label.address(), label.first_name()};
@@ -211,6 +215,7 @@ std::optional<PathPlan> read_plan(std::string_view bytes, const Shape& shape) {
     if (!leaf) return std::nullopt;
     plan.leaves.push_back(std::move(*leaf));
   }
+  if (planes != shape.planes && in.leaves_size() % shape.leaves == 0) plan.fit_planes(shape);
   if (!plan.is_valid(shape)) return std::nullopt;
   return plan;
 }

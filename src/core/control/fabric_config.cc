@@ -15,8 +15,14 @@ Result<std::vector<Drain>> Drain::parse(std::string_view name, const Shape& shap
     drains.push_back({*node, NodeId()});
   } else if (const Result<std::vector<Link>> links = parse_link(name, shape)) {
     for (const Link link : *links) drains.push_back({link.from, link.to});
+  } else if (shape.planes > 1 && names_a_link(name)) {
+    return links.error();
   }
   if (drains.empty() || !drains.front().fits(shape)) {
+    if (shape.planes > 1) {
+      if (const Result<NodeId> node = parse_node(name, shape); !node) return node.error();
+      return invalid("{} cannot be drained. Name a link, a leaf, a spine or a plane", name);
+    }
     if (has_given_names()) {
       return invalid(
           "'{}' is neither a spine nor a link between a leaf and a spine. Write SPINE, LEAF-SPINE "
@@ -37,9 +43,11 @@ std::string Drain::name() const {
 }
 
 bool Drain::fits(const Shape& shape) const {
-  if (to.is_none()) return from.is_spine() && shape.contains(from);
   const Link link{from, to};
-  return shape.contains(link) && !link.touches_host();
+  const bool exists = to.is_none()
+                          ? shape.has_plane(from) || (from.is_switch() && shape.contains(from))
+                          : shape.contains(link);
+  return exists && (shape.planes > 1 || from.is_spine() || to.is_spine());
 }
 
 bool DrainHistory::has_seen(TermId id, Term term) const {
@@ -67,14 +75,10 @@ void DrainHistory::trim() {
 std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape) {
   std::set<Link> links;
   for (const Drain& drain : drains) {
-    if (!drain.to.is_none()) {
-      links.insert({drain.from, drain.to});
-      continue;
-    }
-    for (int leaf = 0; leaf < shape.leaves; ++leaf) {
-      links.insert(Link::up(leaf, drain.from.index()));
-      links.insert(Link::down(drain.from.index(), leaf));
-    }
+    if (!drain.fits(shape)) continue;
+    const std::vector<Link> covered =
+        drain.to.is_none() ? shape.links_at(drain.from) : std::vector{Link{drain.from, drain.to}};
+    links.insert(covered.begin(), covered.end());
   }
   return {links.begin(), links.end()};
 }

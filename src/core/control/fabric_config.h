@@ -15,13 +15,14 @@
 
 namespace weft {
 
-// What an operator has taken out of use: one direction of a link, or a whole spine. They are kept
-// apart so that putting a spine back does not put back a link that was drained for its own sake.
+// What an operator has taken out of use: one direction of a link, or a whole switch or plane. They
+// are kept apart so that putting a spine back does not put back a link that was drained for its own
+// sake. Leaves and hosts' cables can be drained only where there are several planes.
 struct Drain {
   NodeId from;
-  NodeId to;  // None for a whole spine.
+  NodeId to;  // None for a whole switch or plane.
 
-  // Reads "spine7", "leaf3>spine7" or, for both directions, "leaf3-spine7".
+  // Reads "spine7", "plane1", "leaf3>spine7" or, for both directions, "leaf3-spine7".
   static Result<std::vector<Drain>> parse(std::string_view name, const Shape& shape);
   std::string name() const;
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/control/encoding.h"
+#include "core/control/reach.h"
 #include "core/topology/planner.h"
 
 namespace weft {
@@ -13,24 +14,6 @@ constexpr size_t kHostsInSweep = 256;
 
 // Ten minutes at the usual period, which is 10 MB for 2,048 hosts.
 constexpr size_t kSweepsRemembered = 600;
-
-// What a path must keep clear of.
-struct Obstacles {
-  std::set<Link> links;
-  std::set<std::vector<Link>> paths;
-
-  bool block(const Path& path) const {
-    const std::vector<Link> crossed = path.links();
-    return paths.contains(crossed) ||
-           std::ranges::any_of(crossed, [this](Link link) { return links.contains(link); });
-  }
-
-  Obstacles with(const std::vector<Link>& more) const {
-    Obstacles all = *this;
-    all.links.insert(more.begin(), more.end());
-    return all;
-  }
-};
 
 // Those on which hosts that still answer have seen probes pass, but no data.
 std::set<std::vector<Link>> silent_paths(const LeaderTerm& term, Instant now) {
@@ -60,43 +43,21 @@ std::vector<Obstacles> readings_of(const std::set<Link>& failed,
   return {{.links = suspect}, {.links = failed, .paths = silent}, {.links = failed}};
 }
 
-bool has_path_round(const PathPlan& plan, LeafId from, LeafId to, const Obstacles& obstacles) {
-  return std::ranges::any_of(plan.paths_between(from, to),
-                             [&](const Path& path) { return !obstacles.block(path); });
-}
-
-// A pair of leaves with hosts that has a path in `plan` round `before`, but none in `next` round
-// `after`.
-std::optional<std::pair<LeafId, LeafId>> find_cut(const PathPlan& plan, const Obstacles& before,
-                                                  const PathPlan& next, const Obstacles& after) {
-  const auto leaves = static_cast<LeafId>(plan.leaves.size());
-  for (LeafId from = 0; from < leaves; ++from) {
-    for (LeafId to = 0; to < leaves; ++to) {
-      if (next.leaves[from].hosts.empty() || next.leaves[to].hosts.empty()) continue;
-      if (has_path_round(plan, from, to, before) && !has_path_round(next, from, to, after)) {
-        return {{from, to}};
-      }
+// Not even --force drains all of a host's cables: it would go on using them.
+Status check_hosts_keep_a_cable(const Topology& topology, const std::vector<Link>& drained) {
+  for (const NodeId host : topology.hosts()) {
+    for (const bool outward : {true, false}) {
+      const auto is_drained = [&](NodeId leaf) {
+        return std::ranges::binary_search(drained, outward ? Link{host, leaf} : Link{leaf, host});
+      };
+      if (!std::ranges::all_of(topology.neighbours(host), is_drained)) continue;
+      return Error{
+          ErrorCode::kRefused,
+          fmt::format("that would leave {} with only drained cables. Undrain another first",
+                      topology.label_of(host).name)};
     }
   }
-  return std::nullopt;
-}
-
-// A pair of leaves that `next` is the first to give hosts and paths, all of them over `drained`.
-std::optional<std::pair<LeafId, LeafId>> find_new_pair_behind(const Obstacles& drained,
-                                                              const PathPlan& plan,
-                                                              const PathPlan& next) {
-  const auto are_joined = [](const PathPlan& in, LeafId from, LeafId to) {
-    return !in.leaves[from].hosts.empty() && !in.leaves[to].hosts.empty() &&
-           has_path_round(in, from, to, {});
-  };
-  const auto leaves = static_cast<LeafId>(plan.leaves.size());
-  for (LeafId from = 0; from < leaves; ++from) {
-    for (LeafId to = 0; to < leaves; ++to) {
-      if (are_joined(plan, from, to) || !are_joined(next, from, to)) continue;
-      if (!has_path_round(next, from, to, drained)) return {{from, to}};
-    }
-  }
-  return std::nullopt;
+  return {};
 }
 
 }  // namespace
@@ -327,6 +288,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
   if (next.hosts().empty()) return Error{ErrorCode::kInvalid, "a cabling must have a host"};
   Status status = force || ignores_silent ? Status() : check_hosts_answer(next, now);
   if (status && !force) status = check_hosts_remain(next, now);
+  if (status) status = check_hosts_keep_a_cable(next, links_of(publisher_.drains_in(next), shape_));
   if (status && !force) {
     const PathPlan plan = make_plan(next, shape_);
     status = check_paths_remain(plan, publisher_.drains_in(next), now);
@@ -347,13 +309,14 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
 Status LeaderTerm::check_drains_hold(const PathPlan& plan, const Topology& next) const {
   const std::vector<Link> drained = links_of(publisher_.drains_in(next), shape_);
   if (drained.empty()) return {};
-  const auto pair = find_new_pair_behind(Obstacles().with(drained), publisher_.plan(), plan);
+  const auto pair = Reach(plan, shape_, {})
+                        .find_new_cut(Reach(publisher_.plan(), shape_, {}),
+                                      Reach(plan, shape_, Obstacles().with(drained)));
   if (!pair) return {};
   return Error{ErrorCode::kRefused,
                fmt::format("every path from {} to {} would be drained, and would carry data all "
                            "the same. Undrain one first, or add --force",
-                           next.label_of(NodeId::leaf(pair->first)).name,
-                           next.label_of(NodeId::leaf(pair->second)).name)};
+                           next.label_of(pair->from).name, next.label_of(pair->to).name)};
 }
 
 // A job may still be using such a host, and would fail.
@@ -371,10 +334,11 @@ Status LeaderTerm::check_hosts_remain(const Topology& next, Instant now) const {
 Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool force,
                                Instant now) {
   if (Status serving = check_serving(); !serving) return serving;
-  if (drained && !force) {
+  if (drained) {
     std::set<Drain> all = config().drains;
     all.insert(drains.begin(), drains.end());
-    const Status safe = check_paths_remain(publisher_.plan(), all, now);
+    Status safe = check_hosts_keep_a_cable(topology(), links_of(all, shape_));
+    if (safe && !force) safe = check_paths_remain(publisher_.plan(), all, now);
     if (!safe) return safe;
   }
   publisher_.set_heard_everyone(has_heard_everyone());
@@ -389,7 +353,7 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
   return {};
 }
 
-// A change may take away neither the last healthy path between two leaves nor, where only lossy
+// A change may take away neither the last healthy path between two hosts nor, where only lossy
 // paths are left, the last of those.
 Status LeaderTerm::check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains,
                                       Instant now) const {
@@ -400,14 +364,14 @@ Status LeaderTerm::check_paths_remain(const PathPlan& next, const std::set<Drain
       if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) failed.insert(link);
     }
     for (const Obstacles& known : readings_of(failed, silent)) {
-      const auto cut = find_cut(publisher_.plan(), known.with(links_of(config().drains, shape_)),
-                                next, known.with(links_of(next_drains, shape_)));
+      const Reach before(publisher_.plan(), shape_, known.with(links_of(config().drains, shape_)));
+      const auto cut =
+          before.find_cut(Reach(next, shape_, known.with(links_of(next_drains, shape_))));
       if (!cut) continue;
       return Error{ErrorCode::kRefused,
                    fmt::format("that would take away the last {}path from {} to {}. Undrain "
                                "or repair another first, or add --force",
-                               lossy_will_do ? "" : "healthy ", NodeId::leaf(cut->first).name(),
-                               NodeId::leaf(cut->second).name())};
+                               lossy_will_do ? "" : "healthy ", cut->from.name(), cut->to.name())};
     }
   }
   return {};

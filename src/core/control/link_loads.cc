@@ -22,7 +22,7 @@ LinkLoads::LinkLoads(const LeaderTerm& term, Instant now)
   for (const NodeId host : term.poller().hosts()) {
     const NodeView& view = telemetry.node(host);
     if (!view.reported || !answers(host)) continue;
-    set({term.topology().leaf_of(host.index()), host}, view.received_load);
+    for (const auto& [leaf, port] : view.ports) set({leaf, host}, port.received_load);
     for (const auto& [link, bytes] : view.traffic) {
       sent[link] += static_cast<double>(bytes) * view.load_per_byte;
     }

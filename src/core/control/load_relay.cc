@@ -36,18 +36,19 @@ void LoadRelay::expire(const TelemetryStore& telemetry, Instant now, Ring<Contro
   std::vector<std::string> uplinks(shape_.leaves);
   std::string downlinks;
   bool is_idle = true;
-  for (int spine = 0; spine < shape_.spines; ++spine) {
-    for (int leaf = 0; leaf < shape_.leaves; ++leaf) {
-      uplinks[leaf].push_back(percent_on(Link::up(leaf, spine), telemetry));
-      downlinks.push_back(percent_on(Link::down(spine, leaf), telemetry));
-      is_idle = is_idle && uplinks[leaf].back() == 0 && downlinks.back() == 0;
+  for (int spine = 0; spine < shape_.all_spines(); ++spine) {
+    for (int rack = 0; rack < shape_.leaves; ++rack) {
+      const Link down = shape_.link_from(NodeId::spine(spine), rack);
+      uplinks[rack].push_back(percent_on(down.reversed(), telemetry));
+      downlinks.push_back(percent_on(down, telemetry));
+      is_idle = is_idle && uplinks[rack].back() == 0 && downlinks.back() == 0;
     }
   }
   if (std::exchange(was_idle_, is_idle) && is_idle) return;
   pb::Envelope envelope;
   envelope.mutable_loads()->set_downlinks(downlinks);
   for (int host = 0; host < shape_.hosts(); ++host) {
-    envelope.mutable_loads()->set_uplinks(uplinks[shape_.leaf_of(host, kFirstPlane)]);
+    envelope.mutable_loads()->set_uplinks(uplinks[shape_.rack_of(host)]);
     outbox.push(wrap(envelope, self_, NodeId::host(host)));
   }
 }
@@ -57,8 +58,8 @@ std::optional<FabricLoads> read_loads(const ControlMessage& message, const Shape
   if (!envelope || !message.from.is_controller()) return std::nullopt;
   const std::string& uplinks = envelope->loads().uplinks();
   const std::string& downlinks = envelope->loads().downlinks();
-  if (std::ssize(uplinks) != shape.spines ||
-      std::ssize(downlinks) != int64_t{shape.spines} * shape.leaves) {
+  if (std::ssize(uplinks) != shape.all_spines() ||
+      std::ssize(downlinks) != int64_t{shape.all_spines()} * shape.leaves) {
     return std::nullopt;
   }
   return FabricLoads{{uplinks.begin(), uplinks.end()}, {downlinks.begin(), downlinks.end()}};

@@ -11,7 +11,7 @@ template <typename Entry>
 class NodeTable {
  public:
   explicit NodeTable(const Shape& shape)
-      : shape_(shape), entries_(shape.leaves + shape.spines + shape.hosts()) {}
+      : shape_(shape), entries_(shape.all_leaves() + shape.all_spines() + shape.hosts()) {}
 
   Entry& operator[](NodeId node) { return entries_[index_of(node)]; }
   const Entry& operator[](NodeId node) const { return entries_[index_of(node)]; }
@@ -19,7 +19,7 @@ class NodeTable {
  private:
   size_t index_of(NodeId node) const {
     if (node.is_leaf()) return node.index();
-    return shape_.leaves + (node.is_host() ? shape_.spines : 0) + node.index();
+    return shape_.all_leaves() + (node.is_host() ? shape_.all_spines() : 0) + node.index();
   }
 
   Shape shape_;

@@ -137,6 +137,7 @@ void TelemetryStore::take_ports(NodeId node, const pb::Telemetry& fresh, Instant
       port.load = static_cast<double>(counters.bytes_sent() - port.counters.bytes_sent()) /
                   seconds / link_rate_.bytes_per_second();
     }
+    if (view.reported && seconds > 0) count_received(link, counters, seconds, port);
     port.counters = counters;
 
     const bool was_slow = port.is_slow();
@@ -159,13 +160,15 @@ void TelemetryStore::take_traffic(NodeId host, const pb::Telemetry& fresh) {
   view.load_per_byte = 1 / seconds / link_rate_.bytes_per_second();
   view.traffic = traffic_between(view.telemetry, fresh, link_numbers_);
   for (const auto& [link, bytes] : view.traffic) bytes_towards_[link] += bytes;
+}
 
-  const uint64_t before = view.telemetry.transport().bytes_received();
-  const uint64_t received = std::max(fresh.transport().bytes_received(), before) - before;
-  view.received_load = static_cast<double>(received) * view.load_per_byte;
-  if (const auto last_hop = link_numbers_.of({topology_.leaf_of(host.index()), host})) {
+void TelemetryStore::count_received(Link link, const pb::Telemetry::Port& fresh, double seconds,
+                                    PortView& port) {
+  const uint64_t before = port.counters.bytes_received();
+  const uint64_t received = std::max(fresh.bytes_received(), before) - before;
+  port.received_load = static_cast<double>(received) / seconds / link_rate_.bytes_per_second();
+  if (const auto last_hop = link_numbers_.of(link.reversed()))
     bytes_towards_[*last_hop] += received;
-  }
 }
 
 uint64_t TelemetryStore::bytes_sent_towards(Link link) const {

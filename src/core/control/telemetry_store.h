@@ -20,6 +20,7 @@ namespace weft {
 struct PortView {
   pb::Telemetry::Port counters;  // The latest.
   double load = 0;               // Of the nominal rate, between the last two reports.
+  double received_load = 0;      // The same for the other direction, at a host's port.
 
   // Its true rate over the nominal one, when it last had enough packets waiting to tell.
   double speed = 1;
@@ -44,7 +45,6 @@ struct NodeView {
   // Between a host's last two reports.
   std::vector<LinkTraffic> traffic;
   double load_per_byte = 0;
-  double received_load = 0;
 
   std::optional<Instant> traced;
   pb::Trace trace;
@@ -112,6 +112,7 @@ class TelemetryStore {
  private:
   void take_ports(NodeId node, const pb::Telemetry& fresh, Instant now);
   void take_traffic(NodeId host, const pb::Telemetry& fresh);
+  void count_received(Link link, const pb::Telemetry::Port& fresh, double seconds, PortView& port);
   void measure_speed(PortView& port, Instant now) const;
   bool has_speed_lapsed(Link link, const PortView& port, Instant now) const;
   void take_links(NodeId node, const pb::Telemetry& fresh, Instant now);

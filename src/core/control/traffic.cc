@@ -15,13 +15,14 @@ constexpr size_t kMostLinksReported = 3072;
 std::optional<size_t> LinkNumbers::of(Link link) const {
   const size_t towards_leaf = link.to.is_leaf() ? 1 : 0;
   const auto [leaf, other] = towards_leaf != 0 ? link.reversed() : link;
-  if (!leaf.is_leaf() || leaf.index() >= shape_.leaves) return std::nullopt;
-  const size_t index = other.index();
-  if (other.is_spine() && other.index() < shape_.spines) {
-    return 2 * (static_cast<size_t>(leaf.index()) * shape_.spines + index) + towards_leaf;
+  if (!leaf.is_leaf() || !shape_.contains(leaf)) return std::nullopt;
+  const int plane = shape_.plane_of(leaf);
+  const int position = other.index() - shape_.spine_at(plane, 0);
+  if (other.is_spine() && position >= 0 && position < shape_.spines) {
+    return 2 * (size_t{leaf.index()} * shape_.spines + position) + towards_leaf;
   }
-  if (!other.is_host() || other.index() >= shape_.hosts()) return std::nullopt;
-  return between_switches() + 2 * index + towards_leaf;
+  if (!other.is_host() || !shape_.contains(other)) return std::nullopt;
+  return between_switches() + 2 * (size_t{other.index()} * shape_.planes + plane) + towards_leaf;
 }
 
 void TrafficMeter::count_on_each_link(const Packet& packet) {

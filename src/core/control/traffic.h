@@ -23,8 +23,8 @@ class LinkNumbers {
  public:
   explicit LinkNumbers(const Shape& shape) : shape_(shape) {}
 
-  size_t between_switches() const { return size_t{2} * shape_.leaves * shape_.spines; }
-  size_t size() const { return between_switches() + size_t{2} * shape_.hosts(); }
+  size_t between_switches() const { return size_t{2} * shape_.all_leaves() * shape_.spines; }
+  size_t size() const { return between_switches() + size_t{2} * shape_.hosts() * shape_.planes; }
   std::optional<size_t> of(Link link) const;
 
  private:

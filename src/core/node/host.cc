@@ -124,7 +124,7 @@ void Host::receive_control(const ControlMessage& message, Instant now) {
     std::optional<FabricLoads> loads = read_loads(message, settings_.shape);
     if (loads) return steering_.paths().learn(std::move(*loads));
   }
-  if (auto paths = control_.receive(message, *this, now)) install(std::move(*paths), now);
+  for (PathSet& paths : control_.receive(message, *this, now)) install(std::move(paths), now);
 }
 
 std::optional<ControlMessage> Host::take_control() {
@@ -140,7 +140,7 @@ void Host::expire(Instant now) {
   last_event_ = now;
   if (now >= control_.deadline()) {
     if (const std::optional<HostId> peer = files_.any_receiver()) control_.suggest_peer(*peer);
-    if (auto paths = control_.expire(now)) install(std::move(*paths), now);
+    for (PathSet& paths : control_.expire(now)) install(std::move(paths), now);
   }
   steering_.expire(now);
   if (steering_.take_news_of_host_cables()) transport_.review_plans(now);

@@ -169,6 +169,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   pb::Telemetry::Port& cable = *telemetry.add_ports();
   cable.set_neighbour(own_leaf.bits());
   cable.set_bytes_sent(counters().bytes_sent);
+  cable.set_bytes_received(counters().bytes_received);
   report_backlog(backlog_, cable);
   report_counters(counters(), telemetry);
   report_settings(settings_, telemetry);

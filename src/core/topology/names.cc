@@ -41,15 +41,17 @@ Error not_in_cabling(std::string_view kind, std::string_view text) {
 
 Result<NodeId> parse_node(std::string_view text, const Shape& shape) {
   const std::optional<NodeId> node = NodeId::parse(text);
-  if (node && (node->is_controller() || shape.contains(*node))) return *node;
+  if (node && (node->is_controller() || shape.has_plane(*node) || shape.contains(*node)))
+    return *node;
   return has_given_names() ? not_in_cabling("node", text) : no_such_number(text, shape);
 }
 
 Error no_such_number(std::string_view text, const Shape& shape) {
   return invalid(
       "there is no node \"{}\"; name one of host0 to host{}, leaf0 to leaf{}, spine0 to spine{}, "
-      "or controller",
-      text, shape.hosts() - 1, shape.leaves - 1, shape.spines - 1);
+      "{}or controller",
+      text, shape.hosts() - 1, shape.all_leaves() - 1, shape.all_spines() - 1,
+      shape.planes > 1 ? fmt::format("plane0 to plane{}, ", shape.planes - 1) : "");
 }
 
 Result<HostId> parse_host(std::string_view text, const Shape& shape) {
@@ -84,8 +86,11 @@ Result<std::vector<Link>> parse_link(std::string_view text, const Shape& shape) 
   if (!shape.contains(link)) {
     return invalid(
         "no cable joins {} and {}; name a leaf and a spine, or a host and its own leaf (host h "
-        "hangs on leaf h / {})",
-        from->name(), to->name(), shape.hosts_per_leaf);
+        "hangs on leaf h / {}{})",
+        from->name(), to->name(), shape.hosts_per_leaf,
+        shape.planes > 1 ? fmt::format(" + {} p in plane p, whose spines begin at {} p",
+                                       shape.leaves, shape.spines)
+                         : "");
   }
   return text[middle] == '>' ? std::vector{link} : std::vector{link, link.reversed()};
 }

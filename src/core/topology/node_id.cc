@@ -31,6 +31,7 @@ std::optional<NodeId> NodeId::parse_numbered(std::string_view name) {
   if (auto index = number_after("host", name, kMostHosts)) return host(*index);
   if (auto index = number_after("leaf", name, kMostSwitchesPerTier)) return leaf(*index);
   if (auto index = number_after("spine", name, kMostSwitchesPerTier)) return spine(*index);
+  if (auto index = number_after("plane", name, kMostSwitchesPerTier)) return plane(*index);
   if (auto index = number_after("controller", name, kMostSwitchesPerTier)) {
     return controller(*index);
   }
@@ -42,6 +43,7 @@ std::string NodeId::numbered_name() const {
   if (is_host()) return "host" + number;
   if (is_leaf()) return "leaf" + number;
   if (is_spine()) return "spine" + number;
+  if (is_plane()) return "plane" + number;
   if (is_controller()) return index() == 0 ? "controller" : "controller" + number;
   return "nowhere";
 }

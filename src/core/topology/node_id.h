@@ -25,13 +25,17 @@ class NodeId {
   static constexpr NodeId leaf(int index) { return from_bits(kLeaf | index); }
   static constexpr NodeId spine(int index) { return from_bits(kSpine | index); }
   static constexpr NodeId controller(int index = 0) { return from_bits(kController | index); }
+
+  // Stands for all the switches of a plane, in faults and drains. No packet names it.
+  static constexpr NodeId plane(int index) { return from_bits(kPlane | index); }
+
   static constexpr NodeId from_bits(int bits) {
     NodeId node;
     node.bits_ = static_cast<uint16_t>(bits);
     return node;
   }
 
-  // "host5", "leaf3", "spine7", "controller" or, for a standby, "controller1".
+  // "host5", "leaf3", "spine7", "plane1", "controller" or, for a standby, "controller1".
   static std::optional<NodeId> parse_numbered(std::string_view name);
   std::string numbered_name() const;
 
@@ -46,6 +50,7 @@ class NodeId {
   constexpr bool is_spine() const { return (bits_ & 0xf000) == kSpine; }
   constexpr bool is_switch() const { return is_leaf() || is_spine(); }
   constexpr bool is_controller() const { return (bits_ & 0xf000) == kController; }
+  constexpr bool is_plane() const { return (bits_ & 0xf000) == kPlane; }
   constexpr uint16_t index() const { return bits_ & (is_host() ? 0x7fff : 0x0fff); }
   constexpr uint16_t bits() const { return bits_; }
 
@@ -55,6 +60,7 @@ class NodeId {
   static constexpr int kLeaf = 0x1000;
   static constexpr int kSpine = 0x2000;
   static constexpr int kController = 0x3000;
+  static constexpr int kPlane = 0x4000;
   static constexpr int kHost = 0x8000;
 
   uint16_t bits_ = 0;

@@ -16,7 +16,7 @@ struct PathPlan {
   struct Route {
     PathId id = 0;
     std::vector<NodeId> via;    // The switches between the two leaves.
-    std::vector<bool> reaches;  // By leaf: whether the route can end there.
+    std::vector<bool> reaches;  // By rack: whether the route can end at its leaf.
 
     bool operator==(const Route&) const = default;
   };
@@ -32,7 +32,7 @@ struct PathPlan {
   };
 
   std::vector<Route> routes;
-  std::vector<Leaf> leaves;
+  std::vector<Leaf> leaves;  // Of all planes.
 
   // Those of the topology that it was made from.
   CablingVersion version;
@@ -43,16 +43,23 @@ struct PathPlan {
   bool is_valid(const Shape& shape) const;
 
   bool has_host(HostId host) const;
+  int count_hosts(const Shape& shape) const;
+
+  // Leaves out the planes that `shape` lacks, and takes those that only it has to be uncabled. So
+  // nodes can be given another number of planes one at a time.
+  void fit_planes(const Shape& shape);
 
   // What it was made from. So a controller that has lost its disk gets that back from any host.
   Topology topology() const;
 
-  // The paths between two leaves, in the order of the source's `row`th host.
+  static Path path_by(const Route& route, LeafId from, LeafId to);
+
+  // The paths between two leaves of one plane, in the order of the source's `row`th host.
   std::vector<Path> paths_between(LeafId from, LeafId to, size_t row = 0) const;
 
-  // Reads one host's paths out of the table, with no members and no drains. The plan must have
-  // that host.
-  PathSet paths_of(HostId host, const Shape& shape) const;
+  // Reads one host's paths in one plane out of the table, with no members and no drains. The plan
+  // must have that host.
+  PathSet paths_of(HostId host, const Shape& shape, int plane = 0) const;
 
   bool operator==(const PathPlan&) const = default;
 };

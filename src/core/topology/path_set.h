@@ -21,12 +21,14 @@ struct Census {
   int uplinks = 0;        // Of that leaf.
 };
 
-// What the controller hands to one host: all that it knows of the fabric's topology.
+// What the controller hands to one host for each plane: all that it knows of that plane's topology.
+// Switches have their numbers in the whole fabric, so the rows of other planes' leaves are empty.
 //
 // It says nothing about failures: hosts find those themselves, so no path set, however stale,
 // can put a dead link back in use.
 struct PathSet {
   uint64_t version = 0;
+  int plane = 0;
 
   // The version of the protocol that every member speaks, and in which packets are to be written.
   uint8_t protocol = 0;
@@ -38,15 +40,15 @@ struct PathSet {
   // and for one that no cables lead to.
   std::vector<std::vector<Path>> to_leaf;
 
-  // By host: the leaf that it hangs on, or kNoLeaf if the fabric has no such host.
+  // By host: the leaf that it hangs on, or kNoLeaf if it has no cable into this plane.
   std::vector<LeafId> leaf_of;
 
   // By leaf and then spine: whether a cable joins them.
   std::vector<std::vector<bool>> spines_of;
 
-  Labels labels;
+  Labels labels;  // Of all planes, and only in the first plane's set.
 
-  // Directions that an operator has taken out of use.
+  // This plane's directions that an operator has taken out of use, in order.
   std::vector<Link> drained;
 
   // It may lack members: it comes from a disk or from another host, or from a controller that has
@@ -77,8 +79,9 @@ struct PathSet {
   }
 
   Census census(HostId self) const {
-    return {static_cast<int>(std::ssize(leaf_of) - std::ranges::count(leaf_of, kNoLeaf)),
-            static_cast<int>(std::ranges::count(leaf_of, leaf_of[self])),
+    const int hosts = static_cast<int>(std::ssize(leaf_of) - std::ranges::count(leaf_of, kNoLeaf));
+    if (leaf_of[self] == kNoLeaf) return {hosts};
+    return {hosts, static_cast<int>(std::ranges::count(leaf_of, leaf_of[self])),
             static_cast<int>(std::ranges::count(spines_of[leaf_of[self]], true))};
   }
 

@@ -23,19 +23,19 @@ void shuffle_square(PathPlan::Leaf& leaf, uint64_t seed) {
 
 PathPlan make_plan(const Topology& topology, const Shape& shape) {
   PathPlan plan{.version = topology.version(), .labels = topology.labels()};
-  plan.leaves.resize(shape.leaves);
+  plan.leaves.resize(shape.all_leaves());
   for (const NodeId node : topology.switches()) {
     WEFT_CHECK(shape.contains(node));
     if (!node.is_spine()) continue;
     PathPlan::Route route{node.index(), {node}, std::vector<bool>(shape.leaves)};
     for (const NodeId leaf : topology.neighbours(node)) {
       WEFT_CHECK(leaf.is_leaf());
-      route.reaches[leaf.index()] = true;
+      route.reaches[shape.rack_under(leaf)] = true;
       plan.leaves[leaf.index()].routes.push_back(static_cast<uint16_t>(plan.routes.size()));
     }
     plan.routes.push_back(std::move(route));
   }
-  for (int index = 0; index < shape.leaves; ++index) {
+  for (int index = 0; index < shape.all_leaves(); ++index) {
     for (const NodeId node : topology.neighbours(NodeId::leaf(index))) {
       if (node.is_host()) plan.leaves[index].hosts.push_back(node.index());
     }
@@ -45,8 +45,8 @@ PathPlan make_plan(const Topology& topology, const Shape& shape) {
   return plan;
 }
 
-PathSet plan_paths(const Shape& shape, HostId host) {
-  PathSet paths = make_plan(Topology::fully_cabled(shape), shape).paths_of(host, shape);
+PathSet plan_paths(const Shape& shape, HostId host, int plane) {
+  PathSet paths = make_plan(Topology::fully_cabled(shape), shape).paths_of(host, shape, plane);
   paths.members.assign(shape.hosts(), true);
   return paths;
 }

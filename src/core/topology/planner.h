@@ -11,6 +11,6 @@ PathPlan make_plan(const Topology& topology, const Shape& shape);
 
 // For a host that runs without a controller, as in a test: what it would be given in a fully cabled
 // fabric that every host has joined.
-PathSet plan_paths(const Shape& shape, HostId host);
+PathSet plan_paths(const Shape& shape, HostId host, int plane = 0);
 
 }  // namespace weft

@@ -39,6 +39,8 @@ struct SwitchPorts {
 // leaf, and is the same in every plane. Switches are numbered through all planes, one after
 // another.
 struct Shape {
+  static constexpr int kMostPlanes = 8;
+
   int leaves = 0;  // In each plane, so also the number of racks.
   int spines = 0;  // In each plane.
   int hosts_per_leaf = 0;
@@ -63,12 +65,15 @@ struct Shape {
   int plane_of(NodeId a_switch) const {
     return a_switch.index() / (a_switch.is_leaf() ? leaves : spines);
   }
+  int plane_of(Link link) const { return plane_of(link.from.is_host() ? link.to : link.from); }
   int rack_under(NodeId leaf) const { return leaf.index() % leaves; }
 
   bool contains(NodeId node) const {
     if (node.is_host()) return node.index() < hosts();
     return node.is_switch() && node.index() < (node.is_leaf() ? all_leaves() : all_spines());
   }
+
+  bool has_plane(NodeId node) const { return node.is_plane() && node.index() < planes; }
 
   bool contains(Link link) const {
     return contains(link.from) && port_towards(link.from, link.to) != kNoPort;
@@ -88,7 +93,10 @@ struct Shape {
 
   Link link_from(NodeId node, Port port) const { return {node, neighbour(node, port)}; }
 
-  // Both directions of each of a node's cables, the outward one first.
+  // A plane's leaves and then its spines. Any other node stands for itself.
+  std::vector<NodeId> switches_of(NodeId node) const;
+
+  // Both directions of each of a node's or a plane's cables, the outward one first.
   std::vector<Link> links_at(NodeId node) const;
 
   // Every leaf, then every spine, then every host.

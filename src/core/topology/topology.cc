@@ -4,7 +4,7 @@ namespace weft {
 
 Topology Topology::fully_cabled(const Shape& shape) {
   Topology topology;
-  for (int index = 0; index < shape.leaves; ++index) {
+  for (int index = 0; index < shape.all_leaves(); ++index) {
     const NodeId leaf = NodeId::leaf(index);
     for (Port port = 0; port < shape.ports(leaf); ++port) {
       topology.add_cable(leaf, shape.neighbour(leaf, port));

@@ -46,6 +46,8 @@ class Topology {
   bool contains(NodeId node) const { return neighbours_.contains(node); }
   bool has_cable(NodeId one, NodeId other) const { return neighbours(one).contains(other); }
   const std::set<NodeId>& neighbours(NodeId node) const;
+
+  // In the first plane that it has a cable into.
   NodeId leaf_of(HostId host) const { return *neighbours_.at(NodeId::host(host)).begin(); }
 
   // Each in rising order.

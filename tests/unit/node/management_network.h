@@ -21,6 +21,7 @@ class ManagementNetwork {
   struct Node : Reporter {
     bool is_running = false;
     std::unique_ptr<ControlClient> client;  // Only a host has one.
+    std::vector<PathSet> all_planes;
     std::optional<PathSet> paths;
     std::string disk;
     pb::Telemetry telemetry;
@@ -127,10 +128,11 @@ class ManagementNetwork {
  private:
   void install_paths(NodeId id) {
     Node& node = nodes[id];
-    std::optional<PathSet> paths = node.client->take_paths();
-    if (!paths) return;
-    WEFT_CHECK(!node.paths || node.paths->version <= paths->version);
-    node.paths = std::move(paths);
+    std::vector<PathSet> paths = node.client->take_paths();
+    if (paths.empty()) return;
+    WEFT_CHECK(!node.paths || node.paths->version <= paths[0].version);
+    node.paths = paths[0];
+    node.all_planes = std::move(paths);
     node.disk = node.client->record();
   }
 

@@ -51,5 +51,25 @@ TEST(Planner, FollowsTheCablesAndBalancesTheUplinksThatAreLeft) {
   EXPECT_THAT(first_choices, testing::ElementsAre(2, 0, 2, 2));
 }
 
+TEST(Planner, GivesEachPlaneItsOwnPaths) {
+  constexpr Shape kShape{.leaves = 2, .spines = 2, .hosts_per_leaf = 2, .planes = 3};
+  Topology topology = Topology::fully_cabled(kShape);
+  topology.remove_cable(NodeId::host(3), NodeId::leaf(3));
+  PathPlan plan = make_plan(topology, kShape);
+  EXPECT_EQ(plan.topology(), topology);
+
+  const PathSet paths = plan.paths_of(0, kShape, 1);
+  EXPECT_THAT(paths.leaf_of, testing::ElementsAre(2, 2, 3, kNoLeaf));
+  EXPECT_THAT(ids_of(paths.to_leaf[3]), testing::UnorderedElementsAre(2, 3));
+  EXPECT_THAT(paths.to_leaf[1], testing::IsEmpty());
+  EXPECT_THAT(plan.paths_of(3, kShape, 1).to_leaf, testing::Each(testing::IsEmpty()));
+
+  PathPlan in_two_racks = plan;
+  in_two_racks.leaves[2].hosts.push_back(3);
+  EXPECT_FALSE(in_two_racks.is_valid(kShape));
+  plan.leaves[0].routes = plan.leaves[2].routes;
+  EXPECT_FALSE(plan.is_valid(kShape));
+}
+
 }  // namespace
 }  // namespace weft
