@@ -42,7 +42,7 @@ function fillList(id, items, whenEmpty) {
 function markerFor(status) {
   const subjects = (...kinds) => status.problems.filter(({ kind }) => kinds.includes(kind)).map(({ subject }) => subject);
   const bearers = Object.entries({
-    failed: new Set([...subjects("failed_link", "failed_switch"), ...status.failed_links.map(({ link }) => link)]),
+    failed: new Set([...subjects("failed_link", "failed_switch", "failed_plane"), ...status.failed_links.map(({ link }) => link)]),
     slow: new Set(subjects("slow_link", "lossy_link", "slow_host")),
     drained: new Set(status.drains),
   });
@@ -60,13 +60,13 @@ function scaleOf(loads) {
 
 const busierDirection = ({ up, down }) => (up === null && down === null ? null : Math.max(up, down));
 
-function drawCell(box, { key, name, load, marks }, scale) {
+function drawCell(box, { key, name, subject = name, load, marks }, scale) {
   const words = [name, load === null ? "no report" : `${percent(load)} load`, ...marks];
-  const cell = shape("rect", { ...box, [key]: name, "data-words": words.join(", ") });
+  const cell = shape("rect", { ...box, "data-subject": subject, [key]: name, "data-words": words.join(", ") });
   const kind = marks[0] ?? (load === null ? "unknown" : null);
   if (kind) cell.setAttribute("class", marks.indexOf("drained") > 0 ? `${kind} also-drained` : kind);
   else cell.setAttribute("fill", `hsl(212 66% ${96 - 63 * Math.min(load / scale, 1)}%)`);
-  cell.toggleAttribute("data-chosen", name === chosen());
+  cell.toggleAttribute("data-chosen", subject === chosen());
 
   const isWide = key === "data-host" && box.width >= 36 + 7 * name.length && box.height >= 16;
   const figure = box.width >= 36 && box.height >= 16 && load !== null ? percent(load) : "";
@@ -99,6 +99,37 @@ function drawMap(id, { fabric }, rowNames, columns, scale) {
   byId(id).replaceChildren(...parts);
 }
 
+let shownPlane = null; // By name. The maps show one at a time.
+
+// A status for each plane, with only its own switches and cables.
+function byPlane(status) {
+  let [leaf, spine] = [0, 0];
+  return status.fabric.planes.map(({ name, leaves, spines }) => {
+    const [across, down] = [[leaf, leaf += leaves], [spine, spine += spines]];
+    const { fabric, load, host_cables: cables } = status;
+    return {
+      ...status,
+      plane: name,
+      fabric: { ...fabric, leaf_names: fabric.leaf_names.slice(...across), spine_names: fabric.spine_names.slice(...down) },
+      load: { up: load.up.slice(...across), down: load.down.slice(...across) },
+      host_cables: cables.slice(...across),
+    };
+  });
+}
+
+// Buttons are kept between refreshes, so that they keep the keyboard's focus.
+function drawPlanes(planes, shown) {
+  const bar = byId("planes");
+  bar.hidden = planes.length < 2;
+  if (bar.children.length !== planes.length) bar.replaceChildren(...planes.map(() => element("button", "")));
+  planes.forEach(({ plane, fabric, problems }, index) => {
+    const names = new Set([plane, ...fabric.leaf_names, ...fabric.spine_names]);
+    const own = problems.filter(({ subject }) => subject.split(">").some((name) => names.has(name)));
+    Object.assign(bar.children[index], { value: plane, textContent: own.length ? `${plane}: ${counted(own.length, "problem")}` : plane });
+    bar.children[index].setAttribute("aria-pressed", plane === shown.plane);
+  });
+}
+
 function drawMaps(status) {
   const { leaf_names: leaves, spine_names: spines, switches_polled: isPolled } = status.fabric;
   const [marksOf, scale] = [markerFor(status), scaleOf([status.load.up, status.load.down].flat(2))];
@@ -107,15 +138,16 @@ function drawMaps(status) {
   for (const direction of ["up", "down"]) {
     const columns = leaves.map((leaf, across) => spines.map((spine, row) => {
       const name = direction === "up" ? `${leaf}>${spine}` : `${spine}>${leaf}`;
-      return { key: "data-link", name, load: status.load[direction][across][row], marks: marksOf(name, leaf, spine) };
+      return { key: "data-link", name, load: status.load[direction][across][row], marks: marksOf(name, leaf, spine, status.plane) };
     }));
     drawMap(direction, status, spines, columns, scale);
   }
   const silent = new Set(status.problems.filter(({ kind }) => kind === "silent_node").map(({ subject }) => subject));
   const columns = leaves.map((leaf, across) => status.host_cables[across].map((cable) => {
     const name = cable.host;
-    const marks = marksOf(name, leaf, `${name}>${leaf}`, `${leaf}>${name}`);
-    return { key: "data-host", name, load: silent.has(name) ? null : busierDirection(cable), marks };
+    const marks = marksOf(name, leaf, status.plane, `${name}>${leaf}`, `${leaf}>${name}`);
+    const subject = status.fabric.planes.length > 1 ? `${name}>${leaf}` : name;
+    return { key: "data-host", name, subject, load: silent.has(name) ? null : busierDirection(cable), marks };
   }));
   const rows = Math.max(...columns.map((cells) => cells.length));
   const hostScale = scaleOf(columns.flat().map(({ load }) => load));
@@ -272,13 +304,18 @@ function setVerdict(text, isGood) {
 function draw(status) {
   const { fabric, controller, problems } = status;
   byId("summary").textContent = [
-    `${fabric.leaves} leaves \u00d7 ${fabric.spines} spines at ${fabric.link_rate}`,
+    fabric.planes.length > 1
+      ? `${fabric.leaves} leaves and ${fabric.spines} spines in ${fabric.planes.length} planes at ${fabric.link_rate}`
+      : `${fabric.leaves} leaves \u00d7 ${fabric.spines} spines at ${fabric.link_rate}`,
     `${fabric.hosts_answering} of ${fabric.hosts} hosts`,
     `${controller.name}, epoch ${controller.epoch}`,
     controller.telemetry ? clock(status.time) : "telemetry is off: this is what `weft status` last saw",
   ].join(" \u00b7 ");
   setVerdict(problems.length ? counted(problems.length, "problem") : "All is well", problems.length === 0);
-  drawMaps(status);
+  const planes = byPlane(status);
+  const shown = planes.find(({ plane }) => plane === shownPlane) ?? planes[0];
+  drawPlanes(planes, shown);
+  drawMaps(shown);
   drawSteps(status);
   drawLists(status);
 }
@@ -318,8 +355,12 @@ byId("maps").addEventListener("pointerover", (event) => {
 });
 // Not "click", which is lost if the cell is redrawn while the button is down.
 byId("maps").addEventListener("pointerdown", ({ target }) => {
-  const subject = target.dataset.link ?? target.dataset.host;
+  const { subject } = target.dataset;
   if (subject) location.hash = addressOf(subject);
+});
+byId("planes").addEventListener("click", ({ target }) => {
+  shownPlane = target.value ?? shownPlane;
+  refresh();
 });
 addEventListener("hashchange", async () => {
   await refresh();

@@ -29,8 +29,15 @@ groups:
         annotations:
           summary: "{{ $labels.link }} runs at {{ $value | humanizePercentage }} of its rate."
 
+      - alert: WeftPlaneFailed
+        expr: weft_plane_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has failed, with all its leaves. Jobs go on by the other planes."
+
       - alert: WeftSwitchFailed
-        expr: weft_switch_failed == 1
+        expr: weft_switch_failed == 1 unless weft_switch_of_failed_plane == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -34,6 +34,23 @@ tests:
             exp_annotations:
               summary: spine7 has failed, with all its links. Restart or replace it.
 
+  - name: a dead plane is one alert
+    interval: 1m
+    input_series:
+      - {series: 'weft_node_up{node="leaf7"}', values: 0x3}
+      - {series: 'weft_switch_failed{node="leaf7"}', values: 1x3}
+      - {series: 'weft_switch_of_failed_plane{node="leaf7"}', values: 1x3}
+      - {series: 'weft_plane_failed{node="plane1"}', values: 1x3}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WeftSwitchFailed, exp_alerts: []}
+      - {eval_time: 3m, alertname: WeftNodeSilent, exp_alerts: []}
+      - eval_time: 3m
+        alertname: WeftPlaneFailed
+        exp_alerts:
+          - exp_labels: {severity: critical, node: plane1}
+            exp_annotations:
+              summary: plane1 has failed, with all its leaves. Jobs go on by the other planes.
+
   - name: discards alert only if they go on
     interval: 1m
     input_series:

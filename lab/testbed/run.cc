@@ -37,8 +37,9 @@ Status check_limits(const Scenario& scenario, bool is_shaped) {
 std::string describe(const Settings& settings) {
   const Shape& shape = settings.shape;
   return fmt::format(
-      "{} leaves, {} spines, {} hosts per leaf, {}, payload {}, buffer {}, {} paths, policy {}",
-      shape.leaves, shape.spines, shape.hosts_per_leaf, format_rate(settings.link_rate),
+      "{}{} leaves, {} spines, {} hosts per leaf, {}, payload {}, buffer {}, {} paths, policy {}",
+      shape.planes > 1 ? fmt::format("{} planes of ", shape.planes) : "", shape.leaves,
+      shape.spines, shape.hosts_per_leaf, format_rate(settings.link_rate),
       format_size(settings.payload_bytes), format_size(settings.buffer_bytes), settings.paths(),
       settings.policy);
 }

@@ -9,6 +9,7 @@
 
 #include "cabling/dot_syntax.h"
 #include "cabling/line_finder.h"
+#include "cabling/planes.h"
 #include "config/text_file.h"
 #include "core/base/invalid.h"
 #include "core/base/text.h"
@@ -76,7 +77,7 @@ class Reader {
     }
     for (const auto& [order, edge] : edges) read_cable(edge);
     if (mistakes_.status()) check_nodes_are_cabled();
-    if (mistakes_.status()) check_leaves_are_joined();
+    if (mistakes_.status()) find_planes(drawing_, mistakes_);
     if (const Status status = mistakes_.status(); !status) return status.error();
     return drawing_;
   }
@@ -137,17 +138,13 @@ class Reader {
     }
     if (other.role == Role::kLeaf) std::swap(cable.one, cable.other);
     Drawing::Node& far = drawing_.nodes[cable.other.node];
-    const bool is_host = far.role == Role::kHost;
     const auto [first, is_new] =
-        line_of_cable_.try_emplace({cable.other.node, is_host ? -1 : cable.one.node}, cable.line);
-    if (!is_new) {
+        line_of_cable_.try_emplace({cable.other.node, cable.one.node}, cable.line);
+    if (!is_new && far.role == Role::kSpine) {  // find_planes() checks those of hosts.
       return mistakes_.add(
           cable.line,
-          is_host
-              ? fmt::format("{} already has a cable, on line {}, and a host can use only one",
-                            far.name, first->second)
-              : fmt::format("{} and {} are already joined, on line {}, and can use only one cable",
-                            one.name, other.name, first->second));
+          fmt::format("{} and {} are already joined, on line {}, and can use only one cable",
+                      one.name, other.name, first->second));
     }
     far.leaf = cable.one.node;
     drawing_.cables.push_back(std::move(cable));
@@ -182,36 +179,13 @@ class Reader {
     }
   }
 
-  void check_leaves_are_joined() {
-    std::map<int, std::set<int>> spines_of;  // For the leaves that have hosts.
-    for (const Drawing::Node& node : drawing_.nodes) {
-      if (node.role == Role::kHost) spines_of[node.leaf];
-    }
-    for (const auto& [leaf, far, line] : drawing_.cables) {
-      if (drawing_.nodes[far.node].role == Role::kSpine && spines_of.contains(leaf.node)) {
-        spines_of[leaf.node].insert(far.node);
-      }
-    }
-    for (auto one = spines_of.begin(); one != spines_of.end(); ++one) {
-      const auto apart = std::find_if(spines_of.begin(), one, [&](const auto& other) {
-        return std::ranges::find_first_of(one->second, other.second) == one->second.end();
-      });
-      if (apart == one) continue;
-      const Drawing::Node& leaf = drawing_.nodes[one->first];
-      mistakes_.add(
-          leaf.line,
-          fmt::format("{} and {} have no spine in common, so their hosts cannot reach each other",
-                      leaf.name, drawing_.nodes[apart->first].name));
-    }
-  }
-
   bool is_strict_;  // Such a graph may list one cable twice, as from each of its ends.
   std::set<std::set<std::pair<int, std::string>>> listed_cables_;
   LineFinder lines_;
   Mistakes mistakes_;
   Drawing drawing_;
   std::map<Agnode_t*, int> index_of_;
-  std::map<std::pair<int, int>, int> line_of_cable_;  // A host's is listed under no leaf.
+  std::map<std::pair<int, int>, int> line_of_cable_;
   std::map<std::pair<int, std::string>, int> line_of_port_;
 };
 

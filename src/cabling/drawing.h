@@ -13,7 +13,8 @@ namespace weft::cabling {
 enum class Role { kHost, kLeaf, kSpine };
 inline constexpr const char* kRoleNames[] = {"host", "leaf", "spine"};
 
-// The part of a plan that is Weft's: two tiers, with one cable to each host. Nodes have no numbers.
+// The part of a plan that is Weft's: planes of two tiers, with at most one cable from each host
+// into each. Nodes have no numbers.
 struct Drawing {
   struct Node {
     std::string name;
@@ -22,7 +23,9 @@ struct Drawing {
     std::string address;        // `mgmt_ip`, or empty.
     std::string former_name;    // A host's `formerly`, or empty.
     std::optional<int> number;  // `number`, where the plan insists on one.
-    int leaf = 0;               // A host's, as an index into `nodes`.
+    int leaf = 0;               // One of a host's, as an index into `nodes`.
+    int plane = 0;              // A switch's, counted in the order of the file. See `planes`.
+    std::optional<int> rack;    // The same for all the leaves that share hosts. None without hosts.
   };
   struct End {
     int node = 0;
@@ -36,7 +39,10 @@ struct Drawing {
 
   std::string file_name;
   std::vector<Node> nodes;
-  std::vector<Cable> cables;
+  std::vector<Cable> cables;  // Each has its leaf as `one`.
+
+  // How many have hosts. Switches that no host can reach count as further planes.
+  int planes = 1;
 };
 
 // Gathers all that is wrong with a plan, so that one run shows it all.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cabling/dot_syntax.h"
+#include "core/base/invalid.h"
 #include "io/address.h"
 
 namespace weft::cabling {
@@ -16,16 +17,34 @@ constexpr int kLeastRoom = 8;
 struct Range {
   NodeId first;
   int count = 0;
-  const char* option = "";  // Of `weft init`, which sets the count.
+  const char* option = "";  // Of `weft init`, which sets the count in each plane.
 
   NodeId at(int offset) const { return NodeId::from_bits(first.bits() + offset); }
   bool contains(NodeId node) const { return node >= first && node <= at(count - 1); }
+};
+
+// Gives the planes of a drawing their numbers, or its racks. No two get the same.
+class Claims {
+ public:
+  bool has(int group) const { return numbers_.contains(group); }
+  bool allows(int group, int number) const {
+    return has(group) ? numbers_.at(group) == number : !taken_.contains(number);
+  }
+  void claim(int group, int number, bool is_exclusive) {
+    numbers_[group] = number;
+    if (is_exclusive) taken_.insert(number);
+  }
+
+ private:
+  std::map<int, int> numbers_;
+  std::set<int> taken_;
 };
 
 class Numberer {
  public:
   Numberer(const Drawing& drawing, const Shape& room, const Topology& before)
       : nodes_(drawing.nodes),
+        planes_with_hosts_(drawing.planes),
         room_(room),
         before_(before),
         mistakes_(drawing.file_name),
@@ -54,15 +73,38 @@ class Numberer {
  private:
   Range range_of(size_t index) const {
     const Drawing::Node& node = nodes_[index];
-    if (node.role == Role::kLeaf) return {NodeId::leaf(0), room_.leaves, "--leaves"};
-    if (node.role == Role::kSpine) return {NodeId::spine(0), room_.spines, "--spines"};
-    return {NodeId::host(room_.host_at(numbers_[node.leaf].index(), 0)), room_.hosts_per_leaf,
-            "--hosts-per-leaf"};
+    if (node.role == Role::kLeaf) return {NodeId::leaf(0), room_.all_leaves(), "--leaves"};
+    if (node.role == Role::kSpine) return {NodeId::spine(0), room_.all_spines(), "--spines"};
+    return {NodeId::host(room_.host_at(room_.rack_under(numbers_[node.leaf]), 0)),
+            room_.hosts_per_leaf, "--hosts-per-leaf"};
+  }
+
+  // A switch's number tells its plane and its rack, so the first of each to be numbered decides for
+  // the others. Switches that no host can reach may lie in any plane.
+  bool suits_others(const Drawing::Node& node, NodeId number) const {
+    const bool is_free = node.plane >= planes_with_hosts_ && !planes_.has(node.plane);
+    return (is_free || planes_.allows(node.plane, room_.plane_of(number))) &&
+           (!node.rack || racks_.allows(*node.rack, room_.rack_under(number)));
+  }
+
+  // Whether a leaf would get a rack's number that a leaf of another plane has.
+  bool would_intrude(const Drawing::Node& node, NodeId number) const {
+    return number.is_leaf() && !(node.rack && racks_.has(*node.rack)) &&
+           racks_in_use_.contains(room_.rack_under(number));
   }
 
   bool take(size_t index, NodeId number) {
-    if (!range_of(index).contains(number) || !taken_.insert(number).second) return false;
+    const Drawing::Node& node = nodes_[index];
+    if (!range_of(index).contains(number) || (number.is_switch() && !suits_others(node, number)) ||
+        !taken_.insert(number).second) {
+      return false;
+    }
     numbers_[index] = number;
+    if (number.is_switch()) {
+      planes_.claim(node.plane, room_.plane_of(number), node.plane < planes_with_hosts_);
+    }
+    if (number.is_leaf()) racks_in_use_.insert(room_.rack_under(number));
+    if (node.rack) racks_.claim(*node.rack, room_.rack_under(number), true);
     return true;
   }
 
@@ -99,6 +141,7 @@ class Numberer {
     for (const bool may_be_leaving : {false, true}) {
       for (int offset = 0; offset < range.count; ++offset) {
         const NodeId number = range.at(offset);
+        if (!may_be_leaving && would_intrude(nodes_[index], number)) continue;
         if ((may_be_leaving || !before_.contains(number)) && take(index, number)) return;
       }
     }
@@ -106,15 +149,20 @@ class Numberer {
         nodes_[index].line,
         fmt::format("there is no room for {}: the fabric was made with {} {}. More room needs a "
                     "new fabric, from `weft init`",
-                    nodes_[index].name, range.option, range.count));
+                    nodes_[index].name, range.option,
+                    range.count / (range.first.is_host() ? 1 : room_.planes)));
   }
 
   const std::vector<Drawing::Node>& nodes_;
+  const int planes_with_hosts_;
   const Shape room_;
   const Topology& before_;
   Mistakes mistakes_;
   std::map<std::string, NodeId> earlier_;
   std::set<NodeId> taken_;
+  Claims planes_;
+  Claims racks_;
+  std::set<int> racks_in_use_;
   std::vector<NodeId> numbers_;
 };
 
@@ -220,18 +268,25 @@ std::map<std::string, std::string> find_past_names(const Cabling& before, const 
 
 Shape room_for(const Drawing& drawing) {
   Shape used;
-  std::map<int, int> hosts_on;
+  std::map<std::optional<int>, int> hosts_in;  // By rack.
+  std::map<int, int> spines_in;                // By plane.
   for (const Drawing::Node& node : drawing.nodes) {
-    used.leaves += node.role == Role::kLeaf;
-    used.spines += node.role == Role::kSpine;
+    used.leaves += node.role == Role::kLeaf && !node.rack;
+    if (node.role == Role::kSpine) {
+      used.spines =
+          std::max(used.spines, ++spines_in[node.plane < drawing.planes ? node.plane : 0]);
+    }
     if (node.role == Role::kHost) {
-      used.hosts_per_leaf = std::max(used.hosts_per_leaf, ++hosts_on[node.leaf]);
+      used.hosts_per_leaf =
+          std::max(used.hosts_per_leaf, ++hosts_in[drawing.nodes[node.leaf].rack]);
     }
   }
-  const auto doubled = [](int count) {
-    return std::clamp(2 * count, kLeastRoom, NodeId::kMostSwitchesPerTier);
+  used.leaves += static_cast<int>(hosts_in.size());
+  const auto doubled = [&](int count) {
+    return std::clamp(2 * count, kLeastRoom, NodeId::kMostSwitchesPerTier / drawing.planes);
   };
-  Shape room{doubled(used.leaves), doubled(used.spines), doubled(used.hosts_per_leaf)};
+  Shape room{doubled(used.leaves), doubled(used.spines), doubled(used.hosts_per_leaf),
+             drawing.planes};
   if (room.hosts() > NodeId::kMostHosts) {
     room.hosts_per_leaf = used.hosts_per_leaf;
     room.leaves = std::min(room.leaves, NodeId::kMostHosts / room.hosts_per_leaf);
@@ -241,6 +296,12 @@ Shape room_for(const Drawing& drawing) {
 
 Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Cabling& before,
                              bool has_addresses) {
+  if (drawing.planes > room.planes) {
+    return invalid(
+        "{} has {} planes, and the fabric has room for {}; raise --planes, or `planes` in every "
+        "cluster.toml",
+        drawing.file_name, drawing.planes, room.planes);
+  }
   const Result<std::vector<NodeId>> numbers = Numberer(drawing, room, before.topology).run();
   if (!numbers) return numbers.error();
   const Result<std::vector<std::string>> addresses =

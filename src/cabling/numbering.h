@@ -6,6 +6,7 @@
 namespace weft::cabling {
 
 // A shape in which the plan can double in each of its three dimensions, where numbers allow.
+// It has as many planes as the plan.
 Shape room_for(const Drawing& drawing);
 
 // The version that follows `before`. A node that `before` has by the same name, or by its former

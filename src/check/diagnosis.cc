@@ -25,7 +25,10 @@ class Diagnosis {
     find_silent_hosts();
     for (const Trait trait : kTraits) {
       find_switches(trait);
-      if (trait == Trait::kSmall) find_swaps();
+      if (trait == Trait::kSmall) {
+        find_swaps(topology_.hosts());
+        find_swaps(topology_.switches());
+      }
       find_cables(trait);
     }
     find_refused_turns();
@@ -119,9 +122,9 @@ class Diagnosis {
 
   // A neighbour sends to the switch's own address, which is right on any port. So a switch still
   // receives by cables that are in each other's ports, but what it sends goes to the wrong
-  // neighbour.
-  void find_swaps() {
-    for (const NodeId node : topology_.switches()) {
+  // neighbour. The same goes for a host with several ports.
+  void find_swaps(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) {
       const std::vector<Link> links = links_from(node, [&](Link link) {
         return is_guilty(link, Trait::kSmall) &&
                evidence_.is_proven(link.reversed(), Trait::kSmall);
@@ -135,12 +138,14 @@ class Diagnosis {
             fmt::format("{} to {}", cabling_.end_of(link), cabling_.end_of(link.reversed())));
         explain_cable(link);
       }
-      findings_.push_back({"swapped", ports(links),
-                           fmt::format("{} receives from {}, but what it sends them is lost. Their "
-                                       "cables seem to be swapped at {}.",
-                                       node.name(), listed(neighbours), node.name()),
-                           fmt::format("Join {}. If they are joined so, check {}'s routes.",
-                                       listed(planned), node.name())});
+      findings_.push_back(
+          {"swapped", ports(links),
+           fmt::format("{} receives from {}, but what it sends them is lost. Their "
+                       "cables seem to be swapped at {}.",
+                       node.name(), listed(neighbours), node.name()),
+           fmt::format("Join {}. If they are joined so, check {}'s {}.", listed(planned),
+                       node.name(),
+                       node.is_host() ? "order of interfaces in `weft setup`" : "routes")});
     }
   }
 
@@ -237,8 +242,10 @@ std::vector<Finding> diagnose(const ClusterPlan& plan, const std::set<NodeId>& h
 
 std::string name_of_port(const Cabling& cabling, Link link) {
   if (cabling.ports.contains(link)) return cabling.end_of(link);
-  return link.from.is_host() ? link.from.name()
-                             : fmt::format("{}'s port to {}", link.from.name(), link.to.name());
+  const bool is_only_port =
+      link.from.is_host() && cabling.topology.neighbours(link.from).size() < 2;
+  return is_only_port ? link.from.name()
+                      : fmt::format("{}'s port to {}", link.from.name(), link.to.name());
 }
 
 std::string listed(const std::vector<std::string>& names) {

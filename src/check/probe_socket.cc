@@ -8,7 +8,6 @@
 #include "core/wire/ip_header.h"
 #include "io/udp_socket.h"
 #include "srv6/addresses.h"
-#include "srv6/host_setup.h"
 
 namespace weft::check {
 namespace {
@@ -29,18 +28,16 @@ uint64_t nanoseconds_of(const timespec& time) {
 
 }  // namespace
 
-Result<ProbeSocket> ProbeSocket::open(const Cluster& cluster, NodeId self) {
-  const Result<int> interface = srv6::check_host(cluster, self);
-  if (!interface) return interface.error();
-  const Result<Address> local = Address::resolve(srv6::address_text(self), kCheckPort);
-  if (!local) return local.error();
-  Result<Descriptor> socket = open_udp_socket(*local, kLinkBufferBytes);
-  if (!socket) return socket.error();
-  set_socket_option(*socket, SOL_SOCKET, SO_BINDTOIFINDEX, *interface);
-  set_socket_option(*socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  set_socket_option(*socket, SOL_IPV6, IPV6_RECVTCLASS, 1);
-  set_socket_option(*socket, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_INTERFACE);
-  return ProbeSocket(std::move(*socket), srv6::InterfaceBinding(self, *interface),
+Result<ProbeSocket> ProbeSocket::open(const Cluster& cluster, NodeId self, Port port) {
+  Descriptor socket(::socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  auto binding = srv6::InterfaceBinding::bind(socket, cluster, self, port, kCheckPort);
+  if (!binding) return binding.error();
+  set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, kLinkBufferBytes);
+  set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, kLinkBufferBytes);
+  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_socket_option(socket, SOL_IPV6, IPV6_RECVTCLASS, 1);
+  set_socket_option(socket, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_INTERFACE);
+  return ProbeSocket(std::move(socket), std::move(*binding),
                      cluster.settings().payload_bytes + kHeaderBytes - kOuterBytes);
 }
 

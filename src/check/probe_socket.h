@@ -26,7 +26,7 @@ class ProbeSocket {
   };
 
   // In the calling thread's network namespace.
-  static Result<ProbeSocket> open(const Cluster& cluster, NodeId self);
+  static Result<ProbeSocket> open(const Cluster& cluster, NodeId self, Port port);
 
   int descriptor() const { return socket_.get(); }
 

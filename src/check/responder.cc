@@ -32,23 +32,34 @@ double late_queueing_seconds(const std::vector<int64_t>& delays, int64_t least) 
 Result<std::unique_ptr<Responder>> Responder::open(EventLoop& loop, const Cluster& cluster,
                                                    NodeId self) {
   if (!cluster.plan().is_native()) return std::unique_ptr<Responder>();
-  Result<ProbeSocket> socket = ProbeSocket::open(cluster, self);
-  if (!socket) return socket.error();
+  const Shape& shape = cluster.settings().shape;
+  std::vector<ProbeSocket> sockets;
+  for (Port port = 0; port < shape.planes; ++port) {
+    Result<ProbeSocket> socket = ProbeSocket::open(cluster, self, port);
+    if (!socket) return socket.error();
+    sockets.push_back(std::move(*socket));
+  }
   return std::unique_ptr<Responder>(
-      new Responder(loop, cluster.settings().link_rate, self, std::move(*socket)));
+      new Responder(loop, cluster.settings(), self, std::move(sockets)));
 }
 
-Responder::Responder(EventLoop& loop, Rate link_rate, NodeId self, ProbeSocket socket)
+Responder::Responder(EventLoop& loop, const Settings& settings, NodeId self,
+                     std::vector<ProbeSocket> sockets)
     : loop_(loop),
-      link_rate_(link_rate),
+      link_rate_(settings.link_rate),
       self_(self),
-      socket_(std::move(socket)),
-      watch_(loop, socket_.descriptor(), [this](uint32_t) { receive(); }),
+      shape_(settings.shape),
+      sockets_(std::move(sockets)),
       pace_(loop, [this] { send_what_is_due(); }),
-      rate_(link_rate) {}
+      rate_(link_rate_) {
+  for (ProbeSocket& socket : sockets_) {
+    watches_.emplace_back(loop, socket.descriptor(),
+                          [this, &socket](uint32_t) { receive(socket); });
+  }
+}
 
 ControlMessage Responder::answer(const ControlMessage& message) {
-  socket_.follow_interface(loop_.now());
+  for (ProbeSocket& socket : sockets_) socket.follow_interface(loop_.now());
   pb::Request request;
   if (!unwrap(message, request)) request.Clear();
   if (request.step() == pb::Request::LISTEN && request.ticket() == ticket_) {
@@ -82,8 +93,11 @@ void Responder::send_what_is_due() {
     const pb::Probe& probe = unsent_.front();
     const bool is_priority =
         probe.priority_period() > 0 && sent_of_first_ % probe.priority_period() == 0;
+    const SegmentList segments = segments_of(probe);
+    // A plan that is not yet applied may give this host another leaf. Its probes are then lost.
+    ProbeSocket& socket = sockets_[std::max(shape_.port_towards(self_, segments.nodes[0]), 0)];
     const Duration time = rate_.time_for(
-        socket_.send(segments_of(probe), {round_, probe.id(), is_priority}, probe.is_full_size()));
+        socket.send(segments, {round_, probe.id(), is_priority}, probe.is_full_size()));
     next_send_ = std::max(next_send_, loop_.now() - std::max(2 * time, kLongestCatchUp)) + time;
     if (++sent_of_first_ < std::min<uint32_t>(probe.packets(), kMostPacketsInProbe)) continue;
     unsent_.pop_front();
@@ -92,9 +106,9 @@ void Responder::send_what_is_due() {
   if (!unsent_.empty()) pace_.set(std::max(next_send_, loop_.now() + 1ns));
 }
 
-void Responder::receive() {
+void Responder::receive(ProbeSocket& socket) {
   for (int count = 0; count < kMostPacketsAtOnce; ++count) {
-    const std::optional<ProbeSocket::Received> packet = socket_.receive();
+    const std::optional<ProbeSocket::Received> packet = socket.receive();
     if (!packet) return;
     const ProbeSocket::Label& label = packet->label;
     if (label.round != round_) continue;

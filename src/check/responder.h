@@ -30,17 +30,19 @@ class Responder {
     std::vector<int64_t> priority_delays;
   };
 
-  Responder(EventLoop& loop, Rate link_rate, NodeId self, ProbeSocket socket);
+  Responder(EventLoop& loop, const Settings& settings, NodeId self,
+            std::vector<ProbeSocket> sockets);
 
   void send_what_is_due();
-  void receive();
+  void receive(ProbeSocket& socket);
   void report(pb::Reply& reply) const;
 
   EventLoop& loop_;
   const Rate link_rate_;
   const NodeId self_;
-  ProbeSocket socket_;
-  Watch watch_;
+  const Shape shape_;
+  std::vector<ProbeSocket> sockets_;  // By port.
+  std::deque<Watch> watches_;
   Timer pace_;
 
   uint64_t ticket_ = fresh_seed();

@@ -47,17 +47,19 @@ Action declare(CLI::App& command) {
   options->request.drained = drained;
   command
       .add_option("target", options->request.target,
-                  "A spine (spine7), a link (leaf3-spine7) or one direction ('leaf3>spine7')")
+                  "A spine (spine7), a link (leaf3-spine7) or one direction ('leaf3>spine7'). With "
+                  "several planes, also a host's port (host5-leaf9), a leaf, or a plane (plane1)")
       ->required();
   if (drained) {
     command.add_flag("--force", options->request.force,
-                     "Even if it is the last path between two leaves");
+                     "Even if it is the last path between two hosts");
   }
   command.add_option("--timeout", options->timeout, "How long to wait for every host to confirm")
       ->capture_default_str();
   options->declare(command);
   command.footer(
-      "Drains survive restarts of any node. A spine and its links are drained separately.\n"
+      "Drains survive restarts of any node. A plane, its switches and their links are drained "
+      "separately.\n"
       "Exit status: 0 once every host has confirmed; 1 if it was refused, no controller serves,\n"
       "or a host has not confirmed; 2 for bad input.");
   return [options] {
@@ -71,9 +73,11 @@ Action declare(CLI::App& command) {
   };
 }
 
-const Command kDrain("drain", "Take a link or a spine out of use for repair, losing no packet",
+const Command kDrain("drain",
+                     "Take a link, switch or plane out of use for repair, losing no packet",
                      declare<true>);
-const Command kUndrain("undrain", "Put a drained link or spine back in use", declare<false>);
+const Command kUndrain("undrain", "Put a drained link, switch or plane back in use",
+                       declare<false>);
 
 }  // namespace
 }  // namespace weft::cli

@@ -69,6 +69,7 @@ Result<std::string> export_configs(const Options& options) {
   const Result<Cluster> cluster = Cluster::load(options.directory);
   if (!cluster) return cluster.error();
   const Shape& shape = cluster->settings().shape;
+  std::vector<NodeId> switches = cluster->topology().switches();
   if (!options.node.empty()) {
     const Result<NodeId> node = parse_node(options.node, shape);
     if (!node) return node.error();
@@ -76,12 +77,14 @@ Result<std::string> export_configs(const Options& options) {
       return invalid("{} is not in the cabling plan", options.node);
     }
     if (node->is_switch()) return config_of(options, cluster->plan(), *node);
-    return Error{
-        ErrorCode::kInvalid,
-        options.node + " is not a switch; name a leaf or a spine. `weft setup` prepares a host"};
+    if (!node->is_plane() || !options.ports.empty() || !options.only_to.empty()) {
+      return invalid("{} is not a switch; name a leaf or a spine. `weft setup` prepares a host",
+                     options.node);
+    }
+    std::erase_if(switches, [&](NodeId each) { return shape.plane_of(each) != node->index(); });
   }
   std::string text;
-  for (const NodeId node : cluster->topology().switches()) {
+  for (const NodeId node : switches) {
     const Result<std::string> config = config_of(options, cluster->plan(), node);
     if (!config) return config;
     text += fmt::format("{}==> {} <==\n{}", text.empty() ? "" : "\n", node.name(), *config);
@@ -95,8 +98,8 @@ Action declare(CLI::App& command) {
   command.add_option("format", options->format, "What the switches run")
       ->check(CLI::IsMember(kFormats))
       ->required();
-  CLI::Option* node = command.add_option("switch", options->node,
-                                         "Such as leaf3 (default: all, each under a heading)");
+  CLI::Option* node = command.add_option(
+      "switch", options->node, "Such as leaf3, or plane1 (default: all, each under a heading)");
   command
       .add_option("--ports", options->ports,
                   "Its interfaces, between commas: a leaf's to its hosts and then to the spines, a "

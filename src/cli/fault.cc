@@ -65,7 +65,8 @@ Result<std::string> check_fault(const Options& options, const Cluster& cluster) 
   if (Status suits = check_fault_suits(*fault, plan.switches, plan.network.shaped); !suits) {
     return suits.error();
   }
-  if (fault->is_on_node() && !fault->node.is_switch() && !cluster.contains(fault->node)) {
+  if (fault->is_on_node() && !fault->node.is_switch() && !fault->node.is_plane() &&
+      !cluster.contains(fault->node)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("this fabric has no {}; name another node", fault->where())};
   }
@@ -175,9 +176,10 @@ Action declare(CLI::App& command) {
   declare_fabric_option(command, options->fabric);
   command.add_option("kind", options->action,
                      fmt::format("list, heal, or one of {}", fmt::join(fault_kind_names(), ", ")));
-  command.add_option("target", options->target,
-                     "A link (leaf0-spine1, or 'leaf0>spine1' for one direction) or a node. heal "
-                     "also takes a fault's id, or no target to heal all");
+  command.add_option(
+      "target", options->target,
+      "A link (leaf0-spine1, or 'leaf0>spine1' for one direction), a node or a plane. heal "
+      "also takes a fault's id, or no target to heal all");
   command.add_option("--after", options->after, "Begins this long from now");
   command.add_option("--for", options->length, "Heals by itself after this long");
   command.add_option("--share", options->share,

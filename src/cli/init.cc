@@ -36,11 +36,12 @@ ExitStatus init(const Options& options) {
         "Wrote {0}: {1} hosts on {2} machines, {3} of data in a packet.\n"
         "Configure each switch with what `weft export` prints. Copy that directory to every\n"
         "machine, and run on each:\n"
-        "  sudo weft setup --fabric {0} --interface NAME\n"
+        "  sudo weft setup --fabric {0} --interface {4}\n"
         "  weftd --fabric {0}\n"
         "Run weft-controller on the last that you named, and then `weft check --fabric {0}`.\n",
         cluster->directory().string(), cluster->topology().hosts().size(),
-        cluster->machines().size(), format_size(settings.payload_bytes));
+        cluster->machines().size(), format_size(settings.payload_bytes),
+        settings.shape.planes > 1 ? "NAME,NAME,...  (one for each plane, in order)" : "NAME");
     return kSucceeded;
   }
   fmt::print(

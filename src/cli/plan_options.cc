@@ -52,6 +52,12 @@ Result<Address> parse_machine(std::string text, int port) {
   return Address::resolve(text, port);
 }
 
+int most_spines_in_a_plane(const Topology& topology, const Shape& shape) {
+  std::vector<int> counts(shape.planes);
+  for (const NodeId spine : topology.spines()) ++counts[shape.plane_of(spine)];
+  return std::ranges::max(counts);
+}
+
 }  // namespace
 
 void PlanOptions::declare(CLI::App& command) {
@@ -62,10 +68,14 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--cabling", cabling_,
                    "A cabling plan, in Graphviz DOT. The next three then give the room for it to "
                    "grow into (default: twice what it has)");
-  group.add_option("--leaves", leaves_, "Leaf switches (default 2)")->check(count);
-  group.add_option("--spines", spines_, "Spine switches (default 4)")->check(count);
+  group.add_option("--leaves", leaves_, "Leaf switches in each plane (default 2)")->check(count);
+  group.add_option("--spines", spines_, "Spine switches in each plane (default 4)")->check(count);
   group.add_option("--hosts-per-leaf", hosts_per_leaf_, "Hosts on each leaf (default 4)")
       ->check(count);
+  group
+      .add_option("--planes", planes_,
+                  "Ports on each host, each into a network of its own (default 1, or the plan's)")
+      ->check(CLI::Range(1, Shape::kMostPlanes));
   group.add_option("--link-rate", link_rate_, "The rate of every link, each way (default 100Mbps)");
   group.add_option("--paths", paths_, "Paths in use for each destination (default all)");
   group
@@ -137,7 +147,12 @@ Result<Cabling> PlanOptions::choose_cabling(Shape& shape, SwitchKind switches) c
   if (!drawing) return drawing.error();
   if (!cabling_.empty()) shape = cabling::room_for(*drawing);
   shape = {leaves_.value_or(shape.leaves), spines_.value_or(shape.spines),
-           hosts_per_leaf_.value_or(shape.hosts_per_leaf)};
+           hosts_per_leaf_.value_or(shape.hosts_per_leaf), planes_.value_or(shape.planes)};
+  if (std::max(shape.all_leaves(), shape.all_spines()) > NodeId::kMostSwitchesPerTier) {
+    return invalid(
+        "that is too many switches; use at most 4,096 leaves, and as many spines, in all planes "
+        "together");
+  }
   if (shape.hosts() > NodeId::kMostHosts) {
     return Error{ErrorCode::kInvalid, "that is too many hosts; use at most 32,768 in all"};
   }
@@ -170,7 +185,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   if (!status) return status.error();
   const Result<Cabling> cabling = choose_cabling(settings.shape, scenario.switches);
   if (!cabling) return cabling.error();
-  settings.planned_spines = static_cast<int>(cabling->topology.spines().size());
+  settings.planned_spines = most_spines_in_a_plane(cabling->topology, settings.shape);
 
   std::vector<Address> addresses;
   std::set<std::string> listed;

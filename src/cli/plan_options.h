@@ -25,6 +25,7 @@ class PlanOptions {
   CLI::App* group_ = nullptr;
   std::string scenario_;
   std::string cabling_;
+  std::optional<int> planes_;
   std::optional<int> leaves_;
   std::optional<int> spines_;
   std::optional<int> hosts_per_leaf_;

@@ -1,14 +1,16 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <linux/capability.h>
 #include <sys/syscall.h>
 
 #include <array>
 #include <fstream>
 #include <memory>
+#include <set>
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
 #include "config/node_main.h"
+#include "core/base/invalid.h"
 #include "io/udp_socket.h"
 #include "srv6/addresses.h"
 #include "srv6/host_setup.h"
@@ -19,7 +21,7 @@ namespace {
 struct Options {
   std::string directory;
   std::string host;
-  std::string interface;
+  std::vector<std::string> interfaces;
 };
 
 // Root in a container often may not, so the user's id does not tell.
@@ -40,6 +42,29 @@ void allow_large_socket_buffers() {
   }
 }
 
+// By port, for each of the host's cables.
+Result<std::map<Port, std::string>> choose_interfaces(const Cluster& cluster, NodeId host,
+                                                      std::vector<std::string> names) {
+  const std::set<NodeId>& leaves = cluster.topology().neighbours(host);
+  const std::map<Link, std::string>& planned = cluster.plan().cabling.ports;
+  const bool follows_plan = names.empty();
+  std::map<Port, std::string> interfaces;
+  std::vector<std::string> leaf_names;
+  for (const NodeId leaf : leaves) {
+    if (follows_plan && planned.contains({host, leaf})) names.push_back(planned.at({host, leaf}));
+    if (leaf_names.size() < names.size()) {
+      interfaces[cluster.settings().shape.plane_of(leaf)] = names[leaf_names.size()];
+    }
+    leaf_names.push_back(leaf.name());
+  }
+  if (names.size() == leaves.size() &&
+      std::set(names.begin(), names.end()).size() == names.size()) {
+    return interfaces;
+  }
+  return invalid("--interface must name one interface for each cable of {}, in this order: to {}",
+                 host.name(), fmt::join(leaf_names, ", to "));
+}
+
 Status set_up(const Options& options) {
   const Result<Cluster> cluster = Cluster::load(options.directory);
   if (!cluster) return cluster.error();
@@ -52,31 +77,43 @@ Status set_up(const Options& options) {
   }
   const Result<NodeId> host = choose_node(*cluster, options.host, "host");
   if (!host) return host.error();
+  const auto interfaces = choose_interfaces(*cluster, *host, options.interfaces);
+  if (!interfaces) return interfaces.error();
   if (!may_configure_networks()) {
     return Error{
         ErrorCode::kUnavailable,
         "changing an interface needs root; run this again with sudo. The daemon needs none"};
   }
-  if (Status done = srv6::set_up_host(cluster->plan(), *host, options.interface); !done) {
-    return done;
+  // One broken adapter must not keep the host's other ports out of use.
+  Status outcome;
+  for (const auto& [port, interface] : *interfaces) {
+    Status status = srv6::set_up_port(cluster->plan(), *host, port, interface);
+    if (status) {
+      allow_large_socket_buffers();
+      status = srv6::check_port(*cluster, *host, port);
+    }
+    if (status) {
+      fmt::print(
+          "{} is ready for {}, as {}, until this machine restarts. Start weftd, as any user.\n",
+          interface, host->name(), srv6::address_text(*host));
+    }
+    if (outcome) outcome = status;
   }
-  allow_large_socket_buffers();
-  if (const Result<int> checked = srv6::check_host(*cluster, *host); !checked) {
-    return checked.error();
-  }
-  fmt::print("{} is ready for {}, as {}, until this machine restarts. Start weftd, as any user.\n",
-             options.interface, host->name(), srv6::address_text(*host));
-  return {};
+  return outcome;
 }
 
 Action declare(CLI::App& command) {
   const auto options = std::make_shared<Options>();
   declare_fabric_option(command, options->directory);
   command.add_option("host", options->host, "Such as host5 (default: found by its address)");
-  command.add_option("--interface", options->interface, "The one that is cabled to the leaf")
-      ->required();
+  command
+      .add_option("--interface", options->interfaces,
+                  "The one that is cabled to the leaf. With several planes, one for each cable, "
+                  "between commas and in the order of the planes (default: as in the cabling plan)")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.footer(
-      "Gives the interface the host's addresses, a route to its leaf, a large enough MTU and a\n"
+      "Gives each interface the host's addresses, a route to its leaf, a large enough MTU and a\n"
       "filter that corrects UDP checksums, and raises the limits on socket buffers to 4 MiB.\n"
       "It needs root, and may be run again at any time.");
   return [options] {
@@ -85,7 +122,7 @@ Action declare(CLI::App& command) {
   };
 }
 
-const Command command("setup", "Prepare this host's interface for a real SRv6 network", declare);
+const Command command("setup", "Prepare this host's interfaces for a real SRv6 network", declare);
 
 }  // namespace
 }  // namespace weft::cli

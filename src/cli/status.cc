@@ -32,14 +32,15 @@ void print_heading(const json& status) {
   const json& fabric = status["fabric"];
   const int leaves = fabric["leaves"];
   const int spines = fabric["spines"];
+  const size_t planes = fabric.value("planes", json()).size();
   const std::string switches =
       fabric["switches_polled"]
           ? fmt::format("and {} of {} switches answer", fabric["switches_answering"].get<int>(),
                         leaves + spines)
           : "answer; switches are not polled";
-  fmt::print("Fabric      {} leaves, {} spines, {} links; {} of {} hosts {}\n", leaves, spines,
-             text_of(fabric["link_rate"]), fabric["hosts_answering"].get<int>(),
-             fabric["hosts"].get<int>(), switches);
+  fmt::print("Fabric      {} leaves, {} spines{}, {} links; {} of {} hosts {}\n", leaves, spines,
+             planes > 1 ? fmt::format(" in {} planes", planes) : "", text_of(fabric["link_rate"]),
+             fabric["hosts_answering"].get<int>(), fabric["hosts"].get<int>(), switches);
   const json& controller = status["controller"];
   if (controller["serving"]) {
     fmt::print("Controller  {} serves epoch {}; live page at {}\n", text_of(controller["name"]),

@@ -55,10 +55,11 @@ void show_progress(const Cluster& cluster, size_t waiting) {
   if (waiting > 0) return;
   const Settings& settings = cluster.settings();
   fmt::print(
-      "The fabric in {} is up: {} hosts, {} leaves, {} spines, links {}.\n"
+      "The fabric in {} is up: {} hosts, {} leaves, {} spines{}, links {}.\n"
       "Watch it with `weft status` or at http://{}/, and stop it with `weft down`.\n",
       cluster.directory().string(), cluster.topology().hosts().size(),
       cluster.topology().leaves().size(), cluster.topology().spines().size(),
+      settings.shape.planes > 1 ? fmt::format(" in {} planes", settings.shape.planes) : "",
       cluster.plan().network.shaped ? "of " + format_rate(settings.link_rate) : "unshaped",
       cluster.api_address(NodeId::controller()).text());
   std::fflush(stdout);

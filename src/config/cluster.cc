@@ -27,6 +27,13 @@ int ports_of(NodeId node, const Shape& shape) {
   return node.is_controller() ? 1 : 1 + shape.ports(node);
 }
 
+// Native links use no such ports. So nodes that differ in `planes` still find each other.
+int ports_of(NodeId node, const ClusterPlan& plan) {
+  Shape shape = plan.settings.shape;
+  if (plan.is_native()) shape.planes = 1;
+  return ports_of(node, shape);
+}
+
 bool is_missing(const fs::path& path) {
   return access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR);
 }
@@ -112,7 +119,7 @@ std::map<NodeId, Address> addresses_of_listed_hosts(const ClusterPlan& plan) {
     int port = machine.address.port() + 1;
     for (const NodeId node : machine.nodes) {
       if (node.is_host()) addresses.emplace(node, machine.address.with_port(port));
-      port += ports_of(node, plan.settings.shape);
+      port += ports_of(node, plan);
     }
   }
   return addresses;
@@ -284,7 +291,7 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
       if (!cluster.places_.emplace(node, Place{machine, port}).second) {
         return refuse(node.name() + " is listed twice; give it to one machine");
       }
-      port += ports_of(node, plan.settings.shape);
+      port += ports_of(node, plan);
     }
     if (port > 65536) {
       return refuse(

@@ -191,6 +191,11 @@ std::string format_cluster_file(const ClusterPlan& plan) {
                   format_size(settings.buffer_bytes), settings.paths(), settings.lanes,
                   settings.policy, settings.controllers, name_of(plan.switches),
                   format_duration(settings.hop_delay), format_duration(settings.stall_allowance));
+  if (shape.planes > 1) {
+    text +=
+        fmt::format("planes = {}  # Ports on each host. `leaves` and `spines` count one plane's.\n",
+                    shape.planes);
+  }
   if (settings.quiet_hop_delay > 0s) {
     text +=
         fmt::format("quiet_hop_delay = \"{}\"  # For choosing a small all-reduce's algorithm.\n",
@@ -227,7 +232,7 @@ WrittenSettings settings_as_written(const ClusterPlan& plan) {
   ClusterPlan shared = plan;
   shared.machines.clear();
   const Result<toml::table> document = TableReader::parse(format_cluster_file(shared), "");
-  WrittenSettings written;
+  WrittenSettings written = {{"planes", "1"}};
   for (const auto& [name, value] : *document->get_as<toml::table>("fabric")) {
     written[std::string(name)] =
         value.value_or((std::ostringstream() << toml::node_view(value)).str());

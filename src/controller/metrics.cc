@@ -107,7 +107,7 @@ void write_links(Exposition& out, const LeaderTerm& term) {
   for (const auto& [link, seen] : verdicts) {
     out.sample(labels_of(link), seen.state.relapses);
   }
-  out.family("drained", "1 for each link or spine that an operator has drained.");
+  out.family("drained", "1 for each link, switch or plane that an operator has drained.");
   for (const Drain& drain : term.config().drains) {
     out.sample(fmt::format(R"({{target="{}"}})", drain.name()), 1);
   }
@@ -118,6 +118,15 @@ void write_failed_switches(Exposition& out, const LeaderTerm& term, Instant now)
   out.family("switch_failed", "1 while a switch is silent and hosts have given up on its links.");
   for (const NodeId node : term.topology().switches()) {
     out.sample(labels_of(node), failed.contains(node));
+  }
+  const Shape& shape = term.shape();
+  out.family("plane_failed", "1 while one of several planes has lost all its leaves.");
+  for (int plane = 0; plane < shape.planes; ++plane) {
+    out.sample(labels_of(NodeId::plane(plane)), failed.contains(NodeId::plane(plane)));
+  }
+  out.family("switch_of_failed_plane", "1 while a failed plane explains a switch's failure.");
+  for (const NodeId node : term.topology().switches()) {
+    out.sample(labels_of(node), is_in_failed_plane(node, failed, shape));
   }
   out.family("link_of_failed_switch", "1 while a failed switch explains a link's failure.");
   for (const auto& [link, seen] : verdicts_on_paths(term)) {

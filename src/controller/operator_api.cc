@@ -173,12 +173,12 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to, 
       if (!topology.contains(host) || !topology.contains(NodeId::host(destination))) {
         return Status(Error{ErrorCode::kInvalid, "one of those hosts has no cable in this fabric"});
       }
-      const LeafId leaf = topology.leaf_of(destination).index();
+      const auto rack = static_cast<LeafId>(term.shape().rack_under(topology.leaf_of(destination)));
       const NodeView& seen = term.telemetry().node(host);
-      if (seen.traced > asked && seen.trace.leaf() == leaf) {
+      if (seen.traced > asked && seen.trace.leaf() == rack) {
         view = trace_view(term, source, destination);
       } else if (!term.poller().state_of(host).trace_to_leaf) {
-        term.ask_for_trace(source, leaf, now);
+        term.ask_for_trace(source, rack, now);
       }
       return Status();
     });
@@ -203,7 +203,8 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
     if (!drains) return drains.error();
     // This process still knows the names of switches that have left the plan.
     for (const NodeId node : {drains->front().from, drains->front().to}) {
-      if (!request.drained || node.is_none() || term.topology().contains(node)) continue;
+      if (!request.drained || node.is_none() || node.is_plane() || term.topology().contains(node))
+        continue;
       return Error{ErrorCode::kInvalid,
                    fmt::format("the cabling that is in force has no {}", node.name())};
     }

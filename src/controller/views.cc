@@ -129,13 +129,15 @@ json steps_view(const TelemetryStore& telemetry) {
   return list;
 }
 
-// By leaf and then spine.
-json load_view(const Topology& topology, const LinkLoads& loads, bool upwards) {
+// By leaf, and then by the spines of its plane.
+json load_view(const LeaderTerm& term, const LinkLoads& loads, bool upwards) {
   json rows = json::array();
-  const std::vector<NodeId> spines = topology.spines();
-  for (const NodeId leaf : topology.leaves()) {
+  std::vector<std::vector<NodeId>> spines(term.shape().planes);
+  for (const NodeId spine : term.topology().spines())
+    spines[term.shape().plane_of(spine)].push_back(spine);
+  for (const NodeId leaf : term.topology().leaves()) {
     json row = json::array();
-    for (const NodeId spine : spines) {
+    for (const NodeId spine : spines[term.shape().plane_of(leaf)]) {
       row.push_back(or_null(loads.of(upwards ? Link{leaf, spine} : Link{spine, leaf})));
     }
     rows.push_back(std::move(row));
@@ -164,12 +166,27 @@ json names_view(const std::vector<NodeId>& nodes) {
   return list;
 }
 
+// How many of the leaves and spines, in their order, each plane has.
+json planes_view(const LeaderTerm& term) {
+  json list = json::array();
+  for (int index = 0; index < term.shape().planes; ++index) {
+    std::vector<NodeId> switches = term.shape().switches_of(NodeId::plane(index));
+    std::erase_if(switches, [&](NodeId node) { return !term.topology().contains(node); });
+    if (switches.empty()) continue;
+    list.push_back({{"name", NodeId::plane(index).name()},
+                    {"leaves", std::ranges::count_if(switches, &NodeId::is_leaf)},
+                    {"spines", std::ranges::count_if(switches, &NodeId::is_spine)}});
+  }
+  return list;
+}
+
 json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) {
   const auto answers = [&](NodeId node) { return term.liveness(node).answers(now); };
   const auto hosts = std::ranges::count_if(term.poller().hosts(), answers);
   const auto switches = std::ranges::count_if(term.topology().switches(), answers);
   return {{"leaves", term.topology().leaves().size()},
           {"spines", term.topology().spines().size()},
+          {"planes", planes_view(term)},
           {"leaf_names", names_view(term.topology().leaves())},
           {"spine_names", names_view(term.topology().spines())},
           {"cabling_version", term.topology().version().number},
@@ -198,17 +215,30 @@ std::string_view name_of_path_status(uint32_t status) {
   return "unknown";
 }
 
-// Hosts have no other way round such a link, so they go on trying it, and do not call paths failed.
-std::string cut_between(const LeaderTerm& term, HostId from, HostId to) {
-  const Link first{NodeId::host(from), term.topology().leaf_of(from)};
-  const Link last{term.topology().leaf_of(to), NodeId::host(to)};
-  for (const Link link : {first, last}) {
-    const auto seen = term.telemetry().links().find(link);
-    if (seen != term.telemetry().links().end() && carries_nothing(seen->second.state)) {
-      return link.name() + " " + describe_failure(seen->second.state);
+// The first and last links from one host to another, in each plane that both have a cable into.
+std::vector<std::array<Link, 2>> ends_between(const LeaderTerm& term, HostId from, HostId to) {
+  std::vector<std::array<Link, 2>> ends;
+  for (const NodeId near : term.topology().neighbours(NodeId::host(from))) {
+    for (const NodeId far : term.topology().neighbours(NodeId::host(to))) {
+      if (term.shape().plane_of(near) != term.shape().plane_of(far)) continue;
+      ends.push_back({Link{NodeId::host(from), near}, Link{far, NodeId::host(to)}});
     }
   }
-  return "";
+  return ends;
+}
+
+// Hosts that have no way round such links go on trying them, and do not call paths failed.
+std::string cut_between(const LeaderTerm& term, HostId from, HostId to) {
+  const std::map<Link, LinkView>& links = term.telemetry().links();
+  std::vector<std::string> reasons;
+  for (const std::array<Link, 2>& ends : ends_between(term, from, to)) {
+    const auto* dead = std::ranges::find_if(ends, [&](Link link) {
+      return links.contains(link) && carries_nothing(links.at(link).state);
+    });
+    if (dead == ends.end()) return "";
+    reasons.push_back(dead->name() + " " + describe_failure(links.at(*dead).state));
+  }
+  return fmt::format("{}", fmt::join(reasons, ", and "));
 }
 
 json path_view(const std::vector<NodeId>& nodes) {
@@ -274,8 +304,7 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
           {"operations", operations_view(term, shape, now)},
           {"steps", steps_view(term.telemetry())},
           {"events", std::move(events)},
-          {"load",
-           {{"up", load_view(topology, loads, true)}, {"down", load_view(topology, loads, false)}}},
+          {"load", {{"up", load_view(term, loads, true)}, {"down", load_view(term, loads, false)}}},
           {"host_cables", host_cables_view(topology, loads)}};
 }
 
@@ -284,7 +313,7 @@ json trace_view(const LeaderTerm& term, HostId from, HostId to) {
   const NodeId last_leaf = term.topology().leaf_of(to);
   const pb::Trace& trace = term.telemetry().node(NodeId::host(from)).trace;
   json paths = json::array();
-  if (first_leaf == last_leaf) {
+  if (first_leaf == last_leaf && trace.paths().empty()) {
     paths.push_back(path_view({first_leaf, NodeId::host(to)}));
     paths.back().update(
         {{"state", "in use"}, {"share", 1.0}, {"delay_s", 0.0}, {"lost_packets", 0}});
@@ -298,12 +327,14 @@ json trace_view(const LeaderTerm& term, HostId from, HostId to) {
                   {"share", path.share()},
                   {"delay_s", path.delay_seconds()},
                   {"lost_packets", path.lost_packets()}});
-    for (size_t next = 1; next + 1 < nodes.size(); ++next) {
+    nodes.insert(nodes.begin(), NodeId::host(from));
+    for (size_t next = 1; next < nodes.size(); ++next) {
       const Link link{nodes[next - 1], nodes[next]};
       const auto seen = term.telemetry().links().find(link);
       if (seen == term.telemetry().links().end()) continue;
       const LinkState& state = seen->second.state;
       if (state.condition == Condition::kHealthy) continue;
+      if (link.touches_host() && term.shape().planes == 1) continue;  // It is on every path.
       if (state.failed() || !entry.contains("reason")) {
         entry["reason"] = link.name() + " " + describe_failure(state);
       }

@@ -114,10 +114,10 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   daemon->clients_->keep_failures_in(open_failure_log(directory / "failures", self));
   host.set_rank_directory(&daemon->clients_->groups());
 
-  const Nic::LaneOpener open_nic = daemon->devices_.nic.lane_opener(cluster);
-  for (int lane = 1; open_nic && lane < cluster.settings().lanes; ++lane) {
+  const Nic::LaneOpener open_nics = daemon->devices_.nics.front()->lane_opener(cluster);
+  for (int lane = 1; open_nics && lane < cluster.settings().lanes; ++lane) {
     auto thread = LaneThread::start(
-        loop, host, lane, cores_of_lane(cluster.plan(), NodeId::host(self), lane), open_nic);
+        loop, host, lane, cores_of_lane(cluster.plan(), NodeId::host(self), lane), open_nics);
     if (!thread) return thread.error();
     daemon->lanes_.push_back(std::move(*thread));
   }
@@ -130,11 +130,13 @@ HostDaemon::HostDaemon(EventLoop& loop, const Settings& settings, HostId self, D
       devices_(std::move(devices)),
       host_(settings, self, fresh_seed(), devices_.observer, devices_.disk, loop.refresh_now(),
             read_calendar()),
-      link_(loop, devices_.nic, host_, kFirstPlane) {}
+      link_(loop, devices_.nics, host_) {}
 
 Instant HostDaemon::poll() {
   link_.poll(clients_->last_served());
-  if (devices_.nic.is_backed_up()) host_.note_link_backed_up(kFirstPlane, loop_.now());
+  for (Port port = 0; port < std::ssize(devices_.nics); ++port) {
+    if (devices_.nics[port]->is_backed_up()) host_.note_link_backed_up(port, loop_.now());
+  }
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
   loop_.expect_events_until(clients_->last_served() + kLongestSmallOperation);
@@ -143,7 +145,7 @@ Instant HostDaemon::poll() {
 
 // This waits for every lane's lock, so it is done only for a report.
 Discards HostDaemon::count_discards() {
-  Discards discards = devices_.nic.discards();
+  Discards discards = discards_of(devices_.nics);
   for (const auto& lane : lanes_) discards += lane->discards();
   return discards;
 }

@@ -12,13 +12,13 @@
 
 namespace weft {
 
-// A host's daemon: the protocol's Host, joined to a NIC, a disk and the applications of its
+// A host's daemon: the protocol's Host, joined to its NICs, a disk and the applications of its
 // machine. `weftd` and the testbed's host processes both run it, and differ only in its Devices.
 class HostDaemon {
  public:
   // All must outlive the daemon.
   struct Devices {
-    Nic& nic;
+    const Nics& nics;
     Disk& disk;
     Observer& observer;
     std::function<void(const ControlMessage&)> send_control;  // To the management network.

@@ -17,11 +17,11 @@ constexpr Duration kRoutineNewsPeriod = 2ms;
 
 Result<std::unique_ptr<LaneThread>> LaneThread::start(EventLoop& host_loop, Host& host, int lane,
                                                       CoreShare cores,
-                                                      const Nic::LaneOpener& open_nic) {
+                                                      const Nic::LaneOpener& open_nics) {
   std::unique_ptr<LaneThread> self(new LaneThread(host_loop, host));
-  Result<std::unique_ptr<Nic>> nic = open_nic(self->loop_, lane);
-  if (!nic) return nic.error();
-  self->nic_ = std::move(*nic);
+  Result<Nics> nics = open_nics(self->loop_, lane);
+  if (!nics) return nics.error();
+  self->nics_ = std::move(*nics);
   SideLane& lent = host.lend_lane(lane, *self);
   self->thread_ = start_without_signals([thread = self.get(), &lent, cores] {
     confine_thread(cores);
@@ -39,7 +39,7 @@ LaneThread::~LaneThread() {
 
 Discards LaneThread::discards() {
   const std::lock_guard turn(mutex_);
-  return nic_->discards();
+  return discards_of(nics_);
 }
 
 void LaneThread::unlock() {
@@ -48,7 +48,7 @@ void LaneThread::unlock() {
 }
 
 void LaneThread::run(SideLane& lane) {
-  LinkDriver link(loop_, *nic_, lane, kFirstPlane);
+  LinkDriver link(loop_, nics_, lane);
   while (!loop_.is_stopped()) {
     std::unique_lock turn(mutex_);
     link.poll(loop_.refresh_now());

@@ -10,7 +10,7 @@
 
 namespace weft {
 
-// Runs one of a host's side lanes on a thread of its own, with its own loop and NIC.
+// Runs one of a host's side lanes on a thread of its own, with its own loop and NICs.
 //
 // The thread holds the lane's lock for one turn at a time, and takes no other. The host's thread
 // takes it for whatever it must do to the lane, such as to start or remove a slice, so each of
@@ -20,7 +20,7 @@ class LaneThread final : private LaneLock {
   // `host_loop` must not be run again once this is destroyed, nor `host` be called.
   static Result<std::unique_ptr<LaneThread>> start(EventLoop& host_loop, Host& host, int lane,
                                                    CoreShare cores,
-                                                   const Nic::LaneOpener& open_nic);
+                                                   const Nic::LaneOpener& open_nics);
   ~LaneThread() override;
 
   Discards discards();
@@ -55,7 +55,7 @@ class LaneThread final : private LaneLock {
   EventLoop& host_loop_;
   Host& host_;
   EventLoop loop_;
-  std::unique_ptr<Nic> nic_;
+  Nics nics_;
   FairMutex mutex_;
   Instant next_routine_news_{};
   std::thread thread_;

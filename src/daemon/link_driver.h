@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "core/topology/shape.h"
 #include "daemon/nic.h"
@@ -10,20 +12,20 @@
 
 namespace weft {
 
-// Moves packets between a NIC and one port of a passive state machine that has Host's calls for
+// Moves packets between NICs and the ports of a passive state machine that has Host's calls for
 // links and for time.
 template <typename Machine>
 class LinkDriver {
  public:
-  LinkDriver(EventLoop& loop, Nic& nic, Machine& machine, Port port)
+  LinkDriver(EventLoop& loop, const Nics& nics, Machine& machine)
       : loop_(loop),
-        nic_(nic),
+        nics_(nics),
         machine_(machine),
-        port_(port),
-        governor_(nic.packets_per_message()) {}
+        governor_(nics.front()->packets_per_message()),
+        ready_at_(nics.size(), kNever) {}
 
   // Does all that is due. `last_served` is when the machine was last given work from elsewhere.
-  // Afterwards the NIC points into no application's memory.
+  // Afterwards no NIC points into an application's memory.
   void poll(Instant last_served) {
     const Instant began = loop_.now();
     // Receiving comes first, so that no timer fires for want of an acknowledgement that has
@@ -37,9 +39,7 @@ class LinkDriver {
     }
     if (machine_.deadline() <= loop_.refresh_now()) machine_.expire(loop_.now());
     const int packets = transmit(std::max(last_arrival, last_served));
-    do {
-      next_flush_ = nic_.flush();
-    } while (nic_.is_borrowing());
+    flush();
     governor_.note_turn(began, clock_now(), packets);
     machine_.set_run_length(run_length());
   }
@@ -48,7 +48,8 @@ class LinkDriver {
   Instant deadline() const { return std::min({machine_.deadline(), next_start(), next_flush_}); }
 
  private:
-  // After this many the NIC is read again, where news of a failed link may be waiting.
+  // After this many for each port the NICs are read again, where news of a failed link may be
+  // waiting.
   static constexpr int kMostPacketsPerPoll = 60;
   static constexpr int kRunsPerPoll = 8;
 
@@ -62,56 +63,89 @@ class LinkDriver {
   static constexpr Duration kLongestRest = 5s;
 
   int run_length() const {
-    return nic_.fixed_run_length() > 0 ? nic_.fixed_run_length() : governor_.run_length();
+    const Nic& nic = *nics_.front();
+    return nic.fixed_run_length() > 0 ? nic.fixed_run_length() : governor_.run_length();
   }
 
-  Instant next_start() const { return nic_.next_start(ready_at_); }
+  Port ports() const { return static_cast<Port>(nics_.size()); }
+
+  Instant next_start(Port port) const { return nics_[port]->next_start(ready_at_[port]); }
+
+  Instant next_start() const {
+    Instant earliest = kNever;
+    for (Port port = 0; port < ports(); ++port) earliest = std::min(earliest, next_start(port));
+    return earliest;
+  }
 
   // Returns when the last packet arrived, or the present if none did.
   Instant receive(int most_reads) {
-    Instant last_arrival = loop_.now();
+    std::optional<Instant> last_arrival;
     bool may_have_more = true;
     for (int reads = 0; reads < most_reads && std::exchange(may_have_more, false); ++reads) {
-      nic_.receive([&](std::span<const Arrival> batch) {
-        machine_.receive(port_, batch, loop_.now());
-        last_arrival = batch.back().time;
-        may_have_more = true;
-      });
+      for (Port port = 0; port < ports(); ++port) {
+        nics_[port]->receive([&](std::span<const Arrival> batch) {
+          machine_.receive(port, batch, loop_.now());
+          last_arrival = std::max(last_arrival, std::optional(batch.back().time));
+          may_have_more = true;
+        });
+      }
     }
-    return last_arrival;
+    return last_arrival.value_or(loop_.now());
   }
 
-  // The machine is asked for a burst only when the link is free, so each path is chosen at the
-  // last moment. `woken_at` is the time of the latest event that may have given it something to
-  // send. Returns how many packets it sent.
+  // `woken_at` is the time of the latest event that may have given the machine something to send.
+  // Returns how many packets it sent.
   int transmit(Instant woken_at) {
-    const Instant now = loop_.now();
-    ready_at_ = std::min(ready_at_, woken_at);
     // The end of a batch cuts a run in two, and runs make packets cheap enough for a longer one.
-    const int most = std::max(kMostPacketsPerPoll, kRunsPerPoll * run_length());
+    const int most = ports() * std::max(kMostPacketsPerPoll, kRunsPerPoll * run_length());
     int sent = 0;
-    for (int refusals = 0; sent + refusals < most;) {
-      const Instant start = next_start();
-      if (start > now) break;
-      if (machine_.transmit(port_, now, start, burst_)) {
-        nic_.send(burst_, start);
-        sent += burst_.size();
-      } else {
-        ++refusals;
-        ready_at_ = machine_.paced_until();
-      }
+    // What one port sends may leave the machine with something for a port that it has refused.
+    for (int more = 1; more > 0 && sent < most; woken_at = loop_.now()) {
+      for (Instant& ready_at : ready_at_) ready_at = std::min(ready_at, woken_at);
+      sent += more = offer_ports(most - sent);
+      if (ports() == 1 || next_start() != kNever) break;
     }
     burst_.clear();  // Lets go of its payloads.
     return sent;
   }
 
+  // The machine is asked for a burst only when a link is free, so each path is chosen at the last
+  // moment. Free ports take turns, so that even a short message uses them all.
+  int offer_ports(int most) {
+    const Instant now = loop_.now();
+    int sent = 0;
+    for (int refusals = 0, busy = 0; sent + refusals < most && busy < ports();) {
+      const Port port = std::exchange(turn_, turn_ + 1 == ports() ? 0 : turn_ + 1);
+      const Instant start = next_start(port);
+      busy = start > now ? busy + 1 : 0;
+      if (start > now) continue;
+      if (machine_.transmit(port, now, start, burst_)) {
+        nics_[port]->send(burst_, start);
+        sent += burst_.size();
+      } else {
+        ++refusals;
+        ready_at_[port] = machine_.paced_until();
+      }
+    }
+    return sent;
+  }
+
+  void flush() {
+    do {
+      next_flush_ = kNever;
+      for (const auto& nic : nics_) next_flush_ = std::min(next_flush_, nic->flush());
+    } while (std::ranges::any_of(nics_, &Nic::is_borrowing));
+  }
+
   EventLoop& loop_;
-  Nic& nic_;
+  const Nics& nics_;
   Machine& machine_;
-  Port port_;
+  Port turn_ = 0;
   Burst burst_;  // Kept for the room that it has grown.
   RunGovernor governor_;
-  Instant ready_at_ = kNever;  // Since when the machine has had a packet to send, or when it will.
+
+  // By port: since when the machine has had a packet to send, or when it will.
+  std::vector<Instant> ready_at_;
   Instant next_flush_ = kNever;
   Instant polled_at_;
   Instant may_catch_up_at_;

@@ -11,9 +11,9 @@
 namespace weft {
 namespace {
 
-Result<std::unique_ptr<Nic>> open_nic(EventLoop& loop, const Cluster& cluster, NodeId self) {
-  if (!cluster.plan().is_native()) return open_udp_nic(loop, cluster, self);
-  return as_nic(NativeNic::open(loop, cluster, self));
+Result<Nics> open_nics(EventLoop& loop, const Cluster& cluster, NodeId self) {
+  if (!cluster.plan().is_native()) return open_udp_nics(loop, cluster, self);
+  return as_nics(NativeNic::open(loop, cluster, self));
 }
 
 // Under systemd, gives the socket and the received files names that are the same on every host.
@@ -47,8 +47,8 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
 
   // The ports come first: a second daemon for this host fails here, before it touches any file.
-  const Result<std::unique_ptr<Nic>> nic = open_nic(loop, cluster, self);
-  if (!nic) return nic.error();
+  const Result<Nics> nics = open_nics(loop, cluster, self);
+  if (!nics) return nics.error();
   const auto responder = check::Responder::open(loop, cluster, self);
   if (!responder) return responder.error();
   HostDaemon* receiver = nullptr;
@@ -64,7 +64,7 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   CablingFollower observer(**management);
   const auto send_control = [&](const ControlMessage& message) { (*management)->send(message); };
   const auto daemon = HostDaemon::start(loop, cluster, self.index(),
-                                        {**nic, **disk, observer, send_control, responder->get()});
+                                        {*nics, **disk, observer, send_control, responder->get()});
   if (!daemon) return daemon.error();
   receiver = daemon->get();
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "core/base/result.h"
 #include "core/base/time.h"
@@ -14,6 +15,10 @@ namespace weft {
 
 class Cluster;
 class EventLoop;
+class Nic;
+
+// Those of one lane, by port.
+using Nics = std::vector<std::unique_ptr<Nic>>;
 
 // A NIC drops data that it has held for longer than this, as it may if the process was frozen.
 // That data's path may have failed since it was chosen, and its sender will send it again.
@@ -29,13 +34,13 @@ class Nic {
   // The batch, and any payload that it borrows, lasts only for the call. It is never empty.
   using Receiver = std::function<void(std::span<const Arrival> batch)>;
 
-  // Opens the same port for a side lane, which has a loop and a thread of its own.
-  using LaneOpener = std::function<Result<std::unique_ptr<Nic>>(EventLoop& loop, int lane)>;
+  // Opens every port for a side lane, which has a loop and a thread of its own.
+  using LaneOpener = std::function<Result<Nics>(EventLoop& loop, int lane)>;
 
   virtual ~Nic() = default;
 
-  // Asked of the first lane's NIC, which must outlive the result, as must the cluster. Empty if all
-  // lanes have to share this NIC, and so its thread.
+  // Asked of the first lane's first NIC, which must outlive the result, as must the cluster. Empty
+  // if all lanes have to share these NICs, and so their thread.
   virtual LaneOpener lane_opener(const Cluster& /*cluster*/) const { return {}; }
 
   // Hands over the authentic packets that have arrived, oldest first and each only once. Under a
@@ -70,5 +75,11 @@ class Nic {
   // What has arrived and not been handed over.
   virtual Discards discards() const = 0;
 };
+
+inline Discards discards_of(const Nics& nics) {
+  Discards all;
+  for (const auto& nic : nics) all += nic->discards();
+  return all;
+}
 
 }  // namespace weft

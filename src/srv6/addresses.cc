@@ -35,6 +35,12 @@ std::optional<NodeId> node_at(const in6_addr& address) {
   return node;
 }
 
+in6_addr mark_of_port(const Shape& shape, NodeId host, Port port) {
+  in6_addr address = address_of({{host}});
+  if (shape.planes > 1) address.s6_addr16[7] = htons(0x100 + port);
+  return address;
+}
+
 std::string block_prefix() {
   return block_text() + "::/32";
 }

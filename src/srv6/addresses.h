@@ -21,6 +21,10 @@ std::string address_text(NodeId node);  // "fcbb:bb00:8005::"
 std::string locator(NodeId node);       // "fcbb:bb00:1003::/48": lists that begin with the node.
 std::string link_local(NodeId node);    // "fe80::1003": the next hop of a route to it.
 
+// The address by which a daemon finds a port's interface. All ports have the host's own, so where
+// there are several, each also has one that no packet uses: "fcbb:bb00:8005::100" in plane 0.
+in6_addr mark_of_port(const Shape& shape, NodeId host, Port port);
+
 // "fe80::8005:1": the next hop of a host's own route. Its leaf has this address on that port, with
 // a prefix of kGatewayPrefix bits. SONiC refuses prefixes that overlap, even on different ports.
 std::string gateway_of(NodeId host);

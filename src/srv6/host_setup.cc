@@ -1,5 +1,6 @@
 #include "srv6/host_setup.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <ifaddrs.h>
 #include <net/if.h>
@@ -69,40 +70,62 @@ std::optional<InterfaceState> state_of(const std::string& interface) {
   return InterfaceState{mtu, (request.ifr_flags & IFF_UP) != 0};
 }
 
-// The nodes whose addresses this machine has, each with its interface.
-std::vector<std::pair<NodeId, std::string>> nodes_here() {
-  std::vector<std::pair<NodeId, std::string>> nodes;
+struct LocalAddress {
+  in6_addr address;
+  NodeId host;  // In whose locator it lies.
+  std::string interface;
+
+  bool is(const in6_addr& other) const { return IN6_ARE_ADDR_EQUAL(&address, &other); }
+  bool is_only_a_mark() const { return !is(address_of({{host}})); }
+};
+
+std::vector<LocalAddress> addresses_here() {
+  std::vector<LocalAddress> found;
   ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return nodes;
+  if (getifaddrs(&first) != 0) return found;
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET6) continue;
     const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr;
-    if (const auto node = node_at(address)) nodes.emplace_back(*node, entry->ifa_name);
+    in6_addr unmarked = address;
+    unmarked.s6_addr16[7] = 0;
+    const std::optional<NodeId> node = node_at(unmarked);
+    if (node && node->is_host()) found.push_back({address, *node, entry->ifa_name});
   }
-  return nodes;
+  return found;
 }
 
-std::optional<std::string> interface_of(NodeId host) {
-  for (const auto& [node, interface] : nodes_here()) {
-    if (node == host) return interface;
+std::optional<std::string> interface_with(const in6_addr& address) {
+  for (const LocalAddress& local : addresses_here()) {
+    if (local.is(address)) return local.interface;
   }
   return std::nullopt;
 }
 
 // A host that has moved would keep the route of its old number, whose next hop is gone, and which
-// the kernel prefers if that number was the lower.
-Status forget_other_numbers(NodeId host, const std::string& interface) {
+// the kernel prefers if that number was the lower. Nor may two interfaces be marked as one port, or
+// one as two.
+Status forget_earlier_uses(NodeId host, const in6_addr& mark, const std::string& interface) {
   std::string commands;
-  for (const auto& [node, holder] : nodes_here()) {
-    if (node == host || !node.is_host() || holder != interface) continue;
+  for (const LocalAddress& local : addresses_here()) {
+    const bool is_outdated =
+        local.interface == interface ? local.host != host ||
+                                           (local.is_only_a_mark() && !local.is(mark))
+                                     : local.is(mark);
+    if (!is_outdated) continue;
     commands += fmt::format(
         "route flush exact {1} via {2} dev {0}\n"
         "address flush dev {0} to {3}/128\n"
-        "address flush dev {0} to {4}/128\n",
-        interface, block_prefix(), gateway_of(node), link_local(node), address_text(node));
+        "address flush dev {0} to {4}\n",
+        local.interface, block_prefix(), gateway_of(local.host), link_local(local.host),
+        locator(local.host));
   }
   return commands.empty() ? Status() : run_shell("ip -6 -batch -", commands);
+}
+
+std::string text_of(const in6_addr& address) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET6, &address, text.data(), text.size());
 }
 
 // Only a route by that interface counts: a default route to the management network would not do.
@@ -117,7 +140,7 @@ bool has_route(NodeId host, NodeId leaf, int interface) {
 
 }  // namespace
 
-Status set_up_host(const ClusterPlan& plan, NodeId host, const std::string& interface) {
+Status set_up_port(const ClusterPlan& plan, NodeId host, Port port, const std::string& interface) {
   const std::optional<InterfaceState> state = state_of(interface);
   if (!state) {
     return Error{ErrorCode::kInvalid,
@@ -126,33 +149,38 @@ Status set_up_host(const ClusterPlan& plan, NodeId host, const std::string& inte
   const Result<Descriptor> program = load_tc_program("weft_checksum", checksum_program());
   if (!program) return program.error();
 
-  if (Status forgotten = forget_other_numbers(host, interface); !forgotten) return forgotten;
+  const in6_addr mark = mark_of_port(plan.settings.shape, host, port);
+  if (Status forgotten = forget_earlier_uses(host, mark, interface); !forgotten) return forgotten;
 
-  // Each host has a metric of its own, so that the routes of two on one machine can stand together.
+  // Each port of each host has a metric of its own, so that their routes can stand together.
   constexpr int kUsualMetric = 1024;
   const std::string commands = fmt::format(
       "link set dev {0} mtu {1} up\n"
       "address replace {2}/64 dev {0} nodad\n"
       "address replace {3}/128 dev {0} nodad\n"
+      "address replace {7}/128 dev {0} nodad\n"
       "route replace {4} via {5} dev {0} metric {6}\n",
       interface, std::max(state->mtu, port_mtu(plan)), link_local(host), address_text(host),
-      block_prefix(), gateway_of(host), kUsualMetric + host.index());
+      block_prefix(), gateway_of(host), kUsualMetric + port * NodeId::kMostHosts + host.index(),
+      text_of(mark));
   if (Status done = run_shell("ip -batch -", commands); !done) return done;
   return checksum_filter(interface).attach(*program);
 }
 
-Result<int> check_host(const Cluster& cluster, NodeId host) {
-  const std::optional<std::string> interface = interface_of(host);
+Status check_port(const Cluster& cluster, NodeId host, Port port) {
+  const Shape& shape = cluster.settings().shape;
+  const in6_addr mark = mark_of_port(shape, host, port);
+  const std::optional<std::string> interface = interface_with(mark);
   const auto refuse = [&](const std::string& lack, const std::string& other_mend = "") {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("{}; as root, run `weft setup {} --interface {} --fabric {}`{}", lack,
-                             host.name(), interface.value_or("NAME"), cluster.directory().string(),
-                             other_mend)};
+                             host.name(), shape.planes > 1 ? "NAMES" : interface.value_or("NAME"),
+                             cluster.directory().string(), other_mend)};
   };
   if (!interface) {
-    return refuse(
-        fmt::format("no interface has the address of {}, {}", host.name(), address_text(host)),
-        ", with the name of the one that is cabled to its leaf");
+    return refuse(fmt::format("no interface has the address of {}, {}", host.name(), text_of(mark)),
+                  shape.planes > 1 ? ", with the names of those that are cabled to its leaves"
+                                   : ", with the name of the one that is cabled to its leaf");
   }
   const InterfaceState state = state_of(*interface).value_or(InterfaceState());
   if (!state.is_up) return refuse(*interface + " is down");
@@ -163,7 +191,7 @@ Result<int> check_host(const Cluster& cluster, NodeId host) {
                               (state.mtu - kHeaderBytes) / 8 * 8));
   }
   const auto index = static_cast<int>(if_nametoindex(interface->c_str()));
-  if (!has_route(host, cluster.settings().shape.neighbour(host, 0), index)) {
+  if (!has_route(host, shape.neighbour(host, port), index)) {
     return refuse(fmt::format("there is no route to {} by {}", block_prefix(), *interface));
   }
   if (!checksum_filter(*interface).is_attached()) {
@@ -171,7 +199,7 @@ Result<int> check_host(const Cluster& cluster, NodeId host) {
         *interface +
         " lacks the filter that corrects UDP checksums, so every packet would be dropped");
   }
-  return index;
+  return {};
 }
 
 }  // namespace weft::srv6

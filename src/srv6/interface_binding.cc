@@ -12,6 +12,7 @@
 
 #include "io/udp_socket.h"
 #include "srv6/addresses.h"
+#include "srv6/host_setup.h"
 
 namespace weft::srv6 {
 namespace {
@@ -29,18 +30,41 @@ std::string read_from_start(const Descriptor& file) {
   }
 }
 
+// Fails as the first port does.
+Status check_any_port(const Cluster& cluster, NodeId host) {
+  for (Port port = 1; port < cluster.settings().shape.planes; ++port) {
+    if (check_port(cluster, host, port)) return {};
+  }
+  return check_port(cluster, host, 0);
+}
+
 }  // namespace
 
-InterfaceBinding::InterfaceBinding(NodeId host, int interface)
-    : host_(host),
-      interface_(interface),
+Result<InterfaceBinding> InterfaceBinding::bind(const Descriptor& socket, const Cluster& cluster,
+                                                NodeId host, Port port, uint16_t udp_port) {
+  if (const Status usable = check_any_port(cluster, host); !usable) return usable.error();
+  InterfaceBinding binding(
+      mark_of_port(cluster.settings().shape, host, port),
+      {.sin6_family = AF_INET6, .sin6_port = htons(udp_port), .sin6_addr = address_of({{host}})});
+  if (binding.move_to(socket, binding.find_interface().value_or(kMissing))) return binding;
+  const int refusal = errno;
+  const std::string local = fmt::format("[{}]:{}", address_text(host), udp_port);
+  if (refusal != EADDRINUSE)
+    return system_error("cannot listen on " + local, ErrorCode::kUnavailable, refusal);
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("UDP port {} is in use; stop what holds it (`ss -ulpn` shows what)", local)};
+}
+
+InterfaceBinding::InterfaceBinding(const in6_addr& mark, const sockaddr_in6& local)
+    : mark_(mark),
+      local_(local),
       addresses_(open("/proc/thread-self/net/if_inet6", O_RDONLY | O_CLOEXEC)) {}
 
 // Each line begins with an address and its interface's index, both in hexadecimal. If several
 // interfaces have the address, the one in use is kept.
 std::optional<int> InterfaceBinding::find_interface() const {
-  const in6_addr own = address_of({{host_}});
-  const std::string wanted = fmt::format("{:02x}", fmt::join(own.s6_addr, ""));
+  const std::string wanted = fmt::format("{:02x}", fmt::join(mark_.s6_addr, ""));
   std::optional<int> found;
   std::istringstream lines(read_from_start(addresses_));
   std::string address;
@@ -56,16 +80,29 @@ void InterfaceBinding::follow(const Descriptor& socket, Instant now) {
   next_look_ = now + kBetweenLooks;
   const std::optional<int> found = find_interface();
   if (!found || *found == interface_) return;
-
-  // Only root may move a bound socket. But to disconnect one unbinds it from its interface, and
-  // leaves it its address and port.
-  const sockaddr nobody{.sa_family = AF_UNSPEC};
-  if (connect(socket.get(), &nobody, sizeof(nobody)) != 0 ||
-      !set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, *found)) {
+  const int before = interface_;
+  if (!move_to(socket, *found)) {
+    set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, kMissing);
     return spdlog::error("event=cannot_follow_interface errno={} advice=\"restart weftd\"", errno);
   }
-  spdlog::info("event=interface_changed old_index={} new_index={}", interface_, *found);
-  interface_ = *found;
+  spdlog::info("event=interface_changed old_index={} new_index={}", before == kMissing ? 0 : before,
+               *found);
+}
+
+// Only root may move a bound socket. But to disconnect one unbinds it from its interface, and
+// leaves it its address and port, unless the kernel chose those by itself.
+bool InterfaceBinding::move_to(const Descriptor& socket, int interface) {
+  const sockaddr nobody{.sa_family = AF_UNSPEC};
+  if (connect(socket.get(), &nobody, sizeof(nobody)) != 0 ||
+      !set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, interface)) {
+    return false;
+  }
+  if (interface_ == kMissing && interface != kMissing &&
+      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&local_), sizeof(local_)) != 0) {
+    return false;
+  }
+  interface_ = interface;
+  return true;
 }
 
 }  // namespace weft::srv6

@@ -2,29 +2,39 @@
 
 #include <optional>
 
-#include "core/base/time.h"
-#include "core/topology/node_id.h"
+#include "config/cluster.h"
 #include "io/descriptor.h"
 
 namespace weft::srv6 {
 
-// Keeps a UDP socket bound to the interface that has a host's address. The kernel binds it to an
+// Keeps a UDP socket bound to the interface of one of a host's ports. The kernel binds it to an
 // index, and an interface whose driver is reloaded comes back with another.
 class InterfaceBinding {
  public:
-  // For a socket that is bound to `interface`, in the calling thread's network namespace. The other
-  // calls may come from any namespace, and need no privilege.
-  InterfaceBinding(NodeId host, int interface);
+  // Binds a new socket, in the calling thread's network namespace. The other calls may come from
+  // any namespace, and none needs privilege.
+  //
+  // It is enough that any port of the host has been set up. Until this one has, the kernel refuses
+  // whatever the socket sends.
+  static Result<InterfaceBinding> bind(const Descriptor& socket, const Cluster& cluster,
+                                       NodeId host, Port port, uint16_t udp_port);
 
   // Binds the socket anew if the address has moved. It looks only when its deadline has come.
   void follow(const Descriptor& socket, Instant now);
   Instant deadline() const { return next_look_; }
 
  private:
-  std::optional<int> find_interface() const;
+  // No interface has this index. A socket that was bound to none would send by any port.
+  static constexpr int kMissing = INT32_MAX;
 
-  NodeId host_;
-  int interface_;
+  InterfaceBinding(const in6_addr& mark, const sockaddr_in6& local);
+
+  std::optional<int> find_interface() const;
+  bool move_to(const Descriptor& socket, int interface);
+
+  in6_addr mark_;
+  sockaddr_in6 local_;
+  int interface_ = kMissing;
   Descriptor addresses_;  // The kernel's list, for the namespace in which it was opened.
   Instant next_look_{};
 };

@@ -73,9 +73,12 @@ void FaultScheduler::advance() {
   Instant next = kNever;
   for (auto& [id, entry] : entries_) {
     if (entry.until > now) next = std::min(next, entry.at > now ? entry.at : entry.until);
-    if (entry.at > now || !is_here(entry.fault.node)) continue;
-    concerned.insert(entry.fault.node);
-    if (!std::exchange(entry.has_begun, true)) note(kill_node(entry.fault));
+    if (entry.at > now) continue;
+    const bool begins = !std::exchange(entry.has_begun, true);
+    for (const NodeId node : nodes_of(entry.fault)) {
+      concerned.insert(node);
+      if (begins) note(kill_node(node, entry.fault));
+    }
   }
   std::erase_if(entries_, [now](const auto& entry) { return entry.second.until <= now; });
   for (NodeId node : concerned) note(update_node(node, now));
@@ -83,9 +86,8 @@ void FaultScheduler::advance() {
   timer_.set(next);
 }
 
-Status FaultScheduler::kill_node(const Fault& fault) {
+Status FaultScheduler::kill_node(NodeId node, const Fault& fault) {
   if (fault.kind == FaultKind::kPause) return {};
-  const NodeId node = fault.node;
   if (launcher_.is_running(node)) launcher_.kill(node);
   held_down_.insert(node);
   paused_.erase(node);
@@ -110,7 +112,7 @@ Status FaultScheduler::update_node(NodeId node, Instant now) {
   bool stays_down = false;
   bool stays_paused = false;
   for (const auto& [id, entry] : entries_) {
-    if (entry.fault.node != node || entry.at > now) continue;
+    if (entry.at > now || std::ranges::count(nodes_of(entry.fault), node) == 0) continue;
     (entry.fault.kind == FaultKind::kPause ? stays_paused : stays_down) = true;
   }
   if (stays_down) return {};
@@ -120,6 +122,13 @@ Status FaultScheduler::update_node(NodeId node, Instant now) {
   if (stays_paused && paused_.insert(node).second) launcher_.pause(node);
   if (!stays_paused && paused_.erase(node) > 0) launcher_.resume(node);
   return {};
+}
+
+// Those on this machine.
+std::vector<NodeId> FaultScheduler::nodes_of(const Fault& fault) const {
+  std::vector<NodeId> nodes = cluster_.settings().shape.switches_of(fault.node);
+  std::erase_if(nodes, [this](NodeId node) { return !is_here(node); });
+  return nodes;
 }
 
 bool FaultScheduler::is_here(NodeId node) const {

@@ -42,7 +42,8 @@ class FaultScheduler {
 
  private:
   void advance();
-  Status kill_node(const Fault& fault);
+  std::vector<NodeId> nodes_of(const Fault& fault) const;
+  Status kill_node(NodeId node, const Fault& fault);
   Status update_node(NodeId node, Instant now);
   bool is_here(NodeId node) const;
 

@@ -91,10 +91,17 @@ Status KernelFabric::configure_switch(NodeId node) const {
 
 // A host's interface has one queue, as the native NIC expects.
 Status KernelFabric::configure_host(NodeId node) const {
-  const std::string port = cluster_.settings().shape.neighbour(node, 0).numbered_name();
-  Status status = srv6::set_up_host(cluster_.plan(), node, port);
-  if (!status || !cluster_.plan().network.shaped) return status;
-  return run_shell("tc -batch -", srv6::queue_commands(cluster_.settings(), port, false));
+  for (const NodeId leaf : cluster_.topology().neighbours(node)) {
+    const std::string interface = leaf.numbered_name();
+    Status status = srv6::set_up_port(cluster_.plan(), node,
+                                      cluster_.settings().shape.plane_of(leaf), interface);
+    if (status && cluster_.plan().network.shaped) {
+      status =
+          run_shell("tc -batch -", srv6::queue_commands(cluster_.settings(), interface, false));
+    }
+    if (!status) return status;
+  }
+  return {};
 }
 
 }  // namespace weft

@@ -10,36 +10,39 @@
 namespace weft {
 namespace {
 
-// Opens a host's NICs, one for each lane that has a socket of its own.
+// Opens a host's NICs, a set for each lane that has sockets of its own.
 class NicOpener {
  public:
   NicOpener(TestbedNode& node, const Cluster& cluster, NodeId self)
       : node_(node), cluster_(cluster), self_(self) {}
 
   // Lane 0 must come first.
-  Result<std::unique_ptr<Nic>> open(EventLoop& loop, int lane) {
-    std::unique_ptr<Nic> nic;
+  Result<Nics> open(EventLoop& loop, int lane) {
+    Nics nics;
     if (!cluster_.plan().is_native()) {
-      nic = std::make_unique<ShapedNic>(loop, node_.ports(), cluster_.plan());
-      return nic;
+      for (Port port = 0; port < node_.ports().count(); ++port) {
+        nics.push_back(std::make_unique<ShapedNic>(loop, node_.ports(), port, cluster_.plan()));
+      }
+      return nics;
     }
     const Status status = in_own_namespace([&]() -> Status {
-      Result<std::unique_ptr<NativeNic>> native = lane == 0
-                                                      ? NativeNic::open(loop, cluster_, self_)
-                                                      : first_->open_lane(loop, cluster_, lane);
-      if (!native) return native.error();
+      Result<NativeNic::Set> natives = lane == 0 ? NativeNic::open(loop, cluster_, self_)
+                                                 : first_->open_lane(loop, cluster_, lane);
+      if (!natives) return natives.error();
       if (lane == 0) {
-        first_ = native->get();
+        first_ = natives->front().get();
         auto responder = check::Responder::open(loop, cluster_, self_);
         if (!responder) return responder.error();
         responder_ = std::move(*responder);
       }
-      nic = std::make_unique<MeteredNic>(
-          std::move(*native), std::bind_front(&NicOpener::open, this), node_.ports(), meters_);
+      for (auto& native : *natives) {
+        nics.push_back(std::make_unique<MeteredNic>(
+            std::move(native), std::bind_front(&NicOpener::open, this), node_.ports(), meters_));
+      }
       return {};
     });
     if (!status) return status.error();
-    return nic;
+    return nics;
   }
 
   check::Responder* responder() const { return responder_.get(); }  // If the NIC is a real one.
@@ -65,7 +68,9 @@ int hosts_missing_from(const PathSet& in_force, const Topology& planned) {
   return static_cast<int>(std::ranges::count_if(planned.hosts(), [&](NodeId host) {
     const auto label = in_force.labels.find(host);
     const HostKey key = label == in_force.labels.end() ? host.index() : label->second.key();
-    return in_force.leaf_of[host.index()] == kNoLeaf || key != planned.label_of(host).key();
+    const bool is_known =
+        label != in_force.labels.end() || in_force.leaf_of[host.index()] != kNoLeaf;
+    return !is_known || key != planned.label_of(host).key();
   }));
 }
 
@@ -82,12 +87,12 @@ Status run_host(const Cluster& cluster, NodeId self) {
       with_power_cuts(std::move(*real_disk), cluster.state_directory(self));
 
   NicOpener nics(node, cluster, self);
-  const Result<std::unique_ptr<Nic>> nic = nics.open(node.loop(), 0);
-  if (!nic) return nic.error();
+  const Result<Nics> first_lane = nics.open(node.loop(), 0);
+  if (!first_lane) return first_lane.error();
   const auto send_control = [&](const ControlMessage& message) { node.send_control(message); };
   const auto started =
       HostDaemon::start(node.loop(), cluster, self.index(),
-                        {**nic, *disk, node.recorder(), send_control, nics.responder()});
+                        {*first_lane, *disk, node.recorder(), send_control, nics.responder()});
   if (!started) return started.error();
   HostDaemon& daemon = **started;
   const Host& host = daemon.host();

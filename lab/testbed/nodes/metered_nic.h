@@ -11,7 +11,7 @@
 namespace weft {
 
 // The testbed's NIC where switches are not processes: the product's own, with the meters that are
-// taken where packets leave a host. Each lane has one, on its own thread, so whoever uses the
+// taken where packets leave a host. Each lane has its own, on its own thread, so whoever uses the
 // meters in `ports` must hold `meters`.
 class MeteredNic final : public Nic {
  public:
@@ -39,7 +39,7 @@ class MeteredNic final : public Nic {
     const std::lock_guard lock(meters_);
     for (const auto& [packet, time] : departures_) ports_.links().note_departure(packet, time);
     departures_.clear();
-    ports_.set_native_discards(nic_->lane(), nic_->discards());
+    ports_.set_native_discards(nic_->lane(), nic_->port(), nic_->discards());
     return next_flush;
   }
 

@@ -35,10 +35,10 @@ size_t machine_for(int item, int items, int first, int count) {
 // With a machine for every switch, those that are left over take the hosts away from their leaves.
 size_t place(NodeId node, const Settings& settings, int machines) {
   const Shape& shape = settings.shape;
-  const int switches = shape.leaves + shape.spines;
+  const int switches = shape.all_leaves() + shape.all_spines();
   const bool hosts_apart = machines >= switches + shape.leaves;
-  int for_leaves = shape.leaves;
-  int for_spines = std::min(machines - for_leaves, shape.spines);
+  int for_leaves = hosts_apart ? shape.all_leaves() : shape.leaves;
+  int for_spines = std::min(machines - for_leaves, shape.all_spines());
   int first_for_spines = for_leaves;
   if (machines <= shape.leaves) {
     for_leaves = for_spines = machines;
@@ -46,7 +46,9 @@ size_t place(NodeId node, const Settings& settings, int machines) {
   }
 
   if (node.is_controller()) return machines - 1 - node.index() % machines;
-  if (node.is_spine()) return machine_for(node.index(), shape.spines, first_for_spines, for_spines);
+  if (node.is_spine())
+    return machine_for(node.index(), shape.all_spines(), first_for_spines, for_spines);
+  if (node.is_leaf() && hosts_apart) return node.index();
   if (node.is_host() && hosts_apart) {
     return machine_for(node.index(), shape.hosts(), switches, machines - switches);
   }
@@ -151,7 +153,8 @@ int suitable_lanes(const ClusterPlan& plan, int cores) {
     hosts = std::max<int64_t>(hosts, std::ranges::count_if(machine.nodes, &NodeId::is_host));
   }
   const double wanted = plan.network.shaped
-                            ? 8 * plan.settings.link_rate.bytes_in(1s) / kBitsPerSecondOfALane
+                            ? 8 * plan.settings.shape.planes *
+                                  plan.settings.link_rate.bytes_in(1s) / kBitsPerSecondOfALane
                             : kMostWorthHaving;
   const auto affordable = static_cast<int>(cores / kCoresPerLane / hosts);
   return std::clamp(std::min(static_cast<int>(wanted), affordable), 1, kMostWorthHaving);
@@ -168,6 +171,7 @@ int suitable_run_length(const ClusterPlan& plan, int cores) {
     return 0;
   }
   const double cores_needed = static_cast<double>(plan.settings.shape.hosts()) *
+                              plan.settings.shape.planes *
                               ratio(kCostOfAMessage, plan.settings.packet_time());
   const auto length = static_cast<int>(std::ceil(cores_needed / (kShareOfCores * cores)));
   return length > 1 ? std::min(length, kLongestHarmlessRun) : 0;

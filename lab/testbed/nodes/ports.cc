@@ -40,15 +40,15 @@ void Ports::expect(Port port) {
 }
 
 bool Ports::receive(std::vector<PortArrival>& arrivals) {
-  if (keys_) keys_->refresh(*codec_);
   std::erase_if(readable_, [&](Port port) {
-    ends_[port].is_readable = receive_from(port, arrivals);
+    ends_[port].is_readable = receive(port, arrivals);
     return !ends_[port].is_readable;
   });
   return !readable_.empty();
 }
 
-bool Ports::receive_from(Port port, std::vector<PortArrival>& arrivals) {
+bool Ports::receive(Port port, std::vector<PortArrival>& arrivals) {
+  if (keys_) keys_->refresh(*codec_);
   return ends_[port].link.receive(loop_, pool_,
                                   [&](std::span<const std::byte> bytes, Instant time) {
                                     tap_.show(port, bytes, time);
@@ -130,7 +130,7 @@ Discards Ports::discards() const {
   Discards all = discards_;
   if (codec_) all += codec_->discards();
   for (const End& end : ends_) all += end.link.discards();
-  for (const Discards& lane : native_discards_) all += lane;
+  for (const auto& [nic, discards] : native_discards_) all += discards;
   return all;
 }
 

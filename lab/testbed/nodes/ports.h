@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <queue>
 #include <vector>
@@ -31,8 +32,8 @@ class Ports {
   // empty. Unshaped ones may never be, so their packets go on in batches that fit in the cache.
   int reads_per_wake() const { return is_shaped_ ? 1024 : 4; }
 
-  // Makes receive() try a socket although the event loop has not seen it ready.
-  void expect(Port port);
+  // Reads once from one socket, even if the event loop has not seen it ready.
+  bool receive(Port port, std::vector<PortArrival>& arrivals);
 
   // When a packet that has waited since `since` can start to leave. kNever while the socket is
   // full.
@@ -50,8 +51,8 @@ class Ports {
   void offer(Port egress, const Packet& packet, Instant time);
 
   // On a native fabric there are no ends here, and the host's NIC does this counting.
-  void set_native_discards(int lane, const Discards& discards) {
-    native_discards_[lane] = discards;
+  void set_native_discards(int lane, Port port, const Discards& discards) {
+    native_discards_[{lane, port}] = discards;
   }
 
   NodeLinks& links() { return links_; }
@@ -76,7 +77,7 @@ class Ports {
 
   Ports(EventLoop& loop, const Cluster& cluster, NodeId self);
 
-  bool receive_from(Port port, std::vector<PortArrival>& arrivals);
+  void expect(Port port);
   bool read(std::span<const std::byte> bytes, Packet& packet);
   Frame encode(const Packet& packet, const Passage& passage);
   void meter_offers();
@@ -94,7 +95,7 @@ class Ports {
   NodeLinks links_;
   ReceivePool pool_;
   Tap tap_;
-  std::array<Discards, kMostLanes> native_discards_;
+  std::map<std::pair<int, Port>, Discards> native_discards_;
   std::vector<End> ends_;
   std::vector<Port> readable_;
   std::priority_queue<Offer> offers_;  // Since the horizon: an earlier one may yet come.

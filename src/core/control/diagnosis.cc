@@ -24,12 +24,57 @@ bool are_most(const DeadCables& dead, const std::set<NodeId>& neighbours, bool t
          std::ranges::count_if(neighbours, counts);
 }
 
-std::string describe_failed_switch(const Topology& topology, NodeId node) {
+// Whether the host at one end of a cable has another that is in use.
+bool has_other_port(const LeaderTerm& term, Link cable) {
+  const auto [host, leaf] = cable.from.is_host() ? cable : cable.reversed();
+  const auto works = [&](Link link) {
+    const auto seen = term.telemetry().links().find(link);
+    return seen == term.telemetry().links().end() || !seen->second.state.failed();
+  };
+  for (const NodeId other : term.topology().neighbours(host)) {
+    if (other != leaf && works({host, other}) && works({other, host})) return true;
+  }
+  return false;
+}
+
+void add_failed_planes(const LeaderTerm& term, Instant now, std::map<NodeId, Instant>& failed) {
+  const Shape& shape = term.shape();
+  const auto reports = [&](NodeId node) { return !term.liveness(node).is_silent(now); };
+  for (int plane = 0; plane < shape.planes && shape.planes > 1; ++plane) {
+    const std::vector<NodeId> switches = shape.switches_of(NodeId::plane(plane));
+    std::vector<Instant> times;
+    bool is_in_use = false;
+    for (const NodeId node : switches) {
+      if (std::ranges::none_of(term.topology().hosts_on(node), reports)) continue;
+      if (failed.contains(node)) times.push_back(failed.at(node));
+      is_in_use |= !failed.contains(node);
+    }
+    if (is_in_use || times.size() < 2) continue;
+    const Instant since = failed[NodeId::plane(plane)] = std::ranges::min(times);
+    for (const NodeId node : switches) {
+      if (!term.topology().contains(node)) continue;
+      if (!term.polls_switches() || term.liveness(node).unanswered_polls > 0)
+        failed.emplace(node, since);
+    }
+  }
+}
+
+// Or a failed plane.
+std::string describe_failed_switch(const LeaderTerm& term, NodeId node) {
   std::vector<std::string> hosts;
-  for (const NodeId other : topology.neighbours(node)) {
-    if (other.is_host()) hosts.push_back(other.name());
+  int spared = 0;
+  for (const NodeId leaf : term.shape().switches_of(node)) {
+    for (const NodeId host : term.topology().hosts_on(leaf)) {
+      if (has_other_port(term, {host, leaf})) {
+        ++spared;
+      } else {
+        hosts.push_back(host.name());
+      }
+    }
   }
   const std::string text = node.name() + " has gone silent, seen by the hosts, ";
+  if (hosts.empty() && spared > 0)
+    return text + fmt::format("and {} of them use only their other ports", spared);
   if (hosts.empty()) return text + "out of use";
   if (hosts.size() > kHostsInText) {
     return text + fmt::format("and has cut off its {} hosts, {} to {},", hosts.size(),
@@ -82,15 +127,17 @@ Problem slow_host(const TelemetryStore& telemetry, NodeId host, const std::strin
           host.name() + " is slow: " + symptom + describe_cost(telemetry, host, since), since};
 }
 
-Problem unwell_link(const TelemetryStore& telemetry, const LinkView& seen, bool is_dark) {
+Problem unwell_link(const LeaderTerm& term, const LinkView& seen, bool is_dark) {
+  const TelemetryStore& telemetry = term.telemetry();
   const LinkState& state = seen.state;
   const std::string name = state.link.name();
   std::string text = name + " " + (is_dark ? "has no light" : describe_failure(state));
   const int hosts = telemetry.hosts_that_lost_on(state.link, seen.since);
   text += hosts > 1 ? fmt::format(", seen by {} hosts", hosts) : ", seen by " + state.prober.name();
   if (state.relapses > 0) text += fmt::format(", has failed {} times running", state.relapses + 1);
-  // No path goes round a host's cable, so it stays in use whatever it loses.
-  if (state.condition == Condition::kLossy && state.link.touches_host() && !is_dark) {
+  // No path goes round a host's last cable, so it stays in use whatever it loses.
+  if (state.condition == Condition::kLossy && state.link.touches_host() && !is_dark &&
+      !has_other_port(term, state.link)) {
     const NodeId host = state.link.host_end();
     return {ProblemKind::kFailedLink, name,
             text + ", still in use" + describe_cost(telemetry, host, seen.since), seen.since};
@@ -113,7 +160,7 @@ void find_unwell_links(const LeaderTerm& term, const std::map<NodeId, Instant>& 
   for (const auto& [link, seen] : verdicts_on_paths(term)) {
     if (seen.state.condition == Condition::kHealthy || is_explained(link)) continue;
     if (seen.state.is_slow_host_cable()) continue;
-    problems.push_back(unwell_link(telemetry, seen, dark.erase(link) > 0));
+    problems.push_back(unwell_link(term, seen, dark.erase(link) > 0));
   }
   for (const Link link : dark) {
     if (is_explained(link)) continue;
@@ -123,17 +170,21 @@ void find_unwell_links(const LeaderTerm& term, const std::map<NodeId, Instant>& 
 
 // Probes travel in the priority class, so they cannot find a link whose data queue is stuck. Hosts
 // know only the path.
-void find_silent_paths(const LeaderTerm& term, Instant now, std::vector<Problem>& problems) {
+void find_silent_paths(const LeaderTerm& term, const std::map<NodeId, Instant>& failed, Instant now,
+                       std::vector<Problem>& problems) {
   std::set<std::string> named;
   for (const NodeId host : term.poller().hosts()) {
     if (term.liveness(host).is_silent(now)) continue;
     for (const auto& path : term.telemetry().node(host).telemetry.silent_paths()) {
       std::vector<std::string> switches;
+      bool is_explained = false;
       for (const uint32_t bits : path.switches()) {
-        switches.push_back(NodeId::from_bits(static_cast<uint16_t>(bits)).name());
+        const NodeId node = NodeId::from_bits(static_cast<uint16_t>(bits));
+        switches.push_back(node.name());
+        is_explained |= failed.contains(node);
       }
       const std::string name = fmt::format("{}", fmt::join(switches, ">"));
-      if (!named.insert(name).second) continue;
+      if (is_explained || !named.insert(name).second) continue;
       problems.push_back({ProblemKind::kFailedLink, name,
                           fmt::format("a link of {} passes probes but no data, seen by {}: check "
                                       "the data queues and MTUs of its ports",
@@ -272,9 +323,9 @@ struct Gathered {
 }  // namespace
 
 std::string_view name_of(ProblemKind kind) {
-  constexpr std::string_view kNames[] = {"failed_switch", "mismatch",   "silent_node",
-                                         "failed_link",   "lossy_link", "slow_link",
-                                         "slow_host",     "absent_host"};
+  constexpr std::string_view kNames[] = {"failed_plane", "failed_switch", "mismatch",
+                                         "silent_node",  "failed_link",   "lossy_link",
+                                         "slow_link",    "slow_host",     "absent_host"};
   return kNames[static_cast<int>(kind)];
 }
 
@@ -317,7 +368,12 @@ std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now) {
       failed[node] = std::ranges::min_element(dead, {}, &DeadCables::value_type::second)->second;
     }
   }
+  add_failed_planes(term, now, failed);
   return failed;
+}
+
+bool is_in_failed_plane(NodeId node, const std::map<NodeId, Instant>& failed, const Shape& shape) {
+  return node.is_switch() && failed.contains(NodeId::plane(shape.plane_of(node)));
 }
 
 std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
@@ -325,8 +381,9 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   std::vector<Problem> problems;
   const std::map<NodeId, Instant> switches = failed_switches(term, now);
   for (const auto& [node, since] : switches) {
-    problems.push_back({ProblemKind::kFailedSwitch, node.name(),
-                        describe_failed_switch(term.topology(), node), since});
+    if (is_in_failed_plane(node, switches, term.shape())) continue;
+    problems.push_back({node.is_plane() ? ProblemKind::kFailedPlane : ProblemKind::kFailedSwitch,
+                        node.name(), describe_failed_switch(term, node), since});
   }
   for (const std::string& place : term.displaced_cablings()) {
     problems.push_back(
@@ -340,7 +397,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   find_mismatches(term, now, problems);
   find_silent_nodes(term, switches, now, problems);
   find_unwell_links(term, switches, problems);
-  find_silent_paths(term, now, problems);
+  find_silent_paths(term, switches, now, problems);
   find_slow_links(telemetry, problems);
   find_slow_host_cables(telemetry, problems);
   // Beside a slow cable, hosts do not finish together, and an early finisher would seem late.

@@ -15,6 +15,7 @@ namespace weft {
 
 // The gravest first.
 enum class ProblemKind : uint8_t {
+  kFailedPlane,
   kFailedSwitch,
   kMismatch,
   kSilentNode,
@@ -40,7 +41,13 @@ std::map<Link, LinkView> verdicts_on_paths(const LeaderTerm& term);
 // Hosts know only of links. A switch counts as failed if it has not answered its last poll, and
 // hosts have given up on most of its cables to other switches, or on most of those to themselves.
 // Once it has long been silent, one dead cable to another switch is enough.
+//
+// One of several planes is listed too, with all its switches that do not answer, if it has lost the
+// leaf of every host that still reports.
 std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now);
+
+// Whether a failed plane explains a switch's failure.
+bool is_in_failed_plane(NodeId node, const std::map<NodeId, Instant>& failed, const Shape& shape);
 
 std::vector<Problem> diagnose(const LeaderTerm& term, Instant now);
 

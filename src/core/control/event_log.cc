@@ -43,6 +43,7 @@ void EventLog::note(Link link, LinkChange change, Incident incident) {
   entry.change = change;
   entry.links.push_back(link);
   entry.incidents.push_back(std::move(incident));
+  entry.is_whole_switch = entry.is_whole_switch || covers_most_cables(entry);
 }
 
 bool EventLog::covers_most_cables(const Entry& entry) const {
@@ -56,15 +57,48 @@ bool EventLog::covers_most_cables(const Entry& entry) const {
   return 2 * far_ends.size() > std::max<size_t>(cables, 2);
 }
 
+// In one plane, in the same way and at about the same time.
+bool EventLog::are_together(const Entry& one, const Entry& other) const {
+  return !one.links.empty() && !other.links.empty() && one.change == other.change &&
+         shape_.plane_of(one.common_end) == shape_.plane_of(other.common_end) &&
+         std::chrono::abs(one.incidents.front().time - other.incidents.front().time) <
+             kTogetherWithin;
+}
+
+bool EventLog::is_whole_plane(const Entry& entry) const {
+  if (shape_.planes == 1 || entry.links.empty()) return false;
+  std::set<NodeId> changed;
+  for (const Entry& other : entries_) {
+    if (other.common_end.is_leaf() && other.is_whole_switch && are_together(entry, other)) {
+      changed.insert(other.common_end);
+    }
+  }
+  const size_t leaves = std::ranges::count_if(
+      shape_.switches_of(NodeId::plane(shape_.plane_of(entry.common_end))),
+      [this](NodeId node) { return node.is_leaf() && topology_.contains(node); });
+  return 2 * changed.size() > std::clamp<size_t>(leaves, 2, kMostEvents);
+}
+
 std::vector<Incident> EventLog::incidents() const {
   std::vector<Incident> all;
+  std::vector<const Entry*> planes;  // The first entry of each such event.
   for (const Entry& entry : entries_) {
+    if (std::ranges::any_of(planes,
+                            [&](const Entry* first) { return are_together(*first, entry); }))
+      continue;
+    const char* what =
+        entry.change == LinkChange::kDied ? "lose every packet" : "are healthy again";
+    if (is_whole_plane(entry)) {
+      planes.push_back(&entry);
+      all.push_back(
+          {entry.incidents.front().time,
+           fmt::format("the links of plane{} {}", shape_.plane_of(entry.common_end), what)});
+      continue;
+    }
     if (!covers_most_cables(entry)) {
       all.insert(all.end(), entry.incidents.begin(), entry.incidents.end());
       continue;
     }
-    const char* what =
-        entry.change == LinkChange::kDied ? "lose every packet" : "are healthy again";
     all.push_back(
         {std::ranges::min(entry.incidents, {}, &Incident::time).time,
          fmt::format("{} links of {} {}", entry.links.size(), entry.common_end.name(), what)});

@@ -18,12 +18,13 @@ struct Incident {
 // The fabric's recent events, for operators.
 //
 // Hosts know only of links, so a dead spine arrives as two reports for each leaf. When most of a
-// switch's cables die together, or come back together, that is told as one event.
+// switch's cables die together, or come back together, that is told as one event. The same goes
+// for most leaves of a plane.
 class EventLog {
  public:
   enum class LinkChange : uint8_t { kDied, kHealed };
 
-  explicit EventLog(const Topology& topology) : topology_(topology) {}
+  EventLog(const Topology& topology, const Shape& shape) : topology_(topology), shape_(shape) {}
 
   void note(Incident incident);
 
@@ -43,12 +44,16 @@ class EventLog {
     NodeId common_end;
     LinkChange change = LinkChange::kDied;
     std::vector<Link> links;
+    bool is_whole_switch = false;  // As of its last link.
   };
 
   Entry& add_entry();
   bool covers_most_cables(const Entry& entry) const;
+  bool is_whole_plane(const Entry& entry) const;
+  bool are_together(const Entry& one, const Entry& other) const;
 
   const Topology& topology_;
+  Shape shape_;
   std::deque<Entry> entries_;
 };
 

@@ -32,7 +32,7 @@ class LeaderTerm {
 
   bool is_serving() const { return publisher_.published().version != 0; }
 
-  // Refuses to take away the last path between two leaves, unless forced.
+  // Refuses to take away the last path between two hosts, unless forced.
   Status set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now);
 
   // Puts a newer cabling in force. Unless forced, it refuses one that takes away a host that is
@@ -60,6 +60,7 @@ class LeaderTerm {
   const FabricConfig& config() const {
     return is_serving() ? publisher_.published() : publisher_.draft();
   }
+  const Shape& shape() const { return shape_; }
   const Topology& topology() const { return publisher_.topology(); }
   uint64_t plan_digest() const { return publisher_.draft().plan_digest; }  // That topology's.
 

@@ -77,7 +77,7 @@ TelemetryStore::TelemetryStore(const Settings& settings, const Topology& topolog
       rate_is_known_(!settings.rate_is_nominal),
       bytes_to_tell_speed_(static_cast<uint64_t>(settings.payload_bytes) * kPacketsToTellSpeed),
       nodes_(shape_),
-      events_(topology) {}
+      events_(topology, shape_) {}
 
 void TelemetryStore::follow_topology() {
   std::erase_if(links_, [&](const auto& entry) {

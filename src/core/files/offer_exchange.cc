@@ -206,12 +206,13 @@ Error OfferExchange::silence(Instant now) const {
   absence.note_timer(next_offer_, now);
   if (std::optional<Error> error = absence.explain(context_.self, now)) return *error;
   if (was_cut_off()) {
+    const Shape& shape = context_.settings.shape;
     return {ErrorCode::kTimedOut,
             fmt::format(
                 "{} could not reach {} in {:g} s, because it was itself cut off; "
                 "check its link to {}, and that the controller runs, then try again",
                 host_name(context_.self), host_name(receiver_), to_seconds(timeout_),
-                NodeId::leaf(context_.settings.shape.leaf_of(context_.self, kFirstPlane)).name()),
+                shape.planes > 1 ? "each leaf" : NodeId::leaf(shape.rack_of(context_.self)).name()),
             context_.self};
   }
   return {ErrorCode::kTimedOut,

@@ -39,17 +39,8 @@ int send_buffer_bytes(const ClusterPlan& plan) {
   return static_cast<int>(std::min<double>(2 * queue, kLinkBufferBytes));
 }
 
-Result<Descriptor> open_socket(const ClusterPlan& plan, NodeId self, int lane, int interface) {
-  const Result<Address> local = Address::resolve(srv6::address_text(self), port_of_lane(lane));
-  if (!local) return local.error();
+Descriptor open_socket(const ClusterPlan& plan) {
   Descriptor socket(::socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, interface);
-  if (bind(socket.get(), local->raw(), local->size()) != 0) {
-    if (errno != EADDRINUSE) return system_error("cannot listen on " + local->text());
-    return Error{ErrorCode::kUnavailable,
-                 fmt::format("UDP port {} is in use; stop what holds it (`ss -ulpn` shows what)",
-                             local->text())};
-  }
   set_socket_option(socket, SOL_IPV6, IPV6_UNICAST_HOPS, kHopLimit);
   set_socket_option(socket, SOL_IPV6, IPV6_AUTOFLOWLABEL, 0);
   // Never fragment, whatever ICMP says: a link with a wrong MTU is a fault, to be found and named.
@@ -68,40 +59,52 @@ Result<Descriptor> open_socket(const ClusterPlan& plan, NodeId self, int lane, i
 
 }  // namespace
 
-Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluster& cluster,
-                                                   NodeId self) {
-  return open(loop, cluster, self, 0);
+Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, NodeId self) {
+  Result<Set> nics = open(loop, cluster, self, 0, std::make_shared<DrainTimes::element_type>());
+  if (!nics) return nics;
+  for (const NodeId leaf : cluster.topology().neighbours(self)) {
+    const Port port = cluster.settings().shape.plane_of(leaf);
+    if (const Status ready = srv6::check_port(cluster, self, port); !ready) {
+      spdlog::warn("event=port_not_ready port={} error=\"{}\"", port, ready.error().message);
+    }
+  }
+  return nics;
 }
 
-Result<std::unique_ptr<NativeNic>> NativeNic::open_lane(EventLoop& loop, const Cluster& cluster,
-                                                        int lane) const {
-  Result<std::unique_ptr<NativeNic>> nic = open(loop, cluster, self_, lane);
-  if (nic) (*nic)->link_drained_at_ = link_drained_at_;
-  return nic;
+Result<NativeNic::Set> NativeNic::open_lane(EventLoop& loop, const Cluster& cluster,
+                                            int lane) const {
+  return open(loop, cluster, self_, lane, links_drained_at_);
 }
 
 Nic::LaneOpener NativeNic::lane_opener(const Cluster& cluster) const {
   return [this, &cluster](EventLoop& loop, int lane) {
-    return as_nic(open_lane(loop, cluster, lane));
+    return as_nics(open_lane(loop, cluster, lane));
   };
 }
 
-Result<std::unique_ptr<Nic>> as_nic(Result<std::unique_ptr<NativeNic>> nic) {
-  if (!nic) return nic.error();
-  return std::unique_ptr<Nic>(std::move(*nic));
+Result<Nics> as_nics(Result<NativeNic::Set> nics) {
+  if (!nics) return nics.error();
+  return Nics(std::move_iterator(nics->begin()), std::move_iterator(nics->end()));
 }
 
-// Each has its own Codec, and so a key session of its own: no two lanes can repeat a nonce.
-Result<std::unique_ptr<NativeNic>> NativeNic::open(EventLoop& loop, const Cluster& cluster,
-                                                   NodeId self, int lane) {
+// Each has its own Codec, and so a key session of its own: no two can repeat a nonce, and a slow
+// plane's packets never fall behind a replay window that a fast one has moved.
+Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, NodeId self,
+                                       int lane, const DrainTimes& drain_times) {
   const Result<KeyWatch> keys = KeyWatch::start(cluster);
   if (!keys) return keys.error();
-  const Result<int> interface = srv6::check_host(cluster, self);
-  if (!interface) return interface.error();
-  Result<Descriptor> socket = open_socket(cluster.plan(), self, lane, *interface);
-  if (!socket) return socket.error();
-  return std::unique_ptr<NativeNic>(
-      new NativeNic(loop, cluster.plan(), self, lane, *keys, std::move(*socket), *interface));
+  Set nics;
+  for (Port port = 0; port < cluster.settings().shape.planes; ++port) {
+    Descriptor socket = open_socket(cluster.plan());
+    auto binding = srv6::InterfaceBinding::bind(socket, cluster, self, port, port_of_lane(lane));
+    if (!binding) return binding.error();
+    NativeNic& nic = *nics.emplace_back(new NativeNic(loop, cluster.plan(), self, lane, *keys,
+                                                      std::move(socket), std::move(*binding)));
+    nic.port_ = port;
+    nic.decoder_ = &nics.front()->codec_;
+    nic.links_drained_at_ = drain_times;
+  }
+  return nics;
 }
 
 bool NativeNic::may_group(const ClusterPlan& plan) {
@@ -113,14 +116,14 @@ bool NativeNic::groups_by_itself(const ClusterPlan& plan) {
 }
 
 NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
-                     Descriptor socket, int interface)
+                     Descriptor socket, srv6::InterfaceBinding binding)
     : loop_(loop),
       self_(self),
       lane_(lane),
       keys_(std::move(keys)),
       codec_(keys_.keys(), self, fresh_seed()),
       socket_(std::move(socket)),
-      binding_(self, interface),
+      binding_(std::move(binding)),
       wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
       outgoing_(port_of_lane(lane),
                 may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0),
@@ -157,7 +160,7 @@ size_t NativeNic::decode(const ReceiveBatch::Message& message) {
     Packet packet{.segments = {{self_}}, .hop_limit = static_cast<uint8_t>(message.hop_limit)};
     if (!source) {
       ++from_strangers_;
-    } else if (codec_.decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
+    } else if (decoder_->decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
       // The port is outside the tag, so somebody may have moved a packet to another lane's.
       if (packet.lane == lane_) arrivals_.add({last_arrival_, std::move(packet)});
     }
@@ -183,10 +186,11 @@ void NativeNic::send(const Burst& burst, Instant start) {
 
 // Returns when that time begins.
 Instant NativeNic::take_link_for(Duration time) {
-  Instant before = link_drained_at_->load();
+  std::atomic<Instant>& link_drained_at = (*links_drained_at_)[port_];
+  Instant before = link_drained_at.load();
   do {
     drained_at_ = std::max(before, loop_.now()) + time;
-  } while (!link_drained_at_->compare_exchange_weak(before, drained_at_));
+  } while (!link_drained_at.compare_exchange_weak(before, drained_at_));
   return drained_at_ - time;
 }
 
@@ -208,15 +212,15 @@ Discards NativeNic::discards() const {
          codec_.discards();
 }
 
-// The interface was in order at the start, so somebody has changed it since. Sending resumes by
-// itself once it has been mended.
+// Sending resumes by itself once the interface has been mended.
 void NativeNic::complain(int refusal) {
   if (loop_.now() < next_complaint_) return;
   next_complaint_ = loop_.now() + kComplaintPeriod;
   spdlog::error(
-      "event=cannot_send error=\"{}\" advice=\"the interface has lost its address, route or MTU; "
+      "event=cannot_send error=\"{}\" port={} advice=\"the interface has lost its address, route "
+      "or MTU; "
       "as root, run `weft setup` again\"",
-      std::generic_category().message(refusal));
+      std::generic_category().message(refusal), port_);
 }
 
 }  // namespace weft

@@ -23,13 +23,13 @@ namespace weft {
 // works out from the link's rate how long that queue is.
 class NativeNic final : public Nic {
  public:
-  // The socket belongs to the calling thread's network namespace. Needs no privilege.
-  static Result<std::unique_ptr<NativeNic>> open(EventLoop& loop, const Cluster& cluster,
-                                                 NodeId self);
+  using Set = std::vector<std::unique_ptr<NativeNic>>;  // One lane's, by port.
 
-  // Another socket on the same link, for a side lane. The result may be used on another thread.
-  Result<std::unique_ptr<NativeNic>> open_lane(EventLoop& loop, const Cluster& cluster,
-                                               int lane) const;
+  // The sockets belong to the calling thread's network namespace. Needs no privilege.
+  static Result<Set> open(EventLoop& loop, const Cluster& cluster, NodeId self);
+
+  // More sockets on the same links, for a side lane. The result may be used on another thread.
+  Result<Set> open_lane(EventLoop& loop, const Cluster& cluster, int lane) const;
 
   LaneOpener lane_opener(const Cluster& cluster) const override;
   void receive(const Receiver& receiver) override;
@@ -42,9 +42,12 @@ class NativeNic final : public Nic {
   Discards discards() const override;
 
   int lane() const { return lane_; }
+  Port port() const { return port_; }
 
   // When a packet that is sent now will have waited out the kernel's queue.
-  Instant next_departure() const { return std::max(link_drained_at_->load(), loop_.now()); }
+  Instant next_departure() const {
+    return std::max((*links_drained_at_)[port_].load(), loop_.now());
+  }
 
   // Whether hosts may hand the kernel several packets as one.
   static bool may_group(const ClusterPlan& plan);
@@ -53,10 +56,13 @@ class NativeNic final : public Nic {
   static bool groups_by_itself(const ClusterPlan& plan);
 
  private:
+  // By port: when its link will have sent all that any lane has given it.
+  using DrainTimes = std::shared_ptr<std::array<std::atomic<Instant>, Shape::kMostPlanes>>;
+
   NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
-            Descriptor socket, int interface);
-  static Result<std::unique_ptr<NativeNic>> open(EventLoop& loop, const Cluster& cluster,
-                                                 NodeId self, int lane);
+            Descriptor socket, srv6::InterfaceBinding binding);
+  static Result<Set> open(EventLoop& loop, const Cluster& cluster, NodeId self, int lane,
+                          const DrainTimes& drain_times);
 
   Instant take_link_for(Duration time);
 
@@ -66,8 +72,10 @@ class NativeNic final : public Nic {
   EventLoop& loop_;
   NodeId self_;
   int lane_;
+  Port port_ = 0;
   KeyWatch keys_;
   Codec codec_;
+  Codec* decoder_ = nullptr;  // The first port's, so that no packet can be replayed at another.
   Descriptor socket_;
   srv6::InterfaceBinding binding_;
   Watch wake_on_arrival_;
@@ -79,9 +87,8 @@ class NativeNic final : public Nic {
 
   std::optional<Rate> rate_;  // Empty if the link is unshaped.
   Duration longest_queue_;
-  // When the link will have sent all that it has been given: by any lane, and by this one.
-  std::shared_ptr<std::atomic<Instant>> link_drained_at_ = std::make_shared<std::atomic<Instant>>();
-  Instant drained_at_{};
+  DrainTimes links_drained_at_;
+  Instant drained_at_{};  // The same, for what this lane has given it.
   Instant last_start_{};
   bool is_blocked_ = false;  // The socket is full: the link is slower than its rate.
   Instant blocked_at_{};     // When it was last found so.
@@ -91,6 +98,6 @@ class NativeNic final : public Nic {
   uint64_t from_strangers_ = 0;  // Packets from an address that is no node's.
 };
 
-Result<std::unique_ptr<Nic>> as_nic(Result<std::unique_ptr<NativeNic>> nic);
+Result<Nics> as_nics(Result<NativeNic::Set> nics);
 
 }  // namespace weft

@@ -13,10 +13,11 @@ constexpr int kMostReadsAtOnce = 4;
 
 class UdpNic final : public Nic {
  public:
-  UdpNic(EventLoop& loop, NodeId self, KeyWatch keys, UdpLink link)
+  UdpNic(EventLoop& loop, NodeId self, KeyWatch keys, UdpLink link, UdpNic* first_port)
       : loop_(loop),
         keys_(std::move(keys)),
         codec_(keys_.keys(), self, fresh_seed()),
+        decoder_(first_port != nullptr ? first_port->codec_ : codec_),
         link_(std::move(link)),
         wake_on_arrival_(loop, link_.descriptor(), [](uint32_t) {}) {}
 
@@ -24,7 +25,7 @@ class UdpNic final : public Nic {
     keys_.refresh(codec_);
     const auto decode = [&](std::span<const std::byte> bytes, Instant arrived_at) {
       Packet packet;
-      if (codec_.decode(bytes, pool_.block(), packet) != Decoded::kAccepted) return;
+      if (decoder_.decode(bytes, pool_.block(), packet) != Decoded::kAccepted) return;
       arrivals_.add({arrived_at, std::move(packet)});
     };
     for (int reads = 0; reads < kMostReadsAtOnce && link_.receive(loop_, pool_, decode); ++reads) {
@@ -50,6 +51,7 @@ class UdpNic final : public Nic {
   EventLoop& loop_;
   KeyWatch keys_;
   Codec codec_;
+  Codec& decoder_;  // The first port's, so that a packet cannot be replayed at another port.
   ReceivePool pool_;
   ArrivalBatch arrivals_;
   UdpLink link_;
@@ -58,13 +60,20 @@ class UdpNic final : public Nic {
 
 }  // namespace
 
-Result<std::unique_ptr<Nic>> open_udp_nic(EventLoop& loop, const Cluster& cluster, NodeId self) {
+Result<Nics> open_udp_nics(EventLoop& loop, const Cluster& cluster, NodeId self) {
   const Result<KeyWatch> keys = KeyWatch::start(cluster);
   if (!keys) return keys.error();
   if (const Status fits = check_mtu(cluster); !fits) return fits.error();
-  Result<UdpLink> link = UdpLink::open(cluster, self, 0);
-  if (!link) return link.error();
-  return std::unique_ptr<Nic>(std::make_unique<UdpNic>(loop, self, *keys, std::move(*link)));
+  Nics nics;
+  UdpNic* first = nullptr;
+  for (Port port = 0; port < cluster.settings().shape.planes; ++port) {
+    Result<UdpLink> link = UdpLink::open(cluster, self, port);
+    if (!link) return link.error();
+    auto nic = std::make_unique<UdpNic>(loop, self, *keys, std::move(*link), first);
+    if (port == 0) first = nic.get();
+    nics.push_back(std::move(nic));
+  }
+  return nics;
 }
 
 }  // namespace weft

@@ -8,7 +8,7 @@
 
 namespace weft {
 
-// A NIC that tunnels a host's packets to its leaf in UDP, as fast as the kernel takes them.
-Result<std::unique_ptr<Nic>> open_udp_nic(EventLoop& loop, const Cluster& cluster, NodeId self);
+// NICs that tunnel a host's packets to its leaves in UDP, as fast as the kernel takes them.
+Result<Nics> open_udp_nics(EventLoop& loop, const Cluster& cluster, NodeId self);
 
 }  // namespace weft

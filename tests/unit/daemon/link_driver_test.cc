@@ -5,8 +5,6 @@
 namespace weft {
 namespace {
 
-constexpr Port kPort = 3;
-
 // Hands over one packet at a time, and lets go of one at each flush.
 class BackloggedNic final : public Nic {
  public:
@@ -16,7 +14,7 @@ class BackloggedNic final : public Nic {
     const Arrival arrival;
     receiver({&arrival, 1});
   }
-  Instant next_start(Instant ready_at) const override { return ready_at; }
+  Instant next_start(Instant ready_at) const override { return is_full ? kNever : ready_at; }
   void send(const Burst& burst, Instant) override { borrowed += burst.size(); }
   Instant flush() override {
     borrowed = std::max(borrowed - 1, 0);
@@ -25,18 +23,23 @@ class BackloggedNic final : public Nic {
   bool is_borrowing() const override { return borrowed > 0; }
   Discards discards() const override { return {}; }
 
+  bool is_full = false;
   int waiting = 0;
   int borrowed = 0;
   Instant poll_at = kNever;
 };
 
+BackloggedNic& add_nic(Nics& nics) {
+  return static_cast<BackloggedNic&>(*nics.emplace_back(std::make_unique<BackloggedNic>()));
+}
+
 struct CountingMachine {
   void receive(Port port, std::span<const Arrival> batch, Instant) {
-    EXPECT_EQ(port, kPort);
+    received_at[port] += static_cast<int>(batch.size());
     received += static_cast<int>(batch.size());
   }
   bool transmit(Port port, Instant, Instant, Burst& burst) {
-    EXPECT_EQ(port, kPort);
+    sent_at[port] += slots_in_burst;
     received_before_sending = received;
     burst.clear();
     while (burst.size() < slots_in_burst) burst.add_slot({}, 0, {});
@@ -49,6 +52,8 @@ struct CountingMachine {
   void set_run_length(int) {}
 
   int slots_in_burst = 0;
+  std::array<int, 3> sent_at{};
+  std::array<int, 3> received_at{};
   int sent = 0;
   int received = 0;
   int received_before_sending = 0;
@@ -56,9 +61,10 @@ struct CountingMachine {
 
 int received_before_sending_after_a_stall(int waiting) {
   EventLoop loop;
-  BackloggedNic nic;
+  Nics nics;
+  BackloggedNic& nic = add_nic(nics);
   CountingMachine machine;
-  LinkDriver driver(loop, nic, machine, kPort);
+  LinkDriver driver(loop, nics, machine);
   driver.poll(loop.now());
   nic.waiting = waiting;
   for (const Instant end = clock_now() + 10ms; loop.refresh_now() < end;) loop.run_once(end);
@@ -75,12 +81,26 @@ TEST(LinkDriver, AFloodDoesNotKeepItFromSending) {
   EXPECT_LT(received_before_sending_after_a_stall(1000), 1000);
 }
 
+TEST(LinkDriver, FreePortsTakeTurnsAndAFullOneHoldsNoneUp) {
+  EventLoop loop;
+  Nics nics;
+  add_nic(nics).is_full = true;
+  add_nic(nics);
+  add_nic(nics).waiting = 1;
+  CountingMachine machine{.slots_in_burst = 1};
+  LinkDriver(loop, nics, machine).poll(loop.now());
+  EXPECT_EQ(machine.received_at, (std::array{0, 0, 1}));
+  EXPECT_GT(machine.sent, 0);
+  EXPECT_EQ(machine.sent_at, (std::array{0, machine.sent / 2, machine.sent / 2}));
+}
+
 class LinkDriverTurn : public testing::Test {
  protected:
   EventLoop loop_;
-  BackloggedNic nic_;
+  Nics nics_;
+  BackloggedNic& nic_ = add_nic(nics_);
   CountingMachine machine_;
-  LinkDriver<CountingMachine> driver_{loop_, nic_, machine_, kPort};
+  LinkDriver<CountingMachine> driver_{loop_, nics_, machine_};
 };
 
 TEST_F(LinkDriverTurn, EndsOnlyOnceTheNicHasLetGoOfBorrowedMemory) {
