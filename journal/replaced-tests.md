@@ -501,3 +501,22 @@ that stamps follow the order of leaving, and read it from the encoded packets. `
 | `test_a_peek_copies_nothing_and_keeps_the_request` | `test_a_peek_tells_that_the_output_is_in_place_and_keeps_the_request` | A call has ended only once its output is in place. |
 
 The slot that a hostile client names, and the part of a frozen daemon's memory that is searched, have moved with the larger table of slots.
+
+`send_batch_test.cc` checked that packets which were sorted by path got the stamps of their new turns. Nothing is sorted now. Three tests in `send_queue_test.cc` check the same property,
+that stamps follow the order of leaving, and read it from the encoded packets. `GmacTest` compared ipsec-mb with OpenSSL. It now compares each of our three loops, at the same lengths and at longer ones.
+
+## With the Python backend
+
+These reached into its modules, which are gone.
+
+| was | is now |
+|---|---|
+| `test_room.py`: results are delivered in the order of their calls | `results_land_in_order_before_a_gather` and `chained` in `beyond_gloo.py`, on real fabrics. The library's queue makes room now |
+| `groups_share_the_requests_of_one_client` counted `weft.Request` objects | `many_calls_in_many_groups`: the same calls and results. There is no limit on requests to count against |
+| `gather_beyond_the_window`, `narrow_windows` | the same calls without the window, as `gather_that_outlasts_the_timeout` and `many_exchanges_in_place` |
+| `message_that_stalls_beyond_the_window` | `gather_that_one_rank_never_calls`: a gather that stalls times out, and names the cause |
+| `every_step_has_the_timeout_of_its_call` watched `set_timeout` | `a_calls_timeout_is_not_the_next_ones` is really late for the next call |
+| `sends_time_out_however_they_are_asked` forced one overtaking with a profile hook | four threads race with 200 sends |
+| `test_many_ranks.py` played roll calls, votes and messages | its stand-ins make the library's own gather, scatter and all-to-all |
+| `bad_calls` expected `BXOR` of integers to be refused, and `disagreement` a roll call's name | bitwise reductions are compared with Gloo's, and refused for floats; the error must name the gather |
+| `compiled` in `training_tools.py` counted graphs, but they were of the Python backend's own code: over Gloo it failed | its model has a `forward` of its own, which is really compiled |

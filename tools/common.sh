@@ -132,6 +132,7 @@ install_wheel() {
   CXX=${CXX:-c++} CMAKE_BUILD_PARALLEL_LEVEL=$(build_jobs) pip install --quiet --disable-pip-version-check \
     --root-user-action=ignore --no-deps --target build/python \
     --config-settings=build-dir=build-wheel .
+  PYTHONPATH=build/python python -m weft.torch_backend >/dev/null
 }
 
 use_torch() { use_python torch tests/requirements.txt tests/python/requirements.txt; }

@@ -14,13 +14,14 @@ from typing import Collection, Sequence
 
 from torch import Tensor
 from torch._C._distributed_c10d import _create_work_from_future
-from torch.distributed import PrefixStore, Store, Work
+from torch.distributed import PrefixStore, ProcessGroup, Store, Work
 from torch.futures import Future
 from torchft.process_group import ProcessGroupWrapper
 
 from . import Client, Error, UnavailableError, connect
 from ._exchanges import Exchanges
-from .torch_backend.backend import WeftProcessGroup
+from .torch_backend import extension
+from .torch_backend.groups import form_backend, group_around
 
 # How many of the replicas' hosts each replica tries to reach, and for how long.
 _MOST_HOSTS_TRIED = 8
@@ -48,6 +49,7 @@ class ProcessGroupWeft(ProcessGroupWrapper):
 
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
         super().__init__(timeout)
+        extension.load()  # It may have to be compiled, for which no quorum would wait.
         self._error: Exception | None = None
         self._unreachable: list[int] | None = None  # The hosts that it waits for, if it is cut off.
         self._failed_roll_call: Store | None = None
@@ -106,16 +108,16 @@ class ProcessGroupWeft(ProcessGroupWrapper):
         return "torchft-weft"
 
     @property
-    def parent(self) -> WeftProcessGroup:
+    def parent(self) -> ProcessGroup:
         if self._pg is None:
             raise UnavailableError(f"no group has been formed: {self._error or 'call configure()'}")
         return self._pg
 
-    def _create_pg(self, store: Store, rank: int, world_size: int) -> WeftProcessGroup:
+    def _create_pg(self, store: Store, rank: int, world_size: int) -> ProcessGroup:
         roll_call = PrefixStore("roll call", store)
         try:
             self._check_reach(roll_call, rank, world_size)
-            return WeftProcessGroup(store, rank, world_size, self._timeout)
+            return group_around(form_backend(store, rank, world_size, self._timeout), store)
         except Exception:
             self._failed_roll_call = roll_call
             raise

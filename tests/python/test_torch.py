@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from fabrics import wait_for
+from fabrics import Fabric, wait_for
 from jobs import Job
 
 HERE = Path(__file__).parent
@@ -29,6 +29,14 @@ def test_every_collective_gives_gloos_answer(fabric, tmp_path):
     job = Job(fabric, tmp_path / "job").start_ranks([0, 0, 2, 3, 2], HERE / "ranks/against_gloo.py")
     job.succeed()
     assert all("all equal" in job.output(rank) for rank in range(5))
+
+
+@pytest.mark.parametrize("backend, debug", [("weft", "OFF"), ("weft", "DETAIL"), ("cpu:weft,cuda:gloo", "OFF")])
+def test_what_gloo_lacks(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+                         backend: str, debug: str) -> None:
+    monkeypatch.setenv("TORCH_DISTRIBUTED_DEBUG", debug)
+    job = Job(fabric, tmp_path / "job").start_ranks([0, 0, 2, 3], HERE / "ranks/beyond_gloo.py", backend)
+    assert "all well" in job.succeed().output(0)
 
 
 def test_pytorchs_own_suite_passes_whatever_it_passes_with_gloo(fabric, tmp_path):

@@ -29,9 +29,10 @@ def succeed(job):
     ("callbacks_in_any_timing", [0, 2]),
     ("callback_that_waits_for_a_future", [0, 2]),
     ("all_buckets_in_flight", [0, 2]),
+    ("all_compressed_buckets_in_flight", [0, 2]),
     ("every_way_of_asking", [0, 2]),
     ("more_than_fit_in_flight", [0, 2]),
-    ("groups_share_the_requests_of_one_client", [0, 2]),
+    ("many_calls_in_many_groups", [0, 2]),
     ("more_tags_than_fit_in_flight", [0, 2]),
     ("one_kind_of_call_takes_all_it_can", [0, 2]),
     ("messages_behind_all_that_fit", [0, 2]),
@@ -50,12 +51,12 @@ def succeed(job):
     ("sends_long_before_their_receives", [0, 2]),
     ("sends_long_before_their_receives", [0, 0]),
     ("sends_time_out_however_they_are_asked", [0, 2]),
-    ("message_that_stalls_beyond_the_window", [0, 1, 2]),
+    ("gather_that_one_rank_never_calls", [0, 1, 2]),
     ("timeouts_of_one_call", [0, 2]),
     ("waits_after_polls", [0, 2]),
     ("short_timeout_behind_a_gather_that_waits", [0, 2]),
     ("results_land_in_order_before_a_gather", [0, 2]),
-    ("every_step_has_the_timeout_of_its_call", [0]),
+    ("a_calls_timeout_is_not_the_next_ones", [0, 2]),
     ("many_groups", [0, 0]),
     ("last_work_before_destroying", [0, 2]),
     ("last_work_before_exiting", [0, 2]),
@@ -65,6 +66,8 @@ def succeed(job):
     ("destroyed_on_the_way_out_of_an_error", [0, 2]),
     ("destroyed_by_a_signal_handler", [0, 2]),
     ("interrupted_anywhere", [0]),
+    ("ctrl_c_in_every_wait", [0, 2]),
+    ("forked_with_work_in_flight", [0, 2]),
     ("dead_rank", [0, 2]),
     ("departed_rank", [0, 0]),
     ("departed_rank_among_others", [0, 1, 2]),
@@ -80,16 +83,17 @@ def test_case_on_slow_links(make_fabric, tmp_path, case):
     succeed(start(make_fabric("--link-rate", "20Mbps"), tmp_path, case, [0, 0, 2]))
 
 
-@pytest.mark.parametrize("case", ["exchanges_after_a_long_broadcast", "gather_behind_a_long_broadcast"])
+@pytest.mark.parametrize("case", ["exchanges_after_a_long_broadcast", "gather_behind_a_long_broadcast",
+                                  "shorter_timeout_behind_a_long_broadcast"])
 def test_exchanges_wait_for_ranks_that_are_still_in_a_broadcast(make_fabric, tmp_path, case):
     fabric = make_fabric("--link-rate", "200Mbps")
     fabric.run("fault", "degrade", "host2-leaf1", "--share", "0.05")
     succeed(start(fabric, tmp_path, case, [0, 1, 2]))
 
 
-def test_a_gather_advances_while_some_ranks_wait_beyond_the_roots_window(make_fabric, tmp_path):
+def test_a_gather_that_advances_does_not_time_out(make_fabric, tmp_path):
     fabric = make_fabric("--link-rate", "20Mbps")
-    succeed(start(fabric, tmp_path, "gather_beyond_the_window", [0, 1, 2, 3]))
+    succeed(start(fabric, tmp_path, "gather_that_outlasts_the_timeout", [0, 1, 2, 3]))
 
 
 def test_a_rank_that_exits_with_stuck_work_holds_nobody(fabric, tmp_path):

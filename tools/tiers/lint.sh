@@ -15,9 +15,10 @@ folders=(.)
 ((MACHINE_CORES >= 8)) || folders=(src/core/{wire,health,steering,transport,node})
 (($# == 0)) || folders=("$@")
 
-# Checks the files with that suffix. Those of bench/peers/ would need Gloo and Open MPI.
+# Checks the files with that suffix. Those of bench/peers/ would need Gloo and Open MPI, and
+# those of python/ need PyTorch, so `./dev types` checks them.
 tidy() {
-  sources "${folders[@]}" ':!bench/peers' | sed -n "/\.$1\$/p" |
+  sources "${folders[@]}" ':!bench/peers' ':!python' | sed -n "/\.$1\$/p" |
     xargs --max-procs="$(build_jobs)" -I FILE clang-tidy --quiet "--extra-arg=-I$PWD/include" FILE "${@:2}" 2>&1 |
     sed '/ warnings\? generated\.$/d'
 }

@@ -1,4 +1,11 @@
 # shellcheck shell=bash
-# Type-checks all the Python but the tests, with mypy. Needs what `./dev python` downloads.
+# Runs mypy on all Python but the tests, and clang-tidy on the PyTorch backend. Needs what `./dev python` downloads.
+need lint
 use_torch
 sources '*.py' ':!tests' | xargs mypy tests/planted/plant.py
+
+# As one translation unit, and with the options with which users compile it.
+backend() { PYTHONPATH=python python -c "from weft.torch_backend.extension import *; print($1, sep='\n')"; }
+backend 'translation_unit()' >build/torch_backend.cc
+backend '*compiler_options()' | xargs --delimiter='\n' \
+  clang-tidy --quiet --config-file=.clang-tidy --header-filter=torch_backend/csrc/ build/torch_backend.cc --

@@ -1,50 +1,46 @@
-"""How long the end of the script waits for work that is unfinished.
+"""What the end of the script does with work that is unfinished.
 
 A script that has run to its end has done its part, and other ranks may still need its last work. One
 that calls sys.exit() may have given up on work that will never end. Python does not tell an exit
 handler the status, so every such script gets a short while.
 """
 
-import atexit
 import dis
 import functools
 import math
-import signal
+import os
 import sys
 import threading
-import time
-import traceback
 from types import FrameType
 
-from .._endings import has_child_returned
+from .. import _endings
+from . import extension
 
-_LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS = 10
-
-_outermost_frames: set[FrameType] = set()
+_LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS = 10.0
 
 
 @functools.cache
-def note_script() -> None:
-    """Keeps the main thread's outermost frame, which will show how the script has ended."""
+def close_groups_at_exit(process: int) -> None:
+    # The main thread's outermost frame will show how the script has ended.
     frame = sys._current_frames().get(threading.main_thread().ident or 0)
     while frame is not None and frame.f_back is not None:
         frame = frame.f_back
-    if frame is not None:
-        _outermost_frames.add(frame)
-        atexit.register(_outermost_frames.clear)  # Or the script's variables would be freed late.
+    _endings.register(functools.partial(_close_groups, process, [frame] if frame else []))
 
 
-@functools.cache
-def deadline_for_last_work() -> float:
-    """Only in an exit handler. All groups share it, since they end one after another."""
-    if has_child_returned() or all(map(_has_returned, _outermost_frames)):
-        return math.inf
-    return time.monotonic() + _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS
-
-
-def is_in_a_signal_handler() -> bool:
-    handlers = {getattr(signal.getsignal(each), "__code__", None) for each in signal.valid_signals()}
-    return any(frame.f_code in handlers for frame, _ in traceback.walk_stack(sys._getframe()))
+def _close_groups(process: int, outermost_frames: list[FrameType]) -> None:
+    has_returned = _endings.has_child_returned() or all(map(_has_returned, outermost_frames))
+    outermost_frames.clear()  # Or the script's variables would be freed late.
+    if os.getpid() != process:
+        return
+    error, close_all = _endings.uncaught_error(), extension.load().close_all
+    if error is not None:
+        return close_all(f"it raised {error!r}" if isinstance(error, Exception) else None, 0.0)
+    try:
+        close_all(None, math.inf if has_returned else _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS)
+    except BaseException:  # Such as Ctrl-C.
+        close_all(None, 0.0)
+        raise
 
 
 def _has_returned(frame: FrameType) -> bool:

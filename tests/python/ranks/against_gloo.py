@@ -213,9 +213,9 @@ def bad_calls():
         "freed": lambda: dist.all_reduce(freed),
         "only with SUM": lambda: dist.all_reduce(sample(3).to_sparse(), ReduceOp.MAX),
         "cannot be reduced": lambda: dist.all_reduce(sample(3, dtype=torch.float8_e5m2)),
-        "SUM, AVG": lambda: dist.all_reduce(sample(3, dtype=torch.int32), ReduceOp.BXOR),
+        "take no floats": lambda: dist.all_reduce(sample(3), ReduceOp.BXOR),
         "must have 3 elements": lambda: dist.all_gather([sample(2)] * SIZE, sample(3)),
-        "must be": lambda: dist.all_gather_into_tensor(sample(2), sample(3)),
+        f"must have {3 * SIZE} elements": lambda: dist.all_gather_into_tensor(sample(2), sample(3)),
     }.items():
         expect_error(message, bad_call)
 
@@ -225,7 +225,7 @@ def disagreement():
     if RANK == ROOT:
         expect_error("allreduce", lambda: dist.gather(sample(8), dst=0, group=group))
     else:
-        expect_error("broadcast", lambda: dist.all_reduce(sample(8), group=group))
+        expect_error("gather", lambda: dist.all_reduce(sample(8), group=group))
 
 
 def missing_at_a_barrier():
@@ -258,12 +258,7 @@ def shortened_timeout():
     dist.barrier()
 
 
-def narrow_windows():
-    """As in a job of thousands, exchanges have more messages than fit in flight, and overlap."""
-    from weft.torch_backend import steps
-    steps.MOST_MESSAGES_IN_FLIGHT = 2
-    compare(all_to_all)
-    compare(gather_and_scatter)
+def many_exchanges_in_place():
     tensors = [torch.arange(SIZE) + 10 * RANK + 100 * index for index in range(20)]
     ones = [1] * SIZE
     for work in [dist.all_to_all_single(each, each, ones, ones, async_op=True) for each in tensors]:
@@ -276,6 +271,8 @@ FLOATS = [torch.float32, torch.float64, torch.bfloat16, torch.float16]
 for dtype in FLOATS + [torch.int8, torch.uint8, torch.int32, torch.int64, torch.bool]:
     compare(broadcast, dtype)
     for op in [ReduceOp.SUM, ReduceOp.PRODUCT, ReduceOp.MIN, ReduceOp.MAX]:
+        compare(all_reduce, dtype, op)
+    for op in [] if dtype in FLOATS else [ReduceOp.BAND, ReduceOp.BOR, ReduceOp.BXOR]:
         compare(all_reduce, dtype, op)
 compare(all_reduce, torch.float32, ReduceOp.AVG)
 compare(all_reduce, torch.complex64, ReduceOp.SUM)
@@ -295,5 +292,5 @@ for case in [many_in_flight, not_contiguous, reduce, all_gather, reduce_scatter,
 for hook in [default_hooks.allreduce_hook, powerSGD_hook.powerSGD_hook]:
     compare(gradients, hook)
 sparse_sums_are_rounded_once()
-narrow_windows()
+many_exchanges_in_place()
 print("all equal")  # It ends without destroy_process_group(), as many scripts do.

@@ -14,6 +14,7 @@ import threading
 import time
 import warnings
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 
@@ -21,7 +22,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from torch.distributed import _functional_collectives as functional
-from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 from torch.nn.parallel import DistributedDataParallel
 
 import weft
@@ -136,15 +137,21 @@ def callback_that_waits_for_a_future():
     train(model, 10)
 
 
-def all_buckets_in_flight():
+def all_buckets_in_flight(hook=None):
     """Rank 0 computes its last gradient before rank 1 has begun to compute any."""
     model = in_many_buckets()
+    if hook is not None:
+        model.register_comm_hook(None, hook)
     train(model, 2)  # The first step has one bucket.
     loss = model(torch.randn(8, 64)).sum()
     if RANK == 0:
         model.module[0].weight.register_hook(lambda _: tell("computed"))
     hear("computed") if RANK else None
     loss.backward()
+
+
+def all_compressed_buckets_in_flight() -> None:
+    all_buckets_in_flight(default_hooks.bf16_compress_hook)
 
 
 # ---- Results and errors
@@ -185,13 +192,11 @@ def more_than_fit_in_flight():
     assert received.equal(torch.arange(count))
 
 
-def groups_share_the_requests_of_one_client():
-    """Or eight ranks on a host would take more than a tenant has."""
+def many_calls_in_many_groups():
     groups, tensors = [group_with(LONG) for _ in range(5)], torch.ones(5, 300, 4)
     hear("started") if RANK else None
     works = [dist.all_reduce(row, group=group, async_op=True)
              for group, rows in zip(groups, tensors) for row in rows]
-    assert RANK or sum(type(each) is weft.Request and not each.done() for each in gc.get_objects()) < 1024
     tell("started")
     for work in works:
         work.wait()
@@ -492,25 +497,23 @@ def exchange_that_outlasts_the_timeout():
     assert tensor.equal(torch.arange(float(SIZE)).repeat_interleave(torch.tensor(splits)))
 
 
-def gather_beyond_the_window():
-    """Rank 1 waits for 6 s, on links of 20 Mb/s, until the root has room for its message."""
-    from weft.torch_backend import steps
-    steps.MOST_MESSAGES_IN_FLIGHT = 2
+def gather_that_outlasts_the_timeout():
+    """The root's link of 20 Mb/s needs 9 s for all parts."""
     group = group_with(4 * SHORT)
     gathered = torch.empty(SIZE, 1_800_000)
     dist.gather(torch.full([1_800_000], float(RANK)), list(gathered) if RANK == 0 else None, 0, group)
     assert RANK > 0 or (gathered == torch.arange(float(SIZE))[:, None]).all()
 
 
-def message_that_stalls_beyond_the_window():
-    """Rank 2 sends to rank 1, which expects nothing. Only that message's timeout can end this."""
-    from weft.torch_backend import steps
-    steps.MOST_MESSAGES_IN_FLIGHT = 2
-    group, pass_messages = group_with(4 * SHORT), steps._pass_messages
-    steps._pass_messages = lambda channel, front, sent, _: pass_messages(
-        channel, front, sent if RANK == 2 else {}, {})
-    with pytest.raises((weft.TimedOutError, weft.AbortedError), match="from rank 2 to rank 1"):
-        dist.gather(ones(), parts() if RANK == 1 else None, 1, group)
+def gather_that_one_rank_never_calls() -> None:
+    group = group_with(SHORT)
+    if RANK == 0:
+        with contextlib.suppress(weft.TimedOutError):
+            dist.gather(ones(), None, 1, group)
+    if RANK == 1:
+        with pytest.raises(weft.TimedOutError, match="host2"):
+            dist.gather(ones(), parts(), 1, group)
+    dist.barrier()
 
 
 def exchanges_after_a_long_broadcast():
@@ -532,6 +535,15 @@ def gather_behind_a_long_broadcast():
     for work in works:
         work.wait()
     assert total.equal(SIZE * ones())
+    assert all(part.equal(rank * ones()) for rank, part in enumerate(gathered or []))
+
+
+def shorter_timeout_behind_a_long_broadcast() -> None:
+    group = group_with(4 * SHORT)
+    dist.broadcast(torch.ones(1_800_000), 0, group, async_op=True)
+    gather = dist.gather(RANK * ones(), gathered := None if RANK else parts(), 0, group, async_op=True)
+    dist.barrier(group, timeout=3 * SHORT)
+    gather.wait()
     assert all(part.equal(rank * ones()) for rank, part in enumerate(gathered or []))
 
 
@@ -620,15 +632,19 @@ def waits_after_polls():
     hear("isend has timed out")
 
 
-def every_step_has_the_timeout_of_its_call():
-    given, set_timeout = [], weft.Group.set_timeout
-    weft.Group.set_timeout = lambda group, seconds: (given.append(seconds), set_timeout(group, seconds))
+def a_calls_timeout_is_not_the_next_ones() -> None:
     group, options = group_with(LONG), dist.AllToAllOptions()
-    options.timeout = LONG / 10
-    group.alltoall_base(ones(), ones(), [], [], options).wait()
-    given.clear()
-    dist.all_to_all_single(ones(), ones(), group=group)
-    assert min(given) >= LONG.total_seconds()
+    options.timeout = SHORT
+    if RANK == 0:
+        hear("started")
+        group.alltoall_base(ones(), ones(), [], [], options).wait()
+    else:
+        work = dist.all_to_all_single(ones(), ones(), group=group, async_op=True)
+        tell("started")
+        work.wait()
+        time.sleep(2 * SHORT.total_seconds())
+    dist.all_to_all_single(output := ones(), RANK * ones(), group=group)
+    assert output.tolist() == list(range(SIZE))
 
 
 def sends_long_before_their_receives():
@@ -688,19 +704,12 @@ def sends_time_out_however_they_are_asked():
         group.set_timeout(SHORT)
         times_out(dist.isend(ones(), 1, group))
 
-    # Another thread's send overtakes this one on its way to the daemon, and nobody asks for that.
+    # Other threads' sends race this one to the daemon, and nobody asks for those.
     group = group_with(SHORT)
     if RANK == 0:
-        def overtake(frame, event, _):
-            if event == "call" and frame.f_code.co_name == "_hand_over":
-                sys.setprofile(None)
-                (thread := threading.Thread(target=dist.isend, args=(ones(), 1, group))).start()
-                thread.join()
-
-        sys.setprofile(overtake)
-        work = dist.isend(ones(), 1, group)
-        assert sys.getprofile() is None
-        times_out(work)
+        with ThreadPoolExecutor(4) as pool:
+            works = list(pool.map(lambda _: dist.isend(ones(), 1, group), range(200)))
+        times_out(works[100])
     dist.barrier()
 
 
@@ -798,6 +807,46 @@ def destroyed_by_a_signal_handler():
     signal.raise_signal(signal.SIGINT)
     assert not dist.is_initialized()
     tell("destroyed")
+
+
+def ctrl_c_in_every_wait() -> None:
+    """Rank 1 calls nothing."""
+    def behind_a_future(group: dist.ProcessGroup) -> None:
+        dist.barrier(group, async_op=True).get_future()
+        dist.barrier(group, async_op=True)
+
+    def destroy_with_work(group: dist.ProcessGroup) -> None:
+        dist.barrier(group, async_op=True)
+        dist.destroy_process_group(group)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    for wait in [dist.barrier, dist.monitored_barrier, lambda group: dist.recv(ones(), group=group),
+                 lambda group: dist.all_reduce(ones().to_sparse(), group=group),
+                 behind_a_future, destroy_with_work]:
+        group = group_with(LONG)
+        if RANK == 0:
+            with pytest.raises(KeyboardInterrupt):
+                threading.Timer(0.1, os.kill, [os.getpid(), signal.SIGINT]).start()
+                wait(group)
+        dist.barrier()
+
+
+def forked_with_work_in_flight() -> None:
+    """As a data loader does. The child is refused, and its end does not disturb the parent."""
+    hear("forked") if RANK else None
+    work = dist.all_reduce(total := ones(), async_op=True)
+    future = work.get_future()
+    if RANK == 0 and os.fork() == 0:
+        for call in work.wait, dist.barrier:
+            with pytest.raises(weft.InvalidError, match="fork"):
+                call()
+        dist.destroy_process_group()
+        atexit._run_exitfuncs()
+        os._exit(0)
+    assert RANK > 0 or os.wait()[1] == 0
+    tell("forked")
+    future.wait()
+    assert total.equal(SIZE * ones())
 
 
 def exit_with_stuck_work():

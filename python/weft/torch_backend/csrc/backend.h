@@ -1,0 +1,94 @@
+#pragma once
+
+#include <torch/csrc/distributed/c10d/Backend.hpp>
+
+#include "sparse.h"
+#include "work.h"
+
+namespace weft::pytorch {
+
+// The methods have the names that all versions of PyTorch know. Its newer names lead to them.
+class Backend final : public c10d::Backend {
+ public:
+  using WorkPtr = c10::intrusive_ptr<c10d::Work>;
+  using Lists = std::vector<Tensors>;
+
+  explicit Backend(std::shared_ptr<Group> group);
+
+  WorkPtr allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) override;
+  WorkPtr allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions& options) override;
+  WorkPtr allreduce_coalesced(Tensors& tensors,
+                              const c10d::AllreduceCoalescedOptions& options) override;
+  WorkPtr reduce(Tensors& tensors, const c10d::ReduceOptions& options) override;
+  WorkPtr reduce_scatter(Tensors& outputs, Lists& inputs,
+                         const c10d::ReduceScatterOptions& options) override;
+  WorkPtr _reduce_scatter_base(at::Tensor& output, at::Tensor& input,
+                               const c10d::ReduceScatterOptions& options) override;
+  WorkPtr reduce_scatter_tensor_coalesced(Tensors& outputs, Tensors& inputs,
+                                          const c10d::ReduceScatterOptions& options) override;
+
+  WorkPtr broadcast(Tensors& tensors, const c10d::BroadcastOptions& options) override;
+  WorkPtr allgather(Lists& outputs, Tensors& inputs,
+                    const c10d::AllgatherOptions& options) override;
+  WorkPtr _allgather_base(at::Tensor& output, at::Tensor& input,
+                          const c10d::AllgatherOptions& options) override;
+  WorkPtr allgather_coalesced(Lists& outputs, Tensors& inputs,
+                              const c10d::AllgatherOptions& options) override;
+  WorkPtr allgather_into_tensor_coalesced(Tensors& outputs, Tensors& inputs,
+                                          const c10d::AllgatherOptions& options) override;
+  WorkPtr gather(Lists& outputs, Tensors& inputs, const c10d::GatherOptions& options) override;
+  // NOLINTNEXTLINE(modernize-use-override): older versions of PyTorch lack it.
+  WorkPtr gather_into_tensor(at::Tensor& output, at::Tensor& input,
+                             const c10d::GatherOptions& options);
+  WorkPtr scatter(Tensors& outputs, Lists& inputs, const c10d::ScatterOptions& options) override;
+  WorkPtr alltoall(Tensors& outputs, Tensors& inputs,
+                   const c10d::AllToAllOptions& options) override;
+  WorkPtr alltoall_base(at::Tensor& output, at::Tensor& input, std::vector<int64_t>& output_splits,
+                        std::vector<int64_t>& input_splits,
+                        const c10d::AllToAllOptions& options) override;
+  WorkPtr barrier(const c10d::BarrierOptions& options) override;
+  void monitoredBarrier(const c10d::BarrierOptions& options, bool names_all) override;
+
+  WorkPtr send(Tensors& tensors, int peer, int tag) override;
+  WorkPtr recv(Tensors& tensors, int peer, int tag) override;
+  WorkPtr recvAnysource(Tensors& tensors, int tag) override;
+
+  bool supportsSplitting() const override { return true; }
+  c10::intrusive_ptr<c10d::Backend> split(const c10::intrusive_ptr<c10d::Store>& store,
+                                          const std::vector<int>& ranks,
+                                          const c10::intrusive_ptr<Options>& options) override;
+
+  bool supportsTensorAlloc(c10::DeviceIndex) override { return true; }
+  at::Tensor allocateTensor(long count, at::TensorOptions options) override;
+
+  const std::string getBackendName() const override { return "weft"; }
+  c10::intrusive_ptr<Options> getBackendOptions() override;
+  void setTimeout(std::chrono::milliseconds timeout) override { group_->set_timeout(timeout); }
+  void setSequenceNumberForGroup() override {}  // All ranks count from 0.
+  uint64_t getSequenceNumberForGroup() override { return collectives_; }
+  void abort() override;
+  void shutdown() override;
+
+ private:
+  // One of PyTorch's calls, as its profiler and its Work show it.
+  struct Shown {
+    c10d::OpType type;
+    const char* title;
+    const Tensors& inputs;
+    const Tensors& results;
+  };
+
+  WorkPtr issue(const Shown& shown, std::span<const TensorCall> calls);
+  WorkPtr issue(const Shown& shown, const TensorCall& call) { return issue(shown, {&call, 1}); }
+  WorkPtr reduce_together(const Shown& shown, weft_kind kind, const c10d::ReduceOp& op,
+                          std::chrono::milliseconds timeout);
+  WorkPtr gather_together(const Shown& shown, Tensors parts, std::chrono::milliseconds timeout);
+  const Tensors& one_for_each_rank(const Tensors& tensors) const;
+  Tensors parts_at_root(const Lists& lists, int64_t root, const at::Tensor& like) const;
+
+  const std::shared_ptr<Group> group_;
+  std::atomic<uint64_t> collectives_ = 0;
+  SparseSums sparse_sums_;
+};
+
+}  // namespace weft::pytorch

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <climits>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "threads.h"
+#include "weft.h"
+
+namespace weft::pytorch {
+
+constexpr int kAnyRank = -1;
+constexpr int kTagOfMonitoredBarriers = -INT_MAX;
+
+// The input or the output of a call.
+struct Buffers {
+  std::vector<weft_buffer> list;
+  std::vector<std::shared_ptr<const std::vector<weft_axis>>> axes;  // To which `list` points.
+  std::vector<std::span<const std::byte>> hulls;  // From each tensor's first byte to its last.
+};
+
+// A weft_call that owns its lists.
+struct Call {
+  const char* name = "";  // For errors.
+  weft_kind kind = WEFT_BARRIER;
+  weft_type type = WEFT_BYTES;
+  Buffers inputs;
+  Buffers outputs;
+  std::vector<size_t> input_counts;
+  std::vector<size_t> output_counts;
+  weft_reduction reduction = WEFT_SUM;
+  double factor = 1;
+  int rank = 0;
+  int tag = 0;
+  std::string label;
+  Seconds timeout{};  // If it is not positive, the group's.
+
+  bool is_message() const { return kind == WEFT_SEND || kind == WEFT_RECEIVE; }
+
+  weft_call view() const {
+    weft_call call{};
+    call.kind = kind;
+    call.type = type;
+    call.inputs = inputs.list.data();
+    call.num_inputs = inputs.list.size();
+    call.outputs = outputs.list.data();
+    call.num_outputs = outputs.list.size();
+    call.input_counts = input_counts.empty() ? nullptr : input_counts.data();
+    call.output_counts = output_counts.empty() ? nullptr : output_counts.data();
+    call.reduction = reduction;
+    call.factor = factor;
+    call.rank = rank;
+    call.tag = tag;
+    call.label = label.c_str();
+    call.timeout_seconds = timeout.count();
+    return call;
+  }
+};
+
+// The messages that go one way between two ranks with one tag, or else a group's collectives.
+struct Route {
+  weft_kind kind = WEFT_BARRIER;
+  int tag = 0;
+  int peer = 0;
+
+  static Route of(const Call& call) {
+    return call.is_message() ? Route{call.kind, call.tag, call.rank} : Route{};
+  }
+  auto operator<=>(const Route&) const = default;
+};
+
+}  // namespace weft::pytorch

@@ -1,0 +1,213 @@
+#include "group.h"
+
+#include <thread>
+#include <utility>
+
+#include "interpreter.h"
+
+namespace weft::pytorch {
+namespace {
+
+// The library holds no shorter one.
+constexpr Seconds kShortestTimeoutOfMessages{1};
+
+constexpr Seconds kLongestWaitForMessages{10};
+constexpr Seconds kLongestWaitForLastCallbacks{10};
+constexpr Seconds kGlance{0.001};
+
+class Registry {
+ public:
+  std::shared_ptr<Group> add(std::shared_ptr<Group> group) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(groups_, [](const auto& each) { return each.expired(); });
+    groups_.push_front(group);
+    return group;
+  }
+
+  // The latest first, so that whoever hears that this rank has left the first has heard it of all.
+  std::vector<std::shared_ptr<Group>> list() {
+    const std::lock_guard lock(mutex_);
+    std::vector<std::shared_ptr<Group>> alive;
+    for (const auto& each : groups_) {
+      if (auto group = each.lock()) alive.push_back(std::move(group));
+    }
+    return alive;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::list<std::weak_ptr<Group>> groups_;
+};
+
+}  // namespace
+
+Group::Group(const Connection& connection, weft_group* group, std::vector<int> hosts,
+             Seconds timeout)
+    : rank_(weft_group_rank(group)),
+      hosts_(std::move(hosts)),
+      timeout_(timeout),
+      handles_(new Handles{connection, {group, weft_group_destroy}}) {}
+
+std::shared_ptr<Group> Group::join(const Connection& connection, const weft_group_id& id, int rank,
+                                   std::vector<int> hosts, Seconds timeout) {
+  weft_group* group = nullptr;
+  check(weft_group_create(connection.get(), &id, rank, static_cast<int>(hosts.size()), hosts.data(),
+                          timeout.count(), &group));
+  return of_this_process<Registry>().add(
+      std::make_shared<Group>(connection, group, std::move(hosts), timeout));
+}
+
+std::shared_ptr<Group> Group::subset(const std::vector<int>& ranks, Seconds timeout) {
+  const std::shared_ptr<Handles> whole = handles();
+  weft_group* group = nullptr;
+  check(
+      weft_group_subset(whole->group.get(), ranks.data(), static_cast<int>(ranks.size()), &group));
+  std::vector<int> hosts;
+  for (const int rank : ranks) hosts.push_back(hosts_[rank]);
+  const auto part = std::make_shared<Group>(whole->connection, group, std::move(hosts), timeout);
+  part->set_timeout(timeout);
+  return of_this_process<Registry>().add(part);
+}
+
+std::shared_ptr<Group> Group::twin(const weft_group_id& id) {
+  if (twin_) return twin_;
+  const std::shared_ptr<Group> joined = join(handles()->connection, id, rank_, hosts_, timeout_);
+  const std::lock_guard lock(mutex_);
+  handles();  // It may have been closed meanwhile.
+  return twin_ = joined;
+}
+
+std::shared_ptr<Task> Group::start(Call call) {
+  require_own_process();
+  // Held throughout, so that tasks are numbered in the order in which the library has them.
+  std::unique_lock lock(mutex_);
+  while (const std::shared_ptr<Task> receive = inbox_.find_in_the_way_of(call)) {
+    lock.unlock();
+    receive->hold_timeout(false);
+    receive->advance(kSlice);
+    receive->throw_if_failed();
+    interpreter::raise_keyboard_interrupt();
+    lock.lock();
+  }
+  std::shared_ptr<Task> task = make_task(call);
+  inbox_.must_hold(call) ? inbox_.hold(std::move(call), task) : task->launch(call);
+  if (!task->has_ended()) unfinished_[task->place()] = task;
+  return task;
+}
+
+std::shared_ptr<Task> Group::promise(Call call) {
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<Task> task = make_task(call);
+  return unfinished_[task->place()] = task;
+}
+
+std::shared_ptr<Task> Group::make_task(Call& call) {
+  if (call.timeout <= Seconds()) call.timeout = timeout_;
+  if (call.is_message()) call.timeout = std::max(call.timeout, kShortestTimeoutOfMessages);
+  return std::make_shared<Task>(shared_from_this(), call, ++tasks_made_);
+}
+
+void Group::drain(Instant began, Instant deadline) {
+  Instant callbacks_until = now() + timeout();
+  const auto is_needed = [&](const std::shared_ptr<Task>& task) {
+    return !task->is_message() || (task->is_launched() && now() < began + kLongestWaitForMessages);
+  };
+  const auto is_given_up = [](const std::shared_ptr<Task>& task) {
+    return task->is_abandoned() && !task->advance({});
+  };
+  while (now() < deadline) {
+    const bool has_callbacks = callbacks_due_ > 0;  // Read first: they may add tasks, and then end.
+    const std::vector<std::shared_ptr<Task>> tasks = unfinished();
+    if (std::ranges::any_of(tasks, is_given_up)) return;
+    if (std::ranges::none_of(tasks, is_needed)) {
+      if (!has_callbacks || now() > callbacks_until) return;
+      std::this_thread::sleep_for(kGlance);
+    }
+    for (const std::shared_ptr<Task>& task : tasks) {
+      if (!is_needed(task)) continue;
+      callbacks_until = now() + timeout();
+      if (!task->advance(slice_until(deadline))) break;
+    }
+    interpreter::run_signal_handlers();
+  }
+}
+
+void Group::abort(const std::string& reason) {
+  const std::lock_guard lock(mutex_);
+  if (handles_) weft_group_abort(handles_->group.get(), reason.c_str());
+  if (twin_) twin_->abort(reason);
+}
+
+void Group::close() {
+  std::shared_ptr<Handles> released;  // Only once the lock is, since that may disconnect.
+  const std::lock_guard lock(mutex_);
+  if (twin_) twin_->close();
+  released = std::move(handles_);
+}
+
+void Group::close_all(const std::optional<std::string>& error, Seconds patience) {
+  const Instant began = now();
+  const std::vector<std::shared_ptr<Group>> groups = of_this_process<Registry>().list();
+  for (const std::shared_ptr<Group>& group : groups) {
+    error ? group->abort(*error) : group->drain(began, began + patience);
+    group->close();
+  }
+  prepare_connections_for_exit();
+  // A thread that is inside PyTorch when the interpreter ends takes the process down.
+  const Instant deadline = now() + kLongestWaitForLastCallbacks;
+  for (const std::shared_ptr<Group>& group : groups) group->await_end_of_work(deadline);
+  await_jobs(deadline);
+}
+
+void Group::await_end_of_work(Instant deadline) {
+  while (now() < deadline) {
+    const std::vector<std::shared_ptr<Task>> tasks = unfinished();
+    if (tasks.empty() && callbacks_due_ == 0) return;
+    for (const std::shared_ptr<Task>& task : tasks) task->advance({});
+    std::this_thread::sleep_for(kGlance);
+  }
+}
+
+std::shared_ptr<Group::Handles> Group::handles() {
+  require_own_process();
+  const std::lock_guard lock(mutex_);
+  if (!handles_) throw Error(WEFT_ABORTED, "the process group has been destroyed");
+  return handles_;
+}
+
+void Group::throw_if_failed() {
+  int has_left = 0;
+  check(weft_group_has_left(handles()->group.get(), rank_, &has_left));
+}
+
+void Group::require_own_process() const {
+  require(!is_inherited(), "a process group does not survive fork(): form another in the child");
+}
+
+std::vector<std::shared_ptr<Task>> Group::tasks_between(const Task::Place& first,
+                                                        const Task::Place& end) {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Task>> tasks;
+  std::for_each(unfinished_.lower_bound(first), unfinished_.lower_bound(end),
+                [&](const auto& each) { tasks.push_back(each.second); });
+  return tasks;
+}
+
+std::vector<std::shared_ptr<Task>> Group::unfinished() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Task>> tasks;
+  for (const auto& [place, task] : unfinished_) tasks.push_back(task);
+  return tasks;
+}
+
+void Group::forget(const Task& task) {
+  const std::lock_guard lock(mutex_);
+  unfinished_.erase(task.place());
+}
+
+void Group::set_timeout(Seconds timeout) {
+  check(weft_group_set_timeout(handles()->group.get(), timeout.count()));
+  timeout_ = timeout;
+}
+
+}  // namespace weft::pytorch

@@ -1,0 +1,83 @@
+#include "interpreter.h"
+
+#include <pybind11/pybind11.h>
+#include <unistd.h>
+
+#include <optional>
+
+#include "error.h"
+
+namespace weft::pytorch::interpreter {
+namespace {
+
+bool is_main_thread() {
+  return gettid() == getpid() && !is_finalizing();
+}
+
+bool holds_gil() {
+  return !is_finalizing() && PyGILState_Check() != 0;
+}
+
+bool ask(const char* question) {
+  const pybind11::gil_scoped_acquire gil;
+  return pybind11::module_::import("weft.torch_backend.callers").attr(question)().cast<bool>();
+}
+
+void set_python_error(std::exception_ptr thrown) {
+  try {
+    std::rethrow_exception(std::move(thrown));
+  } catch (const Error& failure) {
+    const pybind11::object type = pybind11::module_::import("weft").attr(failure.name().c_str());
+    PyErr_Format(type.ptr(), "%s", failure.message().c_str());
+  }
+}
+
+}  // namespace
+
+void register_errors() {
+  pybind11::register_exception_translator(set_python_error);
+}
+
+std::exception_ptr for_caller(const std::exception_ptr& failure) {
+  if (!failure || !holds_gil()) return failure;
+  set_python_error(failure);
+  return std::make_exception_ptr(pybind11::error_already_set());
+}
+
+void run_signal_handlers() {
+  if (!is_main_thread()) return;
+  const pybind11::gil_scoped_acquire gil;
+  if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
+}
+
+// It runs no bytecode, since that would run the other handlers too.
+void raise_keyboard_interrupt() {
+  if (!is_main_thread()) return;
+  const pybind11::gil_scoped_acquire gil;
+  const auto signal = pybind11::module_::import("_signal");
+  const pybind11::object handler = signal.attr("getsignal")(signal.attr("SIGINT"));
+  if (handler.is(signal.attr("default_int_handler")) && PyOS_InterruptOccurred() != 0) {
+    PyErr_SetNone(PyExc_KeyboardInterrupt);
+    throw pybind11::error_already_set();
+  }
+}
+
+void without_gil(const std::function<void()>& wait) {
+  std::optional<pybind11::gil_scoped_release> released;
+  if (holds_gil()) released.emplace();
+  wait();
+}
+
+bool callbacks_may_start_collectives() {
+  return is_finalizing() || ask("callbacks_may_start_collectives");
+}
+
+bool is_giving_up() {
+  return is_finalizing() || ask("is_giving_up");
+}
+
+bool is_finalizing() {
+  return Py_IsInitialized() == 0;
+}
+
+}  // namespace weft::pytorch::interpreter

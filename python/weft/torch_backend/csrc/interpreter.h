@@ -1,0 +1,34 @@
+// All that the backend asks of Python.
+#pragma once
+
+#include <exception>
+#include <functional>
+
+namespace weft::pytorch::interpreter {
+
+// So that an Error is raised as its class in the package `weft`.
+void register_errors();
+
+// For an Error that is returned and not thrown: the same class, if Python is the caller.
+std::exception_ptr for_caller(const std::exception_ptr& failure);
+
+// On the main thread, runs the handlers of the signals that have come, and throws what they raise.
+void run_signal_handlers();
+
+// The same for Ctrl-C alone, and only if the script has no handler of its own for that. For waits
+// inside a call: a handler that destroyed the group there would wait in PyTorch for that very call.
+void raise_keyboard_interrupt();
+
+// PyTorch calls some functions that wait, such as Work::result, with the GIL held.
+void without_gil(const std::function<void()>& wait);
+
+// Whether the future that this thread is taking may be given callbacks that start collectives.
+bool callbacks_may_start_collectives();
+
+// Whether this thread is in a signal handler, or an error is unwinding it.
+bool is_giving_up();
+
+// From then on, a thread that asks for the GIL takes the process down.
+bool is_finalizing();
+
+}  // namespace weft::pytorch::interpreter

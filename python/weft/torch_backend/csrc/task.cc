@@ -1,0 +1,173 @@
+#include "task.h"
+
+#include <utility>
+
+#include "group.h"
+#include "interpreter.h"
+
+namespace weft::pytorch {
+
+Task::Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial)
+    : group_(std::move(group)),
+      name_(call.name),
+      place_(Route::of(call), serial),
+      timeout_(call.timeout),
+      timed_from_(call.is_message() ? kNever : Instant()) {}
+
+void Task::launch(const Call& call) {
+  const std::shared_ptr<Group::Handles> handles = group_->handles();
+  const weft_call view = call.view();
+  weft_request* request = nullptr;
+  const weft_status status = weft_start(handles->group.get(), &view, &request);
+  if (status != WEFT_OK) {
+    const Error refusal(status, weft_last_error());
+    if (status == WEFT_INVALID) throw refusal;
+    // The other ranks have started theirs, which would meet this rank's next call instead.
+    group_->abort("it could not start an operation: " + refusal.message());
+    return finish(refusal);
+  }
+  const std::lock_guard lock(mutex_);
+  connection_ = handles->connection;
+  request_ = request;
+  peer_ = call.rank;
+  update_request();
+  changed_.notify_all();
+}
+
+void Task::finish(const std::optional<Error>& failure) {
+  const std::shared_ptr<Task> self = shared_from_this();
+  Connection released;  // Only once the lock is, since that may disconnect.
+  {
+    const std::lock_guard lock(mutex_);
+    if (failure) failure_ = std::make_exception_ptr(explain(*failure));
+    released = std::move(connection_);
+    request_ = nullptr;
+    has_ended_ = true;
+    if (!jobs_.empty() && !expects_notice_) run_apart([self] { self->run_jobs(); });
+  }
+  changed_.notify_all();
+  group_->forget(*this);
+}
+
+Error Task::explain(const Error& failure) const {
+  switch (failure.status()) {
+    case WEFT_TIMED_OUT:  // With the word that scripts look for in other backends' errors.
+      return error(WEFT_TIMED_OUT, name_,
+                   " has reached its timeout and failed: ", failure.message());
+    case WEFT_MISMATCH:
+      return error(WEFT_MISMATCH, name_,
+                   " is not what another rank has called: ", failure.message());
+    default:
+      return failure;
+  }
+}
+
+void Task::await(Seconds limit) {
+  if (has_ended_) return throw_if_failed();
+  group_->require_own_process();
+  const bool is_limited = limit > Seconds();
+  const Instant deadline = is_limited ? now() + limit : kNever;
+  const bool lengthens = is_limited && !has_had_limit_.exchange(true);
+  const Instant held_until = lengthens ? deadline - timeout_ : Instant();
+  is_abandoned_ = false;
+  try {
+    for (;;) {
+      hold_timeout(now() < held_until);
+      if (advance(slice_until(deadline))) break;
+      if (now() >= deadline) {
+        throw error(WEFT_PENDING, name_, " has not ended after ", limit.count(), " s, and goes on");
+      }
+      interpreter::run_signal_handlers();
+    }
+  } catch (...) {
+    hold_timeout(false);
+    abandon();
+    throw;
+  }
+  throw_if_failed();
+}
+
+void Task::throw_if_failed() const {
+  if (failure()) std::rethrow_exception(failure());
+}
+
+bool Task::advance(Seconds time) {
+  std::unique_lock lock(mutex_);
+  if (has_ended_) return true;
+  if (request_ == nullptr || is_in_wait_) {
+    if (time > Seconds()) changed_.wait_for(lock, time);
+    return has_ended_;
+  }
+  is_in_wait_ = true;
+  lock.unlock();
+  const weft_status status = weft_wait(request_, time.count());
+  if (status != WEFT_PENDING) {
+    finish(status == WEFT_OK ? std::optional<Error>() : Error(status, weft_last_error()));
+    return true;
+  }
+  lock.lock();
+  is_in_wait_ = false;
+  update_request();
+  changed_.notify_all();
+  return false;
+}
+
+void Task::hold_timeout(bool is_held) {
+  if (!is_message() || !set_held(is_held) || is_held) return;
+  for (const std::shared_ptr<Task>& earlier : group_->tasks_between({place_.first, 0}, place_)) {
+    earlier->set_held(false);
+  }
+}
+
+// Tells whether that was a change.
+bool Task::set_held(bool is_held) {
+  const std::lock_guard lock(mutex_);
+  if (is_held == (timed_from_ == kNever)) return false;
+  timed_from_ = is_held ? kNever : now();
+  update_request();
+  return true;
+}
+
+bool Task::is_overdue() {
+  const std::lock_guard lock(mutex_);
+  return now() - timeout_ > timed_from_;
+}
+
+void Task::on_end(std::function<void()> job) {
+  if (group_->is_inherited()) return;
+  const std::lock_guard lock(mutex_);
+  if (has_ended_) return run_apart(std::move(job));
+  jobs_.push_back(std::move(job));
+  update_request();
+}
+
+void Task::update_request() {
+  if (request_ == nullptr || is_in_wait_) return;
+  if (is_request_held_ != (timed_from_ == kNever)) {
+    is_request_held_ = !is_request_held_;
+    weft_hold_timeout(request_, is_request_held_);
+  }
+  if (!jobs_.empty() && !std::exchange(expects_notice_, true)) {
+    auto* const self = new std::shared_ptr<Task>(shared_from_this());
+    // Without a notice, the jobs' thread does the waiting.
+    if (weft_notify(request_, on_notice, self) != WEFT_OK) on_notice(self, WEFT_PENDING, "");
+  }
+}
+
+// On the library's thread, which must wait neither for the GIL nor for its own end. So not even the
+// last reference to the task may be dropped here.
+void Task::on_notice(void* context, weft_status, const char*) {
+  const std::unique_ptr<std::shared_ptr<Task>> task(static_cast<std::shared_ptr<Task>*>(context));
+  run_apart([self = std::move(*task)] { self->run_jobs(); });
+}
+
+void Task::run_jobs() {
+  while (!advance(kSlice)) continue;
+  std::unique_lock lock(mutex_);
+  std::vector<std::function<void()>> jobs = std::move(jobs_);
+  lock.unlock();
+  for (size_t each = 1; each < jobs.size(); ++each) run_apart(std::move(jobs[each]));
+  jobs.front()();
+}
+
+}  // namespace weft::pytorch

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <condition_variable>
+#include <exception>
+#include <mutex>
+#include <optional>
+
+#include "call.h"
+#include "connection.h"
+#include "error.h"
+
+namespace weft::pytorch {
+
+class Group;
+
+// The outcome of a call. Unlike a weft_request, any number of threads may ask for it, and again.
+//
+// A message may be posted long before it is needed, so its timeout is held until the script asks
+// how it went, or how a later one on its route did.
+class Task : public std::enable_shared_from_this<Task> {
+ public:
+  using Place = std::pair<Route, uint64_t>;
+
+  Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial);
+
+  // Whoever has made the task calls one of these two.
+  void launch(const Call& call);
+  void finish(const std::optional<Error>& failure);
+
+  // The script's own wait, which signals can interrupt. Throws the failure. A `limit` of zero is
+  // none, and the first other one lengthens a message's timeout.
+  void await(Seconds limit = {});
+
+  // Sleeps for at most `time`, and tells whether it has ended. This is not the script's asking.
+  bool advance(Seconds time);
+
+  void hold_timeout(bool is_held);
+
+  // `job` will run on a thread apart, whether or not anybody waits.
+  void on_end(std::function<void()> job);
+
+  // For what the call reads or writes.
+  template <typename Memory>
+  void keep_until_end(Memory memory) {
+    if (!has_ended()) on_end([kept = std::move(memory)] {});
+  }
+
+  // The script has given up waiting, so destroying the group need not wait either.
+  void abandon() { is_abandoned_ = true; }
+  bool is_abandoned() const { return is_abandoned_; }
+
+  bool has_ended() const { return has_ended_; }
+  std::exception_ptr failure() const { return has_ended_ ? failure_ : nullptr; }
+  void throw_if_failed() const;
+
+  bool is_launched() const { return peer_ != kAnyRank; }
+  bool is_overdue();  // For one that is not launched: the library times the others.
+  bool is_message() const { return place_.first != Route{}; }
+  int peer() const { return peer_; }
+  const Place& place() const { return place_; }
+  Seconds timeout() const { return timeout_; }
+  Group& group() const { return *group_; }
+
+ private:
+  bool set_held(bool is_held);
+  void update_request();
+  void run_jobs();
+  Error explain(const Error& failure) const;
+  static void on_notice(void* context, weft_status, const char*);
+
+  const std::shared_ptr<Group> group_;
+  const char* const name_;
+  const Place place_;
+  const Seconds timeout_;
+  std::atomic<int> peer_ = kAnyRank;
+  std::atomic<bool> has_ended_ = false;
+  std::atomic<bool> is_abandoned_ = false;
+  std::atomic<bool> has_had_limit_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::exception_ptr failure_;
+  Connection connection_;
+  weft_request* request_ = nullptr;
+  // A thread is in weft_wait, which may release the request at any moment. No other may touch it,
+  // so that thread passes their wishes on when it comes out.
+  bool is_in_wait_ = false;
+  Instant timed_from_;  // kNever while the timeout is held.
+  bool is_request_held_ = false;
+  bool expects_notice_ = false;
+  std::vector<std::function<void()>> jobs_;
+};
+
+}  // namespace weft::pytorch

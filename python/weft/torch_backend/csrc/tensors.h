@@ -1,0 +1,46 @@
+// PyTorch's calls, in Weft's terms.
+#pragma once
+
+#include <torch/csrc/distributed/c10d/Types.hpp>
+#include <torch/csrc/distributed/c10d/Work.hpp>
+
+#include "group.h"
+
+namespace weft::pytorch {
+
+using Tensors = std::vector<at::Tensor>;
+
+// A Call, of tensors. Counts are in their elements.
+struct TensorCall {
+  weft_kind kind;
+  Tensors inputs;
+  Tensors outputs;
+  std::vector<size_t> input_counts;
+  std::vector<size_t> output_counts;
+  const c10d::ReduceOp* op = nullptr;
+  int64_t rank = 0;
+  int tag = 0;
+  std::string label;
+  bool moves_bytes = false;  // The tensors' types may then differ.
+  std::chrono::milliseconds timeout{};
+};
+
+// Throws if Weft cannot take the tensors.
+Call translate(const TensorCall& call, const char* name, Group& group);
+
+// For ranks to compare: "[2, 3]". Empty for one flat tensor, whose count says it all.
+std::string shapes_of(const Tensors& tensors);
+
+// Likewise: "Float[6]Int[2]".
+std::string types_and_counts_of(const Tensors& tensors);
+
+// The elements in each tensor.
+std::vector<size_t> counts_of(const Tensors& tensors);
+
+// The elements in each rank's rows. No `splits` mean equal ones.
+std::vector<size_t> counts_of(const at::Tensor& tensor, std::vector<int64_t> splits, int ranks);
+
+// Rank 0's part of each tensor, then rank 1's, and so on.
+Tensors parts_by_rank(const Tensors& wholes, int ranks);
+
+}  // namespace weft::pytorch

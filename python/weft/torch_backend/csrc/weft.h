@@ -1,0 +1,1 @@
+../../../../include/weft/weft.h

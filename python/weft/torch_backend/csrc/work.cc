@@ -1,0 +1,68 @@
+#include "work.h"
+
+#include "callbacks.h"
+#include "interpreter.h"
+
+namespace weft::pytorch {
+
+Work::Work(int rank, c10d::OpType type, const char* title, const Tensors& inputs, Tensors results)
+    : c10d::Work(rank, type, title, inputs), results_(std::move(results)) {}
+
+Work::~Work() {
+  if (task_) task_->keep_until_end(std::pair(std::move(used_), std::move(results_)));
+}
+
+void Work::follow(std::shared_ptr<Task> task, Tensors used) {
+  task_ = std::move(task);
+  used_ = std::move(used);
+  if (!recordFunctionEndCallback_) return;
+  // The event ends on time although nobody waits, and has ended when a wait returns.
+  recordFunctionEndCallback_ = [end = std::move(recordFunctionEndCallback_),
+                                once = std::make_shared<std::once_flag>()] {
+    std::call_once(*once, end);
+  };
+  task_->on_end(recordFunctionEndCallback_);
+}
+
+bool Work::wait(std::chrono::milliseconds timeout) {
+  interpreter::without_gil([&] { task_->await(timeout); });
+  if (recordFunctionEndCallback_) recordFunctionEndCallback_();
+  synchronize();
+  return true;
+}
+
+// Throws if it has failed, since a script that polls might ask nothing else.
+bool Work::isCompleted() {
+  if (!task_->has_ended()) {
+    task_->group().require_own_process();
+    task_->hold_timeout(false);
+    if (!task_->advance({})) return false;
+  }
+  task_->throw_if_failed();
+  return true;
+}
+
+std::exception_ptr Work::exception() const {
+  return interpreter::for_caller(task_->failure());
+}
+
+int Work::sourceRank() const {
+  require(task_->place().first.kind == WEFT_RECEIVE, "only a receive has a source rank");
+  interpreter::without_gil([&] { task_->await(); });
+  return task_->peer();
+}
+
+Tensors Work::result() {
+  wait();
+  return results_;
+}
+
+c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
+  auto future = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
+  complete_future(task_, [future, task = task_, results = results_] {
+    task->failure() ? future->setError(task->failure()) : future->markCompleted(results);
+  });
+  return future;
+}
+
+}  // namespace weft::pytorch
