@@ -124,14 +124,21 @@ bool CallEngine::advance(Instant now) {
   }
 }
 
+void CallEngine::check_timeouts(Instant now) {
+  if (!queues_.has_waiting()) return;
+  queues_.retry_overdue(now);
+  advance(now);
+}
+
 void CallEngine::begin(Operation& call, Instant now) {
   if (call.membership->failure) return drop_waiting(*call.membership);
   copies_.reserve(std::bit_ceil(copies_.size() + 1));
   Status status = lend(call);
+  call.needs_room_by = status ? kNever : now + call.timeout;
   if (status) status = requests_.take_slot(call, Requests::Kind::kCall, now);
   if (!status) {
     const bool may_pass = status.error().code == ErrorCode::kUnavailable && queues_.under_way() > 0;
-    if (may_pass) return queues_.put_off(call);
+    if (may_pass && !call.is_last_try) return queues_.put_off(call);
   }
   queues_.begin(call);
   await_copy(call, kStaging);

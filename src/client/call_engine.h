@@ -45,6 +45,10 @@ class CallEngine {
   // run out of memory, and must be called again.
   bool advance(Instant now);
 
+  // Call it now and then. The daemon cannot time a call that it has not been given for want of
+  // memory.
+  void check_timeouts(Instant now);
+
   // A large copy, of this call or of any, that no other thread is making. The driver calls copy(),
   // for which it need not keep others out, and then finish_copy().
   Operation* take_copy(Operation* only);

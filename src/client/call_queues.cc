@@ -115,6 +115,16 @@ void CallQueues::put_off(Operation& call) {
   move(find(call), stalled_);
 }
 
+void CallQueues::retry_overdue(Instant now) {
+  for (auto next = stalled_.begin(); next != stalled_.end();) {
+    const Position queue = next++;
+    Operation& first = *queue->waiting.begin()->second;
+    if (first.is_held && first.needs_room_by != kNever) first.needs_room_by = now + first.timeout;
+    first.is_last_try = now > first.needs_room_by;
+    if (first.is_last_try) move(queue, ready_);
+  }
+}
+
 void CallQueues::note_submitted(Operation& call, bool is_input_copied) {
   const auto queue = find(call);
   queue->unsubmitted = nullptr;

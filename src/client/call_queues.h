@@ -40,6 +40,9 @@ class CallQueues {
   void begin(Operation& call);
   void put_off(Operation& call);  // Until another has been removed.
 
+  // Gives a last try to the calls that have been put off for memory for their whole timeout.
+  void retry_overdue(Instant now);
+
   // The daemon takes a queue's calls in order, so the one behind begins only after this.
   void note_submitted(Operation& call, bool is_input_copied);
 

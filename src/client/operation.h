@@ -52,6 +52,8 @@ struct Operation {
   std::vector<Incarnation> answer;  // The input of a roll call.
   Loan loan;
   enum class Room { kUnsought, kRefused, kLent } room = Room::kUnsought;
+  Instant needs_room_by = kNever;  // Once it has been refused memory.
+  bool is_last_try = false;
   bool is_held = false;
   bool is_being_copied = false;
   bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.

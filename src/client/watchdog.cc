@@ -194,6 +194,7 @@ void Client::run_watchdog() {
     tend_link(now);
     repeat_announcements();
     if (!broken_) watch_silence(now);
+    if (!broken_) calls_.check_timeouts(now);
     if (awaits_places_) claim_places();
   }
 }
