@@ -278,16 +278,21 @@ def messages_behind_all_that_fit():
     assert received.flatten().equal(torch.arange(later_tags.stop))
 
 
+def huge() -> torch.Tensor:
+    """Each call needs its own, or it would wait for the one before it and not for memory."""
+    return torch.empty(1 << 28)
+
+
 def more_than_fit_in_memory():
     """No page is touched: each is ended by a call of another size, which only a started one meets."""
-    huge, tags = torch.empty(1 << 28), range(1, 71)
+    tags = range(1, 71)
     if RANK == 0:
         hear("started")
         works = [dist.broadcast(ones(), 0, async_op=True)]
         works += [dist.isend(ones(), 1, tag=tag) for tag in tags]
     else:
-        works = [dist.broadcast(huge, 0, async_op=True) for _ in tags]
-        works += [dist.irecv(huge, 0, tag=tag) for tag in tags]
+        works = [dist.broadcast(huge(), 0, async_op=True) for _ in tags]
+        works += [dist.irecv(huge(), 0, tag=tag) for tag in tags]
         assert not any([work.is_completed() for work in works])
         tell("started")
     for work in works:
@@ -298,14 +303,14 @@ def more_than_fit_in_memory():
 
 
 def memory_that_never_comes_free():
-    group, huge = group_with(LONG), torch.empty(1 << 28)
+    group = group_with(LONG)
     if RANK == 0:
         for tag in range(1, 64):
-            dist.irecv(huge, 1, group, tag).is_completed()
+            dist.irecv(huge(), 1, group, tag).is_completed()
         options = dist.BroadcastOptions()
         options.rootRank, options.timeout = 1, SHORT
         with pytest.raises(weft.UnavailableError, match="no room"):
-            group.broadcast([huge], options).wait()
+            group.broadcast([huge()], options).wait()
         group.abort()
     dist.barrier()
 
