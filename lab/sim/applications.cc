@@ -109,11 +109,11 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   ++submissions_;
   const Settings& settings = settings_for(task);
   const auto advise_relief = [this, &task, &host, has_resumed = running.relief.has_value()](
-                                 const Relief& in_force, double part_left) {
-    return advise(task, host, has_resumed, in_force, part_left);
+                                 const Relief& in_force, Frontier frontier) {
+    return advise(task, host, has_resumed, &in_force, frontier);
   };
   if (!running.relief && may_relieve(task.collective, *task.roster, settings)) {
-    running.relief = advise_relief({}, 1);
+    running.relief = advise(task, host, false);
   }
   const Finish finish =
       running.member->has_roll_call ? finish_after_opening(task.id.sequence) : Finish::kAlone;
@@ -124,7 +124,9 @@ void Applications::submit(Running& running, Host& host, Instant now) {
     return;
   }
   const RankRecord rank = running.member->record_of(acting_rank(task, self_), *task.roster);
+  const size_t shared_epochs = std::exchange(running.shared_epochs, Relief::kMostEpochs);
   running.deliveries.resize(schedule->outgoing.size());
+  carry_over_deliveries(*schedule, shared_epochs, running.deliveries);
   running.participants =
       std::move(*make_participants(task.collective, *task.roster, {&rank, 1}, running.deliveries));
   Request request{
@@ -142,7 +144,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
       .keep_lost_peer = [&running](HostId peer) { running.last_progress->lost_peer = peer; },
       .forget_lost_peer = [&running](HostId) { running.last_progress->lost_peer.reset(); },
       .has_restarted_again = running.has_restarted_again};
-  request.storage = &running.memory->attach(request.schedule);
+  request.storage = &running.memory->attach(request.schedule, shared_epochs);
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), clock_.read(now));
 }
@@ -153,10 +155,11 @@ const Settings& Applications::settings_for(const Task& task) const {
 }
 
 Relief Applications::advise(const Task& task, const Host& host, bool has_resumed,
-                            const Relief& in_force, double part_left) {
+                            const Relief* in_force, Frontier frontier) {
   if (task.opinions.empty()) {
-    return choose_relief(task.collective, *task.roster, settings_for(task), host.link_states(),
-                         part_left, in_force);
+    const ReliefChoice view{task.collective, *task.roster, settings_for(task), self_,
+                            host.link_states()};
+    return in_force != nullptr ? view.revised(*in_force, frontier) : view.at_start();
   }
   const uint64_t occasion = mix(submissions_, host.link_states().size());
   const size_t choices = task.opinions.size() - (has_resumed ? 0 : 1);
@@ -165,9 +168,8 @@ Relief Applications::advise(const Task& task, const Host& host, bool has_resumed
 
 void Applications::replan(const OperationId& id, const Relief& relief, Host& host, Instant now) {
   Running& running = running_.at(id);
+  running.shared_epochs = relief.epochs_shared_with(running.relief.value());
   running.relief = relief;
-  running.deliveries.clear();
-  running.memory->forget_progress();
   if (context_.watcher != nullptr) context_.watcher->replanned(self_, id, now);
   submit(running, host, now);
 }

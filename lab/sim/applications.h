@@ -63,6 +63,7 @@ class Applications {
     std::vector<uint64_t> deliveries;
     std::unique_ptr<Participants> participants;
     std::optional<Relief> relief;  // Chosen once, and kept through restarts of the daemon.
+    size_t shared_epochs = 0;      // Of that relief and the one that the memory last ran under.
     std::optional<LastProgress> last_progress;  // On the daemon's clock, once it has had the task.
     uint64_t call = 0;                          // Counts this host's tasks.
     std::optional<HostKey> receiver_key;        // These two as in FileRequest.
@@ -78,8 +79,8 @@ class Applications {
   bool awaits_opening(const Running& running) const;
   void submit(Running& running, Host& host, Instant now);
   const Settings& settings_for(const Task& task) const;
-  Relief advise(const Task& task, const Host& host, bool has_resumed, const Relief& in_force,
-                double part_left);
+  Relief advise(const Task& task, const Host& host, bool has_resumed,
+                const Relief* in_force = nullptr, Frontier frontier = {});
   void send_file(Running& running, Host& host, Instant now);
   void end(Running& running, Status status, Instant now);
 

@@ -49,13 +49,17 @@ CheckingStorage::CheckingStorage(const Task& task, HostId host, int slot_bytes)
   for (const int rank : local_ranks_) local_signature_ += signature_of(rank);
 }
 
-Storage& CheckingStorage::attach(const Schedule& schedule) {
+Storage& CheckingStorage::attach(const Schedule& schedule, size_t shared_epochs) {
   incoming_.resize(schedule.incoming.size());
   stream_of_range_.clear();
+  last_stream_ = -1;
   for (int stream = 0; stream < std::ssize(incoming_); ++stream) {
     incoming_[stream].unsaved.clear();
     incoming_[stream].cursors.resize(local_ranks_.size());
     incoming_[stream].length = schedule.incoming[stream].length(static_cast<int>(slot_bytes_));
+    incoming_[stream].saved =
+        std::min(incoming_[stream].saved,
+                 schedule.incoming[stream].most_kept(shared_epochs, static_cast<int>(slot_bytes_)));
     for (const Range& range : schedule.incoming[stream].ranges) {
       stream_of_range_.emplace_back(hash_of(range), stream);
     }

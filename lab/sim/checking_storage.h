@@ -18,11 +18,7 @@ class CheckingStorage final : public TaskMemory, public Storage {
  public:
   CheckingStorage(const Task& task, HostId host, int slot_bytes);
 
-  Storage& attach(const Schedule& schedule) override;
-  void forget_progress() override {
-    incoming_.clear();
-    last_stream_ = -1;
-  }
+  Storage& attach(const Schedule& schedule, size_t shared_epochs) override;
   std::optional<std::string> find_flaw() const override;
 
   Payload read(const Range& range, uint64_t at, int length) override;

@@ -58,9 +58,10 @@ void RealMemory::fill(std::span<std::byte> bytes, int rank, uint64_t offset,
   }
 }
 
-Storage& RealMemory::attach(const Schedule& schedule) {
+Storage& RealMemory::attach(const Schedule& schedule, size_t shared_epochs) {
   scratch_.resize(schedule.scratch_bytes, kUnwritten);
   progress_.resize(schedule.incoming.size());
+  carry_over_progress(schedule, shared_epochs, slot_bytes_, progress_);
   OperationMemory memory{.scratch = scratch_, .progress = progress_};
   for (Rank& rank : ranks_) memory.ranks.push_back({rank.input, rank.output});
   storage_ = std::move(*MemoryStorage::make(task_.collective, *task_.roster, host_, schedule,

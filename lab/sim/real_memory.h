@@ -10,8 +10,7 @@ class RealMemory final : public TaskMemory {
  public:
   RealMemory(const Task& task, HostId host, int slot_bytes);
 
-  Storage& attach(const Schedule& schedule) override;
-  void forget_progress() override { progress_.clear(); }
+  Storage& attach(const Schedule& schedule, size_t shared_epochs) override;
   std::optional<std::string> find_flaw() const override;
   OutputsByRank inexact_outputs() const override;
 

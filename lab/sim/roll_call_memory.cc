@@ -13,9 +13,10 @@ RollCallMemory::RollCallMemory(const Task& task, HostId host, int slot_bytes,
   }
 }
 
-Storage& RollCallMemory::attach(const Schedule& schedule) {
+Storage& RollCallMemory::attach(const Schedule& schedule, size_t shared_epochs) {
   scratch_.resize(schedule.scratch_bytes);
   progress_.resize(schedule.incoming.size());
+  carry_over_progress(schedule, shared_epochs, slot_bytes_, progress_);
   OperationMemory memory{.scratch = scratch_, .progress = progress_};
   for (size_t local = 0; local < ranks_.size(); ++local) {
     memory.ranks.push_back({std::as_bytes(std::span(answers_[local])), rolls_[local]});

@@ -14,8 +14,7 @@ class RollCallMemory final : public TaskMemory, public Requesters {
  public:
   RollCallMemory(const Task& task, HostId host, int slot_bytes, std::vector<RankRecord> ranks);
 
-  Storage& attach(const Schedule& schedule) override;
-  void forget_progress() override { progress_.clear(); }
+  Storage& attach(const Schedule& schedule, size_t shared_epochs) override;
   std::optional<std::string> find_flaw() const override { return std::nullopt; }
 
   Status check_waiting() const override { return {}; }

@@ -75,11 +75,9 @@ class TaskMemory {
  public:
   virtual ~TaskMemory() = default;
 
-  // Called again after each restart of the daemon. The storage is valid until the next call.
-  virtual Storage& attach(const Schedule& schedule) = 0;
-
-  // For another plan. What the last one has written stays where it is.
-  virtual void forget_progress() = 0;
+  // Called again after each restart of the daemon or change of plan, and valid until then.
+  // It keeps the progress of so many epochs, and what the others have written stays where it is.
+  virtual Storage& attach(const Schedule& schedule, size_t shared_epochs) = 0;
 
   // What is wrong with a result that was reported as good.
   virtual std::optional<std::string> find_flaw() const = 0;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <numeric>
 
 #include "core/collective/relief_choice.h"
 #include "lab/sim/simulation.h"
@@ -10,12 +11,23 @@ namespace {
 
 constexpr int kFewestHosts = 3;  // Two have nobody to hand their work to.
 
-Relief draw_relief(Random& random, const sim::Task& task) {
-  Relief relief{task.roster->hosts()};
-  random.shuffle(relief.hosts);
-  relief.hosts.resize(between(random, 0, task.roster->members() / 2));
-  std::ranges::sort(relief.hosts);
-  return relief;
+// `details` draws how slow the hosts are, and whether the relief is a change to an earlier one.
+Relief draw_relief(Random& random, Random& details, const sim::Task& task) {
+  const int members = task.roster->members();
+  std::vector<int> slow(members);
+  std::iota(slow.begin(), slow.end(), 0);
+  random.shuffle(slow);
+  slow.resize(between(random, 0, members / 2));
+  HostRates rates(members, kFullRate);
+  for (const int position : slow)
+    rates[position] = static_cast<uint8_t>(one_of(details, {25, 50, 75, 75}));
+  if (task.opinions.empty() || details.chance(0.3)) return Relief::of(rates);
+
+  const Relief& earlier = task.opinions[details.below(task.opinions.size())];
+  const size_t epoch =
+      details.below(std::clamp<size_t>(earlier.epochs.size(), 1, Relief::kMostEpochs - 1));
+  Relief changed = earlier.changed_at(epoch, one_of(details, {1, 1, 2, 3, 5, 9}), rates);
+  return std::ranges::count(changed.rates(members), kFullRate) > 0 ? changed : earlier;
 }
 
 Session draw_disputing_group(const Plan& plan, Random& random) {
@@ -28,9 +40,10 @@ Session draw_disputing_group(const Plan& plan, Random& random) {
     Collective& call = task->collective = {.count = 1 + random.below(settings.slot_bytes())};
     while (!may_relieve(call, *task->roster, settings)) call.count += 1 + random.below(call.count);
     call.count *= one_of(random, {1, 1, 3});
+    Random details(task->data_seed);
     // With none, the hosts go by what they measure, and by what news of it has reached them.
     for (int count = one_of(random, {0, 2, 3, 3, 5}); count > 0; --count) {
-      task->opinions.push_back(draw_relief(random, *task));
+      task->opinions.push_back(draw_relief(random, details, *task));
     }
     std::ranges::sort(task->opinions);
     each = std::move(task);

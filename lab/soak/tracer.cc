@@ -19,8 +19,15 @@ class Tracer final : public Checker {
 
   void submitted(HostId host, const Request& request, Instant now) override {
     if (!request.relief) return;
-    say(now, fmt::format("host{} plans {:x}/{} to relieve [{}]", host, request.id.group,
-                         request.id.sequence, fmt::join(request.relief->hosts, " ")));
+    std::string text =
+        fmt::format("host{} plans {:x}/{}", host, request.id.group, request.id.sequence);
+    for (const Relief::Epoch& epoch : request.relief->epochs) {
+      text += fmt::format("; after {} slices", epoch.after_slices);
+      for (const Relief::Run& run : epoch.slower) {
+        text += fmt::format(", {} from position {} at {}%", run.count, run.first, run.rate);
+      }
+    }
+    say(now, text);
   }
 
   void task_ended(const sim::Ending& ending) override {

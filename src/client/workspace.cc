@@ -5,6 +5,7 @@
 
 #include "core/collective/collector.h"
 #include "core/collective/summation.h"
+#include "core/wire/packet.h"
 
 namespace weft::clients {
 namespace {
@@ -74,7 +75,13 @@ uint64_t workspace_bytes(const Collective& collective, const Roster& roster, Buf
                          const Welcome& fabric) {
   constexpr uint64_t kBytesPerMember = 256;
   constexpr uint64_t kSlack = 256 << 10;
-  const uint64_t fixed = kSlack + kBytesPerMember * roster.members();
+  using enum CollectiveKind;
+  const CollectiveKind kind = collective.kind;
+  const bool may_change_plan = kind == kAllReduce || kind == kBarrier || kind == kRollCall;
+  const uint64_t words =
+      may_change_plan ? 2 * most_streams_with_relief(roster.members(), kMostLanes) : 0;
+  const uint64_t fixed =
+      kSlack + std::max(kBytesPerMember * roster.members(), words * sizeof(uint64_t));
   if (!reduces(collective.kind) && collective.kind != CollectiveKind::kRollCall) return fixed;
   return fixed + std::max(scratch_for_rounds(collective, roster, sizes, fabric),
                           scratch_for_owners(collective, roster, sizes, fabric));

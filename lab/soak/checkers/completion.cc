@@ -132,9 +132,11 @@ class Completes final : public Checker {
       const Result<Schedule> schedule = plan(task.collective, roster, host, settings, relief);
       return schedule ? schedule->choices : 0;
     };
-    for (const HostId next : roster.hosts()) {
+    HostRates rates(roster.members(), kFullRate);
+    for (uint8_t& next : rates) {
       if (choices_by(one) != choices_by(other)) return false;
-      relief.hosts.insert(std::ranges::upper_bound(relief.hosts, next), next);
+      next = 1;
+      relief = Relief::of(rates);
     }
     return true;
   }

@@ -22,13 +22,16 @@ class Participation final : public Checker {
     part.accepted.clear();
   }
 
-  void replanned(HostId host, const OperationId& id, Instant) override {
-    parts_[{id, host}].accepted.clear();
-  }
-
   void submitted(HostId host, const Request& request, Instant) override {
     Part& part = parts_[{request.id, host}];
     const Schedule& schedule = request.schedule;
+    if (part.relief && request.relief && part.relief != request.relief) {
+      const size_t shared_epochs = request.relief->epochs_shared_with(*part.relief);
+      std::erase_if(part.accepted, [&](size_t stream) {
+        return stream >= schedule.outgoing.size() ||
+               schedule.outgoing[stream].most_kept(shared_epochs, 1) == 0;
+      });
+    }
     part.relief = request.relief;
     part.receivers.clear();
     for (int index = 0; index < std::ssize(schedule.outgoing); ++index) {

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "core/files/file_stream.h"
+#include "lab/sim/simulation.h"
 #include "lab/soak/checker.h"
 
 namespace weft::soak {
@@ -22,9 +23,20 @@ class Resumption final : public Checker {
     if (!task.durable) forget(host, task.id);
   }
 
-  // The streams of another plan carry other bytes.
-  void replanned(HostId host, const OperationId& operation, Instant) override {
-    forget(host, operation);
+  // What has been acknowledged stands in the epochs that two plans share. Other streams carry other
+  // bytes.
+  void submitted(HostId host, const Request& request, Instant) override {
+    if (!request.relief) return;
+    const Relief before = std::exchange(reliefs_[{host, request.id}], *request.relief);
+    if (before == *request.relief) return;
+    const std::vector<Stream>& streams = request.schedule.outgoing;
+    const size_t shared_epochs = before.epochs_shared_with(*request.relief);
+    const int slot_bytes = sim::settings_in_simulation(state_.plan.scenario).slot_bytes();
+    for (int stream = 0; stream < std::ssize(streams); ++stream) {
+      uint64_t& offset = acknowledged_[{host, request.id, stream}];
+      offset = std::min(offset, streams[stream].most_kept(shared_epochs, slot_bytes));
+    }
+    forget(host, request.id, static_cast<int>(streams.size()));
   }
 
   void file_step(const SharedName& name, const FileStep& step, Instant) override {
@@ -48,8 +60,8 @@ class Resumption final : public Checker {
   }
 
  private:
-  void forget(HostId host, const OperationId& operation) {
-    acknowledged_.erase(acknowledged_.lower_bound({host, operation, 0}),
+  void forget(HostId host, const OperationId& operation, int first_stream = 0) {
+    acknowledged_.erase(acknowledged_.lower_bound({host, operation, first_stream}),
                         acknowledged_.upper_bound({host, operation, INT_MAX}));
   }
 
@@ -73,6 +85,7 @@ class Resumption final : public Checker {
   }
 
   std::map<std::tuple<HostId, OperationId, int>, uint64_t> acknowledged_;
+  std::map<std::pair<HostId, OperationId>, Relief> reliefs_;
   std::set<HostId> tampered_with_;  // Receivers.
 };
 

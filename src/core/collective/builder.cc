@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/base/check.h"
+#include "core/base/invalid.h"
 #include "core/base/rounding.h"
 
 namespace weft {
@@ -11,7 +11,6 @@ Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin, Terms terms
   if (range.length == 0) return {};
   const uint64_t start =
       append(schedule_.incoming, incoming_index_, origins_.incoming, inlet, range, origin);
-  WEFT_CHECK(static_cast<uint64_t>(inlet.index) < Gate::kOpen);
   if (!terms.empty()) schedule_.incoming[inlet.index].terms.push_back(std::move(terms));
   return Gate{
       .offset = start, .widening = range.widening, .stream = static_cast<uint64_t>(inlet.index)};
@@ -28,6 +27,10 @@ Result<Schedule> Builder::finish() && {
   if (stripes_.lanes > 1) {
     const Status sliced = slice_among_lanes(schedule_, origins_, stripes_, self_, slot_bytes_);
     if (!sliced) return sliced.error();
+  }
+  if (schedule_.incoming.size() > Gate::kOpen) {
+    return invalid("this operation needs too many streams on {}; use a smaller group",
+                   host_name(self_));
   }
   for (auto* each_way : {&schedule_.outgoing, &schedule_.incoming}) {
     for (Stream& stream : *each_way) {
@@ -49,6 +52,7 @@ uint64_t Builder::append(std::vector<Stream>& streams, StreamIndex& index,
       streams.push_back({.peer = channel.peer,
                          .ordinal = channel.ordinal,
                          .lane = channel.lane,
+                         .epoch = epoch_,
                          .layout = channel.digest});
     }
   }

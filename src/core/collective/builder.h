@@ -34,7 +34,7 @@ struct Inlet : Channel {};
 class Builder {
  public:
   Builder(HostId self, int slot_bytes, Stripes stripes)
-      : self_(self), slot_bytes_(slot_bytes), stripes_(stripes) {}
+      : self_(self), slot_bytes_(slot_bytes), stripes_(std::move(stripes)) {}
 
   int slot_bytes() const { return slot_bytes_; }
 
@@ -45,7 +45,16 @@ class Builder {
 
   int lanes() const { return stripes_.lanes; }
   const Stripes& stripes() const { return stripes_; }
-  void set_stripe_bytes(uint64_t bytes) { stripes_.bytes = bytes; }
+
+  // In place of even stripes. Returns the lane of this one, which follows the last.
+  int add_stripe_until(uint64_t end) {
+    stripes_.ends.push_back(end);
+    return stripes_.lane_of(end - 1);
+  }
+
+  // Stream::epoch, for the streams that begin from here on.
+  void advance_to_epoch(size_t epoch) { epoch_ = std::max(epoch_, static_cast<uint8_t>(epoch)); }
+  void set_sponsor(HostId sponsor) { schedule_.sponsor = sponsor; }
 
   // For a plan whose sizes only the two ends of each stream know. It gives each a lane by itself,
   // and the stripes that this returns are not applied.
@@ -103,6 +112,7 @@ class Builder {
   StreamIndex outgoing_index_;
   StreamIndex incoming_index_;
   uint16_t turn_ = 0;
+  uint8_t epoch_ = 0;
 };
 
 }  // namespace weft

@@ -9,8 +9,7 @@
 
 #include "core/base/invalid.h"
 #include "core/collective/counts.h"
-#include "core/collective/operations/operations.h"
-#include "core/collective/relief_choice.h"
+#include "core/collective/summation.h"
 
 namespace weft {
 namespace {
@@ -26,7 +25,6 @@ struct KindTraits {
   std::string_view name;
   Share input;
   Share output;
-  void (*plan)(const Planning&);
   bool reduces = false;
 
   bool has_root() const { return is_at_root(input) || is_at_root(output); }
@@ -35,20 +33,20 @@ struct KindTraits {
 
 // In the order of CollectiveKind.
 constexpr std::array<KindTraits, 14> kKinds = {{
-    {"allreduce", Share::kOne, Share::kOne, plan_all_reduce, true},
-    {"reduce-scatter", Share::kAll, Share::kOne, plan_reduce_scatter, true},
-    {"allgather", Share::kOne, Share::kAll, plan_all_gather},
-    {"broadcast", Share::kOneAtRoot, Share::kOne, plan_broadcast},
-    {"alltoall", Share::kAll, Share::kAll, plan_all_to_all},
-    {"barrier", Share::kNothing, Share::kNothing, plan_barrier},
-    {"send", Share::kOneAtRoot, Share::kOneAtPeer, plan_send},
-    {"permutation", Share::kOne, Share::kOne, plan_permutation},
-    {"gather", Share::kOne, Share::kAllAtRoot, plan_gather},
-    {"roll call", Share::kOne, Share::kOne, plan_roll_call},
-    {"reduce", Share::kOne, Share::kOneAtRoot, plan_reduce, true},
-    {"alltoallv", Share::kAll, Share::kAll, plan_by_pair_counts},
-    {"gatherv", Share::kOne, Share::kAllAtRoot, plan_by_pair_counts},
-    {"scatterv", Share::kAllAtRoot, Share::kOne, plan_by_pair_counts},
+    {"allreduce", Share::kOne, Share::kOne, true},
+    {"reduce-scatter", Share::kAll, Share::kOne, true},
+    {"allgather", Share::kOne, Share::kAll},
+    {"broadcast", Share::kOneAtRoot, Share::kOne},
+    {"alltoall", Share::kAll, Share::kAll},
+    {"barrier", Share::kNothing, Share::kNothing},
+    {"send", Share::kOneAtRoot, Share::kOneAtPeer},
+    {"permutation", Share::kOne, Share::kOne},
+    {"gather", Share::kOne, Share::kAllAtRoot},
+    {"roll call", Share::kOne, Share::kOne},
+    {"reduce", Share::kOne, Share::kOneAtRoot, true},
+    {"alltoallv", Share::kAll, Share::kAll},
+    {"gatherv", Share::kOne, Share::kAllAtRoot},
+    {"scatterv", Share::kAllAtRoot, Share::kOne},
 }};
 
 // Bounds the memory of one schedule.
@@ -96,134 +94,6 @@ Status validate_rank(std::string_view kind, int rank, const Roster& roster) {
   if (rank >= 0 && rank < roster.ranks()) return {};
   return invalid("{} names rank {}, but the group has only ranks 0 to {}", kind, rank,
                  roster.ranks() - 1);
-}
-
-// A relief comes from a peer, or from memory that an application can write.
-bool can_follow(const Relief& relief, const Roster& roster) {
-  const auto is_member = [&](HostId host) { return roster.member_at(host) != Roster::kNoMember; };
-  return relief.is_well_formed() && std::ranges::all_of(relief.hosts, is_member) &&
-         std::ssize(relief.hosts) + 2 <= roster.members();
-}
-
-// Of Collective::count, or of the average part if they differ.
-uint64_t mean_bytes(const Collective& collective) {
-  const std::vector<uint64_t>& counts = collective.counts;
-  const uint64_t count =
-      counts.empty() ? collective.count : divide_up(sum_of(counts), counts.size());
-  return count * size_of(collective.element);
-}
-
-// Each lane gets an equal part of every block, so that all are busy in every round. A small
-// operation stays on one lane, since waking the others would cost more than they save.
-Stripes stripes_for(const Collective& collective, const Roster& roster, const Settings& settings) {
-  // A Gate can name twice this many streams, and some plans have one from each host.
-  constexpr int kMostPeersInAllLanes = 1 << 15;
-  const CollectiveKind kind = collective.kind;
-  if (kind == CollectiveKind::kBarrier || kind == CollectiveKind::kRollCall ||
-      roster.members() * settings.lanes > kMostPeersInAllLanes) {
-    return {};
-  }
-  const uint64_t bytes = mean_bytes(collective);
-  const bool has_part_for_each =
-      kind == CollectiveKind::kAllGather || kind == CollectiveKind::kReduceScatter;
-  const uint64_t whole = has_part_for_each ? bytes * roster.ranks() : bytes;
-  const uint64_t least = static_cast<uint64_t>(settings.tuning.least_slice) * settings.slot_bytes();
-  if (has_pair_counts(kind)) return {settings.lanes, least};
-  if (whole < settings.lanes * least) return {};
-  const bool is_shared_out = kind == CollectiveKind::kAllReduce || kind == CollectiveKind::kReduce;
-  const uint64_t block = is_shared_out ? bytes / roster.members() : bytes;
-  return {settings.lanes, std::max(least, round_up(block / settings.lanes, settings.slot_bytes()))};
-}
-
-// A larger tensor keeps its links busy, and then takes the same time whatever the round trip.
-bool goes_by_measured_round_trip(const Collective& collective, const Roster& roster) {
-  constexpr uint64_t kMostBytes = 1 << 20;
-  return roster.round_trip() > 0s && collective.kind == CollectiveKind::kAllReduce &&
-         collective.algorithm == Algorithm::kAuto &&
-         collective.count * size_of(collective.element) <= kMostBytes;
-}
-
-// Whether some host's part needs nothing of some other host.
-bool may_finish_alone(const Collective& collective, const Roster& roster) {
-  using enum CollectiveKind;
-  const CollectiveKind kind = collective.kind;
-  return roster.members() > 2 && (kind == kBroadcast || kind == kPermutation || kind == kGather);
-}
-
-// Whether hosts that disagree about the call could all wait in silence, each believing that it has
-// nothing to send. A barrier's streams then make them compare.
-bool may_disagree_silently(const Collective& collective) {
-  using enum CollectiveKind;
-  const CollectiveKind kind = collective.kind;
-  return kind == kReduce || kind == kUnevenGather || kind == kUnevenScatter ||
-         std::ranges::count(collective.counts, 0) > 0;
-}
-
-Costs costs_for(const Collective& collective, const Roster& roster, const Settings& settings,
-                const Relief& relief) {
-  Costs costs = Costs::of(settings);
-  // A relief is chosen by the settings, and its grid must be the one that it was chosen for.
-  if (relief.empty() && goes_by_measured_round_trip(collective, roster)) {
-    costs.latency_bytes = costs.quiet.latency =
-        static_cast<uint64_t>(settings.link_rate.bytes_in(roster.round_trip() / 2));
-  }
-  return costs;
-}
-
-// The one place where planning reads the settings. They leave it as Costs, or have been noted.
-struct Groundwork {
-  Groundwork(const Collective& collective, const Roster& roster, const Settings& settings,
-             const Relief& relief)
-      : chooser(costs_for(collective, roster, settings, relief)),
-        slot_bytes(noted(settings.slot_bytes())),
-        stripes(noted(stripes_for(collective, roster, settings))),
-        has_other_plans(noted(may_relieve(collective, roster, settings))) {
-    chooser.note(roster.hash_of_leaves());
-  }
-
-  template <typename Choice>
-  Choice noted(Choice choice) {
-    chooser.note(choice);
-    return choice;
-  }
-
-  Chooser chooser;
-  int slot_bytes;
-  Stripes stripes;
-  bool has_other_plans;
-};
-
-Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, const Roster& roster,
-                         HostId self, const Relief& relief, Finish finish) {
-  Builder builder(self, groundwork.slot_bytes, groundwork.stripes);
-  const Planning planning{.collective = collective,
-                          .roster = roster,
-                          .self = self,
-                          .builder = builder,
-                          .bytes = mean_bytes(collective),
-                          .chooser = groundwork.chooser};
-  if (!relief.empty()) {
-    if (!groundwork.has_other_plans || !can_follow(relief, roster)) {
-      return invalid("\"{}\" cannot relieve hosts {}; run one build of Weft on every host",
-                     describe(collective, roster), fmt::join(relief.hosts, ", "));
-    }
-    plan_two_levels(planning, relief);
-  } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend &&
-             !has_pair_counts(collective.kind)) {
-    // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
-    // operation is noticed.
-    plan_barrier(planning);
-  } else {
-    traits_of(collective).plan(planning);
-    if (may_disagree_silently(collective) ||
-        (finish == Finish::kOnceAllHaveStarted && may_finish_alone(collective, roster))) {
-      plan_barrier(planning);
-    }
-  }
-  if (groundwork.has_other_plans) plan_stream_to_sponsor(planning);
-  Result<Schedule> schedule = std::move(builder).finish();
-  if (schedule) schedule->choices = groundwork.chooser.digest();
-  return schedule;
 }
 
 }  // namespace
@@ -365,6 +235,11 @@ unsigned widening_for_rows(const Collective& collective) {
   return least_widening(collective.element, collective.reduction);
 }
 
+// An epoch has two streams from each peer, two of local work for each lane, and a few more.
+size_t most_streams_with_relief(int members, int lanes) {
+  return std::min<size_t>(Gate::kOpen, Relief::kMostEpochs * lanes * 2 * (members + lanes + 2));
+}
+
 int most_ranks_in_narrow_sum(const Collective& collective, const Roster& roster) {
   if (!traits_of(collective).reduces || collective.reduction != Reduction::kSum ||
       !is_float(collective.element) || roster.members() == 1) {
@@ -377,18 +252,6 @@ int most_ranks_in_narrow_sum(const Collective& collective, const Roster& roster)
     most = std::max(most, roster.ranks_of(member).size());
   }
   return static_cast<int>(most);
-}
-
-Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
-                      const Settings& settings, const Relief& relief, Finish finish) {
-  if (Status status = validate(collective, roster); !status) return status.error();
-  if (roster.member_at(self) == Roster::kNoMember) {
-    return invalid("host{} has no rank in this group; connect to the daemon of the rank's own host",
-                   self);
-  }
-  if (Status status = check_pairs_within(self, collective, roster); !status) return status.error();
-
-  return plan_on({collective, roster, settings, relief}, collective, roster, self, relief, finish);
 }
 
 }  // namespace weft

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/result.h"
+#include "core/collective/grid.h"
 #include "core/collective/reduction.h"
 #include "core/collective/roster.h"
 #include "core/settings/settings.h"
@@ -111,6 +112,12 @@ unsigned widening_for_rounds(const Collective& collective);
 
 // Of the partial that a row of a two-level all-reduce gives to a column.
 unsigned widening_for_rows(const Collective& collective);
+
+// Of an all-reduce.
+Load load_of(const Collective& collective, const Roster& roster, const Settings& settings);
+
+// No schedule with a sponsor has more streams each way, whatever its relief.
+size_t most_streams_with_relief(int members, int lanes);
 
 // The most ranks in a narrow partial that needs Headroom, or 1 if there is none such.
 int most_ranks_in_narrow_sum(const Collective& collective, const Roster& roster);

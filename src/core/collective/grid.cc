@@ -1,6 +1,15 @@
+// In a row of m hosts, one that owns the part a of the tensor carries 1 + a (m - 2 + x) tensors
+// each way. Here x is what the whole row exchanges with the R - 1 others: 1 + c (R - 2), if it
+// reduces the part c of the columns. So a slow host is spared by its a, and its row makes up for
+// that by c.
+
 #include "core/collective/grid.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <optional>
+#include <span>
 
 #include "core/base/rounding.h"
 #include "core/collective/chooser.h"
@@ -18,10 +27,10 @@ constexpr double kCostOfUplinks = 0.03;
 // up.
 constexpr double kCostOfPeer = 1e-4;
 
-// More slices would gain under 1%, and wide rows pay most for each. A guest needs many, since it
-// must receive while it sends.
+// More slices would gain under 1%, and wide rows pay most for each. A slow host needs many, since
+// it must receive while it sends.
 constexpr int kBlocksInTensor = 512;
-constexpr int kFewestSlicesWanted = 8;
+constexpr int kFewestSlicesInLane = 8;
 constexpr int kMostSlicesWanted = 64;
 
 // Scratch holds a few slices, and a schedule has a few ranges for each slice and peer.
@@ -32,23 +41,56 @@ constexpr uint64_t kFewestSlotsInBlock = 4;
 // Wide partials of rows this long cost under 5% more bytes.
 constexpr int kFewestOwnersIfWide = 11;
 
-struct Rack {
-  std::vector<int> owners;
-  std::vector<int> guests;
+// A slow host that can carry fewer tensors than this in a step is a guest.
+constexpr double kLeastToOwn = 1.1;
+
+// The greatest of a set of shares, before they are cancelled.
+constexpr int kWholeShare = 256;
+
+struct SlowHost {
+  int member = 0;
+  int rack = 0;
+  double rate = 0;
+  bool owns = false;
 };
 
-std::vector<Rack> racks_of(const Roster& roster, std::span<const HostId> relieved) {
-  std::vector<bool> is_guest(roster.members());
-  for (const HostId host : relieved) is_guest[roster.member_at(host)] = true;
+struct Rack {
+  std::vector<int> sound;
+  std::vector<SlowHost> slow;
+  double uplinks =
+      1;  // Of their usual rate. If all its hosts are slow, it has probably lost a leaf.
+
+  bool can_form_own_rows() const {
+    return sound.empty() && slow.size() > 1 && std::ranges::all_of(slow, &SlowHost::owns);
+  }
+};
+
+// For as many tensors as this, a sound host's ports must be busy under any plan.
+double least_time(const HostRates& rates) {
+  return 2.0 * static_cast<double>(rates.size() - 1) * kFullRate /
+         std::accumulate(rates.begin(), rates.end(), 0);
+}
+
+std::vector<Rack> racks_of(const Roster& roster, const HostRates& rates) {
+  const double time = least_time(rates);
   std::vector<Rack> racks;
+  auto percent = rates.begin();
   for (const std::vector<int>& leaf : roster.by_leaf()) {
     const size_t size = divide_up(leaf.size(), divide_up(leaf.size(), kMostHostsInRack));
     for (size_t first = 0; first < leaf.size(); first += size) {
+      const auto number = static_cast<int>(racks.size());
       Rack& rack = racks.emplace_back();
-      rack.owners.reserve(size);
+      rack.sound.reserve(size);
       for (const int member : std::span(leaf).subspan(first, std::min(size, leaf.size() - first))) {
-        (is_guest[member] ? rack.guests : rack.owners).push_back(member);
+        const double rate = 1.0 * *percent++ / kFullRate;
+        if (rate == 1) {
+          rack.sound.push_back(member);
+        } else {
+          rack.slow.push_back({member, number, rate, rate * time >= kLeastToOwn});
+        }
       }
+      if (!rack.sound.empty()) continue;
+      rack.uplinks = std::max(0.5, std::ranges::max(rack.slow, {}, &SlowHost::rate).rate);
     }
   }
   return racks;
@@ -56,166 +98,291 @@ std::vector<Rack> racks_of(const Roster& roster, std::span<const HostId> relieve
 
 // A row in numbers, which is enough to compare grids.
 struct Outline {
-  std::span<const Rack> racks;
-  int owners = 0;
-  int own_guests = 0;  // In its racks.
-  int guests = 0;      // That it serves.
-  bool takes_pieces = true;
+  std::span<const Rack> racks;  // Whose sound hosts it has.
+  int sound = 0;
+  std::vector<SlowHost> slow;
+  int share_of_columns = 1;
+  double across = 0;  // x, above.
+
+  int members() const { return sound + static_cast<int>(slow.size()); }
+  int owners() const {
+    return sound + static_cast<int>(std::ranges::count_if(slow, &SlowHost::owns));
+  }
+  double rate_of_owners() const {
+    double rate = sound;
+    for (const SlowHost& host : slow) rate += host.owns ? host.rate : 0;
+    return rate;
+  }
+
+  // With shares that keep all its owners busy for equally long.
+  double time() const { return (owners() + members() - 2 + across) / rate_of_owners(); }
 };
 
-// Gives each row as many guests as it has owners, in proportion. Its own are preferred.
-void share_out_guests(std::vector<Outline>& rows, int owners, int guests) {
-  const auto share_of = [&](const Outline& row) {
-    return static_cast<int>(divide_up(static_cast<uint64_t>(guests) * row.owners, owners));
-  };
-  int left = guests;
-  for (Outline& row : rows) left -= row.guests = std::min(row.own_guests, share_of(row));
-  for (Outline& row : rows) {
-    const int more = std::min(left, share_of(row) - row.guests);
-    row.guests += more;
-    left -= more;
-  }
-  // A row that leaves the columns to the others saves as much as one guest costs it.
-  if (2 * std::ranges::count(rows, 0, &Outline::guests) < std::ssize(rows)) return;
-  for (Outline& row : rows) row.takes_pieces = row.guests == 0;
+// What a host can carry in `time` beyond its own input, which is in proportion to its share.
+double spare_of(double rate, double time) {
+  return std::max(rate * time - 1, 0.01);
 }
 
-std::vector<Outline> outline(std::span<const Rack> racks, int least_owners, int owners,
-                             int guests) {
+// Gives each row slow hosts in proportion to its sound ones. Those of its own racks are preferred.
+void share_out_slow_hosts(std::vector<Outline>& rows, std::vector<SlowHost> moving, int sound) {
+  size_t slow = moving.size();
+  for (const Outline& row : rows) slow += row.slow.size();
+  const auto most_in = [&](const Outline& row) { return divide_up(slow * row.sound, sound); };
+  const auto move_last = [](std::vector<SlowHost>& from, std::vector<SlowHost>& to) {
+    to.push_back(from.back());
+    from.pop_back();
+  };
+  for (Outline& row : rows) {
+    while (row.slow.size() > most_in(row)) move_last(row.slow, moving);
+  }
+  while (!moving.empty()) {
+    for (Outline& row : rows) {
+      if (!moving.empty() && row.slow.size() < most_in(row)) move_last(moving, row.slow);
+    }
+  }
+}
+
+// As whole numbers, so that equal shares are all 1.
+std::vector<int> in_lowest_terms(const std::vector<double>& shares, int least) {
+  const double greatest = std::ranges::max(shares);
+  std::vector<int> whole;
+  whole.reserve(shares.size());
+  int divisor = 0;
+  for (const double share : shares) {
+    whole.push_back(std::max(least, static_cast<int>(std::lround(share / greatest * kWholeShare))));
+    divisor = std::gcd(divisor, whole.back());
+  }
+  for (int& share : whole) share /= divisor;
+  return whole;
+}
+
+// Rows take the columns in proportion to the time that they have to spare.
+void share_out_columns(std::vector<Outline>& rows) {
+  const double work = static_cast<double>(rows.size()) - 2;
+  const auto is_sound = [](const Outline& row) { return row.slow.empty(); };
+  if (work > 0 && !std::ranges::all_of(rows, is_sound)) {
+    double longest = 0;
+    double carried = work;
+    double rate = 0;
+    for (Outline& row : rows) {
+      row.across = 1;
+      longest = std::max(longest, row.time());
+      carried += row.time() * row.rate_of_owners();
+      rate += row.rate_of_owners();
+    }
+    const double time = std::max(longest, carried / rate);
+    std::vector<double> spare;
+    spare.reserve(rows.size());
+    for (const Outline& row : rows) spare.push_back((time - row.time()) * row.rate_of_owners());
+    const std::vector<int> shares = in_lowest_terms(spare, 0);
+    for (size_t row = 0; row < rows.size(); ++row) rows[row].share_of_columns = shares[row];
+  }
+  int whole = 0;
+  for (const Outline& row : rows) whole += row.share_of_columns;
+  for (Outline& row : rows) row.across = 1 + work * row.share_of_columns / whole;
+}
+
+struct Seating {
+  int least_sound = 0;  // Racks are joined until a row has this many sound hosts.
+
+  // A slow rack forms short rows of this length, unless it is zero and they join other rows. A pair
+  // that leaves the columns to others carries 1.5 tensors each, and halves the load on its uplinks.
+  int slow_row = 0;
+};
+
+std::vector<Outline> outline(std::span<const Rack> racks, Seating seating, int sound) {
   std::vector<Outline> rows(1);
-  int owners_left = owners;
+  std::vector<Outline> slow_rows;
+  std::vector<SlowHost> left_over;
+  int sound_left = sound;
   size_t first = 0;
   for (size_t index = 0; index < racks.size(); ++index) {
-    if (std::min(rows.back().owners, owners_left) >= least_owners) {
+    if (std::min(rows.back().sound, sound_left) >= seating.least_sound) {
       rows.emplace_back();
       first = index;
     }
-    const auto more = static_cast<int>(racks[index].owners.size());
+    const Rack& rack = racks[index];
     rows.back().racks = racks.subspan(first, index + 1 - first);
-    rows.back().owners += more;
-    rows.back().own_guests += static_cast<int>(racks[index].guests.size());
-    owners_left -= more;
+    rows.back().sound += static_cast<int>(rack.sound.size());
+    sound_left -= static_cast<int>(rack.sound.size());
+
+    const bool has_own_rows = seating.slow_row > 0 && rack.can_form_own_rows();
+    auto next = rack.slow.begin();
+    while (has_own_rows && rack.slow.end() - next > 1) {
+      const auto end = next + std::min<ptrdiff_t>(seating.slow_row, rack.slow.end() - next);
+      slow_rows.push_back({.slow = {std::exchange(next, end), end}});
+    }
+    std::vector<SlowHost>& rest = has_own_rows ? left_over : rows.back().slow;
+    rest.insert(rest.end(), next, rack.slow.end());
   }
-  share_out_guests(rows, owners, guests);
+  share_out_slow_hosts(rows, std::move(left_over), sound);
+  std::ranges::move(slow_rows, std::back_inserter(rows));
+  share_out_columns(rows);
   return rows;
 }
 
-// In tensors, each way, for the row's busiest rack. The whole row carries `across` to other rows.
-double load_on_uplinks(const Outline& row, double across) {
-  const double staying = row.own_guests > row.guests ? 1.0 * row.guests / row.own_guests : 1;
+// In tensors, each way, for the busiest rack if its uplinks were sound.
+double load_on_uplinks(std::span<const Rack> racks, const std::vector<Outline>& rows) {
+  struct Tally {
+    double load = 0;
+    double hosts_in_row = 0;
+    double spare_in_row = 0;
+  };
+  std::vector<Tally> tallies(racks.size());
+  std::vector<Tally*> in_row;
+  for (const Outline& row : rows) {
+    const double time = row.time();
+    double spare_in_all = 0;
+    const auto count = [&](size_t rack, double hosts, double spare) {
+      in_row.push_back(&tallies[rack]);
+      tallies[rack].hosts_in_row += hosts;
+      tallies[rack].spare_in_row += hosts * spare;
+      spare_in_all += hosts * spare;
+    };
+    for (const Rack& rack : row.racks) {
+      count(&rack - racks.data(), static_cast<double>(rack.sound.size()), spare_of(1, time));
+    }
+    for (const SlowHost& host : row.slow)
+      count(host.rack, 1, host.owns ? spare_of(host.rate, time) : 0);
+    for (Tally* tally : in_row) {
+      const double owned = tally->spare_in_row / spare_in_all;
+      const double elsewhere = row.members() - tally->hosts_in_row;
+      *tally = {tally->load + tally->hosts_in_row * (1 - owned) + owned * (elsewhere + row.across)};
+    }
+    in_row.clear();
+  }
   double most = 0;
-  for (const Rack& rack : row.racks) {
-    const auto owners = static_cast<double>(rack.owners.size());
-    const auto guests = static_cast<double>(rack.guests.size());
-    const double owned = owners / row.owners;
-    const double in_row = owners + staying * guests;
-    const double inputs = owners + guests - in_row * owned;
-    most = std::max(most, inputs + owned * (row.owners + row.guests - in_row + across));
+  for (size_t rack = 0; rack < racks.size(); ++rack) {
+    most = std::max(most, tallies[rack].load / racks[rack].uplinks);
   }
   return most;
 }
 
-uint64_t slices_for(uint64_t bytes, int widest, bool has_guests, const Costs& costs) {
+uint64_t slices_for(Load load, int widest, bool has_slow_hosts, const Costs& costs) {
   const uint64_t smallest =
       std::max(costs.latency_bytes / 2, kFewestSlotsInBlock * widest * costs.quiet.slot_bytes);
-  const int for_speed =
-      has_guests ? kMostSlicesWanted
-                 : std::clamp(kBlocksInTensor / widest, kFewestSlicesWanted, kMostSlicesWanted);
-  const uint64_t wanted = std::max<uint64_t>(for_speed, divide_up(bytes, kLargestSlice));
-  return std::clamp<uint64_t>(std::min(wanted, bytes / smallest), 1, kMostSlices);
+  const int for_speed = std::max(
+      has_slow_hosts ? kMostSlicesWanted : std::min(kBlocksInTensor / widest, kMostSlicesWanted),
+      kFewestSlicesInLane * load.lanes);
+  const uint64_t wanted = std::max<uint64_t>(for_speed, divide_up(load.bytes, kLargestSlice));
+  return std::clamp<uint64_t>(std::min(wanted, load.bytes / smallest), 1, kMostSlices);
 }
 
 struct Candidate {
-  Grid grid;
+  std::vector<Outline> rows;
+  Grid grid;  // Without its rows.
+  bool has_too_many_streams = false;
   double cost = 0;
-  int operands = 0;  // The most that a host takes for a byte, at both levels together.
+
+  auto rank() const { return std::pair(has_too_many_streams, cost); }
 };
 
-Candidate assess(const std::vector<Outline>& rows, bool crosses_spines, uint64_t bytes,
-                 const Costs& costs) {
-  const auto takers = static_cast<double>(std::ranges::count_if(rows, &Outline::takes_pieces));
-  const double of_taker = 1 + (static_cast<double>(rows.size()) - 2) / takers;
-  double on_cable = 0;
-  double on_uplink = 0;
+Candidate assess(std::vector<Outline> rows, double on_uplinks, Load load, const Costs& costs) {
+  double on_hosts = 0;
+  double across = 0;
   int owners = 0;
-  int guests = 0;
-  int narrowest = rows.front().owners;
   int widest = 0;
+  int narrowest = rows.front().owners();
+  int narrowest_sound = narrowest;
+  bool has_slow_hosts = false;
   for (const Outline& row : rows) {
-    const double across = row.takes_pieces ? of_taker : 1;
-    on_cable = std::max(on_cable, 2 + (row.guests - 2 + across) / row.owners);
-    if (crosses_spines) {
-      on_uplink = std::max(on_uplink, load_on_uplinks(row, across) / costs.spines);
-    }
-    owners += row.owners;
-    guests += row.guests;
-    narrowest = std::min(narrowest, row.owners);
-    widest = std::max(widest, row.owners + row.guests);
+    on_hosts = std::max(on_hosts, row.time());
+    across = std::max(across, row.across);
+    owners += row.owners();
+    widest = std::max(widest, row.members());
+    narrowest = std::min(narrowest, row.owners());
+    if (row.sound > 0) narrowest_sound = std::min(narrowest_sound, row.owners());
+    has_slow_hosts |= !row.slow.empty();
   }
 
-  const auto tensor = static_cast<double>(bytes);
-  const auto slices = static_cast<int>(slices_for(bytes, widest, guests > 0, costs));
-  const double slices_idle = (guests > 0 ? 1 : 0) + of_taker / narrowest - of_taker / widest;
+  const auto tensor = static_cast<double>(load.bytes);
+  const uint64_t slices = slices_for(load, widest, has_slow_hosts, costs);
+  const double slices_idle = (has_slow_hosts ? 1 : 0) + across / narrowest_sound - across / widest;
   const double latency = static_cast<double>(costs.latency_bytes) * (rows.size() > 1 ? 3 : 2);
-  const Grid grid{.slices = slices,
-                  .busy = tensor * std::max(on_cable, on_uplink),
-                  .idle = slices_idle * tensor / slices + latency};
+  Grid grid{.slice_bytes = round_up(divide_up(load.bytes, round_up(slices, load.lanes)),
+                                    costs.quiet.slot_bytes),
+            .on_hosts = tensor * on_hosts,
+            .on_uplinks = tensor * on_uplinks,
+            .idle = slices_idle * tensor / static_cast<double>(slices) + latency};
   const int peers = widest + owners / narrowest;
-  return {grid,
-          grid.busy + grid.idle + kCostOfUplinks * on_uplink * tensor +
-              peers * (costs.quiet.slot_bytes + kCostOfPeer * tensor),
-          widest + static_cast<int>(rows.size())};
+  const double cost = std::max(grid.on_hosts, grid.on_uplinks) + grid.idle +
+                      kCostOfUplinks * grid.on_uplinks +
+                      peers * (costs.quiet.slot_bytes + kCostOfPeer * tensor);
+  const bool has_too_many_streams = widest + std::ssize(rows) > kMostOperands ||
+                                    (narrowest < narrowest_sound && 2 * peers > kMostOperands);
+  return {std::move(rows), std::move(grid), has_too_many_streams, cost};
+}
+
+Row seat(const Outline& outline) {
+  Row row{.share_of_columns = outline.share_of_columns};
+  for (const Rack& rack : outline.racks) {
+    row.members.insert(row.members.end(), rack.sound.begin(), rack.sound.end());
+  }
+  const double time = outline.time();
+  std::vector<double> shares(outline.sound, spare_of(1, time));
+  for (const bool owns : {true, false}) {
+    for (const SlowHost& host : outline.slow) {
+      if (host.owns != owns) continue;
+      row.members.push_back(host.member);
+      if (owns) shares.push_back(spare_of(host.rate, time));
+    }
+  }
+  row.shares = in_lowest_terms(shares, 1);
+  return row;
+}
+
+// For Seating::slow_row: none, and the two lengths at which the slowest rack is about as busy as
+// all hosts must be.
+std::vector<int> slow_rows_to_try(std::span<const Rack> racks, const HostRates& rates) {
+  double slowest = 1;
+  for (const Rack& rack : racks) {
+    if (rack.can_form_own_rows()) slowest = std::min(slowest, rack.uplinks);
+  }
+  if (slowest == 1) return {0};
+  const double length = 1 / std::max(2 - slowest * least_time(rates), 1.0 / kMostHostsInRack);
+  const int shorter = std::max(2, static_cast<int>(length));
+  return {0, shorter, shorter + 1};
 }
 
 }  // namespace
 
-std::optional<Grid> Grid::best(const Roster& roster, std::span<const HostId> relieved,
-                               uint64_t bytes, const Costs& costs, unsigned widening) {
-  const auto guests = static_cast<int>(relieved.size());
-  const int owners = roster.members() - guests;
-  const std::vector<Rack> racks = racks_of(roster, relieved);
-  const auto rank_of = [](const Candidate& each) {
-    return std::pair(each.operands > kMostOperands, each.cost);
-  };
+Grid Grid::best(const Roster& roster, const HostRates& rates, Load load, const Costs& costs) {
+  const auto sound = static_cast<int>(std::ranges::count(rates, kFullRate));
+  const std::vector<Rack> racks = racks_of(roster, rates);
+  const int fewest = load.widening > 0 ? kFewestOwnersIfWide : 2;
   std::optional<Candidate> best;
-  const int fewest = widening > 0 ? std::clamp(owners, 2, kFewestOwnersIfWide) : 2;
-  for (int least = fewest; least <= owners; least += std::max(1, least / 4)) {
-    Candidate next =
-        assess(outline(racks, least, owners, guests), roster.by_leaf().size() > 1, bytes, costs);
-    next.grid.least_owners = least;
-    if (!best || rank_of(next) < rank_of(*best)) best = next;
+  for (const int slow_row : slow_rows_to_try(racks, rates)) {
+    if (slow_row > 0 && (slow_row < fewest || sound < fewest)) continue;
+    for (int least = std::min(fewest, sound); least <= sound; least += std::max(1, least / 4)) {
+      std::vector<Outline> rows = outline(racks, {least, slow_row}, sound);
+      const double on_uplinks =
+          roster.by_leaf().size() > 1 ? load_on_uplinks(racks, rows) / costs.spines : 0;
+      Candidate next = assess(std::move(rows), on_uplinks, load, costs);
+      if (!best || next.rank() < best->rank()) best = std::move(next);
+    }
   }
-  return best ? std::optional(best->grid) : std::nullopt;
+  Candidate& chosen = best.value();
+  for (const Outline& row : chosen.rows) chosen.grid.rows.push_back(seat(row));
+  return std::move(chosen.grid);
 }
 
-std::vector<Row> seat(const Roster& roster, std::span<const HostId> relieved, const Grid& grid) {
-  const auto guests = static_cast<int>(relieved.size());
-  const std::vector<Rack> racks = racks_of(roster, relieved);
-  const std::vector<Outline> outlines =
-      outline(racks, grid.least_owners, roster.members() - guests, guests);
-  std::vector<Row> rows(outlines.size());
-  const auto has_room = [&](size_t row) {
-    return std::ssize(rows[row].members) < outlines[row].owners + outlines[row].guests;
-  };
-
-  std::vector<int> moving;
-  for (size_t row = 0; row < rows.size(); ++row) {
-    std::vector<int>& members = rows[row].members;
-    rows[row].owners = outlines[row].owners;
-    rows[row].takes_pieces = outlines[row].takes_pieces;
-    for (const Rack& rack : outlines[row].racks) {
-      members.insert(members.end(), rack.owners.begin(), rack.owners.end());
+std::vector<EpochPlan> plan_epochs(const Roster& roster, const Relief& relief, Load load,
+                                   const Costs& costs) {
+  std::vector<EpochPlan> epochs;
+  for (size_t epoch = 0; epoch == 0 || epoch < relief.epochs.size(); ++epoch) {
+    uint64_t start = 0;
+    if (epoch > 0) {
+      EpochPlan& before = epochs.back();
+      const uint64_t length = before.grid.slice_bytes;
+      const uint64_t all_but_one = (before.end - before.start - 1) / length;
+      start = before.end =
+          before.start +
+          std::min<uint64_t>(relief.epochs[epoch].after_slices, all_but_one) * length;
     }
-    for (const Rack& rack : outlines[row].racks) {
-      for (const int guest : rack.guests) (has_room(row) ? members : moving).push_back(guest);
-    }
+    epochs.push_back({Grid::best(roster, relief.rates(roster.members(), epoch), load, costs), start,
+                      load.bytes});
   }
-  size_t row = 0;
-  for (const int guest : moving) {
-    while (!has_room(row)) ++row;
-    rows[row].members.push_back(guest);
-  }
-  return rows;
+  return epochs;
 }
 
 }  // namespace weft

@@ -55,6 +55,23 @@ Status check_sizes(const Collective& collective, const Roster& roster, HostId se
 
 }  // namespace
 
+void carry_over_progress(const Schedule& schedule, size_t shared_epochs, int slot_bytes,
+                         std::span<uint64_t> progress) {
+  for (size_t index = 0; index < schedule.incoming.size(); ++index) {
+    const uint64_t most = schedule.incoming[index].most_kept(shared_epochs, slot_bytes);
+    progress[index] = std::min(progress[index], most);
+  }
+}
+
+// A receiver that has all of a stream may succeed without hearing from its sender again.
+void carry_over_deliveries(const Schedule& schedule, size_t shared_epochs,
+                           std::span<uint64_t> deliveries) {
+  for (size_t index = 0; index < schedule.outgoing.size(); ++index) {
+    const Stream& stream = schedule.outgoing[index];
+    if (stream.epoch >= shared_epochs || stream.ranges.empty()) deliveries[index] = 0;
+  }
+}
+
 Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& collective,
                                                            const Roster& roster, HostId self,
                                                            const Schedule& schedule, int slot_bytes,

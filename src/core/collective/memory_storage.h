@@ -28,6 +28,13 @@ struct OperationMemory {
   std::span<uint64_t> progress;  // Zeros at the start; left as they are to resume.
 };
 
+// Turns an earlier plan's words of progress, and those of its deliveries (rank_records.h), into
+// those of `schedule`. To do this again changes nothing, so a daemon may die in the middle of it.
+void carry_over_progress(const Schedule& schedule, size_t shared_epochs, int slot_bytes,
+                         std::span<uint64_t> progress);
+void carry_over_deliveries(const Schedule& schedule, size_t shared_epochs,
+                           std::span<uint64_t> deliveries);
+
 // The Storage of a collective. An application can write to this memory at any time, and so spoil
 // its own group's result, but cannot make the daemon touch anything outside it.
 class MemoryStorage final : public Storage {

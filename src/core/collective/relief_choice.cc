@@ -1,11 +1,10 @@
 #include "core/collective/relief_choice.h"
 
 #include <algorithm>
-#include <iterator>
-#include <map>
 
 #include "core/collective/chooser.h"
 #include "core/collective/grid.h"
+#include "core/collective/host_rates.h"
 
 namespace weft {
 namespace {
@@ -16,83 +15,168 @@ constexpr uint64_t kFewestLatencies = 4;
 // A change of plan changes the last bits of a sum, and the estimates are rough.
 constexpr double kWorthHaving = 1.03;
 
-// A loss costs its repeat, and half as much again while what is gated behind it waits.
-constexpr double kCostOfALoss = 1.5;
+// Beyond the last complete result, all rows have probably reduced so many slices.
+constexpr uint64_t kSlicesInFlight = 2;
 
-// The part of a sound link's work that this one does.
-double share_of(const LinkState& state) {
-  const double loss = state.loss_in_ten_thousand / 1e4;
-  return std::max(state.rate_in_percent / 100.0 * (1 - kCostOfALoss * loss), 0.01);
+// For how long a grid that was made for the `assumed` rates keeps its busiest link in use.
+double busy_time(const Grid& grid, const HostRates& assumed, const HostRates& rates,
+                 uint64_t bytes) {
+  double time = std::max(grid.on_hosts, grid.on_uplinks);
+  for (size_t host = 0; host < rates.size(); ++host) {
+    if (rates[host] == kFullRate || rates[host] == kApart) continue;
+    const double carried =
+        std::max(static_cast<double>(bytes) * kFullRate, grid.on_hosts * assumed[host]);
+    time = std::max(time, carried / rates[host]);
+  }
+  return time;
 }
 
-// The group's unwell cables by their worse direction, the slowest first. No plan helps a dead one.
-std::vector<std::pair<double, HostId>> slow_cables(const Roster& roster,
-                                                   std::span<const LinkState> links) {
-  std::map<HostId, double> shares;
-  for (const LinkState& state : links) {
-    if (!state.link.touches_host() || state.condition == Condition::kHealthy ||
-        state.condition == Condition::kBlackholed) {
-      continue;
+// Leaves out the least slow hosts until the rest fit in an open.
+Relief change_that_fits(const Relief& in_force, size_t epoch, int slices, HostRates rates) {
+  for (;;) {
+    Relief relief = in_force.changed_at(epoch, slices, rates);
+    if (relief.is_well_formed()) return relief;
+    std::vector<Relief::Run>& runs = relief.epochs.back().slower;
+    std::ranges::stable_sort(runs, {}, &Relief::Run::rate);
+    const HostRates before = rates;
+    for (const Relief::Run& run : std::span(runs).last(divide_up(runs.size(), 8))) {
+      if (run.rate != kApart) std::fill_n(rates.begin() + run.first, run.count, kFullRate);
     }
-    const HostId host = state.link.host_end().index();
-    if (roster.member_at(host) == Roster::kNoMember) continue;
-    double& share = shares.try_emplace(host, 1).first->second;
-    share = std::min(share, share_of(state));
+    if (rates == before) return in_force;
   }
-  std::vector<std::pair<double, HostId>> cables;
-  cables.reserve(shares.size());
-  for (const auto& [host, share] : shares) cables.emplace_back(share, host);
-  std::ranges::sort(cables);
-  return cables;
+}
+
+// One host speaks for all, since many would each choose another slice and upset one another. The
+// one that has slowed most is the last to hold anything back. But if it has lost a port it cannot
+// tell who else has, so a sound one speaks, from its rack if possible.
+HostId proposer_for(const ReliefChoice& choice, const HostRates& assumed, const HostRates& rates) {
+  const std::vector<HostId> hosts = hosts_in_order(choice.roster);
+  size_t worst = 0;
+  std::vector<HostId> sound;
+  for (size_t host = 0; host < hosts.size(); ++host) {
+    if (assumed[host] - rates[host] > assumed[worst] - rates[worst]) worst = host;
+    if (rates[host] == kFullRate) sound.push_back(hosts[host]);
+  }
+  const auto is_its_dead_port = [&](const LinkState& state) {
+    return state.condition == Condition::kBlackholed && state.link.touches_host() &&
+           state.link.host_end().index() == hosts[worst];
+  };
+  if (std::ranges::none_of(choice.links, is_its_dead_port)) return hosts[worst];
+  const Shape& shape = choice.settings.shape;
+  return std::ranges::min(
+      sound, {}, [&](HostId host) { return shape.rack_of(host) != shape.rack_of(hosts[worst]); });
+}
+
+// The relief under which the rest of the call should end soonest.
+Relief quickest(const ReliefChoice& choice, const Relief& in_force, Frontier frontier,
+                const HostRates& rates) {
+  const Roster& roster = choice.roster;
+  const Load load = load_of(choice.collective, roster, choice.settings);
+  const Costs costs = Costs::of(choice.settings);
+  const std::vector<EpochPlan> epochs = plan_epochs(roster, in_force, load, costs);
+  const auto epoch_at = [&](uint64_t offset) {
+    return std::ranges::upper_bound(epochs, std::min(offset, load.bytes - 1), {}, &EpochPlan::end);
+  };
+  // A host that is slow only to receive holds up results, but not its row's other reductions.
+  const uint64_t complete = std::min(frontier.complete, load.bytes);
+  const uint64_t bytes_reduced =
+      std::min(frontier.reduced, complete + kSlicesInFlight * epoch_at(complete)->grid.slice_bytes);
+  if (bytes_reduced >= load.bytes) return in_force;
+  const auto current = epoch_at(bytes_reduced);
+
+  const Grid grid = Grid::best(roster, rates, load, costs);
+  const double as_it_is =
+      busy_time(epochs.back().grid, in_force.rates(roster.members()), rates, load.bytes);
+  const double if_changed = busy_time(grid, rates, rates, load.bytes);
+
+  // Inputs are half of a slice's work. One that has had enough of them is quicker to finish.
+  const uint64_t length = current->grid.slice_bytes;
+  const double inputs_done =
+      static_cast<double>((bytes_reduced - current->start) % length) / static_cast<double>(length);
+  uint64_t slices = (bytes_reduced - current->start) / length;
+  if (inputs_done > 0 && as_it_is * (1 - inputs_done / 2) < if_changed) ++slices;
+  const auto epoch = static_cast<size_t>(current - epochs.begin());
+  if (epoch + 1 == Relief::kMostEpochs) slices = 0;
+
+  const auto part_from = [&](uint64_t offset) {
+    return 1 - static_cast<double>(offset) / static_cast<double>(load.bytes);
+  };
+  const uint64_t start = current->start + slices * length;
+  const double time_as_it_is =
+      part_from(std::max(start, bytes_reduced)) * as_it_is + (start == 0 ? current->grid.idle : 0);
+  if (start >= load.bytes ||
+      kWorthHaving * (part_from(start) * if_changed + grid.idle) >= time_as_it_is) {
+    return in_force;
+  }
+  return change_that_fits(in_force, epoch, static_cast<int>(slices), rates);
+}
+
+enum class Occasion : uint8_t { kStart, kRevision };
+
+Relief choose(const ReliefChoice& choice, const Relief& in_force, Frontier frontier,
+              Occasion occasion) {
+  const Roster& roster = choice.roster;
+  const Shape& shape = choice.settings.shape;
+  std::optional<HostRates> found = find_host_rates(roster, shape, choice.self, choice.links);
+  if (!found) return in_force;
+
+  // Rates only fall within a call, so hosts that see things differently cannot take turns for ever.
+  HostRates& rates = *found;
+  const HostRates assumed = in_force.rates(roster.members());
+  std::ranges::transform(rates, assumed, rates.begin(), std::ranges::min);
+  if (rates == assumed || std::ranges::count(rates, kFullRate) == 0) return in_force;
+
+  // Slices that two such hosts have begun together would never end.
+  const bool has_parted = std::ranges::count(rates, kApart) > std::ranges::count(assumed, kApart);
+  if (!may_share_by_rates(choice.collective, roster, choice.settings)) {
+    if (!has_parted) return in_force;
+    std::ranges::replace_if(
+        rates, [](uint8_t rate) { return rate != kApart; }, kFullRate);
+  }
+  if (has_parted) return change_that_fits(in_force, 0, 0, rates);
+
+  if (occasion == Occasion::kRevision && proposer_for(choice, assumed, rates) != choice.self) {
+    return in_force;
+  }
+  return quickest(choice, in_force, frontier, rates);
+}
+
+bool is_auto(const Collective& collective) {
+  return collective.kind == CollectiveKind::kAllReduce && collective.algorithm == Algorithm::kAuto;
 }
 
 }  // namespace
 
-bool may_relieve(const Collective& collective, const Roster& roster, const Settings& settings) {
-  return collective.kind == CollectiveKind::kAllReduce &&
-         collective.algorithm == Algorithm::kAuto && roster.members() > 2 &&
+bool may_share_by_rates(const Collective& collective, const Roster& roster,
+                        const Settings& settings) {
+  return is_auto(collective) && roster.members() > 2 &&
          collective.count * size_of(collective.element) >
              kFewestLatencies * settings.latency_bytes();
 }
 
-Relief choose_relief(const Collective& collective, const Roster& roster, const Settings& settings,
-                     std::span<const LinkState> links, double part_left, const Relief& in_force) {
-  const std::vector<std::pair<double, HostId>> cables = slow_cables(roster, links);
-  if (cables.empty()) return {};
+bool may_relieve(const Collective& collective, const Roster& roster, const Settings& settings) {
+  if (settings.shape.planes == 1) return may_share_by_rates(collective, roster, settings);
+  return roster.members() > 2 &&
+         (is_auto(collective) || collective.kind == CollectiveKind::kBarrier ||
+          collective.kind == CollectiveKind::kRollCall);
+}
 
-  // Times are in bytes, as in Grid.
-  const uint64_t bytes = collective.count * size_of(collective.element);
-  const double once = static_cast<double>(bytes) / cables.front().first;
-  const double usual = 2 * once * (1 - 1.0 / roster.members()) +
-                       Grid::best(roster, {}, bytes, Costs::of(settings)).value().idle;
+Relief ReliefChoice::at_start() const {
+  return choose(*this, {}, {}, Occasion::kStart);
+}
 
-  const auto grid_for = [&](std::span<const HostId> relieved) {
-    return Grid::best(roster, relieved, bytes, Costs::of(settings));
-  };
-  std::vector<HostId> slowest_first;
-  slowest_first.reserve(cables.size());
-  for (const auto& [share, host] : cables) slowest_first.push_back(host);
+Relief ReliefChoice::revised(const Relief& in_force, Frontier frontier) const {
+  return choose(*this, in_force, frontier, Occasion::kRevision);
+}
 
-  double least = part_left * usual / kWorthHaving;
-  size_t chosen = 0;
-  for (size_t count = 1; count <= std::min(cables.size(), Relief::kMostHosts); ++count) {
-    const double slowest_left = count < cables.size() ? cables[count].first : 1;
-    if (slowest_left == cables[count - 1].first) continue;
-    const std::optional<Grid> grid = grid_for(std::span(slowest_first).first(count));
-    if (!grid) break;
-    const double time = std::max(once, grid->busy / slowest_left) + grid->idle;
-    if (time >= least) continue;
-    least = time / kWorthHaving;
-    chosen = count;
+std::vector<HostId> hosts_relieved_by(const Relief& relief, const Roster& roster) {
+  const std::vector<HostId> hosts = hosts_in_order(roster);
+  const HostRates rates = relief.rates(roster.members());
+  std::vector<HostId> relieved;
+  for (size_t host = 0; host < hosts.size(); ++host) {
+    if (rates[host] != kFullRate) relieved.push_back(hosts[host]);
   }
-
-  slowest_first.resize(chosen);
-  Relief relief{std::move(slowest_first)};
-  std::ranges::sort(relief.hosts);
-  if (relief.empty() || relief >= in_force) return relief;
-  Relief both;
-  std::ranges::set_union(relief.hosts, in_force.hosts, std::back_inserter(both.hosts));
-  return both.is_well_formed() && grid_for(both.hosts) ? both : relief;
+  return relieved;
 }
 
 }  // namespace weft

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <vector>
 
 #include "core/collective/collective.h"
 #include "core/topology/link_state.h"
@@ -8,14 +8,30 @@
 
 namespace weft {
 
-// Whether the call has more than one plan: it is a large all-reduce by `auto`, over several hosts.
+// Whether the call's plan goes by its hosts' rates: it is a large all-reduce by `auto`.
+bool may_share_by_rates(const Collective& collective, const Roster& roster,
+                        const Settings& settings);
+
+// Whether the call has more than one plan: for that reason, or to keep hosts apart that have no
+// plane in common.
 bool may_relieve(const Collective& collective, const Roster& roster, const Settings& settings);
 
-// The relief under which such a call should end soonest, if `links` are as one host believes. It is
-// empty unless that is clearly sooner than the usual plan would do `part_left` of the call. Only a
-// greater relief can replace the one `in_force`, so that one's hosts are added where this takes it.
-Relief choose_relief(const Collective& collective, const Roster& roster, const Settings& settings,
-                     std::span<const LinkState> links, double part_left,
-                     const Relief& in_force = {});
+// One host's view of such a call.
+struct ReliefChoice {
+  const Collective& collective;
+  const Roster& roster;
+  const Settings& settings;
+  HostId self;
+  std::vector<LinkState> links;
+
+  // Empty unless another plan is needed, or would end clearly sooner than the usual one.
+  Relief at_start() const;
+
+  // A greater relief if this host should now propose one, and otherwise the one `in_force`.
+  Relief revised(const Relief& in_force, Frontier frontier) const;
+};
+
+// Those that its last epoch takes to be slow, in rising order.
+std::vector<HostId> hosts_relieved_by(const Relief& relief, const Roster& roster);
 
 }  // namespace weft

@@ -7,6 +7,8 @@
 namespace weft {
 namespace {
 
+constexpr size_t kStreamsTogether = 8;
+
 // A stretch of a stream that goes to one lane.
 struct Cut {
   size_t range = 0;
@@ -20,7 +22,8 @@ struct Cut {
 
 class Slicer {
  public:
-  Slicer(Schedule& schedule, const Origins& origins, Stripes stripes, HostId self, int slot_bytes)
+  Slicer(Schedule& schedule, const Origins& origins, const Stripes& stripes, HostId self,
+         int slot_bytes)
       : schedule_(schedule), stripes_(stripes), self_(self), slot_bytes_(slot_bytes) {
     for (size_t index = 0; index < schedule.incoming.size(); ++index) {
       incoming_.push_back(cut(schedule.incoming[index], origins.incoming[index]));
@@ -58,13 +61,22 @@ class Slicer {
     return cuts;
   }
 
+  // A lane's streams lie together, so that lanes' words of progress seldom share a cache line. If
+  // the plan may change, a stream's place must not depend on how many follow it.
+  size_t place_of(size_t index, size_t streams, int lane) const {
+    const size_t together = schedule_.sponsor ? kStreamsTogether : streams;
+    return (index / together * stripes_.lanes + lane) * together + index % together;
+  }
+
   // `own_end` is the place that a range of these streams has on this host.
   std::vector<Stream> slice_all(const std::vector<Stream>& streams, const std::vector<Cuts>& cuts,
                                 Place Range::*own_end) {
     std::vector<Stream> slices;
     for (int lane = 0; lane < stripes_.lanes; ++lane) {
       for (size_t index = 0; index < streams.size(); ++index) {
-        Stream& slice = slices.emplace_back(slice_of(streams[index], cuts[index], lane));
+        const size_t place = place_of(index, streams.size(), lane);
+        if (place >= slices.size()) slices.resize(place + 1, {.peer = streams[index].peer});
+        Stream& slice = slices[place] = slice_of(streams[index], cuts[index], lane);
         if (slice.ranges.empty() && slice.peer != self_) add_token(slice, own_end);
         // Hosts that count their lanes differently must not take each other's streams.
         slice.layout += mix(stripes_.lanes);
@@ -76,7 +88,8 @@ class Slicer {
   Stream slice_of(const Stream& stream, const Cuts& cuts, int lane) {
     Stream slice{.peer = stream.peer,
                  .ordinal = static_cast<uint16_t>(stream.ordinal * stripes_.lanes + lane),
-                 .lane = static_cast<uint8_t>(lane)};
+                 .lane = static_cast<uint8_t>(lane),
+                 .epoch = stream.epoch};
     for (const Cut& cut : cuts) {
       if (cut.lane != lane) continue;
       Range range = stream.ranges[cut.range];
@@ -109,7 +122,7 @@ class Slicer {
     }
     return {.offset = first->start_in_lane + (gate.offset - first->start),
             .widening = gate.widening,
-            .stream = lane * incoming_.size() + gate.stream};
+            .stream = place_of(gate.stream, incoming_.size(), lane)};
   }
 
   // A lane sends no data until its first receivers have accepted its host's ranks. That keeps out
@@ -122,7 +135,7 @@ class Slicer {
   }
 
   Schedule& schedule_;
-  Stripes stripes_;
+  const Stripes& stripes_;
   HostId self_;
   int slot_bytes_;
   std::vector<Cuts> incoming_;  // By stream.
@@ -132,8 +145,8 @@ class Slicer {
 
 }  // namespace
 
-Status slice_among_lanes(Schedule& schedule, const Origins& origins, Stripes stripes, HostId self,
-                         int slot_bytes) {
+Status slice_among_lanes(Schedule& schedule, const Origins& origins, const Stripes& stripes,
+                         HostId self, int slot_bytes) {
   return Slicer(schedule, origins, stripes, self, slot_bytes).run();
 }
 

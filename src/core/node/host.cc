@@ -143,7 +143,7 @@ void Host::expire(Instant now) {
     for (PathSet& paths : control_.expire(now)) install(std::move(paths), now);
   }
   steering_.expire(now);
-  if (steering_.take_news_of_host_cables()) transport_.review_plans(now);
+  if (steering_.take_news_of_host_cables()) transport_.note_news_of_host_cables(now);
   transport_.start_waiting_operations(now);
   lanes_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
@@ -153,10 +153,7 @@ void Host::submit(Request request, Instant now) {
   last_event_ = now;
   for (const Stream& stream : request.schedule.outgoing) control_.suggest_peer(stream.peer);
   log_.begin(request, self_, now);
-  // News of this host's own cable may have come while the plan was being made or replaced.
-  const bool may_be_outdated = request.relief && steering_.own_cable_share() < 1;
   transport_.submit(std::move(request), now);
-  if (may_be_outdated) transport_.review_plans(now);
 }
 
 std::optional<Completion> Host::take_completion() {

@@ -97,38 +97,6 @@ std::optional<HostId> Operation::peer_beyond_path_set() const {
   return std::nullopt;
 }
 
-// Whether some of this host's input has yet to be added to anything, so that no host can have the
-// whole result. Only saved bytes are passed on, so this holds across restarts too.
-bool Operation::holds_back_input() const {
-  return std::ranges::any_of(receivers_, [this](const Receiver& receiver) {
-    const Stream& stream = request_.schedule.incoming[receiver.index()];
-    const auto is_input = [](const Term& term) { return term.place.buffer == Buffer::kInput; };
-    // Other local work may read input that is sent away too.
-    if (!stream.terms.empty()) {
-      return !receiver.is_finished() && std::ranges::any_of(stream.terms.back(), is_input);
-    }
-    const auto is_held_back = [&](const Range& range) {
-      return range.with.buffer == Buffer::kInput && saved_[receiver.index()] <= range.start;
-    };
-    return receiver.peer() != context_.self && std::ranges::any_of(stream.ranges, is_held_back);
-  });
-}
-
-std::optional<Relief> Operation::find_better_plan(Instant now) const {
-  const HostId self = context_.self;
-  if (!request_.relief || request_.relief->contains(self)) return std::nullopt;
-  // A lane's slice cannot be run again once it has finished, which it might do at any moment.
-  if (request_.is_on_side_lane || has_slices()) return std::nullopt;
-  const bool would_be_relieved = request_.advise_relief(*request_.relief, 1).contains(self);
-  if (!would_be_relieved || !holds_back_input()) return std::nullopt;
-  const OperationReport progress = report(now);
-  Relief relief =
-      request_.advise_relief(*request_.relief, 1 - static_cast<double>(progress.bytes_done) /
-                                                       static_cast<double>(progress.bytes_in_all));
-  if (relief <= *request_.relief || !relief.contains(self)) return std::nullopt;
-  return relief;
-}
-
 void Operation::start(Instant now) {
   started_ = true;
   started_at_ = now;

@@ -101,8 +101,9 @@ class Operation {
 
   bool has_slices() const { return joint_claim_ != nullptr; }
 
-  // A greater plan that spares this host, if it is worth starting again and not too late for that.
-  std::optional<Relief> find_better_plan(Instant now) const;
+  // A greater plan, if this host should propose one and it is not too late for that.
+  std::optional<Relief> find_better_plan() const;
+  bool has_reported_finish = false;  // For a side lane's slice that may yet be given another plan.
 
   bool awaits_bytes_from(HostId peer) const;
   void note_answer_from(HostId peer, Instant asked_at, Instant now);
@@ -141,7 +142,11 @@ class Operation {
   std::optional<Warning> look_for_hold_up(Instant now) const;
   void count_late_acks_of(const Operation& slice, Instant now);
   Status watch_timeout(Instant now);
-  bool holds_back_input() const;
+
+  // Where in the tensor this host has yet to do a reduction that no other does, so that no host can
+  // have the whole result.
+  std::optional<uint64_t> first_byte_held_back() const;
+
   void open_sender(int index, Instant now);
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);

@@ -7,10 +7,6 @@
 
 namespace weft {
 
-HostId Request::sponsor_of(HostId host) const {
-  return std::ranges::min(hosts, {}, [host](HostId each) { return std::pair(each <= host, each); });
-}
-
 Error rejoined_with_old_id(HostId host) {
   return {ErrorCode::kPeerLost,
           fmt::format("a rank on {} was lost, and another has joined in its place with the same "

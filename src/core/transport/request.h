@@ -92,8 +92,8 @@ class Requesters {
   virtual bool puts_off_timeout(Instant) { return false; }
 };
 
-// The relief that this host would choose now, if that part of the plan in force were still to do.
-using ReliefAdvice = std::function<Relief(const Relief& in_force, double part_left)>;
+// The relief that this host would now propose.
+using ReliefAdvice = std::function<Relief(const Relief& in_force, Frontier frontier)>;
 
 // Asks a host to play its part in an operation. Submitting it again to a restarted daemon, with
 // the same storage, resumes it.
@@ -114,10 +114,6 @@ struct Request {
   // Which plan the schedule is a part of, for a call that has several.
   std::optional<Relief> relief;
   ReliefAdvice advise_relief;  // Along with a relief.
-
-  // Under every plan of such a call, a host sends to this one: the next by number, in a circle. So
-  // it knows the host's ranks, and can tell them from any that come back under the old group id.
-  HostId sponsor_of(HostId host) const;
 
   // Must live as long as the storage. A file has none: its offers and answers say who takes part.
   Participants* participants = nullptr;
@@ -168,7 +164,8 @@ struct Completion {
   Status status;
 
   // If set, the status is an error, but nothing has failed: the plan has given way to this greater
-  // one. The request is to be planned anew, and submitted again with no progress.
+  // one. The request is to be planned anew, and submitted again with the progress of the epochs
+  // that the two share.
   std::optional<Relief> superseded_by;
 
   // For a success: when it last made progress. It may have been complete when it was resumed.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "core/base/random.h"
@@ -95,6 +96,7 @@ struct Stream {
   HostId peer = 0;       // This host itself for local work, which is listed among the incoming.
   uint16_t ordinal = 0;  // Tells apart the streams of one operation from one host to another.
   uint8_t lane = 0;  // Which of the hosts' lanes carries it. Its gates are on streams of that lane.
+  uint8_t epoch = 0;  // Of the Relief.
   std::vector<Range> ranges;
   std::vector<Terms> terms;  // By range, for local work of many operands. Otherwise empty.
 
@@ -107,6 +109,12 @@ struct Stream {
   uint64_t length(int slot_bytes) const {
     if (ranges.empty()) return 0;
     return round_up(ranges.back().start + ranges.back().length, slot_bytes);
+  }
+
+  // The most progress that it takes over from an earlier plan, with which it shares so many epochs.
+  // A stream of such an epoch has the same index in both plans, but may have become shorter.
+  uint64_t most_kept(size_t shared_epochs, int slot_bytes) const {
+    return epoch < shared_epochs ? length(slot_bytes) : 0;
   }
 
   // Returns the range's offset in the stream. An empty range is left out. `origin` is where its
@@ -131,6 +139,8 @@ struct Schedule {
   // A digest of all that the host chose by its own settings, which its peers must have chosen too.
   // Zero if nothing is chosen, as for a file.
   uint64_t choices = 0;
+
+  std::optional<HostId> sponsor;  // Of this host, if the plan has streams to them: see Relief.
 
   bool has_turns = false;  // Whether Range::turn comes before the order of the outgoing streams.
 

@@ -36,7 +36,7 @@ bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slot
     });
   };
   const Schedule& schedule = request.schedule;
-  return slots == 1 && !request.is_file() && !request.relief &&
+  return slots == 1 && !request.is_file() && !schedule.sponsor &&
          schedule.outgoing.size() <= kMostStreamsWithTickets &&
          has_bytes_with_peer(schedule.outgoing) && has_bytes_with_peer(schedule.incoming);
 }

@@ -116,7 +116,7 @@ void Transport::start(Operation& operation, Instant now) {
   if (stranger != request.hosts.end() && !operation.is_resumed() && !request.is_on_side_lane) {
     return abort(id.group, request.hosts, refusal_of(*stranger), now);
   }
-  if (const auto better = operation.find_better_plan(now)) return supersede(operation, *better);
+  if (const auto better = operation.find_better_plan()) return supersede(operation, *better);
   if (const Status claimed = count_complete_slices(operation, now); !claimed) {
     return abort(id.group, request.hosts, claimed.error(), now);
   }
@@ -151,6 +151,19 @@ void Transport::follow_up(Operation& operation, Instant now) {
   const OperationId id = request.id;
   const Instant advanced_at = operation.progress().here();
   operation.flush_acks(now);
+  // Until all lanes have finished the plan may change, so this slice has no outcome of its own.
+  if (request.is_on_side_lane && request.relief) {
+    if (!std::exchange(operation.has_reported_finish, true)) {
+      completions_.push({.id = id, .advanced_at = advanced_at});
+    }
+    return set_timer(operation);
+  }
+  if (request.relief) {
+    for_each_side_slice(operation, now, [&](Transport& lane, const Operation& slice, Instant) {
+      lane.outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
+      lane.remove(slice);
+    });
+  }
   // A slice that is empty, or was complete, ends again after every restart.
   if (!request.is_on_side_lane) operation.progress().advance(now);
   operation.report_progress(now, /*is_last=*/true);
@@ -227,7 +240,7 @@ void Transport::fail(GroupId group, const Error& error, UserId user) {
   if (outcomes_.failure_of(group) != nullptr) return;
   outcomes_.record_failure(group, error, user);
   if (on_failure_) on_failure_(group);
-  std::erase_if(superseded_, [group](const auto& each) { return each.first.group == group; });
+  drop_superseded(group);
   const LanePass pass = begin_pass();
   for (const Operation* operation : operations_of(group)) {
     completions_.push({operation->request().id, error});

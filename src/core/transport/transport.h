@@ -127,7 +127,7 @@ class Transport {
   void start_waiting_operations(Instant now);
 
   // To be called when the state of some host's cable has changed.
-  void review_plans(Instant now);
+  void note_news_of_host_cables(Instant now);
 
   // A datagram for another host's file service, which may be lost, late or replayed. `is_repeat`
   // says that earlier ones have been lost, so the path that this takes is checked.
@@ -212,7 +212,9 @@ class Transport {
       const Operation& operation, Instant now,
       const std::function<void(Transport& lane, Operation& slice, Instant now)>& action) const;
   void settle_dispute(const Request& request, const Open& open, const Packet& packet, Instant now);
+  void review_plans(Instant now);
   void supersede(Operation& operation, const Relief& greater);
+  void drop_superseded(GroupId group);
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error, UserId user);
   void drop_unused_warnings(GroupId group);
@@ -253,6 +255,7 @@ class Transport {
   std::vector<OperationId> waiting_;  // For is_ready() or a newer path set, oldest first.
 
   std::map<OperationId, Progress> superseded_;  // Until they are submitted again.
+  Instant review_plans_at_ = kNever;
 
   int bytes_owed_to_data_ = 0;  // In return for control packets that have filled the link.
   bool news_was_last_ = false;

@@ -1,7 +1,4 @@
-// How the transport answers an open, whatever has become of its operation here, and how it changes
-// plans when a peer's open, or the state of a cable, calls for another.
-
-#include <algorithm>
+// How the transport answers an open, whatever has become of its operation here.
 
 #include "core/transport/transport.h"
 
@@ -64,41 +61,6 @@ void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
   const PathId path = send(std::move(packet), peer, OperationId());  // Its stream id says enough.
   // No receiver is here to notice that its answers are being lost.
   if (open_packet.attempt > 1) context_.steering.report_unanswered(peer, path, now);
-}
-
-// The greater plan wins. A sender of the lesser is put off, until this host's own opens, or those
-// of hosts that follow it, bring it round. So is one that its sponsor may yet refuse.
-void Transport::settle_dispute(const Request& request, const Open& open, const Packet& packet,
-                               Instant now) {
-  const HostId sender = packet.source.index();
-  // The first lane settles it for all, and the open is answered then.
-  if (request.is_on_side_lane && open.relief > *request.relief) {
-    early_opens_.keep(request.id, open.ordinal, packet);
-  }
-  if (request.is_on_side_lane || open.relief < *request.relief ||
-      std::ranges::count(request.hosts, sender) == 0 ||
-      (!open.is_sponsored && request.sponsor_of(sender) != context_.self)) {
-    return answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
-  }
-  if (!request.participants->recognize(sender, open.incarnation)) {
-    return abort(request.id.group, request.hosts, rejoined_with_old_id(sender), now);
-  }
-  early_opens_.keep(request.id, open.ordinal, packet);
-  supersede(*operations_.at(request.id), open.relief);
-}
-
-void Transport::review_plans(Instant now) {
-  for (auto next = operations_.begin(); next != operations_.end();) {
-    Operation& operation = *next++->second;
-    if (const auto better = operation.find_better_plan(now)) supersede(operation, *better);
-  }
-}
-
-void Transport::supersede(Operation& operation, const Relief& greater) {
-  const OperationId id = operation.request().id;
-  superseded_.insert_or_assign(id, operation.progress());
-  completions_.push({id, Error{ErrorCode::kAborted, "its plan has been superseded"}, greater});
-  remove(operation);
 }
 
 }  // namespace weft

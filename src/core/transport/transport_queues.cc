@@ -169,6 +169,7 @@ void Transport::expire(Instant now) {
   if (now < deadline_) return;
 
   const LanePass pass = begin_pass();
+  review_plans(now);
   dequeue(now);
   share_out_local_work(now);
   std::set<OperationId> queues;
@@ -179,7 +180,8 @@ void Transport::expire(Instant now) {
   for (const OperationId& first : queues) expire_queue(first, now);
   expire_queued(now);
 
-  deadline_ = std::min(timers_.empty() ? kNever : timers_.begin()->first, queued_.deadline());
+  deadline_ = std::min(
+      {timers_.empty() ? kNever : timers_.begin()->first, queued_.deadline(), review_plans_at_});
   if (!ended_.empty()) deadline_ = now;
   announce(now);
 }

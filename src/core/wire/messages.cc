@@ -5,7 +5,7 @@
 namespace weft {
 namespace {
 
-constexpr size_t kOpenBytes = 40;
+constexpr size_t kOpenBytes = 39;
 constexpr size_t kAckBytes = 34;
 constexpr size_t kReceiptBytes = 8;
 constexpr size_t kAbortBytes = 11;
@@ -124,8 +124,7 @@ Packet Open::to_packet() const {
   const bool has_high_bits = high_rank_bits != 0;
   const uint32_t tag = tag_of(sequence);
   const size_t bytes = kOpenBytes + (has_high_bits ? sizeof high_rank_bits : 0) +
-                       (tag != 0 ? sizeof tag : 0) + relief.hosts.size() * sizeof(uint16_t) +
-                       text.size();
+                       (tag != 0 ? sizeof tag : 0) + relief.bytes() + text.size();
   ByteWriter writer = start_body(packet, PacketKind::kOpen, bytes);
   writer.put(group);
   writer.put(without_tag(sequence));
@@ -137,8 +136,7 @@ Packet Open::to_packet() const {
   writer.put(incarnation);
   if (has_high_bits) writer.put(high_rank_bits);
   if (tag != 0) writer.put(tag);
-  writer.put(static_cast<uint8_t>(relief.hosts.size()));
-  for (const HostId host : relief.hosts) writer.put<uint16_t>(host);
+  relief.write(writer);
   writer.put_text(text);
   return packet;
 }
@@ -157,11 +155,9 @@ std::optional<Open> Open::from(const Packet& packet) {
   open.incarnation = reader.get<uint64_t>();
   if ((flags & kHasHighRankBits) != 0) open.high_rank_bits = reader.get<HighRankBits>();
   if ((flags & kHasTag) != 0) open.sequence |= with_tag(0, reader.get<uint32_t>());
-  open.relief.hosts.resize(reader.get<uint8_t>());
-  for (HostId& host : open.relief.hosts) host = reader.get<uint16_t>();
-  if (!reader.ok() || reader.left() > kLongestDescription || !open.relief.is_well_formed()) {
-    return std::nullopt;
-  }
+  std::optional<Relief> relief = Relief::read(reader);
+  if (!relief || reader.left() > kLongestDescription) return std::nullopt;
+  open.relief = std::move(*relief);
   open.description = reader.get_rest_as_text();
   return open;
 }

@@ -11,6 +11,7 @@
 #include "core/base/result.h"
 #include "core/base/sequence.h"
 #include "core/base/time.h"
+#include "core/topology/node_id.h"
 #include "core/wire/packet.h"
 #include "core/wire/relief.h"
 

@@ -224,7 +224,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
     const Result<bool> may_plan = take_room(entry, is_first, now);
     if (!may_plan) return may_plan.error();
     if (!*may_plan) return look_for_room_at;
-    const Result<Relief> relief = operation.settle_relief(advice_on(operation.collective()));
+    const Result<Relief> relief = settle_relief(operation);
     if (!relief) return relief.error();
     log_if_changed(operation.collective(), *relief);
     operation.set_plan(planner_.start(operation.collective(), roster_, daemon_.self,
@@ -306,15 +306,20 @@ void LocalGroup::log_if_changed(const Collective& collective, const Relief& reli
     return;
   }
   logged_relief_ = relief;
-  spdlog::info("event=relief hosts=[{}]", fmt::join(relief.hosts, ","));
+  spdlog::info("event=relief hosts=[{}] epochs={}",
+               fmt::join(hosts_relieved_by(relief, *roster_), ","), relief.epochs.size());
 }
 
-ReliefAdvice LocalGroup::advice_on(const Collective& collective) const {
-  if (!may_relieve(collective, *roster_, daemon_.settings)) return nullptr;
-  return [this, collective](const Relief& in_force, double part_left) {
-    return choose_relief(collective, *roster_, daemon_.settings, daemon_.host.link_states(),
-                         part_left, in_force);
+Result<Relief> LocalGroup::settle_relief(LocalOperation& operation) const {
+  const Collective& call = operation.collective();
+  if (!may_relieve(call, *roster_, daemon_.settings)) return operation.settle_relief({}, {});
+  const auto view = [this, call] {
+    return ReliefChoice{call, *roster_, daemon_.settings, daemon_.self, daemon_.host.link_states()};
   };
+  return operation.settle_relief([&] { return view().at_start(); },
+                                 [view](const Relief& in_force, Frontier frontier) {
+                                   return view().revised(in_force, frontier);
+                                 });
 }
 
 Status LocalGroup::check_nobody_left(const LocalOperation& operation) const {

@@ -112,7 +112,7 @@ class LocalGroup {
   void watch_waiting_calls(Sequence sequence, Instant now);
   Instant deadline_of_queue(Operations::iterator first, Instant now);
   Result<Instant> watch_wait_to_start(Operations::iterator first, Instant now);
-  ReliefAdvice advice_on(const Collective& collective) const;
+  Result<Relief> settle_relief(LocalOperation& operation) const;
   Status check_nobody_left(const LocalOperation& operation) const;
   Status check_nobody_waits_elsewhere() const;
   Status check_a_sender_remains(int receiver, Instant now);

@@ -186,17 +186,23 @@ PlanRecords LocalOperation::plan_records() {
   return {first.workspace.data(), first.reply.slot().plans};
 }
 
-Result<Relief> LocalOperation::settle_relief(ReliefAdvice advise) {
+Result<Relief> LocalOperation::settle_relief(const std::function<Relief()>& choose,
+                                             ReliefAdvice advise) {
   if (Status waiting = check_waiting(); !waiting) return waiting.error();
   if (Status fits = check_workspace(PlanRecords::kBytes); !fits) return fits.error();
   advise_relief_ = std::move(advise);
   PlanRecords records = plan_records();
-  if (records.is_empty()) records.replace(advise_relief_ ? advise_relief_({}, 1) : Relief());
-  return relief_ = records.current().relief();
+  if (records.is_empty()) records.replace(advise_relief_ ? choose() : Relief(), 0);
+  const std::optional<Relief> recorded = records.current().relief();
+  if (recorded && recorded->is_well_formed(roster_.members())) return relief_ = *recorded;
+  return Error{ErrorCode::kInvalid,
+               fmt::format("the record of the plan on {} has been overwritten; look for a stray "
+                           "write in the application",
+                           host_name(self_))};
 }
 
 void LocalOperation::give_up_plan(const Relief& greater) {
-  if (check_waiting()) plan_records().replace(greater);
+  if (check_waiting()) plan_records().replace(greater, greater.epochs_shared_with(relief_));
   refund();
   plan_ = nullptr;
   ranges_.reset();
@@ -208,7 +214,7 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
   Result<Schedule>& schedule = *plan_->schedule;
   if (!schedule) return schedule.error();
 
-  const Result<Workspace> workspace = open_workspace(*schedule);
+  const Result<Workspace> workspace = open_workspace(*schedule, settings);
   if (!workspace) return workspace.error();
   if (Status same = identify_ranks(workspace->deliveries); !same) return same.error();
   auto storage = MemoryStorage::make(collective_, roster_, self_, *schedule, settings.slot_bytes(),
@@ -331,8 +337,14 @@ Status LocalOperation::check_workspace(size_t bytes) {
                            description_, bytes, first.rank, first.workspace.size())};
 }
 
-Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule& schedule) {
-  const size_t words = schedule.incoming.size() + schedule.outgoing.size();
+Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule& schedule,
+                                                                 const Settings& settings) {
+  // What another plan takes over must stay where it is.
+  const auto words_for = [&](const std::vector<Stream>& streams) {
+    return schedule.sponsor ? most_streams_with_relief(roster_.members(), settings.lanes)
+                            : streams.size();
+  };
+  const size_t words = words_for(schedule.incoming) + words_for(schedule.outgoing);
   const size_t scratch_at = round_up(PlanRecords::kBytes + words * sizeof(uint64_t), kCacheLine);
   if (Status fits = check_workspace(scratch_at + schedule.scratch_bytes); !fits) {
     return fits.error();
@@ -340,11 +352,16 @@ Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule&
   const std::span<std::byte> workspace = first_part().workspace;
   const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(&workspace[PlanRecords::kBytes]),
                                   words);
+  const Workspace opened{state.first(schedule.incoming.size()),
+                         state.subspan(words_for(schedule.incoming), schedule.outgoing.size()),
+                         workspace.subspan(scratch_at, schedule.scratch_bytes)};
 
   const uint64_t fingerprint = mix(plan_->fingerprint, schedule.choices) | 1;
   std::atomic<uint64_t>& recorded = plan_records().current().fingerprint;
   if (recorded == 0) {
-    std::ranges::fill(state, 0);
+    const size_t shared_epochs = plan_records().current().shared_epochs;
+    carry_over_progress(schedule, shared_epochs, settings.slot_bytes(), opened.progress);
+    carry_over_deliveries(schedule, shared_epochs, opened.deliveries);
     recorded = fingerprint;
   } else if (recorded != fingerprint) {
     return Error{ErrorCode::kUnavailable,
@@ -352,9 +369,7 @@ Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule&
                              "\"{}\": form a new group",
                              NodeId::host(self_).name(), description_)};
   }
-
-  return Workspace{state.first(schedule.incoming.size()), state.last(schedule.outgoing.size()),
-                   workspace.subspan(scratch_at, schedule.scratch_bytes)};
+  return opened;
 }
 
 std::vector<RankMemory> LocalOperation::rank_memories() const {

@@ -75,9 +75,9 @@ class LocalOperation final : public Requesters {
   bool has_only_parts_of(Incarnation incarnation) const;
 
   // Once none is missing, it is given a plan, which may not be ready yet. The relief is the one on
-  // record if the operation has run before, and else that which `advise` gives.
+  // record if the operation has run before, and else that which `choose` gives.
   const Collective& collective() const { return collective_; }
-  Result<Relief> settle_relief(ReliefAdvice advise);
+  Result<Relief> settle_relief(const std::function<Relief()>& choose, ReliefAdvice advise);
   void set_plan(std::shared_ptr<PendingPlan> plan) { plan_ = std::move(plan); }
   const PendingPlan* plan() const { return plan_.get(); }
 
@@ -106,7 +106,7 @@ class LocalOperation final : public Requesters {
   bool is_resumed() const { return is_resumed_; }  // An earlier daemon had a part of it.
   bool is_running() const { return storage_ != nullptr; }
 
-  // Once the transport has let go of it. It then has no plan, no progress, and `greater` on record.
+  // Once the transport has let go of it. It then has no plan, and `greater` on record.
   void give_up_plan(const Relief& greater);
 
   Status check_waiting() const override;
@@ -146,7 +146,7 @@ class LocalOperation final : public Requesters {
   Part& first_part();
   PlanRecords plan_records();
   Status check_workspace(size_t bytes);
-  Result<Workspace> open_workspace(const Schedule& schedule);
+  Result<Workspace> open_workspace(const Schedule& schedule, const Settings& settings);
   std::vector<RankMemory> rank_memories() const;
   Status identify_ranks(std::span<uint64_t> deliveries);
   Status read_rolls() const;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "client/workspace.h"
+#include "core/collective/relief_choice.h"
 #include "lab/sim/uneven_counts.h"
 #include "unit/collective/trial.h"
 
@@ -10,9 +11,9 @@ namespace {
 // The library lends memory without planning, so its bound must hold for whatever the daemon plans.
 TEST(Workspace, HoldsTheScratchOfEveryPlan) {
   using enum CollectiveKind;
-  for (uint64_t seed = 0; seed < 4500; ++seed) {
-    Trial trial(seed % 3 == 0 ? kReduceScatter : kAllReduce, static_cast<Algorithm>(seed % 7),
-                seed);
+  for (uint64_t seed = 0; seed < 7500; ++seed) {
+    Trial trial(seed % 3 == 0 ? kReduceScatter : kAllReduce,
+                seed < 4500 ? static_cast<Algorithm>(seed % 7) : Algorithm::kAuto, seed);
     Random& random = trial.random;
     Settings& settings = trial.settings;
     settings.payload_bytes = 1024 << random.below(6);
@@ -24,14 +25,20 @@ TEST(Workspace, HoldsTheScratchOfEveryPlan) {
     Collective& call = trial.collective;
     call.element = static_cast<Element>(random.below(7));
     call.count = random.below(uint64_t{1} << random.below(22));
-    if (seed >= 3000) {
+    if (seed >= 3000 && seed < 4500) {
       call.kind = seed % 2 == 0 ? kReduce : kReduceScatter;
       call.element = static_cast<Element>(random.below(13));
       if (call.kind == kReduceScatter) sim::draw_counts(call, roster, random);
     }
 
-    const Schedule schedule = *plan(call, roster, self, settings);
-    const uint64_t words = schedule.incoming.size() + schedule.outgoing.size();
+    Relief relief;
+    while (may_relieve(call, roster, settings) && random.chance(0.8)) {
+      relief = draw_change(relief, roster, random);
+    }
+    const Schedule schedule = *plan(call, roster, self, settings, relief);
+    const uint64_t words = schedule.sponsor
+                               ? 2 * most_streams_with_relief(roster.members(), settings.lanes)
+                               : schedule.incoming.size() + schedule.outgoing.size();
     ASSERT_LT(
         schedule.scratch_bytes + words * sizeof(uint64_t),
         workspace_bytes(call, roster, buffer_sizes(call, roster, 0), make_welcome(self, settings)))

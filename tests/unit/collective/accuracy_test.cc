@@ -151,9 +151,8 @@ struct AverageTrial : Trial {
     collective.count = 8 + collective.count % 700;
     settings.lanes = random.chance(0.3) ? 3 : 1;
     settings.tuning.least_slice = 1;
-    if (seed % 10 == 2 && plan(collective, roster, hosts[0], settings, {{hosts[0]}})) {
-      relief.hosts = {hosts[0]};
-    }
+    const Relief of_first = relief_of({hosts[0]}, roster);
+    if (seed % 10 == 2 && plan(collective, roster, hosts[0], settings, of_first)) relief = of_first;
   }
 
   // The whole result, as the ranks have it between them.
@@ -302,6 +301,7 @@ struct Fabric {
   int slow_hosts = 0;
   int lanes = 1;
   double factor = 1;  // Of a premultiplied sum.
+  uint8_t slow_rate = 25;
 };
 
 struct Errors {
@@ -353,13 +353,12 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
   std::vector<HostId> members = first_hosts(fabric.shape.hosts());
   random.shuffle(members);
   members.resize(fabric.hosts);
-  Relief relief{
-      {members.begin(), members.begin() + (size == Size::kLarge ? fabric.slow_hosts : 0)}};
-  std::ranges::sort(relief.hosts);
   std::vector<HostId> hosts;
   for (const HostId host : members) hosts.insert(hosts.end(), fabric.ranks_on_host, host);
   const Roster roster = roster_of(hosts, settings);
 
+  members.resize(size == Size::kLarge ? fabric.slow_hosts : 0);
+  const Relief relief = relief_of(members, roster, fabric.slow_rate);
   Executor executor(call, roster, settings, normal_inputs(call, roster, random), 0, relief);
   executor.premultiply(fabric.factor);
   EXPECT_EQ(executor.run(Executor::Manner::kSmoothly), "");
@@ -394,11 +393,17 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
 }
 
 TEST(ShortFloatsByAuto, ErrAtMostTwiceAsMuchAsOneRounding) {
-  const std::vector<Fabric> fabrics = {{{1, 1, 1}, 1, 8},      {{2, 2, 2}, 4, 2},
-                                       {{6, 2, 2}, 12, 2},     {{1, 2, 37}, 37, 3},
-                                       {{101, 4, 1}, 101, 2},  {{10, 2, 32}},
-                                       {{12, 8, 16}, 97, 8},   {{8, 8, 8}, 64, 8, 1},
-                                       {{8, 8, 8}, 61, 2, 20}, {{8, 4, 16}, 127, 3, 2, 4}};
+  const std::vector<Fabric> fabrics = {{{1, 1, 1}, 1, 8},
+                                       {{2, 2, 2}, 4, 2},
+                                       {{6, 2, 2}, 12, 2},
+                                       {{1, 2, 37}, 37, 3},
+                                       {{101, 4, 1}, 101, 2},
+                                       {{10, 2, 32}},
+                                       {{12, 8, 16}, 97, 8},
+                                       {{8, 8, 8}, 64, 8, 1},
+                                       {{8, 8, 8}, 61, 2, 20},
+                                       {{8, 4, 16}, 127, 3, 2, 4},
+                                       {{8, 2, 4}, 32, 2, 24, 1, 1, 75}};
   for (const Fabric& fabric : fabrics) {
     for (const auto& [element, reduction] :
          {std::pair(kBfloat16, kAverage), std::pair(kFloat16, kSum)}) {

@@ -3,8 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
-#include <map>
 
+#include "core/collective/chooser.h"
+#include "core/collective/opening.h"
 #include "core/collective/relief_choice.h"
 #include "unit/collective/trial.h"
 
@@ -105,17 +106,7 @@ TEST(AutoAllReduce, IsRightWhateverPacketsAndRoundsCost) {
   EXPECT_GT(with_leaders, 50);
 }
 
-// Any set of hosts for which there is a plan, whether or not it would be a wise choice.
-std::optional<Relief> draw_relief(Trial& trial, const Roster& roster) {
-  Relief relief{roster.hosts()};
-  trial.random.shuffle(relief.hosts);
-  relief.hosts.resize(1 + trial.random.below(roster.members() / 2 + 1));
-  std::ranges::sort(relief.hosts);
-  if (!plan(trial.collective, roster, trial.hosts[0], trial.settings, relief)) return std::nullopt;
-  return relief;
-}
-
-TEST(RelievedAllReduce, IsRightAndGivesEqualBitsInAnyOrderAndThroughCrashes) {
+TEST(RelievedAllReduce, IsRightAndGivesEqualBitsInAnyOrderAndThroughCrashesAndChangesOfPlan) {
   for (uint64_t seed = 0, runs = 0; runs < 200; ++seed) {
     Trial trial(kAllReduce, Algorithm::kAuto, seed);
     const bool has_exact_sum = runs % 2 == 0;
@@ -123,13 +114,20 @@ TEST(RelievedAllReduce, IsRightAndGivesEqualBitsInAnyOrderAndThroughCrashes) {
     trial.settings.lanes = runs % 3 == 0 ? 3 : 1;
     trial.settings.tuning.least_slice = 1;
     const Roster roster = roster_of(trial.hosts, trial.settings);
-    const std::optional<Relief> relief = draw_relief(trial, roster);
-    if (!relief) continue;
+    if (!may_relieve(trial.collective, roster, trial.settings)) continue;
+    Relief relief = runs % 4 < 2 ? Relief() : draw_change({}, roster, trial.random);
     ++runs;
     SCOPED_TRACE(describe(trial.collective, roster) + ", seed " + std::to_string(seed));
     const std::vector<Bytes> inputs = random_inputs(trial.collective, roster, trial.random);
 
-    Executor executor(trial.collective, roster, trial.settings, inputs, seed, *relief);
+    Executor executor(trial.collective, roster, trial.settings, inputs, seed, relief);
+    const uint64_t slots = divide_up(inputs[0].size(), trial.settings.slot_bytes());
+    for (uint64_t changes = trial.random.below(4) + relief.empty(); changes > 0; --changes) {
+      const Relief before = std::exchange(relief, draw_change(relief, roster, trial.random));
+      ASSERT_GE(relief, before);
+      ASSERT_EQ(executor.change_plan_after(trial.random.below(slots * roster.members()), relief),
+                "");
+    }
     ASSERT_EQ(executor.run(), "");
     const Bytes expected =
         has_exact_sum ? reduced(inputs, trial.collective.reduction) : executor.output_of(0);
@@ -152,11 +150,11 @@ TEST(RelievedAllReduce, HalvesTheLoadOfSlowHostsAndAddsLittleToOthers) {
   const uint64_t size = 3'000'000'000;
   for (const int hosts : {2048, 2039, 100}) {
     const Roster roster = roster_of(first_hosts(hosts), settings);
-    const Relief relief{{3, 4, 77}};
+    const Relief relief = relief_of({3, 4, 77}, roster, 50);
     for (const HostId host : {0, 3, 5, 77, hosts - 1}) {
       const uint64_t sent =
           bytes_sent_by(host, *plan({.count = size / 4}, roster, host, settings, relief));
-      EXPECT_LE(sent, relief.contains(host) ? size + 8 : size * 2.03) << host << " of " << hosts;
+      EXPECT_LE(sent, host == 3 || host == 77 ? size + 8 : size * 2.03) << host << " of " << hosts;
     }
   }
 }
@@ -165,39 +163,143 @@ TEST(RelievedAllReduce, RefusesWhatNoHostCouldHaveChosen) {
   const Settings settings = full_size();
   const Roster roster = roster_of(first_hosts(8), settings);
   const Collective large{.count = 1 << 24};
-  EXPECT_TRUE(plan(large, roster, 0, settings, {{1, 2}}).ok());
+  EXPECT_TRUE(plan(large, roster, 0, settings, relief_of({1, 2}, roster)).ok());
+  const auto of_runs = [](std::vector<Relief::Run> runs) { return Relief{{{0, std::move(runs)}}}; };
   for (const Relief& relief :
-       {Relief{{2, 1}}, Relief{{1, 1}}, Relief{{8}}, Relief{first_hosts(8)}}) {
+       {of_runs({{2}, {1}}), of_runs({{1}, {1}}), of_runs({{8}}), of_runs({{0, 8}}), of_runs({})}) {
     EXPECT_FALSE(plan(large, roster, 0, settings, relief).ok());
   }
-  EXPECT_FALSE(plan({.count = 4}, roster, 0, settings, {{1}}).ok());
+  EXPECT_FALSE(plan({.count = 4}, roster, 0, settings, relief_of({1}, roster)).ok());
   EXPECT_FALSE(
       may_relieve({.algorithm = Algorithm::kAutoFixed, .count = 1 << 24}, roster, settings));
 }
 
-TEST(ChooseRelief, RelievesOnlyHostsForWhichItPays) {
-  const Settings settings = full_size();
-  const Roster roster = roster_of(first_hosts(64), settings);
-  const auto choose = [&](const std::map<HostId, int>& percents, double part_left = 1,
-                          const Relief& in_force = {}) {
-    std::vector<LinkState> links;
-    for (const auto& [host, percent] : percents) {
-      links.push_back(
-          {.link = {NodeId::host(host), NodeId::leaf(settings.shape.leaf_of(host, kFirstPlane))},
-           .condition = Condition::kSlow,
-           .rate_in_percent = static_cast<uint8_t>(percent)});
+// Over the least that any plan needs, for the busiest host and the busiest rack's uplinks.
+double slowdown_by_bytes(const Settings& settings, const Roster& roster, const HostRates& rates) {
+  constexpr uint64_t kSize = 192 << 20;
+  const Shape& shape = settings.shape;
+  std::vector<double> on_uplinks(shape.leaves);
+  double longest = 0;
+  for (const HostId host : roster.hosts()) {
+    const Schedule schedule =
+        *plan({.count = kSize / 4}, roster, host, settings, Relief::of(rates));
+    longest = std::max(longest, static_cast<double>(bytes_sent_by(host, schedule)) / rates[host]);
+    for (const Stream& stream : schedule.outgoing) {
+      if (shape.rack_of(stream.peer) == shape.rack_of(host)) continue;
+      on_uplinks[shape.rack_of(host)] +=
+          static_cast<double>(stream.length(1)) / rates[host] / shape.spines;
     }
-    return choose_relief({.count = 1 << 26}, roster, settings, links, part_left, in_force).hosts;
-  };
-  EXPECT_THAT(choose({{9, 60}, {5, 50}}), testing::ElementsAre(5, 9));
-  EXPECT_THAT(choose({{9, 60}, {5, 10}}), testing::ElementsAre(5)) << "host9 keeps up with host5";
-  EXPECT_THAT(choose({{64, 50}}), testing::IsEmpty()) << "it is not in the group";
-  EXPECT_THAT(choose({{5, 50}}, 0.4), testing::IsEmpty()) << "it is too late to start again";
-  EXPECT_THAT(choose({{9, 60}, {5, 10}}, 1, {{9}}), testing::ElementsAre(5, 9))
-      << "[5] is less than [9]";
-  std::map<HostId, int> all;
-  for (const HostId host : roster.hosts()) all[host] = 50;
-  EXPECT_THAT(choose(all), testing::IsEmpty());
+  }
+  const double least =
+      2.0 * kSize * (roster.members() - 1) / std::accumulate(rates.begin(), rates.end(), 0);
+  return std::max(longest, std::ranges::max(on_uplinks)) / least;
+}
+
+TEST(RelievedAllReduce, GivesHostsAndAWholeRackSharesThatFitTheirRates) {
+  for (const Shape shape : {Shape{4, 4, 8, 4}, Shape{8, 16, 16, 4}, Shape{5, 4, 7, 3}}) {
+    Settings settings = full_size();
+    settings.shape = shape;
+    const Roster roster = roster_of(first_hosts(shape.hosts()), settings);
+    HostRates rates(shape.hosts(), kFullRate);
+    rates[3] = static_cast<uint8_t>(kFullRate - kFullRate / shape.planes);
+    EXPECT_LT(slowdown_by_bytes(settings, roster, rates), 1.01) << shape.hosts();
+    std::fill(rates.end() - shape.hosts_per_leaf, rates.end(), rates[3]);
+    EXPECT_LT(slowdown_by_bytes(settings, roster, rates), shape.planes == 4 ? 1.02 : 1.07)
+        << shape.hosts();
+  }
+}
+
+class ChooseRelief : public testing::Test {
+ protected:
+  void set_cable(HostId host, int percent, int plane = 0) {
+    view_.links.push_back({.link = settings_.shape.link_from(NodeId::host(host), plane),
+                           .condition = percent > 0 ? Condition::kSlow : Condition::kBlackholed,
+                           .rate_in_percent = static_cast<uint8_t>(percent > 0 ? percent : 100)});
+  }
+
+  Settings settings_ = full_size();
+  Roster roster_ = roster_of(first_hosts(64), settings_);
+  Collective call_{.count = 1 << 26};
+  ReliefChoice view_{call_, roster_, settings_, 0};
+};
+
+TEST_F(ChooseRelief, RelievesOnlyWhereItPays) {
+  set_cable(64, 50);
+  set_cable(1, 97);
+  EXPECT_TRUE(view_.at_start().empty()) << "one is not in the group, and one is hardly slow";
+  set_cable(9, 60);
+  set_cable(5, 10);
+  EXPECT_THAT(hosts_relieved_by(view_.at_start(), roster_), testing::ElementsAre(5, 9));
+  view_.self = 5;
+  EXPECT_EQ(view_.revised(relief_of({9}, roster_, 60), {}), view_.at_start());
+  view_.links.clear();
+  for (const HostId host : roster_.hosts()) set_cable(host, 50);
+  EXPECT_TRUE(view_.at_start().empty());
+}
+
+TEST_F(ChooseRelief, LeavesAChangeInMidStepToOneHostWhichKeepsWhatIsDone) {
+  set_cable(40, 50);
+  const Frontier half{1 << 27, 1 << 27};
+  for (const HostId host : roster_.hosts()) {
+    view_.self = host;
+    EXPECT_EQ(view_.revised({}, half).empty(), host != 40) << host;
+  }
+  view_.self = 40;
+  const Relief changed = view_.revised({}, half);
+  EXPECT_EQ(plan_epochs(roster_, changed, load_of(call_, roster_, settings_), Costs::of(settings_))
+                .back()
+                .start,
+            1 << 27);
+  EXPECT_EQ(view_.revised(changed, half), changed);
+  EXPECT_TRUE(view_.revised({}, {UINT64_MAX, (1 << 28) - 1}).empty()) << "it is too late";
+
+  settings_.shape.planes = 4;
+  set_cable(40, 0, 1);
+  for (const HostId host : roster_.hosts()) {
+    view_.self = host;
+    EXPECT_EQ(view_.revised({}, half).empty(), host != 32) << host;
+  }
+}
+
+TEST_F(ChooseRelief, AddsUpPortsAndFitsAnyNumberOfThemInAnOpen) {
+  settings_.shape = {128, 128, 128, 4};
+  roster_ = roster_of(first_hosts(16384), settings_);
+  for (HostId host = 256; host < 384; ++host) set_cable(host, 0, 1);
+  for (HostId host = 300; host < 16384; host += 400) set_cable(host, 0, 2);
+  const HostRates rates = view_.at_start().rates(16384);
+  EXPECT_EQ(rates[300], 50);
+  EXPECT_EQ(std::ranges::count(rates, 75), 127 + 40);
+
+  for (HostId host = 1001; host < 3000; host += 2) set_cable(host, 70, 3);
+  EXPECT_TRUE(view_.at_start().is_well_formed(16384));
+  EXPECT_EQ(std::ranges::count(view_.at_start().rates(16384), 75), 127 + 40);
+}
+
+TEST_F(ChooseRelief, KeepsHostsWithNoCommonPlaneApartInCallsOfAnySize) {
+  settings_.shape = {2, 2, 3, 2};
+  settings_.payload_bytes = 256;
+  settings_.link_rate = Rate::from_bits_per_second(1e9);
+  set_cable(0, 0, 0);
+  set_cable(1, 0, 1);
+  for (const int hosts : {3, 6}) {
+    roster_ = roster_of(first_hosts(hosts), settings_);
+    for (const Collective& call :
+         {Collective{.kind = kBarrier}, roll_call_of(roster_), Collective{}, Collective{.count = 1},
+          Collective{.count = 30'000}}) {
+      call_ = call;
+      const Relief relief = view_.at_start();
+      for (const HostId host : roster_.hosts()) {
+        view_.self = host;
+        EXPECT_LE(view_.at_start(), relief);
+        const Schedule schedule = *plan(call, roster_, host, settings_, relief);
+        for (const Stream& stream : schedule.outgoing) EXPECT_NE(host + stream.peer, 1);
+      }
+      Random random(1);
+      EXPECT_EQ(
+          Executor(call, roster_, settings_, random_inputs(call, roster_, random), 1, relief).run(),
+          "");
+    }
+  }
 }
 
 }  // namespace

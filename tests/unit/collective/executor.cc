@@ -20,24 +20,38 @@ Executor::Executor(const Collective& collective, const Roster& roster, const Set
                    std::vector<Bytes> inputs, uint64_t seed, const Relief& relief)
     : collective_(collective),
       roster_(roster),
+      settings_(settings),
       slot_bytes_(settings.slot_bytes()),
       random_(seed),
       inputs_(std::move(inputs)) {
   for (int rank = 0; rank < roster.ranks(); ++rank) {
     outputs_.emplace_back(buffer_sizes(collective, roster, rank).output_bytes, kRubbish);
   }
-  for (const HostId id : roster.hosts()) {
-    Host& host = hosts_.emplace_back();
-    host.schedule = std::move(*plan(collective, roster, id, settings, relief));
-    host.scratch.assign(host.schedule.scratch_bytes, kRubbish);
-    host.progress.assign(host.schedule.incoming.size(), 0);
+  hosts_.resize(roster.members());
+  follow(relief, 0);
+}
+
+void Executor::follow(const Relief& relief, size_t shared_epochs) {
+  relief_ = relief;
+  for (int member = 0; member < roster_.members(); ++member) {
+    Host& host = hosts_[member];
+    host.schedule =
+        std::move(*plan(collective_, roster_, roster_.hosts()[member], settings_, relief));
+    host.scratch.resize(host.schedule.scratch_bytes, kRubbish);
+    host.progress.resize(host.schedule.incoming.size());
+    carry_over_progress(host.schedule, shared_epochs, slot_bytes_, host.progress);
   }
+}
+
+std::string Executor::change_plan_after(uint64_t steps, const Relief& greater) {
+  if (std::string problem = connect(); !problem.empty()) return problem;
+  run_badly(steps);
+  follow(greater, greater.epochs_shared_with(relief_));
+  return "";
 }
 
 std::string Executor::run(Manner manner) {
   if (std::string problem = connect(); !problem.empty()) return problem;
-  for (int member = 0; member < roster_.members(); ++member) attach(member);
-
   manner == Manner::kBadly ? run_badly() : run_smoothly();
   for (const Flow& flow : flows_) {
     if (saved_slots(flow) < flow.received.size()) {
@@ -48,11 +62,12 @@ std::string Executor::run(Manner manner) {
 }
 
 // Only the first flow that can move does, so the last in the order starve until it is redrawn.
-void Executor::run_badly() {
+void Executor::run_badly(uint64_t steps) {
   const uint64_t patience = uint64_t{1} << random_.below(12);
   do {
     if (random_.below(patience) == 0) random_.shuffle(flows_);
-  } while (std::ranges::any_of(flows_, [&](Flow& flow) { return step(flow, kCrashesPerSlot); }));
+  } while (steps-- > 0 &&
+           std::ranges::any_of(flows_, [&](Flow& flow) { return step(flow, kCrashesPerSlot); }));
 }
 
 void Executor::run_smoothly() {
@@ -64,9 +79,12 @@ void Executor::run_smoothly() {
 }
 
 std::string Executor::connect() {
+  flows_.clear();
+  for (int member = 0; member < roster_.members(); ++member) attach(member);
   std::map<std::tuple<int, int, int>, const Stream*> offered;
   for (int member = 0; member < roster_.members(); ++member) {
     for (const Stream& stream : hosts_[member].schedule.outgoing) {
+      if (stream.ranges.empty()) continue;
       const std::tuple key(member, roster_.member_at(stream.peer), stream.ordinal);
       if (!offered.emplace(key, &stream).second) return "two streams share an ordinal";
     }
@@ -77,7 +95,7 @@ std::string Executor::connect() {
     for (const Stream& stream : hosts_[member].schedule.incoming) {
       Flow flow{roster_.member_at(stream.peer), member, index++, slots_of(stream),
                 slots_of(stream)};
-      if (flow.sender != member) {
+      if (flow.sender != member && !stream.ranges.empty()) {
         const auto offer = offered.extract({flow.sender, member, stream.ordinal});
         if (offer.empty()) return "a stream has no sender";
         if (offer.mapped()->layout != stream.layout) return "two ends lay a stream out differently";

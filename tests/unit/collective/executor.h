@@ -32,6 +32,9 @@ class Executor {
   // Returns what went wrong, or nothing.
   std::string run(Manner manner = Manner::kBadly);
 
+  // Runs badly for so many steps at most, and then has every host go on under a greater relief.
+  std::string change_plan_after(uint64_t steps, const Relief& greater);
+
   const Bytes& input_of(int rank) const { return inputs_[rank]; }
   const Bytes& output_of(int rank) const { return outputs_[rank]; }
 
@@ -61,7 +64,8 @@ class Executor {
   };
 
   std::string connect();
-  void run_badly();
+  void follow(const Relief& relief, size_t shared_epochs);
+  void run_badly(uint64_t steps = UINT64_MAX);
   void run_smoothly();
   std::vector<Slot> slots_of(const Stream& stream) const;
   void attach(int member);
@@ -72,6 +76,8 @@ class Executor {
 
   const Collective& collective_;
   const Roster& roster_;
+  Settings settings_;
+  Relief relief_;
   int slot_bytes_;
   double factor_ = 1;
   Random random_;

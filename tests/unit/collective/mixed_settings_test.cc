@@ -62,7 +62,9 @@ TEST(MixedSettings, HostsHaveTheSameDigestOfChoicesOnlyIfAllWouldPlanTheSameStre
     const Roster roster = roster_of(trial.hosts, trial.settings);
     const Roster other_roster = roster_of(trial.hosts, other);
     Relief relief;
-    if (seed % 6 == 1 && may_relieve(call, roster, trial.settings)) relief.hosts = {trial.hosts[0]};
+    if (seed % 6 == 1 && may_relieve(call, roster, trial.settings)) {
+      relief = relief_of({trial.hosts[0]}, roster);
+    }
     const Result<Schedule> first = plan(call, roster, trial.hosts[0], trial.settings, relief);
     if (!first) continue;  // Too few hosts for a relief.
 

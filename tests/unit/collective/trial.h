@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/collective/collective.h"
+#include "core/collective/host_rates.h"
 #include "unit/collective/executor.h"
 
 namespace weft {
@@ -22,6 +23,33 @@ inline std::vector<HostId> first_hosts(int count) {
 
 inline Roster roster_of(const std::vector<HostId>& hosts, const Settings& settings) {
   return *Roster::make(hosts, settings.shape);
+}
+
+inline Relief relief_of(const std::vector<HostId>& slow, const Roster& roster, uint8_t rate = 25) {
+  HostRates rates;
+  for (const HostId host : hosts_in_order(roster)) {
+    rates.push_back(std::ranges::count(slow, host) > 0 ? rate : kFullRate);
+  }
+  return Relief::of(rates);
+}
+
+// Slows a rack or some hosts, but not the first, from any slice on, whether or not that is wise.
+inline Relief draw_change(const Relief& relief, const Roster& roster, Random& random) {
+  const auto draw_rate = [&] {
+    return std::array<uint8_t, 5>{25, 50, 67, 75, 88}[random.below(5)];
+  };
+  const size_t slow_rack = random.below(2 * roster.by_leaf().size());
+  const uint8_t of_rack = draw_rate();
+  HostRates rates;
+  for (size_t rack = 0; rack < roster.by_leaf().size(); ++rack) {
+    for (size_t host = 0; host < roster.by_leaf()[rack].size(); ++host) {
+      rates.push_back(rack == slow_rack ? of_rack : random.chance(0.15) ? draw_rate() : kFullRate);
+    }
+  }
+  rates[0] = kFullRate;
+  const size_t epochs = std::clamp<size_t>(relief.epochs.size(), 1, Relief::kMostEpochs - 1);
+  return relief.changed_at(random.chance(0.7) ? epochs - 1 : random.below(epochs),
+                           static_cast<int>(random.below(6)), rates);
 }
 
 inline std::vector<Bytes> random_inputs(const Collective& collective, const Roster& roster,

@@ -23,7 +23,7 @@ class TwoHostSum : public testing::Test {
  protected:
   TwoHostSum() {
     schedule_.incoming.push_back({.peer = 1, .ranges = {incoming_}});
-    receiver_.attach(schedule_);
+    receiver_.attach(schedule_, Relief::kMostEpochs);
   }
 
   Payload sent(int slot) { return sender_.read(Range{.from = kInput}, slot * kSlot, kSlot); }
@@ -55,7 +55,7 @@ TEST_F(TwoHostSum, AcceptsSlotsInAnyOrder) {
 TEST_F(TwoHostSum, AcceptsUnsavedSlotsAgainAfterARestart) {
   carry({0, 2});
   receiver_.save(0, kSlot);
-  receiver_.attach(schedule_);
+  receiver_.attach(schedule_, Relief::kMostEpochs);
   carry({1, 2, 3});
   EXPECT_EQ(flaw_once_saved(), std::nullopt);
 }
@@ -63,7 +63,7 @@ TEST_F(TwoHostSum, AcceptsUnsavedSlotsAgainAfterARestart) {
 TEST_F(TwoHostSum, CatchesASavedSlotWrittenAgainAfterARestart) {
   carry({0});
   receiver_.save(0, kSlot);
-  receiver_.attach(schedule_);
+  receiver_.attach(schedule_, Relief::kMostEpochs);
   carry({0, 1, 2, 3});
   EXPECT_THAT(flaw_once_saved(), Optional(HasSubstr("twice")));
 }
@@ -148,7 +148,7 @@ std::optional<std::string> flaw_after_chain(int hosts, Element element, Algorith
   std::optional<std::string> flaw;
   for (HostId host = 1; host < ranks.size(); ++host) {
     CheckingStorage storage(task, host, kSlot);
-    storage.attach({.incoming = {{.ranges = {incoming}}}});
+    storage.attach({.incoming = {{.ranges = {incoming}}}}, Relief::kMostEpochs);
     storage.write(incoming, 0, kSlot, sum);
     storage.save(0, kSlot);
     sum = storage.read(Range{.from = kOutput}, 0, kSlot);

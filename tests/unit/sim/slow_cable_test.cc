@@ -1,5 +1,6 @@
 #include <set>
 
+#include "core/collective/relief_choice.h"
 #include "unit/sim/simulate.h"
 
 namespace weft::sim {
@@ -29,7 +30,8 @@ double seconds_of(const ScenarioResult& result, int step) {
 // Which hosts each plan of host0 has relieved, and its view of each change of a link.
 struct Plans : Watcher {
   void submitted(HostId host, const Request& request, Instant) override {
-    if (host == 0 && request.relief) reliefs.push_back(request.relief->hosts);
+    if (host != 0 || !request.relief) return;
+    reliefs.push_back(hosts_relieved_by(*request.relief, *Roster::make(request.hosts, {4, 4, 4})));
   }
   void link_changed(NodeId node, const LinkState& state, Instant) override {
     if (node == NodeId::host(0) && state.link.from.is_host()) conditions.push_back(state.condition);

@@ -106,11 +106,12 @@ TEST(Messages, CarryTheTagOfASend) {
 }
 
 TEST(Messages, NameAnyOfAMillionRanks) {
+  const Relief relief = Relief::of({100, 75, 75, 0}).changed_at(0, 300, {50, 75, 60, 100});
   for (const HighRankBits bits : {0x00, 0x01, 0xf0, 0xff}) {
     const Open open =
-        sent_and_read(Open{.relief = {{3}}, .description = "send", .high_rank_bits = bits});
+        sent_and_read(Open{.relief = relief, .description = "send", .high_rank_bits = bits});
     EXPECT_EQ(open.high_rank_bits, bits);
-    EXPECT_EQ(open.relief, Relief{{3}});
+    EXPECT_EQ(open.relief, relief);
     EXPECT_EQ(open.description, "send");
     EXPECT_EQ(sent_and_read(ProgressQuery{.high_rank_bits = bits}).high_rank_bits, bits);
     EXPECT_EQ(sent_and_read(ProgressReport{.high_rank_bits = bits}).high_rank_bits, bits);

@@ -156,20 +156,28 @@ void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Ext
 
 // Ranks that come back under an old group id are refused by the first receivers of those before
 // them. Two plans might have none in common, and each end in success with one of the two inputs. So
-// every plan has a stream to the host's sponsor (see Request), if only of a token.
-void plan_stream_to_sponsor(const Planning& planning) {
+// every plan has a stream to the host's sponsor (see Relief), if only of a token.
+void plan_stream_to_sponsor(const Planning& planning, const Relief& relief) {
   Builder& builder = planning.builder;
   const Team team = Team::in_leaf_order(planning.roster, planning.self);
-  const HostId next = team.host(team.own_position() + 1);
-  const HostId previous = team.host(team.own_position() - 1);
-  if (!builder.sends_to(next)) {
-    Outlet outlet{{next}};
-    builder.add(outlet, Range{.length = kTokenBytes, .from = input_at(0, 0)}, 0);
+  const int own = team.own_position();
+  const HostId sponsor = team.host(relief.sponsor_of(own, team.size()));
+  builder.set_sponsor(sponsor);
+  if (!builder.sends_to(sponsor)) {
+    Outlet outlet{{sponsor}};
+    builder.add(outlet, Range{.length = kTokenBytes, .from = builder.allocate_scratch(kTokenBytes)},
+                0);
   }
-  if (!builder.receives_from(previous)) {
-    Inlet inlet{{previous}};
+  for (int other = own - 1; relief.sponsor_of(team.wrap(other), team.size()) == own; --other) {
+    if (builder.receives_from(team.host(other))) continue;
+    Inlet inlet{{team.host(other)}};
     builder.add(inlet, Range{.length = kTokenBytes, .to = builder.allocate_scratch(kTokenBytes)});
   }
+}
+
+bool usually_takes_two_levels(const Planning& planning) {
+  return planning.chooser.choose(
+      [&](const Costs& costs) { return !choose_rounds(planning, costs); });
 }
 
 void plan_all_reduce(const Planning& planning) {

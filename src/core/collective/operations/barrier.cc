@@ -5,22 +5,65 @@
 #include "core/collective/operations/operations.h"
 
 namespace weft {
+namespace {
+
+// The token's value is not used. Reducing it makes each round wait for all earlier rounds.
+class Token {
+ public:
+  explicit Token(Builder& builder) : flow_(builder, {.landing = LandingLimit(kTokenBytes)}) {
+    flow_.hold(kExtent, builder.allocate_scratch(kTokenBytes));
+  }
+
+  void tell(HostId peer) {
+    Outlet outlet = flow_.builder().outlet_to(peer);
+    flow_.send(outlet, {kExtent});
+  }
+
+  void await(HostId peer) {
+    Inlet inlet = flow_.builder().inlet_from(peer);
+    flow_.receive_and_reduce(inlet, {kExtent}, Outcome::kPartial);
+  }
+
+  void disseminate(const Team& team) {
+    for (int distance = 1; distance < team.size(); distance *= 2) {
+      tell(team.host(team.own_position() + distance));
+      await(team.host(team.own_position() - distance));
+    }
+  }
+
+ private:
+  static constexpr Extent kExtent{0, kTokenBytes};
+  Dataflow flow_;
+};
+
+}  // namespace
 
 void plan_barrier(const Planning& planning) {
-  Builder& builder = planning.builder;
-  const Team team = Team::in_leaf_order(planning.roster, planning.self);
+  Token(planning.builder).disseminate(Team::in_leaf_order(planning.roster, planning.self));
+}
 
-  // The token's value is not used. Reducing it makes each round wait for all earlier rounds.
-  const Extent token{0, kTokenBytes};
-  Dataflow flow(builder, {.landing = LandingLimit(kTokenBytes)});
-  flow.hold(token, builder.allocate_scratch(kTokenBytes));
-
-  for (int distance = 1; distance < team.size(); distance *= 2) {
-    Outlet outlet = builder.outlet_to(team.host(team.own_position() + distance));
-    Inlet inlet = builder.inlet_from(team.host(team.own_position() - distance));
-    flow.send(outlet, {token});
-    flow.receive_and_reduce(inlet, {token}, Outcome::kPartial);
+// Each relieved host meets only one sound host, which answers for it among the others.
+void plan_relieved_barrier(const Planning& planning, const Relief& relief) {
+  const Team all = Team::in_leaf_order(planning.roster, planning.self);
+  const HostRates rates = relief.rates(all.size());
+  std::vector<int> sound;
+  std::vector<int> guests;
+  for (int position = 0; position < all.size(); ++position) {
+    (rates[position] == kFullRate ? sound : guests).push_back(all.member(position));
   }
+  const std::vector<HostId>& hosts = planning.roster.hosts();
+  Token token(planning.builder);
+  std::vector<HostId> own_guests;
+  for (size_t guest = 0; guest < guests.size(); ++guest) {
+    const HostId proxy = hosts[sound[guest % sound.size()]];
+    if (proxy == planning.self) own_guests.push_back(hosts[guests[guest]]);
+    if (hosts[guests[guest]] != planning.self) continue;
+    token.tell(proxy);
+    return token.await(proxy);
+  }
+  for (const HostId guest : own_guests) token.await(guest);
+  token.disseminate({planning.roster, std::move(sound), planning.self});
+  for (const HostId guest : own_guests) token.tell(guest);
 }
 
 }  // namespace weft

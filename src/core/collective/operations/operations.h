@@ -36,14 +36,16 @@ inline unsigned input_widening(const Planning& planning) {
 void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Extent extent);
 
 void plan_all_reduce(const Planning& planning);
-void plan_two_levels(const Planning& planning, const Relief& relief);  // Needs two owners.
-void plan_stream_to_sponsor(const Planning& planning);
+bool usually_takes_two_levels(const Planning& planning);  // For `auto`.
+void plan_two_levels(const Planning& planning, const Relief& relief);
+void plan_stream_to_sponsor(const Planning& planning, const Relief& relief);
 void plan_reduce_scatter(const Planning& planning);
 void plan_reduce(const Planning& planning);
 void plan_all_gather(const Planning& planning);
 void plan_broadcast(const Planning& planning);
 void plan_all_to_all(const Planning& planning);
 void plan_barrier(const Planning& planning);
+void plan_relieved_barrier(const Planning& planning, const Relief& relief);
 void plan_send(const Planning& planning);
 void plan_permutation(const Planning& planning);
 void plan_gather(const Planning& planning);

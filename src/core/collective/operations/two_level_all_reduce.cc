@@ -10,6 +10,9 @@
 // So an element is rounded once for a host's ranks, once in a row and once in a column, however
 // many hosts there are. An owner carries under two tensors each way, and its part of the guests'. A
 // guest carries one, and a row that is a rack puts under two on its uplinks.
+//
+// Each epoch of a relief has its own grid, streams and scratch. Nothing that is planned for a slice
+// may depend on later ones, so that an epoch which is cut short can keep its progress.
 
 #include <algorithm>
 #include <map>
@@ -19,6 +22,7 @@
 #include "core/collective/collector.h"
 #include "core/collective/grid.h"
 #include "core/collective/operations/operations.h"
+#include "core/collective/split.h"
 
 namespace weft {
 namespace {
@@ -29,35 +33,7 @@ constexpr int kSlicesAhead = 3;
 // A host may be this far ahead of the slowest in its row or column.
 constexpr uint64_t kSlicesInScratch = 4;
 
-// Cuts an extent into nearly equal parts of whole slots. Which parts get the odd slots depends on
-// the `phase`, a fraction of 2^32, so that they even out over the slices.
-class Split {
- public:
-  Split(Extent whole, int parts, uint32_t phase, int slot_bytes)
-      : whole_(whole),
-        parts_(parts),
-        slot_bytes_(slot_bytes),
-        slots_(divide_up(whole.length, slot_bytes)),
-        bias_(phase * parts_ >> 32) {}
-
-  Extent part(int index) const { return {start_of(index), start_of(index + 1) - start_of(index)}; }
-
-  int part_at(uint64_t offset) const {
-    const uint64_t slot = (offset - whole_.offset) / slot_bytes_;
-    return static_cast<int>(((slot + 1) * parts_ - bias_ - 1) / slots_);
-  }
-
- private:
-  uint64_t start_of(int index) const {
-    return whole_.offset + std::min(whole_.length, (slots_ * index + bias_) / parts_ * slot_bytes_);
-  }
-
-  Extent whole_;
-  uint64_t parts_;
-  uint64_t slot_bytes_;
-  uint64_t slots_;
-  uint64_t bias_;
-};
+constexpr uint32_t kGoldenRatio = 0x9e3779b9;
 
 struct Slice {
   Extent extent;
@@ -67,19 +43,12 @@ struct Slice {
 };
 
 // Lanes take whole slices in turn, so that each can reuse scratch of its own.
-std::vector<Slice> cut_into_slices(const Planning& planning, const Grid& grid) {
-  constexpr uint32_t kGoldenRatio = 0x9e3779b9;
-  Builder& builder = planning.builder;
-  const int lanes = builder.lanes();
-  const uint64_t length =
-      round_up(divide_up(planning.bytes, round_up(grid.slices, lanes)), builder.slot_bytes());
-  builder.set_stripe_bytes(length);
+std::vector<Slice> cut_into_slices(Builder& builder, const EpochPlan& epoch) {
   std::vector<Slice> slices;
-  for (uint64_t start = 0; start < planning.bytes; start += length) {
-    const auto number = static_cast<int>(slices.size());
-    slices.push_back({{start, std::min(length, planning.bytes - start)},
-                      number % lanes,
-                      number / lanes,
+  for (uint64_t start = epoch.start; start < epoch.end; start += epoch.grid.slice_bytes) {
+    const Extent extent{start, std::min(epoch.grid.slice_bytes, epoch.end - start)};
+    const auto number = static_cast<int>(builder.stripes().ends.size());
+    slices.push_back({extent, builder.add_stripe_until(extent.end()), number / builder.lanes(),
                       number * kGoldenRatio});
   }
   return slices;
@@ -87,18 +56,19 @@ std::vector<Slice> cut_into_slices(const Planning& planning, const Grid& grid) {
 
 class TwoLevels {
  public:
-  TwoLevels(const Planning& planning, std::vector<Row> rows)
+  TwoLevels(const Planning& planning, const std::vector<Row>& rows)
       : planning_(planning),
         roster_(planning.roster),
         builder_(planning.builder),
-        rows_(std::move(rows)),
+        rows_(rows),
         widening_(widening_for_rows(planning.collective)),
         own_partials_(builder_.local_work()),
         own_results_(builder_.local_work()) {
     const int self = roster_.member_at(planning.self);
+    std::vector<int> shares_of_columns;
     for (const Row& row : rows_) {
-      widths_.insert(row.owners);
-      if (row.takes_pieces) takers_.push_back(static_cast<int>(ranks_in_row_.size()));
+      blocks_in_row_.push_back(&*kinds_of_row_.insert(marks_of(row.shares)).first);
+      shares_of_columns.push_back(row.share_of_columns);
       int& ranks = ranks_in_row_.emplace_back();
       for (const int& member : row.members) {
         ranks += ranks_of(member);
@@ -107,16 +77,17 @@ class TwoLevels {
         own_position_ = static_cast<int>(&member - row.members.data());
       }
     }
+    pieces_ = marks_of(shares_of_columns);
     for (const int member : row().members) row_peers_.push_back(&peer(member));
   }
 
   void plan(const std::vector<Slice>& slices) {
     if (!is_guest()) make_collectors(slices);
     for (const Slice& slice : slices) {
-      const Split blocks = blocks_of(slice, row().owners);
+      const Split blocks = blocks_of(slice, own_row_);
       builder_.set_turn(1 + 2 * slice.number_in_lane);
-      for (int shift = 1; shift <= row().owners; ++shift) {
-        const int owner = (own_position_ + shift) % row().owners;
+      for (int shift = 1; shift <= row().owners(); ++shift) {
+        const int owner = (own_position_ + shift) % row().owners();
         const Extent block = blocks.part(owner);
         if (owner != own_position_) {
           hand_over(*row_peers_[owner], block, input_at(block.offset), {},
@@ -138,12 +109,12 @@ class TwoLevels {
   };
 
   const Row& row() const { return rows_[own_row_]; }
-  bool is_guest() const { return own_position_ >= row().owners; }
+  bool is_guest() const { return own_position_ >= row().owners(); }
   int row_count() const { return static_cast<int>(rows_.size()); }
   int ranks_of(int member) const { return static_cast<int>(roster_.ranks_of(member).size()); }
 
-  Split blocks_of(const Slice& slice, int owners) const {
-    return {slice.extent, owners, slice.phase, builder_.slot_bytes()};
+  Split blocks_of(const Slice& slice, int row) const {
+    return {slice.extent, *blocks_in_row_[row], slice.phase, builder_.slot_bytes()};
   }
 
   Peer& peer(int member) {
@@ -156,17 +127,20 @@ class TwoLevels {
   }
 
   Peer& owner_in(int row, const Slice& slice, uint64_t offset) {
-    return peer(rows_[row].members[blocks_of(slice, rows_[row].owners).part_at(offset)]);
+    return peer(rows_[row].members[blocks_of(slice, row).part_at(offset)]);
   }
 
   void make_collectors(const std::vector<Slice>& slices) {
-    const uint64_t scratch = std::min<uint64_t>(kSlicesInScratch * slices.front().extent.length,
-                                                divide_up(planning_.bytes, builder_.lanes()));
+    const Extent first = slices.front().extent;
+    const uint64_t scratch =
+        std::min<uint64_t>(kSlicesInScratch * first.length,
+                           divide_up(planning_.bytes - first.offset, builder_.lanes()));
     const uint64_t row_ring = scratch / (row().members.size() - 1);
     // A piece is at least a slot, which may be far more than an even share of the block.
-    const uint64_t column_ring =
-        std::min<uint64_t>(scratch / rows_.size(), scratch / rows_.size() / row().owners +
-                                                       kSlicesInScratch * builder_.slot_bytes());
+    const uint64_t own_pieces = scratch * row().share_of_columns / pieces_.back() *
+                                row().shares[own_position_] / blocks_in_row_[own_row_]->back();
+    const uint64_t column_ring = std::min<uint64_t>(
+        scratch / rows_.size(), own_pieces + kSlicesInScratch * builder_.slot_bytes());
     for (int lane = 0; lane < builder_.lanes(); ++lane) {
       of_row_.emplace_back(builder_, planning_.bytes, row_ring, input_widening(planning_));
       of_column_.emplace_back(builder_, planning_.bytes, column_ring, widening_);
@@ -223,16 +197,10 @@ class TwoLevels {
     Gate whole;
     for (uint64_t at = block.offset; at < block.end();) {
       const Extent stretch = stretch_at(slice, at);
-      // Columns differ in phase, or the few pieces of a short block would all go to the same rows.
-      const auto skew =
-          static_cast<uint32_t>(0x1p32 * static_cast<double>(at - slice.extent.offset) /
-                                static_cast<double>(slice.extent.length));
-      const Split pieces(stretch, static_cast<int>(takers_.size()), slice.phase + skew,
-                         builder_.slot_bytes());
+      const Split pieces(stretch, pieces_, slice.phase + skew_at(slice, at), builder_.slot_bytes());
       while (at < stretch.end()) {
-        const int taker = pieces.part_at(at);
-        const int row = takers_[taker];
-        const Extent piece = pieces.part(taker);
+        const int row = pieces.part_at(at);
+        const Extent piece = pieces.part(row);
         const Term partial = of_row + (at - block.offset);
         const Gate result = row == own_row_ ? reduce_own_piece(slice, piece, partial)
                                             : hand_over(owner_in(row, slice, at), piece,
@@ -246,11 +214,22 @@ class TwoLevels {
     return whole;
   }
 
-  // Rows of different widths cut a slice differently. This is as far as all keep their owners.
+  // Columns differ in phase, or the few pieces of a short block would all go to the same rows. So
+  // do the stretches of one block.
+  uint32_t skew_at(const Slice& slice, uint64_t offset) const {
+    const Split blocks = blocks_of(slice, 0);
+    const uint64_t block = blocks.part(blocks.part_at(offset)).offset;
+    const double of_column = 0x1p32 * static_cast<double>(block - slice.extent.offset) /
+                             static_cast<double>(slice.extent.length);
+    return static_cast<uint32_t>(of_column) +
+           static_cast<uint32_t>((offset - block) / builder_.slot_bytes()) * kGoldenRatio;
+  }
+
+  // Rows with different shares cut a slice differently. This is as far as all keep their owners.
   Extent stretch_at(const Slice& slice, uint64_t offset) const {
     uint64_t end = slice.extent.end();
-    for (const int width : widths_) {
-      const Split blocks = blocks_of(slice, width);
+    for (const Marks& marks : kinds_of_row_) {
+      const Split blocks(slice.extent, marks, slice.phase, builder_.slot_bytes());
       end = std::min(end, blocks.part(blocks.part_at(offset)).end());
     }
     return {offset, end - offset};
@@ -273,13 +252,14 @@ class TwoLevels {
   const Planning& planning_;
   const Roster& roster_;
   Builder& builder_;
-  std::vector<Row> rows_;
+  const std::vector<Row>& rows_;
   unsigned widening_;  // Of a row's partial.
   Inlet own_partials_;
   Inlet own_results_;
-  std::set<int> widths_;
+  std::set<Marks> kinds_of_row_;
+  std::vector<const Marks*> blocks_in_row_;
   std::vector<int> ranks_in_row_;
-  std::vector<int> takers_;  // The rows that take pieces.
+  Marks pieces_;  // By row.
   int own_row_ = 0;
   int own_position_ = 0;
   std::map<int, Peer> peers_;      // By member.
@@ -291,13 +271,14 @@ class TwoLevels {
 }  // namespace
 
 void plan_two_levels(const Planning& planning, const Relief& relief) {
-  const Grid grid = planning.chooser.choose([&](const Costs& costs) {
-    return Grid::best(planning.roster, relief.hosts, planning.bytes, costs,
-                      widening_for_rows(planning.collective))
-        .value();
-  });
-  TwoLevels levels(planning, seat(planning.roster, relief.hosts, grid));
-  levels.plan(cut_into_slices(planning, grid));
+  const Load load{planning.bytes, widening_for_rows(planning.collective), planning.builder.lanes()};
+  const std::vector<EpochPlan> epochs = planning.chooser.choose(
+      [&](const Costs& costs) { return plan_epochs(planning.roster, relief, load, costs); });
+  for (const EpochPlan& epoch : epochs) {
+    if (epoch.start == epoch.end) continue;
+    planning.builder.advance_to_epoch(&epoch - epochs.data());
+    TwoLevels(planning, epoch.grid.rows).plan(cut_into_slices(planning.builder, epoch));
+  }
   planning.builder.expect_incast();
 }
 

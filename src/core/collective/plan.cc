@@ -1,0 +1,181 @@
+// plan(): what all collectives' plans share, around the one in operations/.
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "core/base/invalid.h"
+#include "core/collective/counts.h"
+#include "core/collective/operations/operations.h"
+#include "core/collective/relief_choice.h"
+
+namespace weft {
+namespace {
+
+// In the order of CollectiveKind.
+constexpr std::array kPlanners = {
+    plan_all_reduce, plan_reduce_scatter, plan_all_gather,     plan_broadcast,     plan_all_to_all,
+    plan_barrier,    plan_send,           plan_permutation,    plan_gather,        plan_roll_call,
+    plan_reduce,     plan_by_pair_counts, plan_by_pair_counts, plan_by_pair_counts};
+
+// A relief comes from a peer, or from memory that an application can write.
+bool can_follow(const Relief& relief, const Roster& roster) {
+  return relief.is_well_formed(roster.members()) &&
+         std::ranges::count(relief.rates(roster.members()), kFullRate) > 0;
+}
+
+// Of Collective::count, or of the average part if they differ.
+uint64_t mean_bytes(const Collective& collective) {
+  const std::vector<uint64_t>& counts = collective.counts;
+  const uint64_t count =
+      counts.empty() ? collective.count : divide_up(sum_of(counts), counts.size());
+  return count * size_of(collective.element);
+}
+
+// Each lane gets an equal part of every block, so that all are busy in every round. A small
+// operation stays on one lane, since waking the others would cost more than they save.
+Stripes stripes_for(const Collective& collective, const Roster& roster, const Settings& settings) {
+  // A Gate can name twice this many streams, and some plans have one from each host.
+  constexpr int kMostPeersInAllLanes = 1 << 15;
+  const CollectiveKind kind = collective.kind;
+  if (kind == CollectiveKind::kBarrier || kind == CollectiveKind::kRollCall ||
+      roster.members() * settings.lanes > kMostPeersInAllLanes) {
+    return {};
+  }
+  const uint64_t bytes = mean_bytes(collective);
+  const bool has_part_for_each =
+      kind == CollectiveKind::kAllGather || kind == CollectiveKind::kReduceScatter;
+  const uint64_t whole = has_part_for_each ? bytes * roster.ranks() : bytes;
+  const uint64_t least = static_cast<uint64_t>(settings.tuning.least_slice) * settings.slot_bytes();
+  if (has_pair_counts(kind)) return {settings.lanes, least};
+  if (whole < settings.lanes * least) return {};
+  const bool is_shared_out = kind == CollectiveKind::kAllReduce || kind == CollectiveKind::kReduce;
+  const uint64_t block = is_shared_out ? bytes / roster.members() : bytes;
+  return {settings.lanes, std::max(least, round_up(block / settings.lanes, settings.slot_bytes()))};
+}
+
+// A larger tensor keeps its links busy, and then takes the same time whatever the round trip.
+bool goes_by_measured_round_trip(const Collective& collective, const Roster& roster) {
+  constexpr uint64_t kMostBytes = 1 << 20;
+  return roster.round_trip() > 0s && collective.kind == CollectiveKind::kAllReduce &&
+         collective.algorithm == Algorithm::kAuto &&
+         collective.count * size_of(collective.element) <= kMostBytes;
+}
+
+// Whether some host's part needs nothing of some other host.
+bool may_finish_alone(const Collective& collective, const Roster& roster) {
+  using enum CollectiveKind;
+  const CollectiveKind kind = collective.kind;
+  return roster.members() > 2 && (kind == kBroadcast || kind == kPermutation || kind == kGather);
+}
+
+// Whether hosts that disagree about the call could all wait in silence, each believing that it has
+// nothing to send. A barrier's streams then make them compare.
+bool may_disagree_silently(const Collective& collective) {
+  using enum CollectiveKind;
+  const CollectiveKind kind = collective.kind;
+  return kind == kReduce || kind == kUnevenGather || kind == kUnevenScatter ||
+         std::ranges::count(collective.counts, 0) > 0;
+}
+
+Costs costs_for(const Collective& collective, const Roster& roster, const Settings& settings,
+                const Relief& relief) {
+  Costs costs = Costs::of(settings);
+  // A relief is chosen by the settings, and its grid must be the one that it was chosen for.
+  if (relief.empty() && goes_by_measured_round_trip(collective, roster)) {
+    costs.latency_bytes = costs.quiet.latency =
+        static_cast<uint64_t>(settings.link_rate.bytes_in(roster.round_trip() / 2));
+  }
+  return costs;
+}
+
+// The one place where planning reads the settings. They leave it as Costs, or have been noted.
+struct Groundwork {
+  Groundwork(const Collective& collective, const Roster& roster, const Settings& settings,
+             const Relief& relief)
+      : chooser(costs_for(collective, roster, settings, relief)),
+        slot_bytes(noted(settings.slot_bytes())),
+        stripes(noted(stripes_for(collective, roster, settings))),
+        goes_by_rates(noted(may_share_by_rates(collective, roster, settings))),
+        has_other_plans(may_relieve(collective, roster, settings)) {
+    chooser.note(roster.hash_of_leaves());
+  }
+
+  template <typename Choice>
+  Choice noted(Choice choice) {
+    chooser.note(choice);
+    return choice;
+  }
+
+  Chooser chooser;
+  int slot_bytes;
+  Stripes stripes;
+  bool goes_by_rates;
+  bool has_other_plans;
+};
+
+void plan_with_relief(const Planning& planning, const Relief& relief, bool goes_by_rates) {
+  if (planning.bytes == 0 || planning.collective.kind == CollectiveKind::kBarrier) {
+    return plan_relieved_barrier(planning, relief);
+  }
+  // Otherwise the first epoch's streams count as the second's, and take over none of its progress.
+  const bool begins_as_usual_plan =
+      goes_by_rates && usually_takes_two_levels(planning) &&
+      !goes_by_measured_round_trip(planning.collective, planning.roster);
+  planning.builder.advance_to_epoch(begins_as_usual_plan ? 0 : 1);
+  plan_two_levels(planning, relief);
+}
+
+Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, const Roster& roster,
+                         HostId self, const Relief& relief, Finish finish) {
+  Builder builder(self, groundwork.slot_bytes, groundwork.stripes);
+  const Planning planning{.collective = collective,
+                          .roster = roster,
+                          .self = self,
+                          .builder = builder,
+                          .bytes = mean_bytes(collective),
+                          .chooser = groundwork.chooser};
+  if (!relief.empty()) {
+    if (!groundwork.has_other_plans || !can_follow(relief, roster)) {
+      return invalid("\"{}\" has no such plan; run one build of Weft on every host",
+                     describe(collective, roster));
+    }
+    plan_with_relief(planning, relief, groundwork.goes_by_rates);
+  } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend &&
+             !has_pair_counts(collective.kind)) {
+    // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
+    // operation is noticed.
+    plan_barrier(planning);
+  } else {
+    kPlanners.at(static_cast<size_t>(collective.kind))(planning);
+    if (may_disagree_silently(collective) ||
+        (finish == Finish::kOnceAllHaveStarted && may_finish_alone(collective, roster))) {
+      plan_barrier(planning);
+    }
+  }
+  if (groundwork.goes_by_rates || !relief.empty()) plan_stream_to_sponsor(planning, relief);
+  Result<Schedule> schedule = std::move(builder).finish();
+  if (schedule) schedule->choices = groundwork.chooser.digest();
+  return schedule;
+}
+
+}  // namespace
+
+Load load_of(const Collective& collective, const Roster& roster, const Settings& settings) {
+  return {collective.count * size_of(collective.element), widening_for_rows(collective),
+          stripes_for(collective, roster, settings).lanes};
+}
+
+Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
+                      const Settings& settings, const Relief& relief, Finish finish) {
+  if (Status status = validate(collective, roster); !status) return status.error();
+  if (roster.member_at(self) == Roster::kNoMember) {
+    return invalid("host{} has no rank in this group; connect to the daemon of the rank's own host",
+                   self);
+  }
+  if (Status status = check_pairs_within(self, collective, roster); !status) return status.error();
+
+  return plan_on({collective, roster, settings, relief}, collective, roster, self, relief, finish);
+}
+
+}  // namespace weft

@@ -1,0 +1,124 @@
+// How an operation changes its plan (relief.h), when a peer's open or the state of a cable calls
+// for another.
+
+#include <algorithm>
+
+#include "core/transport/transport.h"
+
+namespace weft {
+namespace {
+
+// Faults come together, as when a leaf dies, and one change of plan should serve for all.
+constexpr int kRoundTripsToGatherNews = 2;
+
+bool is_sponsor(HostId host, HostId of, const Relief& relief, std::vector<HostId> hosts) {
+  std::ranges::sort(hosts);
+  const auto position = static_cast<int>(std::ranges::lower_bound(hosts, of) - hosts.begin());
+  return hosts[relief.sponsor_of(position, static_cast<int>(hosts.size()))] == host;
+}
+
+uint64_t first_result_missing(const Schedule& schedule, std::span<const uint64_t> saved) {
+  uint64_t first = UINT64_MAX;
+  for (size_t index = 0; index < saved.size(); ++index) {
+    const std::vector<Range>& ranges = schedule.incoming[index].ranges;
+    const auto next = std::ranges::partition_point(
+        ranges, [&](const Range& range) { return range.start + range.length <= saved[index]; });
+    if (next != ranges.end() && next->to.buffer == Buffer::kOutput) {
+      first = std::min<uint64_t>(first, next->to.offset);
+    }
+  }
+  return first;
+}
+
+}  // namespace
+
+// Only saved bytes are passed on, so this holds across restarts too.
+std::optional<uint64_t> Operation::first_byte_held_back() const {
+  std::optional<uint64_t> first;
+  const auto note = [&](uint64_t offset) { first = std::min(offset, first.value_or(offset)); };
+  for (const Receiver& receiver : receivers_) {
+    if (receiver.is_finished()) continue;
+    const Stream& stream = request_.schedule.incoming[receiver.index()];
+    const uint64_t saved = saved_[receiver.index()];
+    if (!stream.terms.empty()) {
+      note(UINT64_MAX);  // A column's reduction tells nothing of how far the rows have come.
+      const auto range = std::ranges::upper_bound(stream.ranges, saved, {}, &Range::start) - 1;
+      for (const Term& term : stream.terms[range - stream.ranges.begin()]) {
+        if (term.place.buffer != Buffer::kInput) continue;
+        note(term.place.offset + range->in_tensor(saved - range->start));
+      }
+    }
+    // Other local work may read input that is sent away too.
+    const auto is_held_back = [&](const Range& range) {
+      return range.with.buffer == Buffer::kInput && saved <= range.start;
+    };
+    if (stream.peer != context_.self && std::ranges::any_of(stream.ranges, is_held_back)) note(0);
+  }
+  return first;
+}
+
+std::optional<Relief> Operation::find_better_plan() const {
+  if (!request_.relief || request_.is_on_side_lane) return std::nullopt;
+  const std::optional<uint64_t> held_back = first_byte_held_back();
+  if (!held_back) return std::nullopt;
+  Relief relief = request_.advise_relief(
+      *request_.relief, {*held_back, first_result_missing(request_.schedule, saved_)});
+  return relief > *request_.relief ? std::optional(std::move(relief)) : std::nullopt;
+}
+
+// The greater plan wins. A sender of the lesser is put off, until this host's own opens, or those
+// of hosts that follow it, bring it round. So is one that its sponsor may yet refuse.
+void Transport::settle_dispute(const Request& request, const Open& open, const Packet& packet,
+                               Instant now) {
+  const HostId sender = packet.source.index();
+  // The first lane settles it for all, and the open is answered then.
+  if (open.relief > *request.relief) early_opens_.keep(request.id, open.ordinal, packet);
+  if (request.is_on_side_lane || open.relief < *request.relief ||
+      std::ranges::count(request.hosts, sender) == 0 ||
+      (!open.is_sponsored && !is_sponsor(context_.self, sender, open.relief, request.hosts))) {
+    return answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
+  }
+  if (!request.participants->recognize(sender, open.incarnation)) {
+    return abort(request.id.group, request.hosts, rejoined_with_old_id(sender), now);
+  }
+  supersede(*operations_.at(request.id), open.relief);
+}
+
+void Transport::note_news_of_host_cables(Instant now) {
+  const auto has_other_plans = [](const auto& each) {
+    return each.second->request().relief.has_value();
+  };
+  if (std::ranges::none_of(operations_, has_other_plans)) return;
+  review_plans_at_ =
+      std::min(review_plans_at_, now + kRoundTripsToGatherNews * context_.timing.round_trip);
+  deadline_ = std::min(deadline_, review_plans_at_);
+}
+
+void Transport::review_plans(Instant now) {
+  if (now < review_plans_at_) return;
+  review_plans_at_ = kNever;
+  for (auto next = operations_.begin(); next != operations_.end();) {
+    Operation& operation = *next++->second;
+    if (const auto better = operation.find_better_plan()) supersede(operation, *better);
+  }
+}
+
+void Transport::supersede(Operation& operation, const Relief& greater) {
+  const OperationId id = operation.request().id;
+  const LanePass pass = begin_pass();
+  superseded_.insert_or_assign(id, operation.progress());
+  for_each_side_slice(operation, Instant::min(), [&](Transport& lane, Operation& slice, Instant) {
+    lane.superseded_.insert_or_assign(id, slice.progress());
+  });
+  completions_.push({id, Error{ErrorCode::kAborted, "its plan has been superseded"}, greater});
+  remove(operation);
+}
+
+void Transport::drop_superseded(GroupId group) {
+  const auto is_of_group = [group](const auto& each) { return each.first.group == group; };
+  if (std::erase_if(superseded_, is_of_group) == 0 || context_.side_lanes == nullptr) return;
+  context_.side_lanes->for_each(
+      Instant::min(), [group](int, Transport& lane, Instant) { lane.drop_superseded(group); });
+}
+
+}  // namespace weft
