@@ -11,3 +11,4 @@ foreach(source IN LISTS sources)
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE weft_${layer} weft_network benchmark::benchmark_main)
 endforeach()
+target_link_libraries(node_bench PRIVATE weft_sim)  # For its disk in memory.
