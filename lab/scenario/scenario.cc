@@ -8,6 +8,7 @@
 #include "config/fabric_table.h"
 #include "config/table_reader.h"
 #include "config/units.h"
+#include "core/settings/driver_state.h"
 #include "core/topology/names.h"
 
 namespace weft {
@@ -47,6 +48,12 @@ void read_fabric(TableReader& table, Scenario& scenario) {
   table.parsed("down_notice", delays.down_notice, parse_duration);
   table.parsed("control_delay", delays.control_delay, parse_duration);
   settings.hop_delay = delays.link_delay;
+
+  SimulatedDriver& driver = delays.driver;
+  table.integer("burst_length", driver.burst_length, 1, kLongestBurst);
+  table.integer("run_length", driver.run_length, 1, driver.burst_length);
+  table.parsed("receive_cost", driver.receive_cost, parse_duration);
+  table.integer("receive_ring", driver.receive_ring, 64, 1 << 16);
 }
 
 void read_groups(TableReader& table, Job& job) {

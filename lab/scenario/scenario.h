@@ -47,6 +47,16 @@ struct Job {
   int hosts_per_group() const { return static_cast<int>(hosts.size()) / groups; }
 };
 
+// How a simulated host's processor and adapter treat packets. By default one at a time, at no cost.
+struct SimulatedDriver {
+  int burst_length = 1;  // See DriverState.
+  int run_length = 1;
+  Duration receive_cost{};  // Of a full packet.
+  int receive_ring = 2048;  // How many can wait meanwhile.
+
+  bool is_slow(const Settings& settings) const { return receive_cost > settings.packet_time(); }
+};
+
 // The delays that only a simulated fabric can be given.
 struct SimulatedDelays {
   Duration link_delay = 1us;
@@ -60,6 +70,8 @@ struct SimulatedDelays {
   Duration link_delay_spread{};  // link_delay_max less link_delay.
   Duration host_jitter{};
   Duration switch_jitter{};
+
+  SimulatedDriver driver;
 
   Duration link_delay_max() const { return link_delay + link_delay_spread; }
 };

@@ -51,18 +51,24 @@ void SimulatedHost::handle(Arrival& arrival) {
   }
 }
 
+Instant SimulatedHost::next_send() const {
+  return std::max(links_.port(kFirstPlane).free_at(), ring_.next_send());
+}
+
 Instant SimulatedHost::next_work() const {
-  return may_have_packet_ ? std::min(deadline_, links_.port(kFirstPlane).free_at()) : deadline_;
+  return may_have_packet_ ? std::min(deadline_, next_send()) : deadline_;
 }
 
 void SimulatedHost::work() {
+  if (ring_.next_poll() <= now_) poll_ring();
   if (deadline_ <= now_) expire(*host_);
   may_have_packet_ = true;
-  if (links_.port(kFirstPlane).free_at() <= now_) {
+  if (next_send() <= now_) {
     Burst burst;
     const Instant now = own_now();
     may_have_packet_ = host_->transmit(kFirstPlane, now, now, burst);
     if (may_have_packet_) {
+      if (ring_.is_used() && burst.first().kind != PacketKind::kData) ring_.note_control_sent(now_);
       burst.give_each_packet([&](Packet&& packet) {
         send(kFirstPlane, std::move(packet), std::max(now_, links_.port(kFirstPlane).free_at()));
       });
@@ -84,13 +90,30 @@ void SimulatedHost::work() {
     applications_.complete(*completion, now_);
   }
   send_control_from(*host_);
-  deadline_ = deadline_of(*host_);
+  deadline_ = std::min(deadline_of(*host_), ring_.next_poll());
+}
+
+void SimulatedHost::poll_ring() {
+  tell_driver_state();
+  ring_.poll(now_, [this](Port port, std::span<const weft::Arrival> batch) {
+    host_->receive(port, batch, own_now());
+  });
+}
+
+void SimulatedHost::tell_driver_state() {
+  const SimulatedDriver& driver = context_.delays.driver;
+  host_->set_driver_state({.burst_length = driver.burst_length,
+                           .run_length = driver.run_length,
+                           .receive_capacity = ring_.is_used() ? driver.receive_ring : 0,
+                           .has_overflowed = ring_.take_overflow()},
+                          own_now());
 }
 
 void SimulatedHost::receive(Arrival& arrival) {
   if (!accept(arrival.packet)) return;
   const weft::Arrival& accepted = arrival;
   const Instant now = arrival.time = own_now();  // Its adapter has no clock of its own.
+  if (ring_.is_used()) return ring_.push(std::move(arrival), now_);
   host_->receive(arrival.ingress, {&accepted, 1}, now);
 }
 
@@ -131,6 +154,7 @@ void SimulatedHost::create_machine(uint64_t seed) {
   host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now(),
                                  calendar);
   host_->keep_successes_in(SuccessLog(successes_, self_.index()));
+  tell_driver_state();
 }
 
 void SimulatedHost::destroy_machine(const Fault& fault) {
@@ -140,6 +164,7 @@ void SimulatedHost::destroy_machine(const Fault& fault) {
     earlier_counters_.dropped_packets += host_->counters().dropped_packets;
   }
   host_.reset();
+  ring_.clear();
   applications_.daemon_died();
   if (!fault.application) return;
   applications_.lose_memory(now_);

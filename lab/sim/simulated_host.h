@@ -7,6 +7,7 @@
 #include "lab/sim/applications.h"
 #include "lab/sim/jitter_queue.h"
 #include "lab/sim/memory_disk.h"
+#include "lab/sim/receive_ring.h"
 #include "lab/sim/simulated_node.h"
 
 namespace weft::sim {
@@ -50,11 +51,15 @@ class SimulatedHost final : public SimulatedNode {
   void runs_again() override;
 
   void handle(Arrival& arrival);
+  Instant next_send() const;
   Instant next_work() const;
   void work();
+  void poll_ring();
+  void tell_driver_state();
   void wait_for_daemon();
 
   JitterQueue unhandled_;
+  ReceiveRing ring_{context_.delays.driver, context_.settings.slot_bytes()};
   MemoryDisk disk_;
   MemoryDisk::Snapshot old_disk_;
   uint64_t disks_replaced_ = 0;

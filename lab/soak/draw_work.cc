@@ -117,11 +117,11 @@ Collective draw_collective(const Plan& plan, Random& random, const Roster& roste
   return WorkDrawer(plan, random).draw_collective(roster, packets);
 }
 
-void draw_work(Plan& plan, Random& random) {
+void draw_work(Plan& plan, Random& random, int scale) {
   WorkDrawer drawer(plan, random);
   const int hosts = plan.shape().hosts();
   const int load = Random(mix(plan.scenario.seed, 4)).chance(0.05) ? 10 : 1;
-  const int packets = load * one_of(random, {30, 100, 100, 300});
+  const int packets = scale * load * one_of(random, {30, 100, 100, 300});
   for (int groups = between(random, 1, 3); groups > 0; --groups) {
     const int members = random.chance(0.3) ? 2 : between(random, 1, hosts);
     plan.fault_phase.push_back(drawer.collectives(members, between(random, 1, 4), packets));

@@ -84,12 +84,15 @@ const Session& Plan::session_of(GroupId group) const {
 }
 
 Plan draw_plan(uint64_t seed, int lanes) {
-  Plan plan = draw_well_behaved_plan(seed, lanes);
+  return with_troubles(draw_well_behaved_plan(seed, lanes));
+}
+
+Plan with_troubles(Plan plan) {
   draw_group_behaviour(plan);
   draw_shared_names(plan);
   draw_rough_world(plan);
   // Wall clocks that agree, that NTP keeps, or that nobody has set.
-  Random random(mix(seed, sim::kDateStream));
+  Random random(mix(plan.scenario.seed, sim::kDateStream));
   plan.wall_clock_error = one_of<Duration>(random, {0s, 0s, 1ms, 24h});
   draw_recablings(plan);
   add_roll_calls(plan);
@@ -137,7 +140,7 @@ Plan draw_well_behaved_plan(uint64_t seed, int lanes) {
   return plan;
 }
 
-void draw_fabric(Plan& plan, Random& random) {
+void draw_fabric(Plan& plan, Random& random, std::initializer_list<int> payloads) {
   Settings& settings = plan.scenario.settings;
   const int most = random.chance(0.05) ? 7 : 4;
   while (settings.shape.hosts() < 2 || settings.shape.hosts() > 4 * most) {
@@ -146,7 +149,7 @@ void draw_fabric(Plan& plan, Random& random) {
   if (random.chance(0.3)) settings.paths_in_use = between(random, 1, settings.shape.spines);
   settings.link_rate =
       Rate::from_bits_per_second(one_of(random, {4e6, 250e6, 1e9, 25e9, 100e9, 400e9}));
-  settings.payload_bytes = one_of(random, {256, 512, 1003, 1400, 4096, 4096, 8192});
+  settings.payload_bytes = one_of(random, payloads);
   settings.buffer_bytes = int64_t{settings.payload_bytes} * one_of(random, {16, 64, 256, 256});
 
   // In packets, so that every rate has both fabrics whose cables hold many and ones that hold none.
@@ -179,6 +182,9 @@ std::vector<std::string> kinds_of_faults(const Plan& plan) {
   for (const Fault& fault : plan.scenario.faults) kinds.push_back(kind_of(fault));
   if (plan.scenario.delays.link_delay_spread > 0s) kinds.emplace_back("unequal cables");
   if (plan.scenario.delays.host_jitter > 0s) kinds.emplace_back("jittery hosts");
+  if (plan.scenario.delays.driver.is_slow(plan.scenario.settings)) {
+    kinds.emplace_back("slow receivers");
+  }
   for (const ExtraFault& extra_fault : plan.extra_faults) {
     if (extra_fault.kind != ExtraFault::kBackup) kinds.emplace_back(kind_of(extra_fault));
   }
@@ -219,6 +225,12 @@ std::string describe(const Plan& plan) {
   text += fmt::format("Cables up to {} longer, and jitter of up to {}\n",
                       trips(plan.scenario.delays.link_delay_spread),
                       trips(plan.scenario.delays.host_jitter));
+  if (const SimulatedDriver& driver = plan.scenario.delays.driver; driver.burst_length > 1) {
+    text += fmt::format(
+        "Bursts of {} in runs of {}; a ring of {} is read at {:.1f} packet times each\n",
+        driver.burst_length, driver.run_length, driver.receive_ring,
+        ratio(driver.receive_cost, settings.packet_time()));
+  }
   text += fmt::format("Wall clocks wrong by up to {}\n", trips(plan.wall_clock_error));
   if (plan.survivor) {
     text += fmt::format("Policy {}; spine{} survives{}\n", settings.policy, plan.survivor->spine,

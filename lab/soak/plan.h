@@ -137,6 +137,13 @@ Plan draw_plan_with_one_survivor(uint64_t seed, int lanes = 1, bool exact_verdic
 // A seed's usual plan, with a link that loses 2% for good, and enough data afterwards to meet that.
 Plan draw_plan_with_a_lossy_link(uint64_t seed);
 
+// Hosts that send in bursts and runs as real drivers do, with the payloads that ship, and that
+// receive in batches, in some plans more slowly than their links deliver.
+Plan draw_plan_with_bursts(uint64_t seed, int lanes = 1);
+
+// What draw_plan() adds to a well-behaved plan.
+Plan with_troubles(Plan plan);
+
 // A seed's faults and work, with applications and operators that behave.
 Plan draw_well_behaved_plan(uint64_t seed, int lanes = 1);
 
@@ -149,8 +156,9 @@ void add_roll_call(Session& session);
 void set_lanes(Plan& plan, int lanes);
 
 // The three parts of draw_well_behaved_plan(), in order.
-void draw_fabric(Plan& plan, Random& random);
-void draw_work(Plan& plan, Random& random);
+void draw_fabric(Plan& plan, Random& random,
+                 std::initializer_list<int> payloads = {256, 512, 1003, 1400, 4096, 4096, 8192});
+void draw_work(Plan& plan, Random& random, int scale = 1);
 void draw_faults(Plan& plan, Random& random);
 
 // Gives a fabric its work and faults, but with only one group in the fault phase, at which restarts

@@ -37,6 +37,7 @@ struct SoakOptions {
   bool survivor = false;
   bool exact_verdicts = false;
   bool lossy = false;
+  bool bursts = false;
 
   soak::Plan draw(uint64_t seed) const {
     if (mixed) return soak::draw_plan_with_mixed_settings(seed, lanes);
@@ -44,6 +45,7 @@ struct SoakOptions {
     if (overlaps) return soak::draw_plan_with_overlapping_sends(seed);
     if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
     if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
+    if (bursts) return soak::draw_plan_with_bursts(seed, lanes);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (inexact) return soak::draw_inexact_plan(seed);
     if (uneven) return soak::draw_uneven_plan(seed);
@@ -156,6 +158,7 @@ Action declare(CLI::App& command) {
   command.add_flag("--disputes", options->disputes,
                    "Draw all-reduces whose hosts disagree about which cables are slow");
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
+  command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
   command.add_flag("--small", options->small,
                    "Draw what packets and round trips cost a small all-reduce");
   command.add_flag("--inexact", options->inexact,

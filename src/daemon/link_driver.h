@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/settings/driver_state.h"
 #include "core/topology/shape.h"
 #include "daemon/nic.h"
 #include "daemon/run_governor.h"
@@ -21,7 +22,6 @@ class LinkDriver {
       : loop_(loop),
         nics_(nics),
         machine_(machine),
-        governor_(nics.front()->packets_per_message()),
         ready_at_(nics.size(), kNever) {}
 
   // Does all that is due. `last_served` is when the machine was last given work from elsewhere.
@@ -37,11 +37,11 @@ class LinkDriver {
       const Instant ended = loop_.refresh_now();
       may_catch_up_at_ = ended + std::min(kRestPerCatchUp * (ended - began), kLongestRest);
     }
-    if (machine_.deadline() <= loop_.refresh_now()) machine_.expire(loop_.now());
+    machine_.set_driver_state(take_state(), loop_.refresh_now());
+    if (machine_.deadline() <= loop_.now()) machine_.expire(loop_.now());
     const int packets = transmit(std::max(last_arrival, last_served));
     flush();
     governor_.note_turn(began, clock_now(), packets);
-    machine_.set_run_length(run_length());
   }
 
   // When to poll again at the latest.
@@ -64,7 +64,20 @@ class LinkDriver {
 
   int run_length() const {
     const Nic& nic = *nics_.front();
-    return nic.fixed_run_length() > 0 ? nic.fixed_run_length() : governor_.run_length();
+    if (nic.fixed_run_length() > 0) return nic.fixed_run_length();
+    return std::min(governor_.run_length(), nic.packets_per_message());
+  }
+
+  DriverState take_state() {
+    const Nic& nic = *nics_.front();
+    const int run = run_length();
+    const int in_message = nic.fixed_run_length() > 0 ? run : nic.packets_per_message();
+    const uint64_t overflows = discards_of(nics_).socket_overflows;
+    return {.burst_length = std::max(governor_.run_length(), in_message),
+            .run_length = run,
+            .is_busy = std::max(governor_.run_length(), run) > 1,
+            .receive_capacity = nic.receive_capacity(),
+            .has_overflowed = std::exchange(overflows_, overflows) != overflows};
   }
 
   Port ports() const { return static_cast<Port>(nics_.size()); }
@@ -142,7 +155,8 @@ class LinkDriver {
   Machine& machine_;
   Port turn_ = 0;
   Burst burst_;  // Kept for the room that it has grown.
-  RunGovernor governor_;
+  RunGovernor governor_{kLongestBurst};
+  uint64_t overflows_ = 0;
 
   // By port: since when the machine has had a packet to send, or when it will.
   std::vector<Instant> ready_at_;

@@ -72,7 +72,10 @@ class Nic {
   // How many it has been told to send so, or 0 if that is left to the daemon.
   virtual int fixed_run_length() const { return 0; }
 
-  // What has arrived and not been handed over.
+  // How many full packets can wait for receive(), in its socket or ring. 0 if there is no limit.
+  virtual int receive_capacity() const { return 0; }
+
+  // What has arrived and not been handed over. Asked at every poll.
   virtual Discards discards() const = 0;
 };
 

@@ -7,7 +7,7 @@
 
 namespace weft {
 
-// Decides how many packets in a row a stream sends by one path.
+// Decides how many packets a stream sends at once, and so how many in a row may take one path.
 //
 // The kernel charges for each message, and a message can hold many packets only if they share a
 // path. But such runs are bursts, which slow a full fabric down. So they grow only while the

@@ -40,6 +40,14 @@ int granted_link_buffer() {
   return bytes;
 }
 
+// The kernel charges a datagram for the memory that holds it, which can be twice its size.
+int packets_held_by(const Descriptor& socket, int payload_bytes) {
+  int bytes = 0;
+  socklen_t size = sizeof(bytes);
+  getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &size);
+  return std::max(bytes / (2 * payload_bytes), 1);
+}
+
 Status check_ports(const Address& first, int count) {
   for (int index = 0; index < count; ++index) {
     const Result<Descriptor> socket = open_udp_socket(first.with_port(first.port() + index), 0);

@@ -16,6 +16,9 @@ inline constexpr int kLinkBufferBytes = 4 << 20;
 // How much a socket that asks for that can really hold, the kernel's own overhead included.
 int granted_link_buffer();
 
+// How many packets with such payloads can wait to be read.
+int packets_held_by(const Descriptor& socket, int payload_bytes);
+
 // Whether `count` ports from the address's own are free.
 Status check_ports(const Address& first, int count);
 

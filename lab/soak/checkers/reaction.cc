@@ -97,9 +97,12 @@ class Reaction final : public Checker {
   // other leaf are no excuse.
   bool could_have_been_told(NodeId host, const Failure& failure, Instant now) const {
     const Plan& plan = state_.plan;
-    if (!plan.spared_spine || now < failure.judged_at + kRoundTripsOfNews * plan.round_trip) {
-      return false;
-    }
+    // It waits behind data at a slow relay and at this host, whose rings data may fill by half.
+    const SimulatedDriver& driver = plan.scenario.delays.driver;
+    const Duration in_rings = driver.receive_ring * driver.receive_cost;
+    const Duration news = kRoundTripsOfNews * plan.round_trip +
+                          (driver.is_slow(plan.scenario.settings) ? in_rings : 0s);
+    if (!plan.spared_spine || now < failure.judged_at + news) return false;
     const Instant since = std::max(failure.judged_at, now - kRoundTripsPromised * plan.round_trip);
     // News passes neither to nor from a host that the cabling lacks.
     const auto is_always_cabled = [&](NodeId end) {

@@ -25,6 +25,7 @@ class MeteredNic final : public Nic {
   bool is_backed_up() const override { return nic_->is_backed_up(); }
   int packets_per_message() const override { return nic_->packets_per_message(); }
   int fixed_run_length() const override { return nic_->fixed_run_length(); }
+  int receive_capacity() const override { return nic_->receive_capacity(); }
 
   void send(const Burst& burst, Instant start) override {
     const Instant departure = nic_->next_departure();

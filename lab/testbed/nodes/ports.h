@@ -58,6 +58,7 @@ class Ports {
   NodeLinks& links() { return links_; }
   LinkMeasures measures();
   Discards discards() const;
+  int receive_capacity(Port port) const { return ends_[port].link.receive_capacity(); }
 
  private:
   struct End {

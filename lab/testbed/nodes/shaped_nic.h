@@ -49,6 +49,7 @@ class ShapedNic final : public Nic {
 
   // The ports share their counts, so the first answers for all.
   Discards discards() const override { return port_ == 0 ? ports_.discards() : Discards(); }
+  int receive_capacity() const override { return ports_.receive_capacity(port_); }
 
  private:
   EventLoop& loop_;

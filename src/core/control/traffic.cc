@@ -25,14 +25,19 @@ std::optional<size_t> LinkNumbers::of(Link link) const {
   return between_switches() + 2 * (size_t{other.index()} * shape_.planes + plane) + towards_leaf;
 }
 
-void TrafficMeter::count_on_each_link(const Packet& packet) {
-  const auto& nodes = packet.segments.nodes;
-  for (size_t next = 1; next < nodes.size() && nodes[next].is_switch(); ++next) {
-    const std::optional<size_t> number = numbers_.of({nodes[next - 1], nodes[next]});
-    if (number && *number < bytes_.size()) {
-      bytes_[*number].fetch_add(packet.link_bytes(), std::memory_order_relaxed);
+void TrafficMeter::count_on_each_link(const Burst& burst) {
+  int bytes_left = burst.link_bytes();
+  burst.for_each_run([&](const Burst::Run& run, int packets) {
+    const int bytes = std::min(packets * burst.first().link_bytes(), bytes_left);
+    bytes_left -= bytes;
+    const auto& nodes = run.segments.nodes;
+    for (size_t next = 1; next < nodes.size() && nodes[next].is_switch(); ++next) {
+      const std::optional<size_t> number = numbers_.of({nodes[next - 1], nodes[next]});
+      if (number && *number < bytes_.size()) {
+        bytes_[*number].fetch_add(bytes, std::memory_order_relaxed);
+      }
     }
-  }
+  });
 }
 
 void TrafficMeter::report(pb::Telemetry& telemetry) const {

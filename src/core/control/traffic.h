@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/settings/settings.h"
-#include "core/wire/packet.h"
+#include "core/wire/burst.h"
 
 // Where switches give the controller no counters, the load of their links is worked out from what
 // hosts have sent. A packet's address names every link that it will cross.
@@ -40,13 +40,13 @@ class TrafficMeter {
         bytes_(settings.polls_switches ? 0 : numbers_.between_switches()) {}
 
   // May be called from any thread that sends.
-  void count(const Packet& packet) {
-    if (!bytes_.empty()) count_on_each_link(packet);
+  void count(const Burst& burst) {
+    if (!bytes_.empty()) count_on_each_link(burst);
   }
   void report(pb::Telemetry& telemetry) const;
 
  private:
-  void count_on_each_link(const Packet& packet);
+  void count_on_each_link(const Burst& burst);
 
   LinkNumbers numbers_;
   std::vector<std::atomic<uint64_t>> bytes_;

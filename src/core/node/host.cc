@@ -45,7 +45,9 @@ void Host::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
     const bool is_accepted = accept(first);
     if (is_accepted && !Freshness::is_dated(first.kind)) {
       const auto is_alike = [&](const Packet& next) {
-        return next.kind == first.kind && next.lane == first.lane && accept(next);
+        const bool is_same_kind =
+            first.is_for_a_receiver() ? next.is_for_a_receiver() : next.kind == first.kind;
+        return is_same_kind && next.lane == first.lane && accept(next);
       };
       dispatch(port, take_batch(arrivals, is_alike), now);
     } else {
@@ -68,7 +70,7 @@ void Host::receive_dated(Port port, const Arrival& arrival, Instant now) {
   }
 }
 
-// All are of one kind, and for one lane.
+// All are for one lane, and of one kind or else for its receivers.
 void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
   if (arrivals.front().packet.lane > 0) return lanes_.receive_aside(port, arrivals, now);
   switch (arrivals.front().packet.kind) {
@@ -105,7 +107,7 @@ bool Host::transmit(Port port, Instant now, Instant start, Burst& burst) {
                             (!lanes_.has_lent() && steering_.own_cable_share() < 1);
   const bool times_link = packets_in_a_row_ > kLongestBatch && is_link_slow;
   backlog_.count(burst.link_bytes(), times_link, now);
-  burst.for_each_packet([&](const Packet& packet) { traffic_.count(packet); });
+  traffic_.count(burst);
   return true;
 }
 

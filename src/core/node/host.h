@@ -50,11 +50,11 @@ class Host : private Reporter {
   // that port, or kNever.
   Instant paced_until() const { return lanes_.paced_until(); }
 
-  // Lets a stream send this many packets in a row by one path. More than one spares a driver's
-  // processor, and spreads the load on the fabric less evenly.
-  void set_run_length(int packets) {
-    transport_.set_run_length(packets);
-    steering_.note_processor_busy(packets > 1);
+  // Best told between receiving and sending, so that acknowledgements have the latest.
+  void set_driver_state(const DriverState& driver, Instant now) {
+    lanes_.set_driver_state(driver, now);
+    steering_.note_processor_busy(driver.is_busy);
+    if (driver.has_overflowed) steering_.distrust_probes(now);
   }
 
   // A port's link has taken less than the driver offered it at the nominal rate.

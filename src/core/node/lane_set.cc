@@ -156,6 +156,17 @@ void LaneSet::set_census(const Census& census) {
   }
 }
 
+void LaneSet::set_driver_state(DriverState driver, Instant now) {
+  if (!has_lent_) {
+    driver.receive_capacity =
+        static_cast<int>(divide_up(driver.receive_capacity, sides_.size() + 1));
+  }
+  first_.set_driver_state(driver, now);
+  for (Side& side : sides_) {
+    if (side.lock == nullptr) side.lane->set_driver_state(driver, now);
+  }
+}
+
 TransportCounters LaneSet::counters() const {
   TransportCounters all = first_.counters();
   for (const Side& side : sides_) {

@@ -45,6 +45,9 @@ class LaneSet final : private SideLanes {
 
   void set_census(const Census& census);
 
+  // For the first lane, and those that share its driver and so its room.
+  void set_driver_state(DriverState driver, Instant now);
+
   // Of all lanes, as last heard.
   TransportCounters counters() const;
 

@@ -37,9 +37,7 @@ void SideLane::receive(Port port, std::span<const Arrival> arrivals, Instant now
 bool SideLane::transmit(Port port, Instant now, Instant start, Burst& burst) {
   if (advance_to(now) > lease_ || !transport_.transmit(port, now_, start, burst)) return false;
   burst.first().lane = static_cast<uint8_t>(number_);
-  if (traffic_ != nullptr) {
-    burst.for_each_packet([&](const Packet& packet) { traffic_->count(packet); });
-  }
+  if (traffic_ != nullptr) traffic_->count(burst);
   if (Freshness::is_dated(burst.first().kind)) freshness_.stamp(burst.first(), now_);
   return true;
 }

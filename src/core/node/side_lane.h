@@ -53,7 +53,9 @@ class SideLane final : private LaneSteering, private Observer {
   void receive(Port port, std::span<const Arrival> arrivals, Instant now);
   bool transmit(Port port, Instant now, Instant start, Burst& burst);
   Instant paced_until() const { return now_ > lease_ ? kNever : transport_.paced_until(); }
-  void set_run_length(int packets) { transport_.set_run_length(packets); }
+  void set_driver_state(const DriverState& driver, Instant now) {
+    transport_.set_driver_state(driver, now);
+  }
   Instant deadline() const { return transport_.deadline(); }
   void expire(Instant now) { transport_.expire(advance_to(now)); }
 

@@ -56,10 +56,7 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   reordering = round_trip + kDeviationsOfReordering * deviation;
   ack_delay = std::max(round_trip / 4, batch * 5 / 4);
 
-  // A measurement that is too short must never make a sound link look dead.
-  probe_return = 3 * std::max(round_trip, configured_round_trip_);
-  probe_patience = probe_return * 10 / 3 + stall_allowance_;
-  host_stall = std::max(probe_return, kUsualHostStall);
+  set_patience();
   // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
   // on long before they are given up.
   probe_window = static_cast<int>(
@@ -77,6 +74,19 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   steering_loop =
       std::max(feedback, std::min(scaled(feedback, caution), kPacketsInCalmSteering * packet));
   set_harmless_loads();
+}
+
+void Timing::set_receive_wait(Duration wait) {
+  if (whole_link_ != nullptr) whole_link_->set_receive_wait(wait);
+  receive_wait_ = wait;
+  set_patience();
+}
+
+// A measurement that is too short must never make a sound link look dead.
+void Timing::set_patience() {
+  probe_return = 3 * std::max({round_trip, configured_round_trip_, receive_wait_});
+  probe_patience = probe_return * 10 / 3 + stall_allowance_;
+  host_stall = std::max(probe_return, kUsualHostStall);
 }
 
 void Timing::set_census(const Census& counted) {

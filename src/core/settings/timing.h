@@ -20,6 +20,10 @@ struct Timing {
   // Works out again the intervals that follow from the round trip, which at first is only a guess.
   void set_round_trip(Duration measured, Duration deviation);
 
+  // The same for how long packets wait for this host's own processor. Answers and probes wait too,
+  // and must not be taken for lost meanwhile.
+  void set_receive_wait(Duration wait);
+
   // The same for those that follow from the cabling, which until a path set comes is the full grid.
   void set_census(const Census& counted);
 
@@ -83,11 +87,13 @@ struct Timing {
 
  private:
   Timing(const Settings& settings, int lanes);
+  void set_patience();
   void set_harmless_loads();
 
   Timing* whole_link_ = nullptr;
   Duration stall_allowance_;
   Duration configured_round_trip_;
+  Duration receive_wait_{};
 };
 
 }  // namespace weft

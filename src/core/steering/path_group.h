@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -12,6 +13,7 @@
 #include "core/steering/path_room.h"
 #include "core/steering/sample_line.h"
 #include "core/topology/path.h"
+#include "core/wire/segment_list.h"
 
 namespace weft {
 
@@ -26,6 +28,14 @@ class PathGroup {
   bool contains(PathId path) const { return path < states_.size() && states_[path].exists; }
   std::span<const PathId> ids() const { return order_; }
   const Path& path(PathId path) const { return states_[path].path; }
+
+  // The address of a packet that takes this path to a host of its leaf.
+  SegmentList segments_to(HostId host, PathId id) const {
+    SegmentList segments;
+    std::ranges::copy(path(id).switches, segments.nodes.begin());
+    segments.nodes[path(id).length()] = NodeId::host(host);
+    return segments;
+  }
 
   // Reads the state of each path's links again.
   void review(const LinkTable& links, std::span<const Link> drained);

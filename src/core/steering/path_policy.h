@@ -22,6 +22,7 @@ struct PathSample {
   bool is_scout = false;
   Duration age{};   // How long it is taking for a choice of path to be heard of again.
   Duration jump{};  // Over the sample before, which most likely came by another path.
+  int packets = 1;  // That it stands for.
 };
 
 struct Swap {

@@ -67,9 +67,7 @@ void PathTable::address(Packet& packet, HostId destination, PathId path) const {
   if (leaf == own_leaf_) {
     packet.segments = {{own_leaf(), packet.destination}};
   } else if (leaf != kNoLeaf && groups_[leaf] && groups_[leaf]->contains(path)) {
-    const Path& route = groups_[leaf]->path(path);
-    std::ranges::copy(route.switches, packet.segments.nodes.begin());
-    packet.segments.nodes[route.length()] = packet.destination;
+    packet.segments = groups_[leaf]->segments_to(destination, path);
   }
 }
 

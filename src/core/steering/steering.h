@@ -30,6 +30,9 @@ class Steering final : public LaneSteering {
   const LinkTable& links() const { return links_; }
   double own_cable_share() const override { return own_cable_.known_share(); }
   void note_processor_busy(bool is_busy) { own_cable_.note_processor_busy(is_busy); }
+
+  // This host may itself have dropped the probes that are out.
+  void distrust_probes(Instant now) { prober_.distrust_probes(now); }
   bool is_timing_own_cable() const { return own_cable_.is_mid_train(); }
   bool take_news_of_host_cables() { return std::exchange(has_news_of_host_cables_, false); }
   bool has_caught_up() const override { return gossip_.has_caught_up(); }

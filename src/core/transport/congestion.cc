@@ -32,21 +32,31 @@ Destination& Congestion::destination(HostId host, bool crosses_spines) {
   return destinations_.try_emplace(host, fresh).first->second;
 }
 
+Congestion::Room Congestion::room(const Destination& to) const {
+  const int own = std::min(to.window.packets(), to.receive_window);
+  Room room{own, own - to.window.in_flight(), to.queue.room(to.window.in_flight())};
+  if (to.crosses_spines) {
+    room.window = std::min(own, fabric_.packets());
+    room.on_the_way = std::min(room.on_the_way, fabric_.packets() - fabric_.in_flight());
+  }
+  return room;
+}
+
 void Congestion::start_measuring(Destination& to) const {
   to.delays.reset(to.crosses_spines ? fabric_delay_ : Duration());
   to.packets_until_reference = 0;
 }
 
-void Congestion::learn_delay(Destination& to, Duration delay, Instant now) {
+void Congestion::learn_delay(Destination& to, Duration delay, int packets, Instant now) {
   delay = to.delays.add_delay(delay, to.window.in_flight());
   const Duration least = std::min(delay, to.delays.least_delay());
   const Duration common = least + scaled(delay - least, settings_.tuning.excess_part);
-  to.window.learn(common, delay);
-  to.queue.add_delay(least, timing_, now);
+  to.window.learn(common, delay, packets);
+  to.queue.add_delay(least, timing_, now, packets);
   if (!to.crosses_spines) return;
   const Duration in_fabric = to.is_crowded ? Duration() : common;
   fabric_delay_ += (in_fabric - fabric_delay_) / kDelaysInMean;
-  fabric_.learn(in_fabric, delay);
+  fabric_.learn(in_fabric, delay, packets);
 }
 
 void Congestion::learn_noise(Duration error) {
@@ -62,9 +72,9 @@ bool Congestion::is_congested(const Destination& to) const {
   return expected_delay(to) > timing_.full_queue / (to.is_crowded ? 4 : 2);
 }
 
-void Congestion::learn_drop(Destination& to) {
-  to.window.shrink_for_drop();
-  if (to.crosses_spines && !to.is_crowded) fabric_.shrink_for_drop();
+void Congestion::learn_drop(Destination& to, int packets) {
+  to.window.shrink_for_drop(packets);
+  if (to.crosses_spines && !to.is_crowded) fabric_.shrink_for_drop(packets);
 }
 
 }  // namespace weft

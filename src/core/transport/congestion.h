@@ -24,6 +24,11 @@ struct Destination {
       false;  // Several are, and its link is full: a queue on the way may be that link's.
   double fair_share = 1;  // PathRoom::share, when the latest packet was sent.
 
+  // What its acknowledgements last said of its processor.
+  int receive_window = INT_MAX;
+  Duration receive_wait{};
+  bool has_overflowed = false;
+
   // It has paths, and none is spare. Otherwise the senders in one of its queues do not all see the
   // same ones, and those that held back would only be making room for the rest.
   bool uses_every_path = false;
@@ -56,10 +61,19 @@ class Congestion {
 
   // When a packet may next be sent: kNever until an acknowledgement makes room.
   Instant opens_at(const Destination& to) const {
-    if (to.queue.holds_back(to.window.in_flight())) return kNever;
+    const int in_flight = to.window.in_flight();
+    if (to.queue.holds_back(in_flight) || in_flight >= to.receive_window) return kNever;
     const Instant own = to.window.opens_at();
     return to.crosses_spines ? std::max(own, fabric_.opens_at()) : own;
   }
+
+  // In packets, once opens_at() has come.
+  struct Room {
+    int window;       // The smallest of those that apply.
+    int at_last_hop;  // How many more the destination's own windows allow...
+    int on_the_way;   // ...and those of the fabric.
+  };
+  Room room(const Destination& to) const;
 
   void packet_sent(Destination& to, Random& random, Instant now) {
     to.window.packet_sent(random, now);
@@ -79,7 +93,7 @@ class Congestion {
 
   // A stream starts where no packets are in flight, so what was known of delays there is old.
   void start_measuring(Destination& to) const;
-  void learn_delay(Destination& to, Duration delay, Instant now);
+  void learn_delay(Destination& to, Duration delay, int packets, Instant now);
   void learn_delivered(const Destination& to, int packets, Instant now) {
     pacer_.packets_delivered(packets, to.is_crowded ? Duration() : to.delays.mean_delay(), now);
   }
@@ -96,7 +110,7 @@ class Congestion {
 
   // Whether the queues on the way to it are long enough for a buffer to have overflowed.
   bool is_congested(const Destination& to) const;
-  void learn_drop(Destination& to);
+  void learn_drop(Destination& to, int packets);
 
   Pacer& pacer() { return pacer_; }
   const WindowLaw& law() const { return law_; }

@@ -21,28 +21,31 @@ constexpr float kRoomToGrow = 2;
 void Contenders::add(Weight weight, HostId sender) {
   Level& level = levels_[weight];
   ++level.streams;
-  ++level.streams_by_host[sender];
+  if (++level.streams_by_host[sender] == 1) ++all_hosts_;
 }
 
 void Contenders::remove(Weight weight, HostId sender) {
   Level& level = levels_[weight];
   --level.streams;
-  if (--level.streams_by_host[sender] == 0) level.streams_by_host.erase(sender);
+  if (--level.streams_by_host[sender] > 0) return;
+  level.streams_by_host.erase(sender);
+  --all_hosts_;
 }
 
 Duration Contenders::period() const {
   return kRoundTripsPerPeriod * timing_.feedback;
 }
 
-void Contenders::count_packet(Weight weight, Instant now) {
+void Contenders::count_packets(Weight weight, int packets, Instant now) {
   Level& level = levels_[weight];
   if (const Duration age = now - level.period_began; age >= period()) {
     level.packets_before = age < 2 * period() ? level.packets : 0;
     level.packets = 0;
     level.period_began = now;
   }
-  ++level.packets;
+  level.packets += packets;
   mean_gap_ += (std::min(now - last_packet_at_, timing_.feedback) - mean_gap_) / kGapsInMean;
+  for (int more = 1; more < packets; ++more) mean_gap_ -= mean_gap_ / kGapsInMean;
   last_packet_at_ = now;
 }
 

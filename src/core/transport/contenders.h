@@ -20,11 +20,14 @@ class Contenders {
   void add(Weight weight, HostId sender);
   void remove(Weight weight, HostId sender);
 
-  void count_packet(Weight weight, Instant now);
+  void count_packets(Weight weight, int packets, Instant now);
 
   // How many hosts share the link as equals, for the windows of `sender`. Lighter hosts are paced,
   // and do not count. Nor do further streams, since those of one host share one window.
   int hosts(Weight weight, HostId sender) const;
+
+  // Of all weights. A host counts once for each.
+  int all_hosts() const { return all_hosts_; }
 
   // Whether data has lately come nearly back to back. If not, none of it has queued for this link.
   // It runs at `cable_share` of its nominal rate.
@@ -47,6 +50,7 @@ class Contenders {
 
   const Timing& timing_;
   std::map<Weight, Level> levels_;
+  int all_hosts_ = 0;
   Instant last_packet_at_;
   Duration mean_gap_{};
 };

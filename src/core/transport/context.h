@@ -5,6 +5,7 @@
 #include "core/steering/lane_steering.h"
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
+#include "core/transport/receive_queue.h"
 #include "core/transport/request.h"
 #include "core/transport/side_lanes.h"
 #include "core/transport/tickets.h"
@@ -22,6 +23,7 @@ struct Context {
   LaneSteering& steering;
   Observer& observer;
   Congestion congestion;
+  ReceiveQueue receive_queue;
   Random random;
   TransportCounters counters;
 
@@ -30,9 +32,10 @@ struct Context {
   Instant arrived_at;
 
   SideLanes* side_lanes = nullptr;  // Only the first of several lanes has them.
-  int run_length = 1;               // See Host::set_run_length.
+  DriverState driver;
 
   Instant lost_at = Instant::min();  // When any data packet was last found to be lost.
+  uint64_t dropped_runs = 0;
   Contenders contenders{timing};
 
   Tickets tickets_given;  // By this lane's receivers.

@@ -21,6 +21,11 @@ enum class Use : uint8_t {
   kSentData,
 };
 
+struct LinkUse {
+  Use use;
+  int packets = 0;
+};
+
 // Operations in line for the link. Each keeps its place until it is sent to the back, but those
 // that would only decline are passed over at no cost, however many there are.
 class Line {
@@ -34,9 +39,8 @@ class Line {
   // It may no longer be idle.
   void wake(const Operation& operation);
 
-  struct Taker {
+  struct Taker : LinkUse {
     Operation* operation;
-    Use use;
   };
 
   // Offers the link to one after another, until `transmit(operation)` takes it.
@@ -45,9 +49,9 @@ class Line {
     blocked_.clear();
     for (auto next = awake_.begin(); next != awake_.end();) {
       Place& place = *next->second;
-      const Use use = transmit(*place.operation);
-      if (use >= Use::kMeasured) return Taker{place.operation, use};
-      note_refusal(place, use);
+      const LinkUse usage = transmit(*place.operation);
+      if (usage.use >= Use::kMeasured) return Taker{usage, place.operation};
+      note_refusal(place, usage.use);
       next = awake_.upper_bound(place.number);
     }
     return std::nullopt;

@@ -242,11 +242,11 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
   return {};
 }
 
-void Operation::receive_data(Receiver& receiver, const Packet& packet, Instant now) {
+void Operation::end_batch(Receiver& receiver, Instant now) {
   const uint64_t saved = saved_[receiver.index()];
-  const uint64_t bytes = context_.counters.bytes_received;
-  outbox_.for_acks().arrange_ack(receiver, receiver.receive_data(packet, now), now);
-  if (context_.counters.bytes_received != bytes) {
+  const Receiver::Batch batch = receiver.end_batch(now);
+  outbox_.for_acks().arrange_ack(receiver, batch.need, now);
+  if (batch.new_slots > 0) {
     receiver.heard_at = now;
     progress_.advance(now);
   }

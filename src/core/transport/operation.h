@@ -35,7 +35,7 @@ class Operation {
 
   // The errors are for a peer that disagrees about the operation, or is not the one that began it.
   Status receive_open(const Open& open, const Packet& packet, Instant now);
-  void receive_data(Receiver& receiver, const Packet& packet, Instant now);
+  void end_batch(Receiver& receiver, Instant now);
   Status receive_ack(Sender& sender, const Ack& ack, Instant now);
   void redeem(const Ticket& ticket);
   void storage_advanced(Instant now);

@@ -25,6 +25,7 @@ class Pacer {
   Pacer(const Settings& settings, const Timing& timing);
 
   Instant opens_at() const { return opens_at_; }
+  double rate() const { return rate_; }
 
   // `length` is in full packets.
   void packet_sent(double length, PathRoom room, Instant start);

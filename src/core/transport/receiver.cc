@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace weft {
+namespace {
+
+// A receipt has one delay, and a sender's laws take one step for it, which must stay small.
+constexpr int kMostPacketsInReceipt = 16;
+
+}  // namespace
 
 Receiver::Receiver(Context& context, const Request& request, int index, std::span<uint64_t> saved)
     : context_(context),
@@ -26,9 +32,11 @@ void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
   stream_id_ = stream_id;
   sender_id_ = sender_id;
   serial_ = 0;
+  slots_read_ = 0;
   sender_knows_id_ = false;
   has_given_ticket_ = false;
   receipts_.clear();
+  unacknowledged_ = 0;
   arranged = AckNeed::kNone;
 }
 
@@ -44,23 +52,32 @@ uint64_t Receiver::limit() {
   return std::clamp(map_.frontier(saved_, furthest), received_, furthest);
 }
 
-AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
+bool Receiver::receive_data(const Arrival& arrival) {
   sender_knows_id_ = true;
-  const uint64_t slot = packet.offset / context_.slot_bytes;
-  if (packet.kind != PacketKind::kData) {
-    if (packet.kind == PacketKind::kReference) {
-      echo_ = packet.sent_at;
-      add_receipt(packet, Receipt::Of::kReference, received_);
-    } else if (!packet.wants_ack) {
-      add_receipt(packet, Receipt::Of::kScout, received_);
-    } else if (slot < granted_ && !has_arrived(slot)) {
-      add_receipt(packet, Receipt::Of::kTailProbe, slot);
-      return AckNeed::kNow;
-    } else {
-      return AckNeed::kNone;
-    }
+  if (batch_.packets == 0) batch_.began_at = received_;
+  const bool is_data = arrival.packet.kind == PacketKind::kData;
+  const AckNeed need = is_data ? receive_slot(arrival) : receive_measuring_packet(arrival);
+  batch_.need = std::max(batch_.need, need);
+  return batch_.packets++ == 0;
+}
+
+AckNeed Receiver::receive_measuring_packet(const Arrival& arrival) {
+  const Packet& packet = arrival.packet;
+  const bool is_reference = packet.kind == PacketKind::kReference;
+  if (is_reference || !packet.wants_ack) {
+    if (is_reference) echo_ = packet.sent_at;
+    add_receipt(arrival, is_reference ? Receipt::Of::kReference : Receipt::Of::kScout, received_);
     return AckNeed::kSoon;
   }
+  const uint64_t slot = packet.offset / context_.slot_bytes;
+  if (slot >= granted_ || has_arrived(slot)) return AckNeed::kNone;
+  add_receipt(arrival, Receipt::Of::kTailProbe, slot);
+  return AckNeed::kNow;
+}
+
+AckNeed Receiver::receive_slot(const Arrival& arrival) {
+  const Packet& packet = arrival.packet;
+  const uint64_t slot = packet.offset / context_.slot_bytes;
   if (slot >= granted_ || slot * context_.slot_bytes != packet.offset ||
       map_.piece(slot).length != packet.length) {
     ++context_.counters.rejected_packets;
@@ -68,32 +85,57 @@ AckNeed Receiver::receive_data(const Packet& packet, Instant now) {
   }
 
   const bool is_duplicate = has_arrived(slot);
-  add_receipt(packet, is_duplicate ? Receipt::Of::kCopy : Receipt::Of::kData, slot);
+  add_receipt(arrival, is_duplicate ? Receipt::Of::kCopy : Receipt::Of::kData, slot);
   if (is_duplicate) {
     ++context_.counters.duplicate_packets;
   } else {
     const Piece piece = map_.piece(slot);
     request_.storage->write(piece.range, piece.at, piece.length, packet.payload);
     context_.counters.bytes_received += piece.length;
-    context_.contenders.count_packet(request_.weight, now);
+    ++batch_.new_slots;
     accept(slot);
-    has_news_ = true;
   }
 
   const bool is_pressing = packet.wants_ack || received_ == map_.slots();
-  return is_pressing || std::ssize(receipts_) >= context_.ack_every ? AckNeed::kNow
-                                                                    : AckNeed::kSoon;
+  return is_pressing || unacknowledged_ >= context_.ack_every ? AckNeed::kNow : AckNeed::kSoon;
 }
 
-void Receiver::add_receipt(const Packet& packet, Receipt::Of of, uint64_t slot) {
+Receiver::Batch Receiver::end_batch(Instant now) {
+  if (batch_.new_slots > 0) {
+    context_.contenders.count_packets(request_.weight, batch_.new_slots, now);
+    has_news_ = true;
+    slots_read_ += batch_.new_slots;
+  }
+  if (received_ > batch_.began_at) {
+    set_contending(received_ < map_.slots());
+    if (!contending_) bitmap_.reset();
+    save();
+  }
+  return std::exchange(batch_, {});
+}
+
+void Receiver::add_receipt(const Arrival& arrival, Receipt::Of of, uint64_t slot) {
+  ++unacknowledged_;
   if (receipts_.size() == Ack::kMostReceipts) return;
   // A copy from long ago still tells of its path's delay, though a receipt cannot name its slot.
   if (slot + reorder_slots() < received_) slot = received_ - reorder_slots();
+  const Packet& packet = arrival.packet;
   const int links = 1 + std::clamp(kHopLimit - packet.hop_limit, 0, int{kHopLimit});
   const Instant first_bit =
-      context_.arrived_at - links * context_.settings.link_rate.time_for(packet.link_bytes());
-  receipts_.push_back(
-      {of, slot, packet.path, packet.attempt, Timestamp::of(first_bit).minus(packet.sent_at)});
+      arrival.time - links * context_.settings.link_rate.time_for(packet.link_bytes());
+  const Receipt receipt{of, slot, packet.path, packet.attempt,
+                        Timestamp::of(first_bit).minus(packet.sent_at)};
+  if (!continues_run(receipt)) return receipts_.push_back(receipt);
+  receipts_.back().one_way_delay = receipt.one_way_delay;
+  ++receipts_.back().count;
+}
+
+// Only within a batch. Packets that come further apart each say something of their path.
+bool Receiver::continues_run(const Receipt& next) const {
+  if (batch_.new_slots == 0 || next.of != Receipt::Of::kData) return false;
+  const Receipt& last = receipts_.back();
+  return last.path == next.path && last.of == next.of && last.attempt == next.attempt &&
+         last.slot + last.count == next.slot && last.count < kMostPacketsInReceipt;
 }
 
 void Receiver::accept(uint64_t slot) {
@@ -104,9 +146,6 @@ void Receiver::accept(uint64_t slot) {
     return;
   }
   for (++received_; has_arrived(received_); ++received_) byte_of(received_) &= ~bit_of(received_);
-  set_contending(received_ < map_.slots());
-  if (!contending_) bitmap_.reset();
-  save();
 }
 
 // Progress is recorded before it is acknowledged or opens any gate. So whatever a restart does
@@ -116,16 +155,22 @@ void Receiver::save() {
   review_saved();
 }
 
+// Each range is saved before the next begins, which may overwrite its operands.
 int Receiver::work(int most) {
+  Storage& storage = *request_.storage;
   int done = 0;
-  for (; done < most && received_ < map_.frontier(saved_, received_); ++done) {
-    const Piece piece = map_.piece(received_);
-    Storage& storage = *request_.storage;
-    const Terms* terms = map_.terms_of(piece.range);
-    storage.write(piece.range, piece.at, piece.length,
-                  terms != nullptr ? storage.combine(piece.range, *terms, piece.at, piece.length)
-                                   : storage.read(piece.range, piece.at, piece.length));
-    highest_ = ++received_;
+  while (done < most && received_ < map_.frontier(saved_, received_)) {
+    const int slots = map_.ready_in_range(saved_, received_, most - done);
+    for (int index = 0; index < slots; ++index) {
+      const Piece piece = map_.piece(received_ + index);
+      const Terms* terms = map_.terms_of(piece.range);
+      storage.write(piece.range, piece.at, piece.length,
+                    terms != nullptr ? storage.combine(piece.range, *terms, piece.at, piece.length)
+                                     : storage.read(piece.range, piece.at, piece.length));
+    }
+    done += slots;
+    highest_ = received_ += slots;
+    finish_writes();
     save();
   }
   return done;
@@ -171,27 +216,32 @@ Packet Receiver::make_ack(Instant now) {
   const double cable_share = context_.steering.own_cable_share();
   const auto contenders =
       static_cast<int>(context_.contenders.hosts(request_.weight, peer()) / cable_share);
-  const Ack ack{.stream_id = stream_id_,
-                .serial = serial_,
-                .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
-                .busy_ports = context_.contenders.is_busy(now, cable_share),
-                .gives_ticket = give_ticket(),
-                .number = ++acks_sent_,
-                .previous_path = ack_path_,
-                .saved = saved_[index_] / context_.slot_bytes,
-                .received = received_,
-                .limit = granted_,
-                .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
-                .choices = sender_knows_id_ ? 0 : request_.schedule.choices,
-                .share = context_.contenders.share(request_.weight, now),
-                .echo = std::exchange(echo_, std::nullopt),
-                .bitmap = std::span(bitmap).first(bytes),
-                .receipts = receipts_};
+  const Ack ack{
+      .stream_id = stream_id_,
+      .serial = serial_,
+      .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
+      .busy_ports = context_.contenders.is_busy(now, cable_share),
+      .gives_ticket = give_ticket(),
+      .number = ++acks_sent_,
+      .previous_path = ack_path_,
+      .saved = saved_[index_] / context_.slot_bytes,
+      .received = received_,
+      .limit = granted_,
+      .wait = context_.receive_queue.wait_on_wire(),
+      .window = context_.receive_queue.window_among(context_.contenders.all_hosts(), slots_read_),
+      .has_overflowed = context_.receive_queue.has_overflowed(now),
+      .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
+      .choices = sender_knows_id_ ? 0 : request_.schedule.choices,
+      .share = context_.contenders.share(request_.weight, now),
+      .echo = std::exchange(echo_, std::nullopt),
+      .bitmap = std::span(bitmap).first(bytes),
+      .receipts = receipts_};
   Packet packet = ack.to_packet();
   packet.stream_id = sender_id_;
   context_.steering.paths().address_control(packet, peer());
   ack_path_ = packet.path;
   receipts_.clear();
+  unacknowledged_ = 0;
   if (received_ == map_.slots()) receipts_.shrink_to_fit();
   arranged = AckNeed::kNone;
   return packet;

@@ -7,6 +7,7 @@
 
 #include "core/transport/context.h"
 #include "core/transport/stream_map.h"
+#include "core/wire/arrival.h"
 
 namespace weft {
 
@@ -30,7 +31,18 @@ class Receiver {
   void grant() { granted_ = std::max(granted_, limit()); }
 
   void receive_open(const Open& open, bool was_answer_lost, Instant now);
-  AckNeed receive_data(const Packet& packet, Instant now);
+
+  // Data comes in batches. Each packet is written to its place, and returns whether it is this
+  // stream's first of the batch. Nothing is saved or acknowledged until the batch ends.
+  bool receive_data(const Arrival& arrival);
+  struct Batch {
+    int packets = 0;
+    int new_slots = 0;
+    AckNeed need = AckNeed::kNone;
+    uint64_t began_at = 0;  // The first slot that was missing.
+  };
+  void finish_writes() { request_.storage->finish_writes(); }
+  Batch end_batch(Instant now);  // Only after finish_writes().
 
   // Counts its sender among those that want the link, though it has not said so yet.
   void expect_data() { set_contending(true); }
@@ -82,7 +94,10 @@ class Receiver {
 
   uint64_t stored_slots() const;
   uint64_t limit();
-  void add_receipt(const Packet& packet, Receipt::Of of, uint64_t slot);
+  AckNeed receive_slot(const Arrival& arrival);
+  AckNeed receive_measuring_packet(const Arrival& arrival);
+  void add_receipt(const Arrival& arrival, Receipt::Of of, uint64_t slot);
+  bool continues_run(const Receipt& next) const;
   void accept(uint64_t slot);
   void save();
   bool give_ticket();
@@ -111,6 +126,9 @@ class Receiver {
   uint64_t granted_;   // The limit that the sender was last told.
   std::unique_ptr<std::array<std::byte, kBitmapBytes>> bitmap_;  // A ring, made at the first gap.
   std::vector<Receipt> receipts_;                                // Since the last acknowledgement.
+  int unacknowledged_ = 0;  // The packets that those stand for.
+  uint64_t slots_read_ = 0;  // From its present sender.
+  Batch batch_;
 };
 
 }  // namespace weft

@@ -52,11 +52,12 @@ void Scoreboard::take_back_repeats() {
 
 void Scoreboard::apply(const Ack& ack) {
   for (const Receipt& receipt : ack.receipts) {
+    const uint64_t last = receipt.slot + receipt.count - 1;
     if (receipt.of == Receipt::Of::kScout || receipt.of == Receipt::Of::kReference ||
-        !holds(receipt.slot)) {
+        !holds(last)) {
       continue;
     }
-    const Entry& entry = entries_[receipt.slot - first_];
+    const Entry& entry = entries_[last - first_];
     if (entry.attempt != receipt.attempt || entry.path != receipt.path) {
       continue;
     }
@@ -88,6 +89,17 @@ void Scoreboard::mark_arrived(Entry& entry) {
   in_flight_ -= entry.state == State::kInFlight;
   arrived_beyond_gap_ += entry.state != State::kArrived;
   entry.state = State::kArrived;
+}
+
+// Marks this slot, and those in flight that left with it by its path. Returns how many.
+int Scoreboard::mark_run_for_repeat(uint64_t first) {
+  const Entry run = entries_[first - first_];
+  int packets = 0;
+  for (uint64_t slot = first; holds(slot); ++slot, ++packets) {
+    if (entries_[slot - first_] != run) break;
+    mark_for_repeat(slot);
+  }
+  return packets;
 }
 
 void Scoreboard::mark_for_repeat(uint64_t slot) {

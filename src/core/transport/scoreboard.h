@@ -74,9 +74,15 @@ class Scoreboard {
   // An open that was sent at this time has been answered.
   void record_answer(Instant sent_at) { answered_ = std::max(answered_, sent_at); }
 
+  struct Loss {
+    PathId path = kNoPath;
+    Duration overdue{};  // Zero unless the packets might still come.
+    int packets = 0;
+  };
+
   // Declares lost each packet that was overtaken on its own path, or by more than
-  // `allowance(path)` on any other, and calls `on_loss(path, overdue)`, where `overdue` is zero
-  // unless it might still come. Only the times of sending are compared, so a stall at either end,
+  // `allowance(path)` on any other, and calls `on_loss(loss)` once for those of each run.
+  // Only the times of sending are compared, so a stall at either end,
   // which delays everything alike, loses nothing. An open passes the last hop's queue, so its
   // answer counts for `answer_allowance` less.
   template <typename Allowance, typename OnLoss>
@@ -88,8 +94,8 @@ class Scoreboard {
       if (entry.state != State::kInFlight) continue;
       const bool is_overtaken = entry.sent_at < record_of(entry.path).newest_arrived;
       if (is_overtaken || newest - entry.sent_at > allowance(entry.path)) {
-        mark_for_repeat(first_ + index);
-        on_loss(entry.path, is_overtaken ? Duration() : newest - entry.sent_at);
+        on_loss(Loss{entry.path, is_overtaken ? Duration() : newest - entry.sent_at,
+                     mark_run_for_repeat(first_ + index)});
       }
     }
   }
@@ -104,6 +110,8 @@ class Scoreboard {
     PathId path;
     uint8_t attempt;
     State state;
+
+    bool operator==(const Entry&) const = default;
   };
 
   bool holds(uint64_t slot) const { return slot - first_ < entries_.size(); }
@@ -117,6 +125,7 @@ class Scoreboard {
   PathRecord& record_of(PathId path) { return paths_[std::min<size_t>(path, paths_.size() - 1)]; }
   void mark_arrived(Entry& entry);
   void mark_for_repeat(uint64_t slot);
+  int mark_run_for_repeat(uint64_t first);
 
   int spines_;
   uint64_t first_ = 0;

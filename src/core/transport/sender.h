@@ -107,6 +107,7 @@ class Sender {
   bool has_new_data() {
     return map_.frontier(saved_, scoreboard_.next_new()) > scoreboard_.next_new();
   }
+  void add_slots_after(uint64_t first, int most, Burst& burst);
   Status recognize_receiver(const Ack& ack);
   Result<bool> receive_completed(const Ack& ack);
   bool is_fresh_answer(const Ack& ack) const;

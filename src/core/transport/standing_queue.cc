@@ -32,10 +32,10 @@ constexpr double kLongestHold = 1.25;
 
 }  // namespace
 
-void StandingQueue::add_delay(Duration delay, const Timing& timing, Instant now) {
+void StandingQueue::add_delay(Duration delay, const Timing& timing, Instant now, int packets) {
   const auto samples = std::max(kFewestInMean, timing.pause_period / 8 / timing.packet);
-  mean_ += (delay - mean_) / samples;
-  recent_ += (delay - recent_) / kDelaysInRecent;
+  mean_ += (delay - mean_) * packets / (samples + packets - 1);
+  recent_ += (delay - recent_) * packets / (kDelaysInRecent + packets - 1);
   if (std::exchange(heard_at_, now) < now - kLongestSilence * (timing.feedback + recent_)) {
     empty_at_ = now;
     most_in_flight_ = kNoHold;

@@ -20,7 +20,7 @@ namespace weft {
 // empty. A hold may outlast a period, so all senders meet in it, and they all see it end.
 class StandingQueue {
  public:
-  void add_delay(Duration delay, const Timing& timing, Instant now);
+  void add_delay(Duration delay, const Timing& timing, Instant now, int packets = 1);
 
   // The queue that the sender must now wait out. Usually none.
   //
@@ -31,6 +31,7 @@ class StandingQueue {
 
   // Whether a sender with so many packets in flight must wait for an acknowledgement.
   bool holds_back(int in_flight) const { return in_flight >= most_in_flight_; }
+  int room(int in_flight) const { return most_in_flight_ - in_flight; }
 
  private:
   static constexpr int kNoHold = INT_MAX;

@@ -30,6 +30,8 @@ class Storage {
   // saved(). Local work is a read and then a write.
   virtual void write(const Range& range, uint64_t at, int length, const Payload& payload) = 0;
 
+  // Follows each batch of writes, before anything is saved or acknowledged, and while their
+  // payloads still last. Afterwards other threads and processes must see the bytes.
   virtual void finish_writes() {}
 
   // Incoming stream number `stream` is now written up to `offset` with no gaps.

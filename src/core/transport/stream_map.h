@@ -59,6 +59,15 @@ class StreamMap {
     return frontier_;
   }
 
+  // How many slots from `slot` on, up to `most`, are of its range and have passed their gates.
+  // `slot` itself must have.
+  int ready_in_range(std::span<const uint64_t> saved, uint64_t slot, int most) {
+    if (most == 1) return 1;
+    const Range& range = piece(slot).range;
+    const uint64_t end = divide_up(range.start + range.length, slot_bytes_);
+    return static_cast<int>(std::min({frontier(saved, slot), end, slot + most}) - slot);
+  }
+
   // For a stream without terms whose frontier is held back: one that must advance before it can.
   int awaited_stream(std::span<const uint64_t> saved) const {
     const Range& range = ranges_[frontier_range_];

@@ -98,13 +98,13 @@ void Transport::redeem(Ticket::Name name, Instant now) {
   operation->redeem(*ticket);
   if (!ticket->early_data) return;
   // The wait here is no delay of its path.
-  const Instant arrived_at = std::exchange(context_.arrived_at, ticket->arrived_at);
-  receive_data(*ticket->early_data, now);
-  context_.arrived_at = arrived_at;
+  receive_data({ticket->arrived_at, *ticket->early_data}, now);
+  end_batch(now);
 }
 
 // Returns whether the packet is to be left alone, because its operation has yet to start.
-bool Transport::redeem_or_hold(const Packet& packet, Instant now) {
+bool Transport::redeem_or_hold(const Arrival& arrival, Instant now) {
+  const Packet& packet = arrival.packet;
   Ticket* ticket = context_.tickets_given.find_by_receiver_id(packet.stream_id);
   if (ticket == nullptr || ticket->name.peer != packet.source.index()) return false;
   if (const Operation* operation = find(ticket->name.operation);
@@ -115,7 +115,7 @@ bool Transport::redeem_or_hold(const Packet& packet, Instant now) {
   // A reference that was held would give a wrong round trip.
   if (packet.kind == PacketKind::kData && !ticket->early_data) {
     ticket->early_data = ticket->has_stand_ins ? packet : packet.with_own_payload();
-    ticket->arrived_at = context_.arrived_at;
+    ticket->arrived_at = arrival.time;
   }
   return true;
 }

@@ -42,6 +42,7 @@ Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint
                .steering = steering,
                .observer = observer,
                .congestion = Congestion(settings, timing),
+               .receive_queue = ReceiveQueue(timing),
                .random = Random(seed)},
       outbox_(streams_, timing) {}
 
@@ -334,89 +335,6 @@ void Transport::send_answer(HostId destination, std::span<const std::byte> body,
   if (is_repeat) context_.steering.report_unanswered(destination, path, now);
 }
 
-void Transport::receive(Port /*port*/, std::span<const Arrival> arrivals, Instant now) {
-  for (const auto& [time, packet] : arrivals) {
-    context_.arrived_at = time;
-    receive_packet(packet, now);
-  }
-}
-
-void Transport::receive_packet(const Packet& packet, Instant now) {
-  const HostId source = packet.source.index();
-  switch (packet.kind) {
-    case PacketKind::kData:
-    case PacketKind::kScout:
-    case PacketKind::kReference:
-      return receive_data(packet, now);
-    case PacketKind::kAck:
-      return receive_ack(packet, now);
-    case PacketKind::kOpen:
-      return receive_open(packet, now);
-    case PacketKind::kAbort:
-      if (const auto abort = Abort::from(packet)) {
-        if (on_abort_) on_abort_(abort->group, source, now);
-        return fail(abort->group, abort->error, user_of(abort->group));
-      }
-      break;
-    case PacketKind::kWarning:
-      if (const auto warning = StallWarning::from(packet)) {
-        return receive_warning(*warning, source, now);
-      }
-      break;
-    case PacketKind::kProgressQuery:
-      if (const auto query = ProgressQuery::from(packet)) return receive_query(*query, source, now);
-      break;
-    case PacketKind::kProgressReport:
-      if (const auto report = ProgressReport::from(packet)) {
-        return receive_report(*report, source, now);
-      }
-      break;
-    default:
-      break;
-  }
-  ++context_.counters.rejected_packets;
-}
-
-void Transport::receive_data(const Packet& packet, Instant now) {
-  const StreamTable::Holder* holder = streams_.find(packet.stream_id);
-  if (holder == nullptr) {
-    if (redeem_or_hold(packet, now)) return;
-    holder = streams_.find(packet.stream_id);
-  }
-  if (holder == nullptr || holder->receiver == nullptr ||
-      holder->receiver->peer() != packet.source.index()) {
-    ++context_.counters.rejected_packets;
-    return;
-  }
-  Operation& operation = *holder->operation;
-  context_.steering.count_traffic(HostCableMeter::kReceived, now);
-  Receiver& receiver = *holder->receiver;
-  operation.receive_data(receiver, packet, now);
-  // A peer may need no more than this one stream to succeed, though the operation goes on here.
-  if (const Request& request = operation.request();
-      receiver.is_finished() && request.requesters != nullptr) {
-    const Status waiting = request.requesters->check_waiting();
-    if (!waiting) return abort(request.id.group, request.hosts, waiting.error(), now);
-  }
-  follow_up(operation, now);
-}
-
-void Transport::receive_ack(const Packet& packet, Instant now) {
-  std::array<Receipt, Ack::kMostReceipts> receipts;
-  const std::optional<Ack> ack = Ack::from(packet, receipts);
-  const StreamTable::Holder* holder = streams_.find(packet.stream_id);
-  if (!ack || holder == nullptr || holder->sender == nullptr ||
-      holder->sender->peer() != packet.source.index()) {
-    ++context_.counters.rejected_packets;
-    return;
-  }
-  Operation& operation = *holder->operation;
-  if (const Status agreed = operation.receive_ack(*holder->sender, *ack, now); !agreed) {
-    return abort(operation.request().id.group, operation.request().hosts, agreed.error(), now);
-  }
-  follow_up(operation, now);
-}
-
 // A packet for which there is no path, or none yet, is dropped here as a router would drop it.
 bool Transport::transmit(Port port, Instant now, Instant start, Burst& burst) {
   context_.start = start;
@@ -459,10 +377,11 @@ bool Transport::transmit_data(Port port, Instant now, Burst& burst) {
 
   burst.clear();
   Instant paced_until = kNever;
-  const auto transmit = [&](Operation& operation) {
-    if (!operation.transmit(port, now, burst, paced_until)) return operation.why_it_declined(now);
+  const auto transmit = [&](Operation& operation) -> LinkUse {
+    if (!operation.transmit(port, now, burst, paced_until)) return {operation.why_it_declined(now)};
     set_timer(operation);
-    return burst.first().kind == PacketKind::kData ? Use::kSentData : Use::kMeasured;
+    const bool is_data = burst.first().kind == PacketKind::kData;
+    return {is_data ? Use::kSentData : Use::kMeasured, burst.size()};
   };
   std::optional<double> control;
   const auto send_control = [&](UserId tenant) {
@@ -470,8 +389,11 @@ bool Transport::transmit_data(Port port, Instant now, Burst& burst) {
   };
   const bool has_burst = turns_.offer(transmit, std::ref(send_control));
   paced_until_ = has_burst ? kNever : paced_until;
-  if (has_burst && !control) context_.steering.count_traffic(HostCableMeter::kSent, now);
-  return has_burst;
+  if (!has_burst || control) return has_burst;
+  for (int packets = burst.size(); packets > 0; --packets) {
+    context_.steering.count_traffic(HostCableMeter::kSent, now);
+  }
+  return true;
 }
 
 std::optional<double> Transport::transmit_control_of(UserId tenant, Packet& packet, Instant now) {

@@ -144,7 +144,10 @@ class Transport {
   bool transmit(Port port, Instant now, Instant start, Burst& burst);
   bool has_control_waiting() const { return !outbox_.empty(); }
   Instant paced_until() const { return paced_until_; }
-  void set_run_length(int packets) { context_.run_length = packets; }
+  void set_driver_state(const DriverState& driver, Instant now) {
+    context_.driver = driver;
+    context_.receive_queue.follow(driver, now);
+  }
 
   Instant deadline() const { return std::min({deadline_, paced_until_, outbox_.deadline()}); }
   void expire(Instant now);
@@ -177,10 +180,12 @@ class Transport {
   bool next_burst(Port port, Instant now, Burst& burst);
   bool transmit_progress(Port port, Instant now, Burst& burst);
   bool transmit_data(Port port, Instant now, Burst& burst);
-  void receive_packet(const Packet& packet, Instant now);
-  void receive_data(const Packet& packet, Instant now);
+  void receive_control(const Packet& packet, Instant now);
+  void receive_data(const Arrival& arrival, Instant now);
+  void end_batch(Instant now);
+  void end_batch_of(Operation& operation, Receiver& receiver, Instant now);
   void redeem(Ticket::Name name, Instant now);
-  bool redeem_or_hold(const Packet& packet, Instant now);
+  bool redeem_or_hold(const Arrival& arrival, Instant now);
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);
   void answer(const Packet& open_packet, const Ack& ack, Instant now);
@@ -234,6 +239,7 @@ class Transport {
 
   Context context_;
   StreamTable streams_;
+  std::vector<uint64_t> in_batch_;  // The ids of the streams that have data not yet followed up.
   Outbox outbox_;
   std::map<UserId, Outbox> tenants_outboxes_;
   std::map<UserId, Outbox> tenants_answers_;  // To offers of files. `outbox_` serves them.

@@ -101,10 +101,10 @@ bool Turns::offer_to_control(Classes::iterator tenant, const SendControl& send_c
 }
 
 // A class that has been waiting goes first, but has saved up nothing meanwhile.
-void Turns::charge(Classes::iterator sender) {
+void Turns::charge(Classes::iterator sender, int packets) {
   virtual_time_ = std::max(virtual_time_, sender->due);
-  sender->due_at_best = virtual_time_ + kTenantsTimePerPacket;
-  put_off(sender, time_per_packet(*sender));
+  sender->due_at_best = virtual_time_ + packets * kTenantsTimePerPacket;
+  put_off(sender, packets * time_per_packet(*sender));
 }
 
 // It may be one packet ahead.

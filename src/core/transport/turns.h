@@ -18,7 +18,7 @@ namespace weft {
 // weights, and evenly among the operations of one group. All files of a user count as one group, so
 // that a checkpoint takes no more for having many.
 //
-// Groups alternate packet by packet. Were each to send its weight's worth in a row, one round could
+// Groups alternate burst by burst. Were each to send its weight's worth in a row, one round could
 // outlast a timeout on a very slow link.
 //
 // A tenant counts as one group, of the default weight at most, or it could take the link by forming
@@ -83,25 +83,25 @@ class Turns {
   using Classes = std::list<Class>;
 
   template <typename Transmit>
-  std::optional<Use> offer_out_of_turn(Transmit& transmit) {
+  std::optional<LinkUse> offer_out_of_turn(Transmit& transmit) {
     const std::optional<Line::Taker> taker = first_.offer(transmit);
     if (!taker) return std::nullopt;
     if (taker->use == Use::kSentData) {
-      charge(class_of_.at(taker->operation));
+      charge(class_of_.at(taker->operation), taker->packets);
       first_.remove(*taker->operation);
     }
-    return taker->use;
+    return *taker;
   }
 
   template <typename Transmit>
-  std::optional<Use> offer_to_group(Classes::iterator group, Transmit& transmit) {
+  std::optional<LinkUse> offer_to_group(Classes::iterator group, Transmit& transmit) {
     const std::optional<Line::Taker> taker = group->line.offer(transmit);
     if (!taker) return std::nullopt;
     if (taker->use == Use::kSentData) {
       group->line.send_to_back(*taker->operation);
-      charge(group);
+      charge(group, taker->packets);
     }
-    return taker->use;
+    return *taker;
   }
 
   // However light its groups are, a tenant may use all of its share for what cannot wait.
@@ -110,12 +110,12 @@ class Turns {
                              const SendControl& send_control) {
     if (!has_share_left(*tenant)) return false;
     if (tenant->control_sent < 1 && offer_to_control(tenant, send_control)) return true;
-    const std::optional<Use> use = tenant->groups->offer_out_of_turn(transmit);
-    if (use == Use::kSentData) {
+    const std::optional<LinkUse> usage = tenant->groups->offer_out_of_turn(transmit);
+    if (usage && usage->use == Use::kSentData) {
       tenant->control_sent = 0;
-      charge_share(tenant, 1);
+      charge_share(tenant, usage->packets);
     }
-    return use.has_value();
+    return usage.has_value();
   }
 
   // Its control packets go first, but if they fill its turns, its data gets half of the bytes.
@@ -130,15 +130,15 @@ class Turns {
     };
     if (tenant->control_sent < 1 && offer_control()) return true;
     Turns& own = *tenant->groups;
-    std::optional<Use> use = own.offer_out_of_turn(transmit);
-    for (auto next = own.classes_.begin(); !use && next != own.classes_.end();) {
-      use = own.offer_to_group(next++, transmit);
+    std::optional<LinkUse> usage = own.offer_out_of_turn(transmit);
+    for (auto next = own.classes_.begin(); !usage && next != own.classes_.end();) {
+      usage = own.offer_to_group(next++, transmit);
     }
-    if (use == Use::kSentData) {
+    if (usage && usage->use == Use::kSentData) {
       tenant->control_sent = 0;
-      charge(tenant);
+      charge(tenant, usage->packets);
     }
-    if (use || offer_control()) return true;
+    if (usage || offer_control()) return true;
     // Not before its turn has come, or it could leave to come back at the head of the line.
     if (own.empty()) {
       tenants_.erase(tenant->tenant);
@@ -153,7 +153,7 @@ class Turns {
   void set_weight(Class& changed, Weight weight);
   static uint64_t time_per_packet(const Class& sender);
   bool has_share_left(const Class& tenant) const;
-  void charge(Classes::iterator sender);
+  void charge(Classes::iterator sender, int packets);
   void charge_share(Classes::iterator tenant, double packets);
   void put_off(Classes::iterator sender, uint64_t time);
 

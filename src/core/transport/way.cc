@@ -19,6 +19,8 @@ constexpr int kMostReferenceStretch = 4;
 // possible fault all the same. Probes pass the queues, and cannot mistake one for the other.
 constexpr int kDropsPerLongShot = 32;
 
+constexpr int kBurstsInWindow = 4;
+
 // Runs are shortened so that even a small block is spread over this many paths.
 constexpr uint64_t kFewestRunsInRange = 4;
 
@@ -60,7 +62,6 @@ void Way::restart() {
   if (destination_.window.is_idle()) context_.congestion.start_measuring(destination_);
 }
 
-// Windows and the pacer open for one packet at a time.
 int Way::admit(Port port, Instant now, Instant& paced_until) {
   if (port != port_) return 0;
   if (!std::exchange(is_sending_, true) && destination_.window.is_idle()) {
@@ -77,7 +78,23 @@ int Way::admit(Port port, Instant now, Instant& paced_until) {
     paced_until = std::min(paced_until, opens_at);
     return 0;
   }
-  return 1;
+  return context_.driver.burst_length > 1 ? burst_length() : 1;
+}
+
+// A burst stays a small part of the windows and of a round trip, so that they work as they do
+// packet by packet.
+int Way::burst_length() const {
+  const double paced = paths_ != nullptr ? context_.congestion.pacer().rate() : 1;
+  const double in_round_trip =
+      std::min<double>(paced, share_) * ratio(context_.timing.feedback, context_.timing.packet);
+  const Congestion::Room room = context_.congestion.room(destination_);
+  const int longest =
+      std::clamp(std::min(room.window, static_cast<int>(in_round_trip)) / kBurstsInWindow, 1,
+                 context_.driver.burst_length);
+  // Part of a run costs the processor as much as a whole one, and acknowledgements are on the way.
+  const int run = std::min(longest, context_.driver.run_length);
+  if (room.at_last_hop < run) return 0;
+  return std::min(std::min(longest, room.at_last_hop) / run * run, room.on_the_way);
 }
 
 // The receiver counts the senders to its own link. But its neighbours may have as many, and all of
@@ -99,46 +116,42 @@ Instant Way::share_opens_at() const {
 
 void Way::send(Burst& burst, const Slots& slots, Instant now) {
   const PathTable& table = context_.steering.paths();
-  burst.first().wants_ack = slots.are_repeats || destination_.window.is_small();
-  PathId last_path = kNoPath;
-  for (int index = 0, size = burst.size(); index < size; ++index) {
-    const PathId path = paths_ != nullptr ? choose_path(slots, now) : kNoPath;
-    if (index == 0) {
-      table.address(burst.first(), peer_, path);
-    } else if (path != last_path) {
-      Packet header;
-      table.address(header, peer_, path);
-      burst.begin_run({index, path, header.segments});
+  const int packets = burst.size();
+  burst.first().wants_ack =
+      slots.are_repeats || destination_.window.is_small() ||
+      destination_.window.in_flight() + packets >= destination_.receive_window;
+  table.address(burst.first(), peer_, paths_ != nullptr ? choose_path(slots, now) : kNoPath);
+  if (paths_ != nullptr && packets > 1) {
+    const int length = run_length(slots);
+    for (int first = length; first < packets; first += length) {
+      const PathId path = choose_path(slots, now);
+      burst.begin_run({first, path, paths_->segments_to(peer_, path)});
     }
-    last_path = path;
-    destination_.uses_every_path = paths_ != nullptr && !paths_->has_spares();
-    context_.congestion.packet_sent(destination_, context_.random, now);
-    if (paths_ != nullptr) pace(burst.length_of(index));
-    --destination_.packets_until_reference;
-    ++charged_;
-    // A sender that wakes late may make up for a little of it.
-    if (share_ < 1) share_used_at_ = std::max(share_opens_at(), now - context_.timing.ack_delay);
   }
+
+  destination_.uses_every_path = paths_ != nullptr && !paths_->has_spares();
+  context_.congestion.add_in_flight(destination_, packets - 1);
+  context_.congestion.packet_sent(destination_, context_.random, now);
+  if (paths_ != nullptr) pace(burst.payload_bytes());
+  destination_.packets_until_reference -= packets;
+  charged_ += packets;
+  if (share_ >= 1) return;
+  // A sender that wakes late may make up for a little of it.
+  share_used_at_ = std::max(share_opens_at(), now - context_.timing.ack_delay) +
+                   scaled(context_.timing.packet, (packets - 1.0) / share_);
 }
 
-// A run ends at once if its path may have left use, and a repeat never joins one: it could follow
-// the lost packet down the same path.
+int Way::run_length(const Slots& slots) const {
+  const uint64_t fitting = slots.range_bytes / context_.slot_bytes / kFewestRunsInRange;
+  return static_cast<int>(std::clamp<uint64_t>(fitting, 1, context_.driver.run_length));
+}
+
 PathId Way::choose_path(const Slots& slots, Instant now) {
   // The paths in use may be dead and not yet labelled, if their prober is slow or cut off.
   if (slots.are_repeats && now - slots.moved_at > request_.timeout / kWaitsPerTimeout) {
     if (const std::optional<PathId> spare = paths_->choose_spare()) return *spare;
   }
-  if (run_.left > 0 && !slots.are_repeats && run_.selection == paths_->selection()) {
-    --run_.left;
-    return run_.path;
-  }
-  const PathId path = paths_->choose_for_data(peer_, context_.start);
-  if (context_.run_length > 1 && !slots.are_repeats) {
-    const uint64_t fitting = slots.range_bytes / context_.slot_bytes / kFewestRunsInRange;
-    const auto length = static_cast<int>(std::min<uint64_t>(context_.run_length, fitting));
-    run_ = {path, length - 1, paths_->selection()};
-  }
-  return path;
+  return paths_->choose_for_data(peer_, context_.start);
 }
 
 void Way::pace(int bytes) {
@@ -146,7 +159,7 @@ void Way::pace(int bytes) {
   Pacer& pacer = context_.congestion.pacer();
   PathRoom room = paths_->room();
   // Runs wait for one another in their own host, which makes equal paths look unequal.
-  if (context_.run_length > 1) room.evenness = 1;
+  if (context_.driver.run_length > 1) room.evenness = 1;
   room.last_hop = context_.timing.last_hop_share;
   if (room.share < std::exchange(destination_.fair_share, room.share)) pacer.forget();
   const double length = static_cast<double>(bytes) / static_cast<double>(context_.slot_bytes);
@@ -180,9 +193,9 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
   // On a slow link a scout is due at every turn, so data must follow each.
   if (std::exchange(has_just_scouted_, false)) return false;
   if (destination_.packets_until_reference <= 0 || is_reference_stale(now)) {
-    // A reference costs a busy processor as much as a whole run of data.
+    // A reference costs a busy processor as much as a whole burst of data.
     const int spacing = static_cast<int>(context_.settings.tuning.reference_every) *
-                        std::min(context_.run_length, kMostReferenceStretch);
+                        std::min(context_.driver.burst_length, kMostReferenceStretch);
     destination_.packets_until_reference =
         destination_.delays.is_settled() ? spacing : spacing / kExtraReferencesAtFirst;
     destination_.reference_sent_at = now;
@@ -245,6 +258,10 @@ void Way::wait_for_scout(PathId path, uint64_t slots_unsent, Instant now) {
 void Way::learn(const Ack& ack, const Outcome& outcome, Scoreboard& scoreboard, Instant now) {
   destination_.contenders = std::max<int>(ack.contenders, 1);
   destination_.is_crowded = ack.busy_ports != 0 && ack.contenders > 1;
+  destination_.receive_window = ack.window > 0 ? ack.window : INT_MAX;
+  destination_.receive_wait =
+      context_.timing.configured_round_trip() * ack.wait / Ack::kWaitsInRoundTrip;
+  destination_.has_overflowed = ack.has_overflowed;
   share_ = ack.share;
   if (is_sending_ && !ack.receipts.empty()) destination_.window.follow_contenders(contenders());
   if (outcome.has_data_arrived) {
@@ -281,14 +298,15 @@ void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant n
   const Duration jump = delay - delays.latest_delay();
   // A copy may be a replay of any age, and must not pass for a queue that all paths share.
   if (receipt.of == Receipt::Of::kData) {
-    context_.congestion.learn_delay(destination_, std::max(delay, Duration()), now);
+    context_.congestion.learn_delay(destination_, std::max(delay, Duration()), receipt.count, now);
   }
   const PathSample sample{receipt.path,
                           delay,
                           delay - delays.mean_delay(),
                           receipt.of == Receipt::Of::kScout,
                           context_.timing.round_trip + delays.mean_delay(),
-                          jump};
+                          jump,
+                          receipt.count};
   if (paths_ != nullptr && paths_->learn(sample, now)) {
     context_.steering.report_delay(peer_, sample.path, now);
   }
@@ -344,20 +362,27 @@ void Way::find_losses(Scoreboard& scoreboard, Instant now) {
                std::min(allowance_for(paths_->queueing_delay(path)), timing.full_queue);
       },
       answers_count ? queueing_allowance() : now - Instant(),
-      [&](PathId path, Duration overdue) { learn_loss(path, overdue > Duration(), now); });
+      [&](const Scoreboard::Loss& loss) { learn_loss(loss, now); });
 }
 
 // A loss among long delays is congestion, and one among short delays is a fault.
-void Way::learn_loss(PathId path, bool is_overdue, Instant now) {
+void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
   context_.lost_at = now;
+  if (destination_.has_overflowed) {
+    context_.counters.dropped_packets += loss.packets;
+    return destination_.window.shrink_for_drop(loss.packets);
+  }
+  const PathId path = loss.path;
+  const bool is_overdue = loss.overdue > Duration();
   const bool all_are_long = context_.congestion.is_congested(destination_);
   if (paths_ != nullptr && is_overdue && !all_are_long) paths_->suspend(path, now);
   if (all_are_long ||
       (paths_ != nullptr && paths_->queueing_delay(path) > context_.timing.full_queue / 2)) {
-    ++context_.counters.dropped_packets;
-    context_.congestion.learn_drop(destination_);
+    context_.counters.dropped_packets += loss.packets;
+    ++context_.dropped_runs;
+    context_.congestion.learn_drop(destination_, loss.packets);
     if (paths_ != nullptr) paths_->learn_drop(path, all_are_long, now);
-    if (destination_.is_crowded || context_.counters.dropped_packets % kDropsPerLongShot != 0) {
+    if (destination_.is_crowded || context_.dropped_runs % kDropsPerLongShot != 0) {
       return context_.steering.report_delay(peer_, path, now);
     }
     context_.steering.report_loss(peer_, path, now);
@@ -365,7 +390,7 @@ void Way::learn_loss(PathId path, bool is_overdue, Instant now) {
     // It is most likely still on its way, and probes would only make the link slower.
     context_.steering.report_delay(peer_, path, now);
   } else {
-    ++context_.counters.lost_packets;
+    context_.counters.lost_packets += loss.packets;
     context_.steering.report_loss(peer_, path, now);
   }
 }

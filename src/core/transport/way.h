@@ -93,9 +93,21 @@ class Way {
     return allowance_for(context_.congestion.expected_delay(destination_));
   }
 
+  // For how long a packet and its answer wait for the two hosts' processors.
+  Duration processor_wait() const {
+    return destination_.receive_wait + context_.receive_queue.wait();
+  }
+
+  // A receiver that gives a window has a queue, which may have grown since it last spoke.
+  bool may_be_in_receive_queue(Duration silence) const {
+    return destination_.receive_window != INT_MAX && silence < context_.timing.host_stall;
+  }
+
  private:
   int contenders() const;
   Instant share_opens_at() const;
+  int burst_length() const;
+  int run_length(const Slots& slots) const;
   PathId choose_path(const Slots& slots, Instant now);
   void pace(int bytes);
   bool is_reference_stale(Instant now) const;
@@ -105,7 +117,7 @@ class Way {
   void learn_search_scout(const Receipt& receipt, Duration stalled_for);
   void learn_reference(const Receipt& receipt, Duration extra_length);
   void learn_round_trip(Timestamp echo, Instant now);
-  void learn_loss(PathId path, bool is_overdue, Instant now);
+  void learn_loss(const Scoreboard::Loss& loss, Instant now);
   Duration allowance_for(Duration queueing_delay) const;
   void find_losses(Scoreboard& scoreboard, Instant now);
   void charge_windows(int packets);
@@ -123,14 +135,6 @@ class Way {
   Instant held_until_ = Instant::min();  // For a full-size scout to get ahead.
   Instant echoed_at_;                    // When the latest reference that has been echoed was sent.
   int charged_ = 0;  // Of the packets in flight, those that count against the windows.
-
-  // Packets that follow one another down one path.
-  struct Run {
-    PathId path = kNoPath;
-    int left = 0;
-    uint32_t selection = 0;  // PathGroup::selection() when it began.
-  };
-  Run run_;
 
   CrawlWatch crawl_;
   ScoutWatch scout_watch_;

@@ -35,14 +35,14 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       buffer(ticks(timing.full_queue) / ticks(timing.packet)),
       floor(static_cast<float>(settings.tuning.window_floor) * full_rate) {}
 
-void Window::learn(Duration delay, Duration delay_in_all) {
+void Window::learn(Duration delay, Duration delay_in_all, int packets) {
   last_delay_ = ticks(delay);
   const float stretch = 1 + ticks(delay_in_all) / law_->round_trip;
   const float rate = std::min(size_ / (law_->full_rate * stretch), 1.0F);
 
   const float target = target_scale_ * (target_ + law_->target_rise * (1 - rate * rate));
   const float error = (target - last_delay_) / (law_->round_trip + last_delay_);
-  receipts_until_growth_ = std::max(receipts_until_growth_ - 1, 0);
+  receipts_until_growth_ = std::max(receipts_until_growth_ - packets, 0);
   if (error >= 0 && (size_ >= largest() || receipts_until_growth_ > 0)) return;
 
   // Packets that left under a larger window all tell of one queue, and must not each halve it.
@@ -55,12 +55,12 @@ void Window::learn(Duration delay, Duration delay_in_all) {
 
   // Room that is not in use must go first, or the first cuts would change nothing.
   const float in_use = std::max(static_cast<float>(in_flight_ + 1), 2 * law_->full_rate);
-  resize((error < 0 ? std::min(size_, in_use) : size_) + step);
+  resize((error < 0 ? std::min(size_, in_use) : size_) + static_cast<float>(packets) * step);
 }
 
-void Window::shrink_for_drop() {
+void Window::shrink_for_drop(int packets) {
   receipts_until_growth_ = law_->drop_pause;
-  resize(size_ - law_->drop_cut * std::min(size_, 1.0F));
+  resize(size_ - static_cast<float>(packets) * law_->drop_cut * std::min(size_, 1.0F));
 }
 
 void Window::start_among(int contenders, Random& random, Instant now) {

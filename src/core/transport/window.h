@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 
 #include "core/base/random.h"
@@ -66,12 +67,15 @@ class Window {
   int in_flight() const { return in_flight_; }
   bool is_idle() const { return in_flight_ == 0; }
 
-  // What one packet met in this queue, and in all three.
-  void learn(Duration delay, Duration delay_in_all);
+  // How many may be in flight.
+  int packets() const { return static_cast<int>(std::ceil(size_)); }
+
+  // What each of so many packets met in this queue, and in all three.
+  void learn(Duration delay, Duration delay_in_all, int packets = 1);
 
   // With a shallow buffer, delay cannot grow enough to show how far over the window is. The
   // window also stops growing for a while, or growth and cuts would balance at a steady loss.
-  void shrink_for_drop();
+  void shrink_for_drop(int packets = 1);
 
   // For the last hop, whose receiver says how many senders it has. Delay would tell the same, but
   // only after filling the queue when they come, and after idling the link when they go.

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/base/check.h"
 #include "core/wire/packet.h"
 
 namespace weft {
@@ -42,10 +43,18 @@ class Burst {
   }
 
   // Adds the stream's next slot to the last run. Only the last slot may be shorter than the first.
-  void add_slot(Payload payload, uint16_t length, Timestamp sent_at);
+  void add_slot(Payload payload, uint16_t length, Timestamp sent_at) {
+    WEFT_CHECK(first_.kind == PacketKind::kData && length <= first_.length &&
+               length_of(size() - 1) == first_.length);
+    later_slots_.push_back({std::move(payload), length, sent_at});
+  }
 
   // Gives the packets from `run.first` on another path. Runs are begun in order.
-  void begin_run(const Run& run);
+  void begin_run(const Run& run) {
+    WEFT_CHECK(run.first > (later_runs_.empty() ? 0 : later_runs_.back().first) &&
+               run.first < size());
+    later_runs_.push_back(run);
+  }
 
   Packet& first() { return first_; }
   const Packet& first() const { return first_; }
@@ -54,9 +63,8 @@ class Burst {
   int length_of(int index) const {
     return index == 0 ? first_.length : later_slots_[index - 1].length;
   }
-  int link_bytes() const {
-    return size() * first_.link_bytes() - first_.length + length_of(size() - 1);
-  }
+  int payload_bytes() const { return (size() - 1) * first_.length + length_of(size() - 1); }
+  int link_bytes() const { return size() * (kHeaderBytes + kEthernetBytes) + payload_bytes(); }
 
   // Calls `visit(run, packets)` for each, in order.
   template <typename Visitor>
@@ -74,7 +82,20 @@ class Burst {
   void for_each_packet(Visitor visit) const {
     visit(first_);
     if (later_slots_.empty()) return;
-    for (int index = 1; index < size(); ++index) visit(later_packet(index));
+    Packet packet = first_;
+    auto run = later_runs_.begin();
+    for (int index = 1; const Slot& slot : later_slots_) {
+      packet.offset += first_.length;
+      packet.length = slot.length;
+      packet.sent_at = slot.sent_at;
+      packet.payload = slot.payload;
+      if (run != later_runs_.end() && run->first == index) {
+        packet.path = run->path;
+        packet.segments = run++->segments;
+      }
+      ++index;
+      visit(std::as_const(packet));
+    }
   }
 
   // The same, for a visitor that keeps them. The burst is used up.
@@ -91,7 +112,6 @@ class Burst {
     Timestamp sent_at;
   };
 
-  Packet later_packet(int index) const;
   void forget_later_packets() {
     if (later_slots_.empty()) return;
     later_slots_.clear();

@@ -44,6 +44,10 @@ constexpr uint8_t kGivesTicket = 0x08;
 constexpr uint8_t kHasChoices = 0x04;
 constexpr float kWholeLink = 65536;
 
+// Its header needs no time of sending. That word has the window, a flag and the wait.
+constexpr uint32_t kHasOverflowed = 1 << 16;
+constexpr int kWaitShift = 17;
+
 // No stream has this many slots, and sums below it cannot overflow.
 constexpr uint64_t kSlotBound = uint64_t{1} << 48;
 
@@ -184,6 +188,8 @@ Packet Ack::to_packet() const {
   writer.put(number);
   writer.put(previous_path);
   packet.offset = saved;
+  packet.sent_at.bits =
+      window | (has_overflowed ? kHasOverflowed : 0) | uint32_t{wait} << kWaitShift;
   writer.put(received);
   writer.put(static_cast<uint32_t>(limit - received));
   writer.put(static_cast<uint16_t>(bitmap.size()));
@@ -211,6 +217,9 @@ std::optional<Ack> Ack::from(const Packet& packet, std::span<Receipt, kMostRecei
   ack.number = reader.get<uint8_t>();
   ack.previous_path = reader.get<uint16_t>();
   ack.saved = packet.offset;
+  ack.window = static_cast<uint16_t>(packet.sent_at.bits);
+  ack.wait = static_cast<uint16_t>(packet.sent_at.bits >> kWaitShift);
+  ack.has_overflowed = (packet.sent_at.bits & kHasOverflowed) != 0;
   ack.received = reader.get<uint64_t>();
   ack.limit = ack.received + reader.get<uint32_t>();
   const size_t bitmap_bytes = reader.get<uint16_t>();

@@ -97,6 +97,13 @@ struct Ack {
   uint64_t received = 0;           // All below have arrived.
   uint64_t limit = 0;              // None at or above may be sent.
 
+  // For a receiver that is slower than its link.
+  static constexpr int kWaitsInRoundTrip = 8;  // As configured.
+  static constexpr int kLongestWait = 0x7fff;
+  uint16_t wait = 0;            // For how long packets now wait for its processor, in those units.
+  uint16_t window = 0;          // The most that this host may have in flight to one port. 0 is any.
+  bool has_overflowed = false;  // It has lately dropped packets itself, so a loss is no path's.
+
   // These take room on the wire only when they have something to say.
   uint64_t incarnation = 0;  // Of the receiver's ranks, until data shows that the sender knows it.
   uint64_t choices = 0;      // Its Schedule::choices, for as long.

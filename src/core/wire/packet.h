@@ -104,6 +104,10 @@ struct Packet {
     return destination == NodeId::host(self) && source.is_host() && source.index() < hosts;
   }
   bool is_urgent() const { return traffic_class_on_wire() >> 2 == kPriorityDscp; }
+  bool is_for_a_receiver() const {
+    return kind == PacketKind::kData || kind == PacketKind::kScout ||
+           kind == PacketKind::kReference;
+  }
   bool carries_application_bytes() const { return kind == PacketKind::kData; }
 
   // Lengthens the payload with zeros. They are under the tag, so a padded probe that is accepted

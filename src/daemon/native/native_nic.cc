@@ -131,6 +131,7 @@ NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int 
       packets_per_message_(static_cast<int>(
           outgoing_.most_in_message(sizeof(OwnHeaderBytes) + plan.settings.slot_bytes()))),
       fixed_run_length_(std::min(plan.network.run_length, packets_per_message_)),
+      receive_capacity_(packets_held_by(socket_, plan.settings.slot_bytes())),
       longest_queue_(longest_queue(plan.settings)) {
   if (plan.network.shaped) rate_ = plan.settings.link_rate;
 }

@@ -39,6 +39,7 @@ class NativeNic final : public Nic {
   bool is_backed_up() const override { return is_blocked_; }
   int packets_per_message() const override { return packets_per_message_; }
   int fixed_run_length() const override { return fixed_run_length_; }
+  int receive_capacity() const override { return receive_capacity_; }
   Discards discards() const override;
 
   int lane() const { return lane_; }
@@ -84,6 +85,7 @@ class NativeNic final : public Nic {
   SendQueue outgoing_;
   int packets_per_message_;
   int fixed_run_length_;
+  int receive_capacity_;
 
   std::optional<Rate> rate_;  // Empty if the link is unshaped.
   Duration longest_queue_;

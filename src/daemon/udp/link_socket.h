@@ -7,6 +7,7 @@
 #include "config/cluster.h"
 #include "core/wire/codec.h"
 #include "io/descriptor.h"
+#include "io/udp_socket.h"
 
 namespace weft {
 
@@ -43,6 +44,8 @@ class LinkSocket {
   size_t send(std::span<const Frame> frames, Instant now);
 
   std::optional<Datagrams> receive(std::span<std::byte> room);
+
+  int capacity(int payload_bytes) const { return packets_held_by(socket_, payload_bytes); }
 
   // How many datagrams have found the receive buffer full.
   uint64_t overflows() const { return overflows_; }

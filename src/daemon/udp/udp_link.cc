@@ -21,6 +21,7 @@ Result<UdpLink> UdpLink::open(const Cluster& cluster, NodeId self, Port port) {
   if (!socket) return socket.error();
   UdpLink link;
   link.socket_ = std::move(*socket);
+  link.receive_capacity_ = link.socket_.capacity(cluster.settings().slot_bytes());
   link.oldest_age_ = oldest_age(cluster.settings());
   link.is_at_host_ = self.is_host();
   if (cluster.machine_of(neighbour) != cluster.machine_of(self)) link.far_clock_.emplace();

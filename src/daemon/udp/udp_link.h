@@ -39,6 +39,8 @@ class UdpLink {
   // No packet is dated further back than this: a longer stall costs link time, as an outage would.
   static Duration oldest_age(const Settings& settings) { return settings.stall_allowance / 4; }
 
+  int receive_capacity() const { return receive_capacity_; }
+
   Discards discards() const {
     return {.malformed = malformed_datagrams_, .socket_overflows = socket_.overflows()};
   }
@@ -47,6 +49,7 @@ class UdpLink {
   void drop_data_due_before(Instant time);
 
   LinkSocket socket_;
+  int receive_capacity_ = 0;
   std::optional<FarClock> far_clock_;  // Only for a neighbour on another machine.
   Duration oldest_age_{};
   std::array<Instant, 2> last_arrivals_{};  // By class: data, then priority.

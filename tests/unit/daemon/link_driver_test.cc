@@ -49,7 +49,7 @@ struct CountingMachine {
   static Instant paced_until() { return kNever; }
   static Instant deadline() { return kNever; }
   void expire(Instant) {}
-  void set_run_length(int) {}
+  void set_driver_state(const DriverState&, Instant) {}
 
   int slots_in_burst = 0;
   std::array<int, 3> sent_at{};

@@ -35,7 +35,7 @@ class Sent : public testing::Test {
   std::vector<int> losses() {
     std::vector<int> spines;
     board_.find_losses([](SpineId) { return kAllowance; }, {},
-                       [&](SpineId spine, Duration) { spines.push_back(spine); });
+                       [&](const Scoreboard::Loss& loss) { spines.push_back(loss.path); });
     return spines;
   }
 
@@ -110,6 +110,19 @@ TEST_F(Sent, APacketThatTurnsUpAfterAllIsNotRepeated) {
   acknowledge({5});
   acknowledge({1});
   EXPECT_EQ(board_.next_repeat(), std::nullopt);
+}
+
+TEST(Scoreboard, ALostRunIsOneLoss) {
+  Scoreboard board(4);
+  board.restart_at(0);
+  for (int slot = 0; slot < 45; ++slot) board.record_send(slot, 1, Instant(1us * (1 + slot / 15)));
+  const Receipt last_run{.slot = 30, .path = 1, .count = 15};
+  board.apply({.receipts = {&last_run, 1}});
+  std::vector<int> losses;
+  board.find_losses([](PathId) { return kAllowance; }, {},
+                    [&](const Scoreboard::Loss& loss) { losses.push_back(loss.packets); });
+  EXPECT_THAT(losses, ElementsAre(15, 15));
+  EXPECT_EQ(board.next_repeat(), 0U);
 }
 
 }  // namespace

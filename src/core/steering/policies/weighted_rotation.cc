@@ -141,7 +141,7 @@ class WeightedRotation final : public PathChooser {
         std::clamp(excess, -kLongestDelay, kLongestDelay) - delay_at(sample.path);
     gauges.uplink->delay += static_cast<float>(tuning_.uplink_part) * surprise;
     gauges.onward.delay += static_cast<float>(1 - tuning_.uplink_part) * surprise;
-    ++samples_;
+    samples_ += sample.packets;
     if (!sample.is_scout) gauges.drop_rate -= gauges.drop_rate / kPacketsInDropRate;
     if (ratio(sample.excess, timing_.full_queue) < kShortQueue) raise_cap(sample.path);
     if (sample.is_scout) consider_swap(sample.path);
