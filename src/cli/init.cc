@@ -42,6 +42,9 @@ ExitStatus init(const Options& options) {
         cluster->directory().string(), cluster->topology().hosts().size(),
         cluster->machines().size(), format_size(settings.payload_bytes),
         settings.shape.planes > 1 ? "NAME,NAME,...  (one for each plane, in order)" : "NAME");
+    if (plan->network.mtu == 0 && settings.payload_bytes == Settings().payload_bytes) {
+      fmt::print("If the network can carry jumbo frames, --mtu 9000 makes hosts faster.\n");
+    }
     return kSucceeded;
   }
   fmt::print(

@@ -6,6 +6,7 @@
 #include "cabling/numbering.h"
 #include "cli/scenario_options.h"
 #include "config/units.h"
+#include "core/base/cache.h"
 #include "core/base/invalid.h"
 #include "core/base/text.h"
 #include "daemon/udp/link_socket.h"
@@ -35,6 +36,22 @@ Result<int64_t> parse_payload(const std::string& text) {
   return Error{ErrorCode::kInvalid,
                fmt::format("--payload: write a size from {} to {}", format_size(kLeastPayload),
                            format_size(kMostPayload))};
+}
+
+// Only the operator knows the MTU of external switches. Until told, we assume that of RoCE.
+int payload_that_fits(const ClusterPlan& plan, int wanted) {
+  if (!plan.is_native()) return std::min(wanted, largest_payload(plan));
+  if (plan.network.mtu > 0) return std::min(wanted, (plan.network.mtu - kHeaderBytes) / 8 * 8);
+  return plan.switches == SwitchKind::kExternal ? plan.settings.payload_bytes : wanted;
+}
+
+// A scenario names its own. Results are written faster in whole cache lines, which is worth the few
+// bytes that a long packet loses by it.
+int usual_payload(const ClusterPlan& plan, bool has_scenario) {
+  constexpr int kJumboPayload = 8896;  // For an MTU of 9,000.
+  const int fits =
+      payload_that_fits(plan, has_scenario ? plan.settings.payload_bytes : kJumboPayload);
+  return fits > plan.settings.payload_bytes ? fits - fits % int{kCacheLine} : fits;
 }
 
 // "node7", "10.0.0.7:17000", "fd00::7" or "[fd00::7]:17000".
@@ -82,7 +99,7 @@ void PlanOptions::declare(CLI::App& command) {
       .add_option("--lanes", lanes_,
                   "Cores that each daemon may keep busy (default: from --link-rate and --cores)")
       ->check(CLI::Range(1, kMostLanes));
-  group.add_option("--payload", payload_, "Most data in a packet (default 4096B, or what fits)");
+  group.add_option("--payload", payload_, "Most data in a packet (default 8896B, or what fits)");
   group.add_option("--policy", policy_, "How hosts choose paths (default weft)");
   group
       .add_option("--switches", switches_,
@@ -202,6 +219,16 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   }
   if (machines.empty()) addresses = {draw_loopback_address(port_.value_or(kDefaultPort))};
 
+  if (!payload_) {
+    ClusterPlan outline{.settings = settings, .switches = scenario.switches};
+    outline.network = network_;
+    for (const Address& address : addresses) outline.machines.push_back({address});
+    settings.payload_bytes = usual_payload(outline, !scenario_.empty());
+    if (settings.payload_bytes < kLeastPayload) {
+      return invalid("the MTU leaves no room for a payload of {}; give a larger --mtu",
+                     format_size(kLeastPayload));
+    }
+  }
   ClusterPlan plan = plan_cluster(settings, addresses, cores_.value_or(usable_cores()),
                                   scenario.switches, *cabling);
   plan.tuning = scenario.tuning;
@@ -215,12 +242,6 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   plan.etcd = etcd_;
   plan.state_root = state_root_;
   plan.is_shared = is_shared_;
-  if (!payload_ && plan.is_native() && network_.mtu > 0) {
-    plan.settings.payload_bytes =
-        std::min(settings.payload_bytes, (network_.mtu - kHeaderBytes) / 8 * 8);
-  } else if (!payload_ && !plan.is_native()) {
-    plan.settings.payload_bytes = std::min(settings.payload_bytes, largest_payload(plan));
-  }
   set_tick(plan, tick);
   if (plan.switches == SwitchKind::kExternal) suit_to_hardware(plan.settings);
   if (status) status = apply(hop_delay_, parse_duration, plan.settings.hop_delay);

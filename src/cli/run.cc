@@ -22,9 +22,11 @@ Result<Record> run_where_asked(const Options& options, Scenario& scenario) {
   if (!timeout) return timeout.error();
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
-  // A payload is an upper limit, and `weft init` lowers it to what the real network carries.
-  if (const int fits = cluster->settings().payload_bytes; fits < scenario.settings.payload_bytes) {
-    show(fmt::format("this fabric's packets hold only {} of data", format_size(fits)));
+  // `weft init` fits the payload to the real network. Only a scenario that names one limits it.
+  const int asked = scenario.settings.payload_bytes;
+  const int fits = cluster->settings().payload_bytes;
+  if (fits < asked || (fits > asked && asked == Settings().payload_bytes)) {
+    show(fmt::format("this fabric's packets hold {} of data", format_size(fits)));
     scenario.settings.payload_bytes = fits;
   }
   return testbed::run_on_fabric(scenario, *cluster, *timeout, show);

@@ -17,7 +17,7 @@ DISSECTOR = Path(__file__).resolve().parents[2] / "tools/wireshark/weft.lua"
 @pytest.fixture
 def captured(fabric, tmp_path):
     """Every link's packets while a file goes from host0 to host3."""
-    (tmp_path / "file").write_bytes(os.urandom(60_000))
+    (tmp_path / "file").write_bytes(os.urandom(130_000))
     with capture(fabric, tmp_path / "all.pcapng") as packets:
         fabric.send_file(tmp_path / "file", 0, 3)
     return packets
@@ -91,7 +91,7 @@ def test_one_link_and_headers_only(fabric, tmp_path):
         fabric.send_file(tmp_path / "file", 0, 3)
     assert {packet.sniffed_on for packet in packets} == {"leaf0>spine1"}
     assert max(len(packet.original) for packet in packets) == HEADER_BYTES
-    assert max(packet.wirelen for packet in packets) == HEADER_BYTES + 4096
+    assert max(packet.wirelen for packet in packets) == HEADER_BYTES + 8896
 
 
 def test_stops_by_itself_and_explains_mistakes(fabric, tmp_path):

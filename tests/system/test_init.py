@@ -1,5 +1,6 @@
 """`weft init` gives each node the machine that was named for it."""
 import re
+from pathlib import Path
 
 import pytest
 
@@ -23,6 +24,24 @@ def test_hosts_take_the_first_machines_and_standbys_the_last(program, tmp_path, 
 def test_a_payload_that_no_packet_can_have_is_refused(program, tmp_path, size):
     refusal = Fabric(program, tmp_path / "fabric").run("init", "--payload", size, "--unshaped", "127.0.0.1", status=2)
     assert "write a size from" in refusal.stderr
+
+
+EXTERNAL = ["--switches", "external", "--link-rate", "100Gbps"]
+
+
+@pytest.mark.parametrize("options, payload", [
+    ([], "8896B"), (["--mtu", "9000"], "8832B"), (["--mtu", "1500"], "1360B"), (["--payload", "2KiB"], "2KiB"),
+    (["--scenario", str(Path(__file__).parents[2] / "scenarios/run-healthy.toml")], "4KiB"),
+    (EXTERNAL, "4KiB"), ([*EXTERNAL, "--mtu", "9000"], "8896B"), ([*EXTERNAL, "--mtu", "9216"], "8896B")])
+def test_packets_are_jumbo_where_the_mtu_is_known_to_allow_it(
+        program: Path, tmp_path: Path, options: list[str], payload: str) -> None:
+    fabric = Fabric(program, tmp_path / "fabric")
+    fabric.run("init", *options, "127.0.0.1")
+    assert f'payload = "{payload}"' in (fabric.directory / "cluster.toml").read_text()
+
+
+def test_an_mtu_without_room_for_data_is_refused(program: Path, tmp_path: Path) -> None:
+    assert "--mtu" in Fabric(program, tmp_path / "fabric").run("init", "--mtu", 100, "127.0.0.1", status=2).stderr
 
 
 def test_the_cluster_file_names_every_secret_that_a_machine_needs(program, tmp_path):

@@ -129,7 +129,7 @@ def test_a_replayed_transfer_is_not_delivered_again(fabric, tmp_path):
 
     for _ in range(2):
         packets = attack(intruder, tmp_path, replay)
-        assert any(is_data(packet) and len(packet[Weft].payload) == 4096 and
+        assert any(is_data(packet) and len(packet[Weft].payload) == 8896 and
                    packet.sniffed_on == "leaf1>host3" for packet in packets)
         assert not copy.exists()
 

@@ -229,7 +229,7 @@ def test_a_host_with_a_wrong_key_is_named_and_joins_once_it_has_the_right_one(ma
 
 
 @pytest.mark.parametrize("old, new, words", [
-    ('payload = "4KiB"', 'payload = "2KiB"', "payload is 2KiB there and 4KiB here"),
+    ('payload = "8896B"', 'payload = "2KiB"', "payload is 2KiB there and 8896B here"),
     ('nodes = "host1"', 'port = 18000\nnodes = "host1"', ":18001 there and "),
     ('nodes = "controller"', 'port = 18000\nnodes = "controller"', "the controller another address")])
 def test_a_cluster_file_that_differs_is_named(machines, old, new, words):

@@ -32,6 +32,22 @@ TEST_F(FileTransfer, BothEndsResumeByThemselvesAfterAPowerCut) {
   EXPECT_GE(started_from_, acknowledged);
 }
 
+TEST_F(FileTransfer, ResumesUnderAnotherSizeOfPayload) {
+  begin(60 * kMegabyte);
+  uint64_t acknowledged = 0;
+  for (const int payload : {4096, 8896}) {
+    run_until_saved(acknowledged + 10 * kMegabyte);
+    acknowledged = acknowledged_;
+    for (const HostId id : {kSender, kReceiver}) cut_power(id);
+    settings_.payload_bytes = payload;
+    for (const HostId id : {kSender, kReceiver}) start(id);
+  }
+  ASSERT_NE(acknowledged % 8896, 0);
+  ASSERT_FALSE(has_appeared());
+  expect_delivery();
+  EXPECT_GT(started_from_ + 8896, acknowledged);
+}
+
 TEST_F(FileTransfer, AReceiverWithAnOldDiskSaysSoAndIsSentTheBytesAgain) {
   begin(80 * kMegabyte);
   run_until_saved(5 * kMegabyte);
