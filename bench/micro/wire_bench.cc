@@ -51,7 +51,7 @@ void library_mac(benchmark::State& state, Candidate candidate) {
 void gmac(benchmark::State& state) {
   Gmac gmac;
   const std::vector<std::byte> bytes(state.range(0));
-  for (auto _ : state) benchmark::DoNotOptimize(gmac.tag({}, bytes, {}));
+  for (auto _ : state) benchmark::DoNotOptimize(gmac.tag({}, {}, bytes));
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }
 

@@ -5,6 +5,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <bit>
 
 #define WEFT_AVX2_INLINE [[gnu::target("avx2,f16c"), gnu::always_inline]] inline
 
@@ -63,6 +64,10 @@ struct Float16Vectors {
   }
 };
 
+WEFT_AVX2_INLINE __m256i load(const std::byte* bytes) {
+  return _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(bytes));
+}
+
 // The greatest magnitudes that have been seen. They are compared in 16 bits whatever the format,
 // since the upper half of a float32 has its whole exponent.
 template <typename Format>
@@ -71,10 +76,6 @@ class Greatest {
   WEFT_AVX2_INLINE __m256i note(__m256i stored) {
     greatest_ = _mm256_max_epu16(greatest_, stored & _mm256_set1_epi32(~Format::kSigns));
     return stored;
-  }
-
-  WEFT_AVX2_INLINE __m256i load(const std::byte* operand, size_t at) {
-    return note(_mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(operand + at)));
   }
 
   WEFT_AVX2_INLINE bool spares(int binades) const {
@@ -98,8 +99,8 @@ struct SumOfTwo {
       fetch_line(first, offset + kFetchAhead);
       fetch_line(second, offset + kFetchAhead);
     }
-    const __m256i one = greatest.load(first, offset);
-    const __m256i other = greatest.load(second, offset);
+    const __m256i one = greatest.note(load(first + offset));
+    const __m256i other = greatest.note(load(second + offset));
     __m256 sums[Format::kParts];
 #pragma GCC unroll 2
     for (int part = 0; part < Format::kParts; ++part) {
@@ -127,7 +128,7 @@ struct SumOfMany {
     __m256d high[] = {nothing, nothing};
     for (const Partial& operand : operands) {
       if (fetches) fetch_line(operand.bytes, offset + kFetchAhead);
-      const __m256i stored = greatest.load(operand.bytes, offset);
+      const __m256i stored = greatest.note(load(operand.bytes + offset));
       const double weight = kIsAverage ? operand.ranks : 1;
 #pragma GCC unroll 2
       for (int part = 0; part < Format::kParts; ++part) {
@@ -143,6 +144,54 @@ struct SumOfMany {
     }
     return Format::narrow(sums);
   }
+};
+
+// Short floats of about one size have an exact sum in a float32, which takes half the work of a
+// float64. A vector whose operands lie further apart is summed again.
+template <typename Format, bool kIsAverage>
+class SumOfManyShort {
+ public:
+  explicit SumOfManyShort(SumOfMany<Format, kIsAverage> sum) : sum_(sum) {
+    const size_t weight = kIsAverage ? sum.ranks : sum.operands.size();
+    const int spare_bits = std::countr_zero(Float32Vectors::kBinade) - kMantissaBits -
+                           static_cast<int>(std::bit_width(weight - 1));
+    too_far_apart_ = static_cast<int16_t>(std::max(spare_bits, 0) << kMantissaBits);
+  }
+
+  // With fewer bits to spare, most vectors of normally distributed numbers would be summed twice.
+  bool is_likely_to_pay() const { return too_far_apart_ >= 10 << kMantissaBits; }
+
+  WEFT_AVX2_INLINE __m256i at(size_t offset, bool fetches, Greatest<Format>& greatest) const {
+    const __m256i ones = _mm256_set1_epi16(-1);
+    __m256 sums[] = {_mm256_set1_ps(-0.0F), _mm256_set1_ps(-0.0F)};
+    __m256i most{};
+    __m256i least = ones;  // Of the magnitudes less one, so that zeros do not count.
+    for (const Partial& operand : sum_.operands) {
+      if (fetches) fetch_line(operand.bytes, offset + kFetchAhead);
+      const __m256i stored = load(operand.bytes + offset);
+      const __m256i magnitudes = stored & _mm256_set1_epi32(~Format::kSigns);
+      most = _mm256_max_epu16(most, magnitudes);
+      least = _mm256_min_epu16(least, _mm256_add_epi16(magnitudes, ones));
+      const auto weight = static_cast<float>(kIsAverage ? operand.ranks : 1);
+      sums[0] += Format::widen(stored, 0) * weight;
+      sums[1] += Format::widen(stored, 1) * weight;
+    }
+    const __m256i are_exact =
+        _mm256_cmpgt_epi16(_mm256_set1_epi16(too_far_apart_), _mm256_subs_epu16(most, least));
+    if (_mm256_movemask_epi8(are_exact) != -1) return sum_.at(offset, false, greatest);
+    greatest.note(most);
+    if (kIsAverage) {
+      sums[0] /= static_cast<float>(sum_.ranks);
+      sums[1] /= static_cast<float>(sum_.ranks);
+    }
+    return Format::narrow(sums);
+  }
+
+ private:
+  static constexpr int kMantissaBits = std::countr_zero(Format::kBinade);
+
+  SumOfMany<Format, kIsAverage> sum_;
+  int16_t too_far_apart_;
 };
 
 struct Target {
@@ -174,14 +223,23 @@ template <typename Format, typename Sum>
   return greatest.spares(target.spare_binades);
 }
 
+template <typename Format, bool kIsAverage>
+bool write_many(const SumOfMany<Format, kIsAverage>& sum, const Target& target) {
+  if constexpr (Format::kParts > 1) {
+    const SumOfManyShort shorter(sum);
+    if (shorter.is_likely_to_pay()) return write<Format>(shorter, target);
+  }
+  return write<Format>(sum, target);
+}
+
 template <typename Format>
 bool sum_as(Reduction reduction, std::span<const Partial> operands, const Target& target) {
   if (reduction == Reduction::kAverage) {
     unsigned ranks = 0;
     for (const Partial& operand : operands) ranks += operand.ranks;
-    return write<Format>(SumOfMany<Format, true>{operands, ranks}, target);
+    return write_many(SumOfMany<Format, true>{operands, ranks}, target);
   }
-  if (operands.size() > 2) return write<Format>(SumOfMany<Format, false>{operands}, target);
+  if (operands.size() > 2) return write_many(SumOfMany<Format, false>{operands}, target);
   return write<Format>(SumOfTwo<Format>{operands[0].bytes, operands[1].bytes}, target);
 }
 

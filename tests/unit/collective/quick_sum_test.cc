@@ -97,6 +97,31 @@ TEST_P(QuickSumTest, LeavesAloneJustWhatHeadroomWouldNotCallOrdinary) {
   }
 }
 
+// A sum in too few bits would lose the small number's last one.
+TEST_P(QuickSumTest, KeepsASmallNumberBesideLargeOnesThatCancel) {
+  const uint32_t large = layout.infinity() - 5 * layout.binade() - 1;
+  const auto filled = [&](uint32_t bits) {
+    Bytes numbers(kCacheLine);
+    for (size_t at = 0; at < kCacheLine; at += layout.size())
+      std::memcpy(&numbers[at], &bits, layout.size());
+    return numbers;
+  };
+  const Bytes plus = filled(large);
+  const Bytes minus = filled(layout.sign() + large);
+  for (size_t pairs = 1; pairs <= 16; ++pairs) {
+    for (uint32_t apart = 0; apart <= 24; ++apart) {
+      const Bytes small = filled(large - apart * layout.binade());
+      std::vector operands(pairs, Partial{plus.data()});
+      operands.push_back({small.data()});
+      operands.insert(operands.end(), pairs, {minus.data()});
+      Bytes sum(kCacheLine);
+      const QuickSum quick{layout.element, Reduction::kSum};
+      ASSERT_TRUE(quick(operands, sum.data(), sum.size(), Stores::kCached));
+      ASSERT_TRUE(sum == small) << pairs << " pairs, " << apart << " binades apart";
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Floats, QuickSumTest,
                          testing::Values(Layout{Element::kFloat32, 23},
                                          Layout{Element::kBfloat16, 7},
