@@ -492,6 +492,11 @@ and at a load of 120 on 32 cores they took 0.4 to 2.4 s, so the last were refuse
 `send_batch_test.cc` checked that packets which were sorted by path got the stamps of their new turns. Nothing is sorted now. Three tests in `send_queue_test.cc` check the same property,
 that stamps follow the order of leaving, and read it from the encoded packets. `GmacTest` compared ipsec-mb with OpenSSL. It now compares each of our three loops, at the same lengths and at longer ones.
 
+## Tests that assumed payloads of 4,096 bytes
+
+Three now expect 8,896. The capture's file grew to keep its 15 packets, and `test_batches_cross_whole...` asks for 4,096.
+`test_a_large_group_is_planned_on_another_thread` waited for a packet at host1, whose part of the roll call is now empty. It waits for one at any peer, and checks the same.
+
 ## Calls wait in their client
 
 | was | is | why |

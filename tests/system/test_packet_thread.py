@@ -100,7 +100,7 @@ def test_a_large_group_is_planned_on_another_thread(fabric, library):
         group_id = clients[0].draw_id()
         ranks = [client.join(group_id, rank, hosts) for rank, client in enumerate(clients)]
         requests = [each.alltoall(tensor, np.zeros_like(tensor)) for each in ranks]
-        wait_for(lambda: has_begun(library, fabric, group_id), "the first packet")
+        wait_for(lambda: any(has_called(library, fabric, host, group_id) for host in (1, 2, 3)), "the first packet")
         ranks[0].abort("that will do")
         for each, request in zip(ranks, requests):
             failure_of(request.wait)
@@ -109,8 +109,8 @@ def test_a_large_group_is_planned_on_another_thread(fabric, library):
     assert by_thread[daemon] < 0.8 * sum(by_thread.values())
 
 
-def has_begun(library, fabric, group_id):
-    client = library.connect(fabric.socket(1))
+def has_called(library, fabric, host, group_id):
+    client = library.connect(fabric.socket(host))
     caller = np.zeros(1, np.int32)
     has_caller = library.call("find_caller", client.handle, group_id, 60.0, caller) == OK
     client.close()
