@@ -30,8 +30,8 @@ class ProbeSocket {
 
   int descriptor() const { return socket_.get(); }
 
-  // For an interface that may have come back with another index.
-  void follow_interface(Instant now) { binding_.follow(socket_, now); }
+  // For an interface that may have come back with another index, or been given to another port.
+  void follow_interface() { binding_.follow(socket_, binding_.deadline()); }
 
   // Returns the bytes that it costs a link. A packet that the kernel refuses is simply lost.
   int send(const SegmentList& segments, const Label& label, bool is_full_size);

@@ -59,10 +59,10 @@ Responder::Responder(EventLoop& loop, const Settings& settings, NodeId self,
 }
 
 ControlMessage Responder::answer(const ControlMessage& message) {
-  for (ProbeSocket& socket : sockets_) socket.follow_interface(loop_.now());
   pb::Request request;
   if (!unwrap(message, request)) request.Clear();
   if (request.step() == pb::Request::LISTEN && request.ticket() == ticket_) {
+    for (ProbeSocket& socket : sockets_) socket.follow_interface();
     ticket_ = fresh_seed();
     round_ = request.round();
     has_order_ = false;

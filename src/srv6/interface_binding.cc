@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <net/if.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -49,8 +51,9 @@ Result<InterfaceBinding> InterfaceBinding::bind(const Descriptor& socket, const 
   if (binding.move_to(socket, binding.find_interface().value_or(kMissing))) return binding;
   const int refusal = errno;
   const std::string local = fmt::format("[{}]:{}", address_text(host), udp_port);
-  if (refusal != EADDRINUSE)
+  if (refusal != EADDRINUSE) {
     return system_error("cannot listen on " + local, ErrorCode::kUnavailable, refusal);
+  }
   return Error{
       ErrorCode::kUnavailable,
       fmt::format("UDP port {} is in use; stop what holds it (`ss -ulpn` shows what)", local)};
@@ -87,6 +90,13 @@ void InterfaceBinding::follow(const Descriptor& socket, Instant now) {
   }
   spdlog::info("event=interface_changed old_index={} new_index={}", before == kMissing ? 0 : before,
                *found);
+}
+
+bool InterfaceBinding::has_carrier(const Descriptor& socket) const {
+  ifreq request{};
+  request.ifr_ifindex = interface_;
+  return ioctl(socket.get(), SIOCGIFNAME, &request) == 0 &&
+         ioctl(socket.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
 // Only root may move a bound socket. But to disconnect one unbinds it from its interface, and

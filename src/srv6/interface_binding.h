@@ -23,6 +23,9 @@ class InterfaceBinding {
   void follow(const Descriptor& socket, Instant now);
   Instant deadline() const { return next_look_; }
 
+  // Whether the interface is there, and sees the other end of its cable.
+  bool has_carrier(const Descriptor& socket) const;
+
  private:
   // No interface has this index. A socket that was bound to none would send by any port.
   static constexpr int kMissing = INT32_MAX;

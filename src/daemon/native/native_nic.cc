@@ -17,7 +17,11 @@ namespace {
 // A fast sender can keep the socket from ever running dry, and acknowledgements must still leave.
 constexpr size_t kMostPacketsAtOnce = 128;
 
+// A port that stays full is tried ever more seldom, since its thread serves other ports too.
 constexpr Duration kRetryFullSocket = 100us;
+constexpr Duration kLongestRetry = 10ms;
+constexpr int kRetriesPerDoubling = 64;
+
 constexpr Duration kComplaintPeriod = 10s;
 
 // On a link this fast the processor sets the pace, so packets are grouped by path to spare it. On a
@@ -202,10 +206,15 @@ Instant NativeNic::flush() {
   if (outgoing_.empty()) return binding_.deadline();
   if (clock_now() > held_since + kLongestHold) outgoing_.drop_data();
   if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
+  // With the cable pulled, the kernel holds packets for seconds while it seeks the leaf. Probes
+  // must be lost meanwhile, not kept waiting, or the port would not be found dead.
+  if (!outgoing_.empty() && !binding_.has_carrier(socket_)) outgoing_.drop_all();
+  if (!is_blocked_) blocked_since_ = loop_.now();
   is_blocked_ = !outgoing_.empty();
   if (!is_blocked_) return binding_.deadline();
   blocked_at_ = loop_.refresh_now();
-  return blocked_at_ + kRetryFullSocket;
+  return blocked_at_ + std::clamp((blocked_at_ - blocked_since_) / kRetriesPerDoubling,
+                                  kRetryFullSocket, kLongestRetry);
 }
 
 Discards NativeNic::discards() const {

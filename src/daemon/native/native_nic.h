@@ -94,6 +94,7 @@ class NativeNic final : public Nic {
   Instant last_start_{};
   bool is_blocked_ = false;  // The socket is full: the link is slower than its rate.
   Instant blocked_at_{};     // When it was last found so.
+  Instant blocked_since_{};
 
   Instant last_arrival_{};
   Instant next_complaint_{};

@@ -31,6 +31,10 @@ class SendQueue {
 
   // Leaves only the packets of the priority class.
   void drop_data();
+  void drop_all() {
+    runs_.clear();
+    datagrams_.clear();
+  }
 
   // Keeps whatever a full socket will not take. A packet that the kernel refuses for any other
   // reason is lost, as on a cable that leads nowhere. Returns the last such errno, or 0.
