@@ -77,7 +77,7 @@ WEFT_API int weft_host(const weft_client* client);
 WEFT_API weft_status weft_find_host(weft_client* client, const char* name, double timeout_seconds,
                                     int* host);
 
-/* Of the host's link, in bits per second. */
+/* Of all the host's ports together, in bits per second. */
 WEFT_API double weft_link_rate(const weft_client* client);
 
 /* ---- Memory -------------------------------------------------------------------------------- */

@@ -87,20 +87,21 @@ struct Welcome {
   int racks = 0;
   int spines = 0;  // In each plane.
   int hosts_per_rack = 0;
-  Rate link_rate;
-  uint64_t round_trip_bytes = 0;  // What a link carries in a round trip.
+  Rate link_rate;                 // Of all the host's ports together.
+  uint64_t round_trip_bytes = 0;  // What they carry in a round trip.
   uint64_t slot_bytes_in_all_lanes = 0;
 
   Shape shape_of_plane() const { return {racks, spines, hosts_per_rack}; }
 };
 
 inline Welcome make_welcome(HostId host, const Settings& settings) {
-  const double bytes = settings.link_rate.bytes_in(settings.base_round_trip());
+  const Rate rate = settings.link_rate * settings.shape.planes;
+  const double bytes = rate.bytes_in(settings.base_round_trip());
   return {.host = host,
           .racks = settings.shape.leaves,
           .spines = settings.shape.spines,
           .hosts_per_rack = settings.shape.hosts_per_leaf,
-          .link_rate = settings.link_rate,
+          .link_rate = rate,
           .round_trip_bytes = static_cast<uint64_t>(bytes),
           .slot_bytes_in_all_lanes = static_cast<uint64_t>(settings.slot_bytes()) * settings.lanes};
 }

@@ -203,8 +203,9 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
     if (!drains) return drains.error();
     // This process still knows the names of switches that have left the plan.
     for (const NodeId node : {drains->front().from, drains->front().to}) {
-      if (!request.drained || node.is_none() || node.is_plane() || term.topology().contains(node))
+      if (!request.drained || node.is_none() || node.is_plane() || term.topology().contains(node)) {
         continue;
+      }
       return Error{ErrorCode::kInvalid,
                    fmt::format("the cabling that is in force has no {}", node.name())};
     }

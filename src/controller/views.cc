@@ -133,8 +133,9 @@ json steps_view(const TelemetryStore& telemetry) {
 json load_view(const LeaderTerm& term, const LinkLoads& loads, bool upwards) {
   json rows = json::array();
   std::vector<std::vector<NodeId>> spines(term.shape().planes);
-  for (const NodeId spine : term.topology().spines())
+  for (const NodeId spine : term.topology().spines()) {
     spines[term.shape().plane_of(spine)].push_back(spine);
+  }
   for (const NodeId leaf : term.topology().leaves()) {
     json row = json::array();
     for (const NodeId spine : spines[term.shape().plane_of(leaf)]) {

@@ -46,8 +46,9 @@ size_t place(NodeId node, const Settings& settings, int machines) {
   }
 
   if (node.is_controller()) return machines - 1 - node.index() % machines;
-  if (node.is_spine())
+  if (node.is_spine()) {
     return machine_for(node.index(), shape.all_spines(), first_for_spines, for_spines);
+  }
   if (node.is_leaf() && hosts_apart) return node.index();
   if (node.is_host() && hosts_apart) {
     return machine_for(node.index(), shape.hosts(), switches, machines - switches);

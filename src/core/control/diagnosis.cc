@@ -53,8 +53,9 @@ void add_failed_planes(const LeaderTerm& term, Instant now, std::map<NodeId, Ins
     const Instant since = failed[NodeId::plane(plane)] = std::ranges::min(times);
     for (const NodeId node : switches) {
       if (!term.topology().contains(node)) continue;
-      if (!term.polls_switches() || term.liveness(node).unanswered_polls > 0)
+      if (!term.polls_switches() || term.liveness(node).unanswered_polls > 0) {
         failed.emplace(node, since);
+      }
     }
   }
 }
@@ -73,8 +74,9 @@ std::string describe_failed_switch(const LeaderTerm& term, NodeId node) {
     }
   }
   const std::string text = node.name() + " has gone silent, seen by the hosts, ";
-  if (hosts.empty() && spared > 0)
+  if (hosts.empty() && spared > 0) {
     return text + fmt::format("and {} of them use only their other ports", spared);
+  }
   if (hosts.empty()) return text + "out of use";
   if (hosts.size() > kHostsInText) {
     return text + fmt::format("and has cut off its {} hosts, {} to {},", hosts.size(),

@@ -84,8 +84,9 @@ std::vector<Incident> EventLog::incidents() const {
   std::vector<const Entry*> planes;  // The first entry of each such event.
   for (const Entry& entry : entries_) {
     if (std::ranges::any_of(planes,
-                            [&](const Entry* first) { return are_together(*first, entry); }))
+                            [&](const Entry* first) { return are_together(*first, entry); })) {
       continue;
+    }
     const char* what =
         entry.change == LinkChange::kDied ? "lose every packet" : "are healthy again";
     if (is_whole_plane(entry)) {

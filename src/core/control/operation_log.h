@@ -17,7 +17,8 @@ class Telemetry;
 class OperationLog {
  public:
   explicit OperationLog(const Settings& settings)
-      : link_rate_(settings.link_rate), round_trip_(settings.base_round_trip()) {}
+      : link_rate_(settings.link_rate * settings.shape.planes),
+        round_trip_(settings.base_round_trip()) {}
 
   void begin(const Request& request, HostId self, Instant now);
   void end(const Completion& completion, Instant now);
@@ -33,7 +34,7 @@ class OperationLog {
     Instant ended;
   };
 
-  Rate link_rate_;
+  Rate link_rate_;  // Of all ports together.
   Duration round_trip_;
   std::map<OperationId, Entry> running_;
   Ring<Entry> finished_;

@@ -167,8 +167,9 @@ void TelemetryStore::count_received(Link link, const pb::Telemetry::Port& fresh,
   const uint64_t before = port.counters.bytes_received();
   const uint64_t received = std::max(fresh.bytes_received(), before) - before;
   port.received_load = static_cast<double>(received) / seconds / link_rate_.bytes_per_second();
-  if (const auto last_hop = link_numbers_.of(link.reversed()))
+  if (const auto last_hop = link_numbers_.of(link.reversed())) {
     bytes_towards_[*last_hop] += received;
+  }
 }
 
 uint64_t TelemetryStore::bytes_sent_towards(Link link) const {

@@ -41,8 +41,9 @@ Error not_in_cabling(std::string_view kind, std::string_view text) {
 
 Result<NodeId> parse_node(std::string_view text, const Shape& shape) {
   const std::optional<NodeId> node = NodeId::parse(text);
-  if (node && (node->is_controller() || shape.has_plane(*node) || shape.contains(*node)))
+  if (node && (node->is_controller() || shape.has_plane(*node) || shape.contains(*node))) {
     return *node;
+  }
   return has_given_names() ? not_in_cabling("node", text) : no_such_number(text, shape);
 }
 

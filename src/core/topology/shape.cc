@@ -5,8 +5,9 @@ namespace weft {
 std::vector<NodeId> Shape::switches_of(NodeId node) const {
   if (!node.is_plane()) return {node};
   std::vector<NodeId> all;
-  for (int rack = 0; rack < leaves; ++rack)
+  for (int rack = 0; rack < leaves; ++rack) {
     all.push_back(NodeId::leaf(leaf_at(node.index(), rack)));
+  }
   for (int at = 0; at < spines; ++at) all.push_back(NodeId::spine(spine_at(node.index(), at)));
   return all;
 }
