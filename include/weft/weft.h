@@ -59,7 +59,7 @@ WEFT_API void weft_disconnect(weft_client* client);
 /* For a process that may end without weft_disconnect, because another thread is still in a call or
  * buffers are still in use. Its ranks then count as having left, and not as dead. Groups with
  * unfinished operations are aborted, and no more operations can be started in any. Nothing is
- * freed. It waits only if the daemon is too far behind to be told of an abort, for 2 s at most. */
+ * freed, and it never waits for the daemon. */
 WEFT_API weft_status weft_prepare_exit(weft_client* client);
 
 /* Names the job that this process belongs to, for `weft status`, the page and the metrics. Until

@@ -137,8 +137,7 @@ class Client final : private CallEngine::Driver {
   Duration shortest_timeout_at(const Operation& operation) const;
   void watch_silence(Instant now);
   void give_up(const Error& error, bool daemon_may_wake);
-  void drain_backlog();
-  void bequeath_backlog();
+  void declare_all_left();
   uint64_t messages_unread() const;
   bool is_about_to_give_up(Instant now);
   bool needs_this_client(const Operation& operation, bool may_bequeath);

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <mutex>
@@ -39,6 +40,16 @@ OpenSockets& open_sockets() {
 // As the library is loaded: a child of fork() must not inherit the guard of a first use.
 [[maybe_unused]] const OpenSockets& made_early = open_sockets();
 
+MessageKind kind_of(std::string_view message) {
+  return *take<MessageKind>(message);
+}
+
+// Orders about files must stay in order, whether or not they pass a descriptor.
+bool goes_by_socket(MessageKind kind) {
+  return kind == MessageKind::kPing || kind == MessageKind::kFile ||
+         kind == MessageKind::kCancelFile || kind == MessageKind::kFindFileFailure;
+}
+
 }  // namespace
 
 int DaemonLink::fork_depth() {
@@ -70,6 +81,7 @@ Status DaemonLink::open() {
   socket_ = std::move(*socket);
   open_sockets().numbers.insert(socket_.get());
   show_presence();
+  ring_.clear();
   backlog_.push_back({encode(Hello{}, encode(presence_)), memory_});
   flush();
   return {};
@@ -105,6 +117,8 @@ void DaemonLink::close() {
   socket_ = {};
   is_up_ = false;
   backlog_.clear();
+  overflow_.clear();
+  owes_ping_ = false;
   messages_sent_ = 0;
 }
 
@@ -139,18 +153,17 @@ Result<std::optional<Welcome>> DaemonLink::read() {
 
 void DaemonLink::send(Outgoing message) {
   if (!is_up_) return;
-  backlog_.push_back(std::move(message));
+  if (goes_by_socket(kind_of(message.bytes))) {
+    backlog_.push_back(std::move(message));
+  } else {
+    overflow_.push_back(std::move(message.bytes));
+  }
   ++messages_sent_;
   flush();
 }
 
-std::vector<std::string> DaemonLink::in_backlog(MessageKind kind) const {
-  std::vector<std::string> messages;
-  for (const Outgoing& message : backlog_) {
-    std::string_view bytes = message.bytes;
-    if (take<MessageKind>(bytes) == kind) messages.push_back(message.bytes);
-  }
-  return messages;
+bool DaemonLink::has_unsent_abort() const {
+  return std::ranges::count(overflow_, MessageKind::kAbort, kind_of) > 0;
 }
 
 std::set<const Descriptor*> DaemonLink::attachments_in_backlog() const {
@@ -166,7 +179,18 @@ bool DaemonLink::withdraw(const Descriptor& attachment) {
   return withdrawn > 0;
 }
 
+void DaemonLink::flush_ring() {
+  for (; !overflow_.empty() && ring_.push(overflow_.front()); overflow_.pop_front()) {
+    owes_ping_ |= ring_.take_duty_to_wake();
+  }
+  if (owes_ping_ && send_message(socket_.get(), encode(Ping{})) == Transfer::kDone) {
+    owes_ping_ = false;
+    ++messages_sent_;
+  }
+}
+
 void DaemonLink::flush() {
+  flush_ring();
   for (; !backlog_.empty(); backlog_.pop_front()) {
     const auto& [bytes, attachment] = backlog_.front();
     const Transfer sent = send_message(socket_.get(), bytes, attachment ? attachment->get() : -1);
@@ -177,13 +201,14 @@ void DaemonLink::flush() {
 }
 
 pollfd DaemonLink::awaited() const {
-  const bool awaits_room = has_backlog() && !was_refused_;
+  const bool awaits_room = !backlog_.empty() && !was_refused_;
   return {socket_.get(), static_cast<short>(awaits_room ? POLLIN | POLLOUT : POLLIN), 0};
 }
 
 Duration DaemonLink::longest_pause() const {
   constexpr Duration kRetryDelay = 5ms;
-  return has_backlog() && was_refused_ ? kRetryDelay : Duration::max();
+  const bool must_retry = (!backlog_.empty() && was_refused_) || !overflow_.empty() || owes_ping_;
+  return must_retry ? kRetryDelay : Duration::max();
 }
 
 }  // namespace weft::clients

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "client_protocol/message_ring.h"
 #include "client_protocol/presence.h"
 #include "client_protocol/protocol.h"
 #include "core/base/time.h"
@@ -23,11 +24,11 @@ struct Outgoing {
   std::shared_ptr<const Descriptor> attachment;
 };
 
-// The socket to the daemon. Nothing here blocks, since the daemon may be frozen.
+// The socket and the ring to the daemon. Nothing here blocks, since the daemon may be frozen.
 class DaemonLink {
  public:
-  DaemonLink(std::filesystem::path path, std::shared_ptr<const Descriptor> memory)
-      : path_(std::move(path)), memory_(std::move(memory)) {}
+  DaemonLink(std::filesystem::path path, std::shared_ptr<const Descriptor> memory, MessageRing& ring)
+      : path_(std::move(path)), memory_(std::move(memory)), ring_(ring) {}
   DaemonLink(const DaemonLink&) = delete;
   ~DaemonLink() { close_for_good(); }
 
@@ -56,8 +57,8 @@ class DaemonLink {
   // is bounded by the client's slots and groups.
   void send(Outgoing message);
   void flush();
-  bool has_backlog() const { return !backlog_.empty(); }
-  std::vector<std::string> in_backlog(MessageKind kind) const;
+  bool has_backlog() const { return !backlog_.empty() || !overflow_.empty() || owes_ping_; }
+  bool has_unsent_abort() const;
   std::set<const Descriptor*> attachments_in_backlog() const;
 
   // Takes a message out of the backlog. False if it is not there, as when the socket has taken it.
@@ -76,9 +77,11 @@ class DaemonLink {
 
  private:
   void show_presence();
+  void flush_ring();
 
   std::filesystem::path path_;
   std::shared_ptr<const Descriptor> memory_;
+  MessageRing& ring_;
   Descriptor socket_;
   Descriptor abort_log_;
   Descriptor presence_file_;
@@ -87,7 +90,9 @@ class DaemonLink {
   const uid_t own_user_ = geteuid();
   bool is_up_ = false;
   std::optional<std::string> refusal_;
-  std::deque<Outgoing> backlog_;
+  std::deque<Outgoing> backlog_;  // For the socket.
+  std::deque<std::string> overflow_;  // For the ring.
+  bool owes_ping_ = false;
   // The kernel has put off the last message though the socket has room, so no poll() tells when to
   // try again. It does so while this user has more descriptors in flight than `ulimit -n`.
   bool was_refused_ = false;

@@ -17,8 +17,6 @@ namespace weft::clients {
 namespace {
 
 constexpr Duration kLongestGreeting = 10s;
-constexpr Duration kLongestParting = 2s;
-constexpr Duration kPartingGlance = 5ms;
 constexpr Duration kPlaceGlance = 10ms;
 constexpr Duration kFirstRetryDelay = 1ms;
 constexpr Duration kLongestRetryDelay = 50ms;
@@ -71,7 +69,7 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& soc
 
 Client::Client(Arena arena, const std::filesystem::path& socket)
     : arena_(std::move(arena)),
-      link_(socket, arena_.file()),
+      link_(socket, arena_.file(), arena_.table().messages),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
 
 Client::~Client() {
@@ -93,22 +91,21 @@ Client::~Client() {
   wake_keeper();
   lock.unlock();
   if (watchdog_.joinable()) watchdog_.join();
-  drain_backlog();
+  if (link_.is_up()) declare_all_left();
   report_lost_sends();
 }
 
 // No Leave is sent for the groups that remain, since other threads may yet ask about them.
 void Client::prepare_exit() {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   is_exiting_ = true;
   for (const auto& [number, membership] : memberships_) abort_if_unfinished(*membership);
-  const Instant deadline = clock_now() + kLongestParting;
-  while (!link_.in_backlog(MessageKind::kAbort).empty() && clock_now() < deadline) {
-    lock.unlock();
-    std::this_thread::sleep_for(kPartingGlance);
-    lock.lock();
-  }
-  if (link_.has_backlog() || !memberships_.empty()) bequeath_backlog();
+  declare_all_left();
+}
+
+// If even the ring has had no room for an abort, the ranks count as dead, which also fails the group.
+void Client::declare_all_left() {
+  arena_.table().has_left_all = link_.has_unsent_abort() ? 0 : 1;
 }
 
 Status Client::meet_daemon() {
@@ -140,34 +137,6 @@ bool Client::is_about_to_give_up(Instant now) {
            const Duration silence = now - std::max(*silent_since_, operation->started);
            return silence >= std::max(shortest_timeout_at(*operation), kShortestFreeze) * 3 / 4;
          });
-}
-
-// The daemon takes a rank for dead unless it hears that it has left.
-void Client::drain_backlog() {
-  if (!link_.is_up()) return;
-  const Instant deadline = clock_now() + kLongestParting;
-  for (Instant now = clock_now(); link_.has_backlog() && now < deadline; now = clock_now()) {
-    std::array awaited{link_.awaited()};
-    await(awaited, std::min(deadline - now, link_.longest_pause()));
-    if (link_.read()) link_.flush();
-  }
-  if (link_.has_backlog()) bequeath_backlog();
-}
-
-// A daemon that does not find the aborts takes the ranks for dead, which also fails their groups.
-void Client::bequeath_backlog() {
-  const std::vector<std::string> aborts = link_.in_backlog(MessageKind::kAbort);
-  arena_.table().has_left_all = aborts.empty() ? 1 : 0;
-  if (aborts.empty()) return;
-  std::string records;
-  for (std::string abort : aborts) {
-    abort.resize(kUnsentAbortBytes);
-    records += abort;
-  }
-  const Result<Extent> place = arena_.borrow(records.size());
-  if (!place || !arena_.copy_in(*place, records.data())) return;
-  arena_.table().unsent_aborts_offset = place->offset;
-  arena_.table().unsent_aborts = aborts.size();
 }
 
 uint64_t Client::messages_unread() const {

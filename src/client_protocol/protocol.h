@@ -15,9 +15,10 @@
 #include "core/topology/shape.h"
 #include "core/transport/request.h"
 
-// What the client library says to its host's daemon, over a Unix socket that keeps message
-// boundaries. The daemon answers in the client's shared memory (slot.h), and writes to the socket
-// only once, so a client that never reads costs it nothing.
+// What the client library says to its host's daemon, through a ring in its memory (message_ring.h).
+// A Unix socket takes only Hello, Ping, and the orders about files, some of which pass descriptors.
+// The daemon answers in that memory too (slot.h), and writes to the socket only once, so a client
+// that never reads costs it nothing.
 //
 // A message is one of the structures below, then a tail whose meaning each describes.
 namespace weft::clients {
@@ -106,7 +107,7 @@ inline Welcome make_welcome(HostId host, const Settings& settings) {
           .slot_bytes_in_all_lanes = static_cast<uint64_t>(settings.slot_bytes()) * settings.lanes};
 }
 
-// Asks the daemon to move the heartbeat.
+// Wakes the daemon, which reads the ring, and then moves the heartbeat.
 struct Ping {
   MessageKind kind = MessageKind::kPing;
 };

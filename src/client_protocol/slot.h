@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "client_protocol/doorbell.h"
+#include "client_protocol/message_ring.h"
 #include "core/base/digest.h"
 #include "core/base/last_progress.h"
 #include "core/base/result.h"
@@ -208,23 +209,17 @@ struct SlotTable {
   std::atomic<uint64_t> must_allocate_loans;
   // By the daemon. It shows life while a ping waits behind other messages.
   std::atomic<uint64_t> messages_read;
-  // By the library, as 1, if it disconnects before its socket has taken every Leave. Its ranks have
-  // then left, and have not died.
+  // By the library, as 1, if its process may end without a Leave for each rank. They have then
+  // left, and have not died.
   std::atomic<uint64_t> has_left_all;
-  // By the library, in place of that word, if Aborts are unsent too: where it has put them, and how
-  // many they are. Its ranks have left once those are heard.
-  std::atomic<uint64_t> unsent_aborts_offset;
-  std::atomic<uint64_t> unsent_aborts;
 
   alignas(64) Doorbell doorbell;
   std::array<std::atomic<uint64_t>, kSlots / 64> announced;  // A bit for each slot.
   std::array<SendNotes, kFileSlots> sends;
   alignas(4096) std::array<Slot, kSlots> slots;
+  MessageRing messages;
 };
-static_assert(sizeof(SlotTable) == SlotTable::kSlotsOffset + kSlots * sizeof(Slot));
-
-// Each is the message with its reason, cut or filled with zeros to this size.
-inline constexpr size_t kUnsentAbortBytes = 528;
+static_assert(sizeof(SlotTable) == SlotTable::kSlotsOffset + kSlots * sizeof(Slot) + MessageRing::kBytes);
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.
 #ifdef __SANITIZE_THREAD__

@@ -33,6 +33,17 @@ class Memory:
 
     def __init__(self, descriptor):
         self.bytes = mmap.mmap(descriptor, 8 << 20)
+        self.ring = mmap.mmap(descriptor, 16 << 20, offset=self._slot(SLOTS))
+
+    def take_message(self) -> bytes:
+        """From the ring, as the daemon does. Empty if there is none."""
+        written, read = struct.unpack_from("QQ", self.ring, 8)
+        if read == written:
+            return b""
+        at = 32 + read - struct.unpack_from("Q", self.ring)[0]
+        message = self.ring[at + 4:at + 4 + struct.unpack_from("I", self.ring, at)[0]]
+        self.ring[16:24] = struct.pack("Q", read + 4 + len(message))
+        return message
 
     @staticmethod
     def _slot(slot):

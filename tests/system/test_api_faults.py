@@ -131,8 +131,8 @@ def test_a_rank_that_was_not_told_needs_nobody_else(library, tmp_path):
         connection.send(protocol.welcome())
         return connection, memory
 
-    def next_of(connection, kind):
-        while struct.unpack_from("I", message := connection.recv(1024))[0] != kind:
+    def next_of(memory: protocol.Memory, kind: int) -> bytes:
+        while struct.unpack_from("I", message := wait_for(memory.take_message))[0] != kind:
             continue
         return message
 
@@ -143,13 +143,13 @@ def test_a_rank_that_was_not_told_needs_nobody_else(library, tmp_path):
     with ThreadPoolExecutor(1) as pool:
         outcome = pool.submit(play_rank)
         connection, memory = greet()
-        memory.conclude(struct.unpack_from("II", next_of(connection, protocol.JOIN))[1])
+        memory.conclude(struct.unpack_from("II", next_of(memory, protocol.JOIN))[1])
         connection.close()  # It also dies before waking the rank.
         connection, memory = greet()
-        memory.mark_succeeded(struct.unpack_from("II", next_of(connection, protocol.SUBMIT))[1])
+        memory.mark_succeeded(struct.unpack_from("II", next_of(memory, protocol.SUBMIT))[1])
         connection.close()
         connection, memory = greet()
-        assert struct.unpack("I4x16x8x4Q", next_of(connection, protocol.RECALL))[1:] == (0, 0, 0, 0)
+        assert struct.unpack("I4x16x8x4Q", next_of(memory, protocol.RECALL))[1:] == (0, 0, 0, 0)
         assert outcome.result(PATIENCE) == OK
 
 
@@ -185,7 +185,7 @@ def test_a_frozen_daemon_never_sends_what_was_written_after_the_error(fabric, li
     with open(f"/proc/{daemon}/maps") as maps:
         views = [int(line.split("-")[0], 16) for line in maps if "memfd:weft " in line]
     with open(f"/proc/{daemon}/mem", "rb", buffering=0) as memory:
-        seen = b"".join(os.pread(memory.fileno(), 36 << 20, view) for view in views)
+        seen = b"".join(os.pread(memory.fileno(), 52 << 20, view) for view in views)
     assert b"\1" * 1000 in seen and b"\2" * 1000 not in seen
     os.kill(daemon, signal.SIGCONT)
     assert failure_of(receiving.wait).status == PEER_LOST

@@ -235,14 +235,22 @@ Status ClientServer::check_room_for(const User& user) const {
                                 : fmt::format("it has {} clients already", kMostClients)};
 }
 
+// The socket can always be written, so to wait for that gives the client a part in the next turn.
 void ClientServer::watch(Connection& connection) {
-  connection.watch = std::make_unique<Watch>(loop_, connection.session->socket(),
-                                             [this, &connection](uint32_t) { serve(connection); });
+  const uint32_t events = connection.session->has_messages_in_ring() ? EPOLLIN | EPOLLOUT : EPOLLIN;
+  if (connection.watch == nullptr) {
+    connection.watch = std::make_unique<Watch>(
+        loop_, connection.session->socket(), [this, &connection](uint32_t) { serve(connection); }, events);
+  } else if (events != connection.events) {
+    connection.watch->change(events);
+  }
+  connection.events = events;
 }
 
 void ClientServer::serve(Connection& connection) {
   Session& session = *connection.session;
   User& user = session.user();
+  const int socket = session.socket();
   last_served_ = loop_.now();
   const Instant expiry = next_expiry_;
   const LanePass pass = daemon_.host.begin_pass();
@@ -256,13 +264,14 @@ void ClientServer::serve(Connection& connection) {
     if (user.is_tenant()) user.charge(thread_time() - before, loop_.now());
     if (!has_more) break;
   }
+  if (connections_.contains(socket) && connection.watch != nullptr) watch(connection);
   if (next_expiry_ != expiry) expiry_.set(next_expiry_);
 }
 
 // Returns false if there was no message, or the connection is gone.
 bool ClientServer::serve_one(Connection& connection) {
   Session& session = *connection.session;
-  Received received = receive_message(session.socket(), {buffer_.get(), kLongestMessage});
+  Received received = session.receive({buffer_.get(), kLongestMessage});
   if (received.transfer == Transfer::kLater) return false;
   const bool is_message = received.transfer == Transfer::kDone;
   const bool goes_on = is_message && session.handle(received, loop_.now());

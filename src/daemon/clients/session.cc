@@ -21,7 +21,6 @@ constexpr int kMostUnreadWelcomes = 16;
 
 // Twice what 256 clients remember, so that departures are heard however many successes came first.
 constexpr int64_t kSpareRecallsForDepartures = 1 << 17;
-static_assert(sizeof(Abort) + kLongestReason <= kUnsentAbortBytes);
 
 Error out_of_descriptors(const Daemon& daemon) {
   return {ErrorCode::kUnavailable,
@@ -40,6 +39,18 @@ Error unknown_rank(const Daemon& daemon) {
 
 void turn_away(int socket, std::string_view reason) {
   send_message(socket, encode(Refusal{}, reason));
+}
+
+Received Session::receive(std::span<char> buffer) {
+  if (account_ == nullptr) return receive_message(socket(), buffer);
+  if (ring().is_empty()) ring().stop_watching();
+  if (const auto message = ring().pop(buffer)) return {Transfer::kDone, *message};
+  Received received = receive_message(socket(), buffer);
+  if (received.transfer == Transfer::kClosed && !ring().is_empty()) {
+    received.transfer = Transfer::kDone;
+    received.message = ring().pop(buffer).value_or("");
+  }
+  return received;
 }
 
 bool Session::handle(Received& received, Instant now) {
@@ -88,25 +99,8 @@ bool Session::must_wait_for_room() const {
          !FileDispatcher::has_room_for_bequests(user_);
 }
 
-// Acts on what the client's socket had no room for. Returns whether its ranks have left, not died.
-bool Session::finish_parting(Instant now) {
-  const SlotTable& table = account_->memory->table();
-  if (table.has_left_all != 0) return true;
-  // A rank aborts once, and no client may make the daemon read more than that.
-  const uint64_t count = table.unsent_aborts;
-  if (count == 0 || count > members_.size()) return false;
-  const auto records =
-      account_->memory->find({table.unsent_aborts_offset, count * kUnsentAbortBytes});
-  if (!records) return false;
-  for (size_t at = 0; at < records->size(); at += kUnsentAbortBytes) {
-    const std::string record(reinterpret_cast<const char*>(&(*records)[at]), kUnsentAbortBytes);
-    if (!abort(record.substr(0, record.find('\0', sizeof(Abort))), now)) return false;
-  }
-  return true;
-}
-
 void Session::close(Instant now) {
-  const bool has_left = !members_.empty() && finish_parting(now);
+  const bool has_left = !members_.empty() && account_->memory->table().has_left_all != 0;
   for (const auto& [number, member] : members_) {
     refund(member);
     if (has_left) {

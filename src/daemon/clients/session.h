@@ -36,6 +36,13 @@ class Session {
   int socket() const { return socket_.get(); }
   Descriptor take_socket() { return std::move(socket_); }
 
+  // The client's next message. Its socket is read only when its ring is empty, so nothing that it
+  // said before it went is missed.
+  Received receive(std::span<char> buffer);
+
+  // If so, nothing may come on the socket to tell of them.
+  bool has_messages_in_ring() const { return account_ != nullptr && !ring().is_empty(); }
+
   // Returns false for a message that the library would never send. The session is then over.
   bool handle(Received& received, Instant now);
 
@@ -56,6 +63,7 @@ class Session {
     std::optional<uint32_t> failure_note;  // Its place, once the group has failed.
   };
 
+  MessageRing& ring() const { return account_->memory->table().messages; }
   bool greet(const Received& received);
   bool name_job(std::string_view name);
   bool join(std::string_view message, Instant now);
@@ -74,7 +82,6 @@ class Session {
   bool is_overdrawn() const { return standing_ != nullptr && standing_->is_overdrawn; }
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
   void note_failure(MemberNumber number, const Error& error);
-  bool finish_parting(Instant now);
   void refund(const Member& member);
 
   Descriptor socket_;
