@@ -74,7 +74,7 @@ void SimulatedHost::work() {
       });
     }
   }
-  while (const auto completion = host_->take_completion()) {
+  while (const auto completion = tell_others_of_death_ ? std::nullopt : host_->take_completion()) {
     if (completion->superseded_by) {
       if (resends_)
         resends_->forget(self_.index(), completion->id.group, folded(completion->id.sequence));
@@ -163,6 +163,7 @@ void SimulatedHost::destroy_machine(const Fault& fault) {
     earlier_counters_.retransmitted_packets += host_->counters().retransmitted_packets;
     earlier_counters_.dropped_packets += host_->counters().dropped_packets;
   }
+  if (tell_others_of_death_) tell_others_of_death_();
   host_.reset();
   ring_.clear();
   applications_.daemon_died();

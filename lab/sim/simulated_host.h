@@ -28,6 +28,9 @@ class SimulatedHost final : public SimulatedNode {
   void begin(std::shared_ptr<const Task> task);
   Applications& applications() { return applications_; }
 
+  // For a host whose work does not come from applications(). They hear before its machine goes.
+  void leave_completions_to_others(Action on_death) { tell_others_of_death_ = std::move(on_death); }
+
   void remember_disk() override { old_disk_ = disk_.snapshot(); }
   void add_counters(Record& record) const override;
 
@@ -69,6 +72,7 @@ class SimulatedHost final : public SimulatedNode {
   bool may_have_packet_ = false;
   Instant deadline_ = kNever;
   Applications applications_;
+  Action tell_others_of_death_;
   Instant away_since_{};
   std::optional<ResendMeter> resends_;
   TransportCounters earlier_counters_;

@@ -1,1 +1,1 @@
-weft_layer(soak weft_sim)
+weft_layer(soak weft_sim weft_daemon weft_client)

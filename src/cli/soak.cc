@@ -11,6 +11,7 @@
 
 #include "cli/command.h"
 #include "io/clock.h"
+#include "lab/soak/clients/client_run.h"
 #include "lab/soak/plan_runner.h"
 
 namespace weft::cli {
@@ -26,6 +27,7 @@ struct SoakOptions {
   std::optional<uint64_t> replay;
   int lanes = 1;
   bool packets = false;
+  bool clients = false;
   bool disputes = false;
   bool repeats = false;
   bool small = false;
@@ -39,6 +41,8 @@ struct SoakOptions {
   bool lossy = false;
   bool bursts = false;
 
+  auto runner() const { return clients ? soak::run_clients : soak::run_plan; }
+
   soak::Plan draw(uint64_t seed) const {
     if (mixed) return soak::draw_plan_with_mixed_settings(seed, lanes);
     if (slow_disks) return soak::draw_plan_with_slow_disks(seed);
@@ -46,6 +50,7 @@ struct SoakOptions {
     if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
     if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
     if (bursts) return soak::draw_plan_with_bursts(seed, lanes);
+    if (clients) return soak::draw_plan_for_clients(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (inexact) return soak::draw_inexact_plan(seed);
     if (uneven) return soak::draw_uneven_plan(seed);
@@ -83,7 +88,7 @@ class Soak {
       const uint64_t seed = options_.first + index;
       crash_note = fmt::format("seed {} broke \"no crash\"\n", seed);
       const soak::Plan plan = options_.draw(seed);
-      note(plan, soak::run_plan(plan));
+      note(plan, options_.runner()(plan, {}));
     }
   }
 
@@ -132,13 +137,15 @@ class Soak {
   Instant next_report_ = start_ + kReportPeriod;
 };
 
-ExitStatus replay(const soak::Plan& plan, soak::Detail detail) {
+ExitStatus replay(const SoakOptions& options) {
+  const soak::Plan plan = options.draw(*options.replay);
+  const soak::Detail detail = options.packets ? soak::Detail::kPackets : soak::Detail::kEvents;
   const auto print = [](const std::string& text) {
     fmt::print("{}", text);
     std::fflush(stdout);  // The next thing may be a crash.
   };
   print(soak::describe(plan));
-  const soak::Outcome outcome = soak::run_plan(plan, {detail, print});
+  const soak::Outcome outcome = options.runner()(plan, {detail, print});
   fmt::print("{:8.2f} {}\n", ratio(outcome.ended_at, plan.round_trip),
              outcome.violation ? fmt::format("broke \"{}\": {}", outcome.violation->promise,
                                              outcome.violation->what)
@@ -157,6 +164,8 @@ Action declare(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--disputes", options->disputes,
                    "Draw all-reduces whose hosts disagree about which cables are slow");
+  command.add_flag("--clients", options->clients,
+                   "Run the library itself, and the daemon's sessions");
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
   command.add_flag("--small", options->small,
@@ -182,8 +191,7 @@ Action declare(CLI::App& command) {
   command.add_flag("--packets", options->packets, "Print every packet too")->needs(one);
   return [options] {
     if (!options->replay) return Soak(*options).run();
-    return replay(options->draw(*options->replay),
-                  options->packets ? soak::Detail::kPackets : soak::Detail::kEvents);
+    return replay(*options);
   };
 }
 

@@ -105,14 +105,6 @@ const NamedType* Client::find_type(int number) {
 
 Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
                                                  std::vector<HostId> hosts, Duration timeout) {
-  Result<Roster> roster = Roster::make(hosts, shape(), round_trip_in(key));
-  if (!roster) return roster.error();
-  if (hosts[rank] != host()) {
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("rank {} is connected to {}, but the list of hosts puts it on "
-                             "host{}: list each rank's weft_host(), in the order of ranks",
-                             rank, name_, hosts[rank])};
-  }
   if (!is_first_use(key, rank)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("rank {} has already joined with this group id: draw a new id for "
@@ -121,13 +113,32 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
   }
   // A join that fails has started no operation, so no peer knows of it, and it may be tried again.
   Undo give_id_back([&] { forget_use(key, rank); });
+  const Result<Operation*> begun = begin_join(key, rank, std::move(hosts), timeout);
+  if (!begun) return begun.error();
+  wait(**begun, kNever);
+  auto joined = finish_join(**begun);
+  // The daemon calls an id invalid that it has seen before, and will forget that if it restarts.
+  if (joined || joined.error().code == ErrorCode::kInvalid) give_id_back.cancel();
+  return joined;
+}
+
+Result<Operation*> Client::begin_join(const GroupKey& key, int rank, std::vector<HostId> hosts,
+                                      Duration timeout) {
+  Result<Roster> roster = Roster::make(hosts, shape(), round_trip_in(key));
+  if (!roster) return roster.error();
+  if (hosts[rank] != host()) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("rank {} is connected to {}, but the list of hosts puts it on "
+                             "host{}: list each rank's weft_host(), in the order of ranks",
+                             rank, name_, hosts[rank])};
+  }
   auto membership = std::make_shared<Membership>(Membership{.key = key,
                                                             .rank = rank,
                                                             .hosts = std::move(hosts),
                                                             .roster = std::move(*roster),
                                                             .timeout = timeout});
 
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   if (broken_) return *broken_;
   if (Status made = arena_.commit_failure_notes(memberships_.size() + 1); !made)
     return made.error();
@@ -135,7 +146,7 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
   if (!peers) return peers.error();
   arena_.clear(*peers);
   membership->peers = *peers;
-  membership->incarnation = fresh_seed() | uint64_t{1} << 63;
+  membership->incarnation = surroundings_.draw() | uint64_t{1} << 63;
   const Result<Operation*> taken = take_slot(Requests::Kind::kQuestion, timeout, membership);
   if (!taken) {
     forget(*membership);
@@ -145,14 +156,14 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
   membership->number = ++members_made_;
   memberships_[membership->number] = membership;
   launch(operation, {encode_join(*membership, operation.slot)});
-  lock.unlock();
+  return &operation;
+}
 
-  wait(operation, kNever);
-  const Status admitted = release(operation);
-  // The daemon calls an id invalid that it has seen before, and will forget that if it restarts.
-  if (admitted || admitted.error().code == ErrorCode::kInvalid) give_id_back.cancel();
+Result<std::shared_ptr<Membership>> Client::finish_join(Operation& join) {
+  const std::shared_ptr<Membership> membership = join.membership;
+  const Status admitted = release(join);
   if (admitted) return membership;
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   forget(*membership);
   return admitted.error();
 }
@@ -340,7 +351,7 @@ Result<Operation*> Client::take_slot(Requests::Kind kind, Duration timeout,
   if (broken_) return *broken_;
   Operation& operation = requests_.make(timeout, std::move(membership));
   Undo release([&] { requests_.release(operation); });
-  if (Status taken = requests_.take_slot(operation, kind, clock_now()); !taken)
+  if (Status taken = requests_.take_slot(operation, kind, surroundings_.now()); !taken)
     return taken.error();
   release.cancel();
   return &operation;

@@ -16,6 +16,7 @@
 #include "client/notifier.h"
 #include "client/source_reader.h"
 #include "client/spinner.h"
+#include "client/surroundings.h"
 
 namespace weft::clients {
 
@@ -28,6 +29,15 @@ class Client final : private CallEngine::Driver {
  public:
   static Result<std::unique_ptr<Client>> connect(const std::filesystem::path& socket);
   ~Client();
+
+  // A client without threads, which does nothing unless its owner takes their turns for them.
+  // These never block, and nor do begin_join(), start(), peek(), release(), abort() and leave().
+  static Result<std::unique_ptr<Client>> make(const std::filesystem::path& socket,
+                                              Surroundings surroundings);
+  void watch_daemon();
+  void drive_calls();
+  bool has_met_daemon() const { return welcome_.racks > 0; }
+  bool has_socket() const { return link_.is_open(); }
 
   // The end of the process is then no death of its ranks, even if the destructor never runs.
   void prepare_exit();
@@ -52,6 +62,10 @@ class Client final : private CallEngine::Driver {
 
   Result<std::shared_ptr<Membership>> join(const GroupKey& key, int rank, std::vector<HostId> hosts,
                                            Duration timeout);
+  // Its two halves. The second is for when the request has ended, and releases it.
+  Result<Operation*> begin_join(const GroupKey& key, int rank, std::vector<HostId> hosts,
+                                Duration timeout);
+  Result<std::shared_ptr<Membership>> finish_join(Operation& join);
   // `ranks` are distinct ranks of the parent, and include its own.
   Result<std::shared_ptr<Membership>> join_subset(Membership& parent, std::span<const int> ranks);
   void set_weight(Membership& membership, Weight weight);
@@ -92,7 +106,7 @@ class Client final : private CallEngine::Driver {
   Slot& slot_of(const Operation& operation) const { return requests_.slot_of(operation); }
 
  private:
-  Client(Arena arena, const std::filesystem::path& socket);
+  Client(Arena arena, const std::filesystem::path& socket, Surroundings surroundings);
 
   template <typename Question>
   Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
@@ -129,6 +143,7 @@ class Client final : private CallEngine::Driver {
 
   // The watchdog.
   Status meet_daemon();
+  void accept(const Welcome& welcome);
   void run_watchdog();
   void wake_keeper();
   void tend_link(Instant now);
@@ -148,6 +163,7 @@ class Client final : private CallEngine::Driver {
   void report_lost_sends();
   void claim_places();
 
+  const Surroundings surroundings_;
   std::mutex mutex_;
   Arena arena_;
   DaemonLink link_;

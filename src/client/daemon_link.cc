@@ -56,11 +56,11 @@ int DaemonLink::fork_depth() {
   return open_sockets().fork_depth;
 }
 
-Status DaemonLink::open() {
+Status DaemonLink::open(const std::function<Result<Descriptor>()>& connect) {
   const std::lock_guard lock(open_sockets().mutex);
   const bool was_same_user = is_same_user();
   occupy_standard_descriptors();
-  Result<Descriptor> socket = connect_to(path_);
+  Result<Descriptor> socket = connect();
   // As another user, this client would send its files to another folder, and perhaps a second time.
   if (!was_same_user || !is_same_user()) {
     return Error{ErrorCode::kUnavailable, "this process has changed its user: connect again"};

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -27,7 +28,8 @@ struct Outgoing {
 // The socket and the ring to the daemon. Nothing here blocks, since the daemon may be frozen.
 class DaemonLink {
  public:
-  DaemonLink(std::filesystem::path path, std::shared_ptr<const Descriptor> memory, MessageRing& ring)
+  DaemonLink(std::filesystem::path path, std::shared_ptr<const Descriptor> memory,
+             MessageRing& ring)
       : path_(std::move(path)), memory_(std::move(memory)), ring_(ring) {}
   DaemonLink(const DaemonLink&) = delete;
   ~DaemonLink() { close_for_good(); }
@@ -36,7 +38,7 @@ class DaemonLink {
 
   // Connects and says hello, which may have to wait in the backlog like any message. The link is
   // up once read() has returned the daemon's welcome.
-  Status open();
+  Status open(const std::function<Result<Descriptor>()>& connect);
   void close();
   void close_for_good();  // Any later daemon then knows that this client will not come back.
   // The daemon knows a client by the user that connects, and keeps each user's work apart.
@@ -90,7 +92,7 @@ class DaemonLink {
   const uid_t own_user_ = geteuid();
   bool is_up_ = false;
   std::optional<std::string> refusal_;
-  std::deque<Outgoing> backlog_;  // For the socket.
+  std::deque<Outgoing> backlog_;      // For the socket.
   std::deque<std::string> overflow_;  // For the ring.
   bool owes_ping_ = false;
   // The kernel has put off the last message though the socket has room, so no poll() tells when to

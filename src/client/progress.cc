@@ -19,7 +19,7 @@ Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, 
   if (membership->failure) return *membership->failure;
   if (is_exiting_) return Error{ErrorCode::kInvalid, "the client has been closed"};
   watch_more_often(call.timeout.value_or(membership->timeout));
-  return calls_.start(membership, std::move(call), clock_now());
+  return calls_.start(membership, std::move(call), surroundings_.now());
 }
 
 void Client::hold_timeout(Operation& call, bool is_held) {
@@ -30,7 +30,7 @@ void Client::hold_timeout(Operation& call, bool is_held) {
 void Client::notify(Operation& call, std::function<void(const Status&)> tell) {
   const std::lock_guard lock(mutex_);
   if (notifier_ == nullptr) notifier_ = std::make_unique<Notifier>();
-  calls_.notify(call, {std::move(tell)}, clock_now());
+  calls_.notify(call, {std::move(tell)}, surroundings_.now());
 }
 
 void Client::tell(std::list<Notification>& notifications) {
@@ -68,7 +68,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
   Doorbell& doorbell = arena_.table().doorbell;
   std::unique_lock lock(mutex_);
   if (operation.sends_file()) {
-    operation.awaited_until = std::max({operation.awaited_until, deadline, clock_now()});
+    operation.awaited_until = std::max({operation.awaited_until, deadline, surroundings_.now()});
     if (broken_) requests_.take_back(operation, *broken_);  // give_up() has left it to the daemon.
   }
   ++operation.waiters;
@@ -81,7 +81,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
                   operation.sequence;
   while (true) {
     const uint32_t rings = doorbell.rings();
-    const Instant now = clock_now();
+    const Instant now = surroundings_.now();
     calls_.advance(now);
     if (has_ended(operation)) return true;
     if (now >= deadline) return false;
@@ -102,8 +102,14 @@ bool Client::wait(Operation& operation, Instant deadline) {
 
 bool Client::peek(const Operation& operation) {
   const std::lock_guard lock(mutex_);
-  calls_.advance(clock_now());
+  calls_.advance(surroundings_.now());
   return has_ended(operation);
+}
+
+void Client::drive_calls() {
+  std::unique_lock lock(mutex_);
+  calls_.advance(surroundings_.now());
+  make_copy(nullptr, lock);
 }
 
 void Client::run_progress() {
@@ -111,7 +117,7 @@ void Client::run_progress() {
   std::unique_lock lock(mutex_);
   while (!is_closing_) {
     const uint32_t rings = doorbell.rings();
-    bool has_memory = calls_.advance(clock_now());
+    bool has_memory = calls_.advance(surroundings_.now());
     try {
       if (make_copy(nullptr, lock)) continue;
     } catch (const std::bad_alloc&) {

@@ -11,6 +11,7 @@
 
 #include "client/client.h"
 #include "io/clock.h"
+#include "io/local_socket.h"
 #include "io/thread.h"
 
 namespace weft::clients {
@@ -54,21 +55,31 @@ std::string remedy(const DaemonLink& silent) {
 
 }  // namespace
 
-Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& socket) {
+Result<std::unique_ptr<Client>> Client::make(const std::filesystem::path& socket,
+                                             Surroundings surroundings) {
   occupy_standard_descriptors();
   Result<Arena> arena = Arena::create();
   if (!arena) return arena.error();
-  // Absolute, since the application may have changed directory by the time we reconnect.
-  std::unique_ptr<Client> client(new Client(std::move(*arena), std::filesystem::absolute(socket)));
+  std::unique_ptr<Client> client(new Client(std::move(*arena), socket, std::move(surroundings)));
   if (!client->doorbell_.is_open()) return system_error("cannot make an eventfd");
+  return client;
+}
+
+Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& socket) {
+  // Absolute, since the application may have changed directory by the time we reconnect.
+  const std::filesystem::path path = std::filesystem::absolute(socket);
+  Result<std::unique_ptr<Client>> made = make(path, {[path] { return connect_to(path); }});
+  if (!made) return made;
+  std::unique_ptr<Client> client = std::move(*made);
   if (Status met = client->meet_daemon(); !met) return met.error();
   client->watchdog_ = start_with_heap([self = client.get()] { self->run_watchdog(); });
   client->progress_ = start_with_heap([self = client.get()] { self->run_progress(); });
   return client;
 }
 
-Client::Client(Arena arena, const std::filesystem::path& socket)
-    : arena_(std::move(arena)),
+Client::Client(Arena arena, const std::filesystem::path& socket, Surroundings surroundings)
+    : surroundings_(std::move(surroundings)),
+      arena_(std::move(arena)),
       link_(socket, arena_.file(), arena_.table().messages),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
 
@@ -103,13 +114,21 @@ void Client::prepare_exit() {
   declare_all_left();
 }
 
-// If even the ring has had no room for an abort, the ranks count as dead, which also fails the group.
+// If even the ring has had no room for an abort, the ranks count as dead, which also fails the
+// group.
 void Client::declare_all_left() {
   arena_.table().has_left_all = link_.has_unsent_abort() ? 0 : 1;
 }
 
+void Client::accept(const Welcome& welcome) {
+  welcome_ = welcome;
+  round_trip_ = arena_.table().round_trip;
+  const auto& name = arena_.table().host_name;
+  name_.assign(name.begin(), std::ranges::find(name, '\0'));
+}
+
 Status Client::meet_daemon() {
-  if (Status opened = link_.open(); !opened) return opened;
+  if (Status opened = link_.open(surroundings_.connect); !opened) return opened;
   const Instant deadline = clock_now() + kLongestGreeting;
   for (Instant now = clock_now(); now < deadline; now = clock_now()) {
     std::array awaited{link_.awaited()};
@@ -118,10 +137,7 @@ Status Client::meet_daemon() {
     const Result<std::optional<Welcome>> welcome = link_.read();
     if (!welcome) return welcome.error();
     if (*welcome) {
-      welcome_ = **welcome;
-      round_trip_ = arena_.table().round_trip;
-      const auto& name = arena_.table().host_name;
-      name_.assign(name.begin(), std::ranges::find(name, '\0'));
+      accept(**welcome);
       return {};
     }
   }
@@ -158,20 +174,26 @@ void Client::run_watchdog() {
     await(awaited, pause);
     eventfd_t rings = 0;
     if (awaited[1].revents != 0) eventfd_read(doorbell_.get(), &rings);
+    watch_daemon();
     lock.lock();
-    const Instant now = clock_now();
-    tend_link(now);
-    repeat_announcements();
-    if (!broken_) watch_silence(now);
-    if (!broken_) calls_.check_timeouts(now);
-    if (awaits_places_) claim_places();
   }
+}
+
+void Client::watch_daemon() {
+  const std::lock_guard lock(mutex_);
+  if (broken_) return;
+  const Instant now = surroundings_.now();
+  tend_link(now);
+  repeat_announcements();
+  if (!broken_) watch_silence(now);
+  if (!broken_) calls_.check_timeouts(now);
+  if (awaits_places_) claim_places();
 }
 
 void Client::tend_link(Instant now) {
   if (!link_.is_open()) {
     retry_delay_ = std::min(2 * retry_delay_, kLongestRetryDelay);
-    if (!link_.open()) return;
+    if (!link_.open(surroundings_.connect)) return;
   }
   const bool was_up = link_.is_up();
   const Result<std::optional<Welcome>> welcome = link_.read();
@@ -188,6 +210,8 @@ void Client::tend_link(Instant now) {
     arena_.table().doorbell.wake_all();
   } else if (!*welcome) {
     link_.flush();
+  } else if (!has_met_daemon()) {
+    accept(**welcome);
   } else if ((*welcome)->host == host() && (*welcome)->shape_of_plane() == shape()) {
     silent_since_.reset();
     read_before_welcome_ = arena_.table().messages_read;
@@ -290,7 +314,7 @@ void Client::watch_silence(Instant now) {
   if (!silent_since_) {
     link_.send({encode(Ping{})});
     // Not `now`: this process may have been stopped since, which is no fault of the daemon's.
-    silent_since_ = clock_now();
+    silent_since_ = surroundings_.now();
   }
   for (Operation* operation : waiting) {
     const Instant unanswered_since = std::max(*silent_since_, operation->started);

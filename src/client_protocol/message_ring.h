@@ -25,8 +25,8 @@ class MessageRing {
   // After a push. True once for each time that the daemon has stopped looking: it must be woken.
   bool take_duty_to_wake() { return is_watched_ == 0 && is_watched_.exchange(1) == 0; }
 
-  // By the daemon, which believes nothing here. It copies the message, since the client could change
-  // it after it was checked. One that cannot be a message comes out empty.
+  // By the daemon, which believes nothing here. It copies the message, since the client could
+  // change it after it was checked. One that cannot be a message comes out empty.
   std::optional<std::string_view> pop(std::span<char> buffer);
   bool is_empty() const { return read_ == written_; }
 

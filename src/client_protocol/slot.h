@@ -219,7 +219,8 @@ struct SlotTable {
   alignas(4096) std::array<Slot, kSlots> slots;
   MessageRing messages;
 };
-static_assert(sizeof(SlotTable) == SlotTable::kSlotsOffset + kSlots * sizeof(Slot) + MessageRing::kBytes);
+static_assert(sizeof(SlotTable) ==
+              SlotTable::kSlotsOffset + kSlots * sizeof(Slot) + MessageRing::kBytes);
 
 // A client shares one sparse file of this size. Only the pages that it uses take memory.
 #ifdef __SANITIZE_THREAD__

@@ -132,11 +132,7 @@ size_t ClientServer::words_for_seats() {
 }
 
 void ClientServer::deliver_completions(Instant now) {
-  Instant due = kNever;
-  while (const std::optional<Completion> completion = daemon_.host.take_completion()) {
-    due = std::min(due, groups_.complete(*completion, now));
-  }
-  due = std::min(due, groups_.hear_of_failures(now));
+  const Instant due = groups_.take_completions(now);
   if (due < next_expiry_) {
     next_expiry_ = due;
     expiry_.set(next_expiry_);
@@ -240,7 +236,8 @@ void ClientServer::watch(Connection& connection) {
   const uint32_t events = connection.session->has_messages_in_ring() ? EPOLLIN | EPOLLOUT : EPOLLIN;
   if (connection.watch == nullptr) {
     connection.watch = std::make_unique<Watch>(
-        loop_, connection.session->socket(), [this, &connection](uint32_t) { serve(connection); }, events);
+        loop_, connection.session->socket(), [this, &connection](uint32_t) { serve(connection); },
+        events);
   } else if (events != connection.events) {
     connection.watch->change(events);
   }

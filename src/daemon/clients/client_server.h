@@ -51,7 +51,7 @@ class ClientServer {
     Kept kept;  // Of a tenant's socket. First, so that it goes last.
     std::unique_ptr<Session> session;
     std::unique_ptr<Watch> watch;  // None while the client is paused.
-    uint32_t events = 0;  // That it is watched for.
+    uint32_t events = 0;           // That it is watched for.
   };
 
   ClientServer(EventLoop& loop, const Daemon& daemon, std::filesystem::path path,

@@ -194,12 +194,16 @@ void GroupTable::note_abort(GroupId id, HostId from, Instant now) {
   reminders_.add(id, group.roster().hosts(), *failure, group.share(), now);
 }
 
-Instant GroupTable::hear_of_failures(Instant now) {
+Instant GroupTable::take_completions(Instant now) {
+  Instant due = kNever;
+  while (const std::optional<Completion> completion = daemon_.host.take_completion()) {
+    due = std::min(due, complete(*completion, now));
+  }
   for (const GroupId id : std::exchange(newly_failed_, {})) {
     const auto entry = groups_.find(id);
     if (entry != groups_.end()) entry->second.group->hear_of_failure(now);
   }
-  return reminders_.deadline();
+  return std::min(due, reminders_.deadline());
 }
 
 Instant GroupTable::expire(Instant now, const RankLedger::OnVanished& on_vanished) {

@@ -41,9 +41,9 @@ class GroupTable : public RankDirectory {
   void recall(const User& user, const Recall& recall, Instant now);
   Instant complete(const Completion& completion, Instant now);
 
-  // For groups that have no operation in the transport, and so get no completion. Returns when
-  // expire() is next due.
-  Instant hear_of_failures(Instant now);
+  // All that the host has, and the failures of groups that have no operation in the transport.
+  // Returns when expire() is next due.
+  Instant take_completions(Instant now);
 
   // Returns when to call it next.
   Instant expire(Instant now, const RankLedger::OnVanished& on_vanished);

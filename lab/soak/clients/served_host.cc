@@ -1,0 +1,58 @@
+#include "lab/soak/clients/served_host.h"
+
+#include <sys/socket.h>
+
+#include <array>
+
+namespace weft::soak {
+
+ServedHost::ServedHost(sim::SimulatedHost& host, const Settings& settings)
+    : host_(host), settings_(settings) {
+  host.leave_completions_to_others([this] { life_.reset(); });
+}
+
+ServedHost::Life* ServedHost::life() {
+  if (life_ == nullptr && host_.machine() != nullptr) {
+    life_ =
+        std::make_unique<Life>(clients::Daemon{*host_.machine(), settings_, host_.id().index()});
+  }
+  return life_.get();
+}
+
+Result<Descriptor> ServedHost::connect() {
+  Life* const own = life();
+  if (own == nullptr) return Error{ErrorCode::kUnavailable, host_.id().name()};
+  std::array<int, 2> ends{};
+  WEFT_CHECK(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends.data()) == 0);
+  own->sessions.emplace_back(
+      Descriptor(ends[0]), own->user,
+      clients::Session::Services{own->daemon, own->groups, own->files, own->aborts, own->reclaimer,
+                                 own->next_expiry});
+  return Descriptor(ends[1]);
+}
+
+// Only a few at a time, so that a fault can come between any two. False if the client has gone.
+bool ServedHost::read(clients::Session& session, Instant now) {
+  constexpr int kMessagesAtOnce = 3;
+  for (int count = 0; count < kMessagesAtOnce; ++count) {
+    clients::Received received = session.receive(buffer_);
+    if (received.transfer == clients::Transfer::kLater) break;
+    if (received.transfer != clients::Transfer::kDone) {
+      session.close(now);
+      return false;
+    }
+    WEFT_CHECK(session.handle(received, now));
+  }
+  return true;
+}
+
+void ServedHost::serve() {
+  if (!host_.is_running()) return;
+  Life& own = *life();
+  const Instant now = host_.own_now();
+  own.sessions.remove_if([&](clients::Session& session) { return !read(session, now); });
+  if (now >= own.next_expiry) own.next_expiry = own.groups.expire(now, {});
+  own.next_expiry = std::min(own.next_expiry, own.groups.take_completions(now));
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "daemon/clients/session.h"
+#include "lab/sim/simulated_host.h"
+
+namespace weft::soak {
+
+// Gives a simulated host the daemon's own sessions, which live and die with its state machine.
+class ServedHost {
+ public:
+  ServedHost(sim::SimulatedHost& host, const Settings& settings);
+  ServedHost(const ServedHost&) = delete;
+
+  // The client's end of a new connection, unless the daemon is dead.
+  Result<Descriptor> connect();
+
+  // Does all that is due. Only from one of the host's own actions.
+  void serve();
+
+ private:
+  struct Life {
+    explicit Life(const clients::Daemon& served_by) : daemon(served_by) {}
+
+    clients::Daemon daemon;
+    clients::User user;
+    clients::Reclaimer reclaimer;
+    clients::GroupTable groups{daemon};
+    EventLoop loop;  // Never run: only files need it.
+    clients::AbortLogs aborts;
+    clients::FileDispatcher files{loop, daemon, aborts};
+    Instant next_expiry = kNever;
+    std::list<clients::Session> sessions;
+  };
+
+  Life* life();
+  bool read(clients::Session& session, Instant now);
+
+  sim::SimulatedHost& host_;
+  const Settings& settings_;
+  std::unique_ptr<Life> life_;
+  std::vector<char> buffer_ = std::vector<char>(clients::kLongestMessage);
+};
+
+}  // namespace weft::soak

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+
+#include "core/base/result.h"
+#include "io/clock.h"
+#include "io/descriptor.h"
+
+namespace weft::clients {
+
+// All that a client's groups and calls depend on besides its daemon. A simulation gives its own.
+struct Surroundings {
+  std::function<Result<Descriptor>()> connect;
+  std::function<Instant()> now = clock_now;
+  std::function<uint64_t()> draw = fresh_seed;
+};
+
+}  // namespace weft::clients
