@@ -503,6 +503,7 @@ Three now expect 8,896. The capture's file grew to keep its 15 packets, and `tes
 |---|---|---|
 | `test_requests_are_bounded` | `test_requests_about_files_are_bounded`, `test_thousands_wait_and_outlast_a_restart` | The 1,025th call now waits, and is not refused. |
 | the obstacle `no_free_request` in `test_api_retries.py` | the two other obstacles | Calls can no longer keep a join out. |
+| the refusal in `test_a_first_collective_that_is_refused_leaves_its_group_unharmed`, for want of requests | for an input that is not mapped | As above. |
 | `test_a_peek_copies_nothing_and_keeps_the_request` | `test_a_peek_tells_that_the_output_is_in_place_and_keeps_the_request` | A call has ended only once its output is in place. |
 
 The slot that a hostile client names, and the part of a frozen daemon's memory that is searched, have moved with the larger table of slots.

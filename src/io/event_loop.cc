@@ -42,8 +42,10 @@ void EventLoop::run() {
 void EventLoop::run_once(Instant deadline) {
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
   std::array<epoll_event, 256> events;
-  int ready = now_ < expects_until_ ? poll_briefly(events, deadline) : 0;
-  if (ready == 0) ready = wait(events, deadline);
+  if (memory_poller_.poll()) deadline = now_;
+  const auto polled = now_ < expects_until_ ? poll_briefly(events, deadline) : std::nullopt;
+  if (!polled && deadline > now_) memory_poller_.before_sleep();
+  const int ready = polled ? *polled : wait(events, deadline);
   now_ = clock_now();
   for (int index = 0; index < ready; ++index) {
     const uint64_t id = events[index].data.u64;
@@ -57,18 +59,24 @@ void EventLoop::run_once(Instant deadline) {
   run_timers();
 }
 
-int EventLoop::poll_briefly(std::span<epoll_event> events, Instant deadline) {
+// How many descriptors are ready, or nothing if it has found no work at all.
+std::optional<int> EventLoop::poll_briefly(std::span<epoll_event> events, Instant deadline) {
   const Instant began = clock_now();
   const Instant until = std::min(deadline, poll_budget_.grant(began));
-  if (until <= began) return 0;
+  if (until <= began) return std::nullopt;
   int ready = wait(events, began);
   if (ready != 0) return ready;
-  do {
+  for (Instant woken = began; woken < until;) {
     sched_yield();  // Whoever is to cause the event may need this very core.
-    ready = wait(events, began);
-  } while (refresh_now() < until && ready == 0);
-  poll_budget_.note_poll(began, now_, ready > 0);
-  return ready;
+    woken = refresh_now();
+    const bool has_worked = memory_poller_.poll();
+    if (!has_worked) ready = wait(events, began);
+    if (!has_worked && ready == 0) continue;
+    poll_budget_.note_poll(began, woken, true);
+    return ready;
+  }
+  poll_budget_.note_poll(began, now_, false);
+  return std::nullopt;
 }
 
 int EventLoop::wait(std::span<epoll_event> events, Instant deadline) {

@@ -40,6 +40,15 @@ class EventLoop {
   Instant now() const { return now_; }
   Instant refresh_now() { return now_ = clock_now(); }
 
+  // For work that arrives in shared memory. `poll` is called in every turn and while the loop
+  // polls, does that work, and returns whether there was any. `before_sleep` must arrange for a
+  // descriptor to tell of more.
+  struct MemoryPoller {
+    std::function<bool()> poll = [] { return false; };
+    std::function<void()> before_sleep = [] {};
+  };
+  void set_memory_poller(MemoryPoller poller) { memory_poller_ = std::move(poller); }
+
   // Runs `task` on the loop's thread, soon.
   void post(std::function<void()> task);
 
@@ -50,7 +59,7 @@ class EventLoop {
   using Timers = std::multimap<Instant, class Timer*>;
 
   int wait(std::span<epoll_event> events, Instant deadline);
-  int poll_briefly(std::span<epoll_event> events, Instant deadline);
+  std::optional<int> poll_briefly(std::span<epoll_event> events, Instant deadline);
   void run_posted();
   void run_timers();
 
@@ -62,6 +71,7 @@ class EventLoop {
   Instant expects_until_{};
   PollBudget poll_budget_;
 
+  MemoryPoller memory_poller_;
   uint64_t last_watch_ = 0;
   std::unordered_map<uint64_t, std::shared_ptr<Handler>> handlers_;
   Timers timers_;

@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from c_api import INVALID, LONG, OK, PENDING, Failure, check_sum, failure_of, wait_all
+from c_api import AUTO, Failure, INT32, INVALID, LONG, OK, PENDING, SUM, check_sum, failure_of, wait_all
 from fabrics import PATIENCE
 
 GROUPS = 16
@@ -98,11 +98,7 @@ def test_subsets_open_while_daemons_restart_and_early_finishers_leave(make_fabri
 def test_a_first_collective_that_is_refused_leaves_its_group_unharmed(fabric, library):
     timeout = 2
     ranks = library.form(fabric, [0, 1, 2], timeout)
-    other = library.connect(fabric.socket(3))
-    group_id = other.draw_id()
-    mine, peer = ranks[0].client.join(group_id, 0, [0, 3]), other.join(group_id, 1, [0, 3])
-    held = [mine.receive(np.zeros(1, np.uint8), 1) for _ in range(1023)]
-    assert failure_of(ranks[0].barrier).status == INVALID
-    wait_all([peer.send(np.ones(1, np.uint8), 0) for _ in held] + held)
+    unmapped, output = 4096, np.zeros(1, np.int32)
+    assert failure_of(lambda: ranks[0].start("allreduce", unmapped, output, 1, INT32, SUM, AUTO)).status == INVALID
     time.sleep(1.5 * timeout)
     check_sum(ranks)

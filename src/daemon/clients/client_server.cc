@@ -33,6 +33,7 @@ constexpr size_t kDescriptorsPerPlace = 4;
 // A client that floods gets no more than this before the link, and the others, have their turn.
 constexpr int kMessagesPerTurn = 16;
 constexpr int kClientsPerTurn = 32;
+constexpr size_t kMostPolledRings = 16;
 
 // With this many of its user's waiting to be closed, a client that passes more descriptors is
 // paused. With the larger number, so are all that user's clients.
@@ -90,6 +91,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
       files_(loop, daemon_, aborts_),
       expiry_(loop, [this] { expire(); }),
       buffer_(new char[kLongestMessage]) {
+  loop.set_memory_poller({[this] { return poll_rings(); }, [this] { stop_polling(); }});
   if (!salt_) return;
   subordinate_ids_ = std::make_shared<SubordinateIds>();
   daemon_.host.files().set_shares([ids = subordinate_ids_, &loop](UserId user) {
@@ -105,6 +107,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
 }
 
 ClientServer::~ClientServer() {
+  loop_.set_memory_poller({});
   unlink(path_.c_str());
 }
 
@@ -233,22 +236,43 @@ Status ClientServer::check_room_for(const User& user) const {
 
 // The socket can always be written, so to wait for that gives the client a part in the next turn.
 void ClientServer::watch(Connection& connection) {
+  if (!polled_.contains(connection.session->socket())) connection.session->stop_polling();
   const uint32_t events = connection.session->has_messages_in_ring() ? EPOLLIN | EPOLLOUT : EPOLLIN;
   if (connection.watch == nullptr) {
     connection.watch = std::make_unique<Watch>(
-        loop_, connection.session->socket(), [this, &connection](uint32_t) { serve(connection); },
-        events);
+        loop_, connection.session->socket(),
+        [this, &connection](uint32_t) { serve(connection, Source::kRingAndSocket); }, events);
   } else if (events != connection.events) {
     connection.watch->change(events);
   }
   connection.events = events;
 }
 
-void ClientServer::serve(Connection& connection) {
+bool ClientServer::poll_rings() {
+  bool has_served = false;
+  for (auto next = polled_.begin(); next != polled_.end();) {
+    Connection& connection = *next++->second;
+    if (connection.watch == nullptr || !connection.session->has_messages_in_ring()) continue;
+    loop_.refresh_now();
+    serve(connection, Source::kRing);
+    has_served = true;
+  }
+  return has_served;
+}
+
+void ClientServer::stop_polling() {
+  for (const auto& [socket, connection] : std::exchange(polled_, {})) {
+    if (connection->watch != nullptr) watch(*connection);
+  }
+}
+
+void ClientServer::serve(Connection& connection, Source source) {
   Session& session = *connection.session;
   User& user = session.user();
   const int socket = session.socket();
   last_served_ = loop_.now();
+  // A tenant could make every look at its memory slow, at no charge to its share of the time.
+  if (!user.is_tenant() && polled_.size() < kMostPolledRings) polled_.emplace(socket, &connection);
   const Instant expiry = next_expiry_;
   const LanePass pass = daemon_.host.begin_pass();
   for (int turn = 0; turn < kMessagesPerTurn && connection.watch != nullptr; ++turn) {
@@ -259,7 +283,7 @@ void ClientServer::serve(Connection& connection) {
     const Duration before = user.is_tenant() ? thread_time() : Duration{};
     const bool has_more = serve_one(connection);
     if (user.is_tenant()) user.charge(thread_time() - before, loop_.now());
-    if (!has_more) break;
+    if (!has_more || (source == Source::kRing && !session.has_messages_in_ring())) break;
   }
   if (connections_.contains(socket) && connection.watch != nullptr) watch(connection);
   if (next_expiry_ != expiry) expiry_.set(next_expiry_);
@@ -313,6 +337,7 @@ void ClientServer::drop(Session& session) {
   session.close(loop_.now());
   seats_.note_departure(session.user().share_id());
   Descriptor socket = session.take_socket();
+  polled_.erase(socket.get());
   auto connection = connections_.extract(socket.get());
   connection.mapped().watch.reset();
   hang_up(std::move(socket), &session.user(), std::move(connection.mapped().kept), session.seat());

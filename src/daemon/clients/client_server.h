@@ -64,7 +64,10 @@ class ClientServer {
   std::shared_ptr<Share> share_of(UserId tenant);
   Status check_room_for(const User& user) const;
   void watch(Connection& connection);
-  void serve(Connection& connection);
+  bool poll_rings();
+  void stop_polling();
+  enum class Source { kRing, kRingAndSocket };
+  void serve(Connection& connection, Source source);
   bool serve_one(Connection& connection);
   void release_attachments(Connection& connection, Received& received);
   void pause(Connection& connection);
@@ -101,6 +104,7 @@ class ClientServer {
   Instant next_expiry_ = kNever;
   Timer expiry_;
   std::map<int, Connection> connections_;
+  std::map<int, Connection*> polled_;  // Those of them that need not wake the loop.
   std::unique_ptr<char[]> buffer_;
 };
 

@@ -43,7 +43,6 @@ void turn_away(int socket, std::string_view reason) {
 
 Received Session::receive(std::span<char> buffer) {
   if (account_ == nullptr) return receive_message(socket(), buffer);
-  if (ring().is_empty()) ring().stop_watching();
   if (const auto message = ring().pop(buffer)) return {Transfer::kDone, *message};
   Received received = receive_message(socket(), buffer);
   if (received.transfer == Transfer::kClosed && !ring().is_empty()) {

@@ -40,6 +40,11 @@ class Session {
   // said before it went is missed.
   Received receive(std::span<char> buffer);
 
+  // The client wakes the daemon for its first message, and then not again until after this.
+  void stop_polling() const {
+    if (account_ != nullptr) ring().stop_watching();
+  }
+
   // If so, nothing may come on the socket to tell of them.
   bool has_messages_in_ring() const { return account_ != nullptr && !ring().is_empty(); }
 
