@@ -18,13 +18,14 @@ void BufferIndex::remove(const Buffers& buffers, uint64_t place) {
   for (const auto buffer : buffers.hulls()) entries_.erase(entry_of(buffer, place));
 }
 
-bool BufferIndex::has_any_before(const Buffers& buffers, uint64_t place) const {
-  return std::ranges::any_of(buffers.hulls(), [&](auto buffer) {
-    return has_any_before(entry_of(buffer, place), buffers);
-  });
+uint64_t BufferIndex::find_before(const Buffers& buffers, uint64_t place) const {
+  for (const auto buffer : buffers.hulls()) {
+    if (const uint64_t found = find_before(entry_of(buffer, place), buffers)) return found;
+  }
+  return 0;
 }
 
-bool BufferIndex::has_any_before(const Entry& later, const Buffers& buffers) const {
+uint64_t BufferIndex::find_before(const Entry& later, const Buffers& buffers) const {
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto [size_bits, start, bytes, place] = next->first;
     const uintptr_t lowest = later.start - std::min(later.start, uintptr_t{1} << size_bits);
@@ -33,13 +34,13 @@ bool BufferIndex::has_any_before(const Entry& later, const Buffers& buffers) con
     } else if (start >= later.start + later.bytes) {
       next = entries_.lower_bound({size_bits + 1});
     } else if (start + bytes > later.start && place < later.place) {
-      if (buffers.share_bytes_with(*next->second)) return true;
+      if (buffers.share_bytes_with(*next->second)) return place;
       ++next;
     } else {
       next = entries_.lower_bound({size_bits, start, bytes + 1});
     }
   }
-  return false;
+  return 0;
 }
 
 }  // namespace weft::clients

@@ -13,8 +13,8 @@ class BufferIndex {
   void add(const Buffers& buffers, uint64_t place);     // They must live until they are removed.
   void remove(const Buffers& buffers, uint64_t place);  // They need not be there.
 
-  // Whether a call before `place` has any byte of `buffers`.
-  bool has_any_before(const Buffers& buffers, uint64_t place) const;
+  // The place of a call before `place` that has any byte of `buffers`, or 0.
+  uint64_t find_before(const Buffers& buffers, uint64_t place) const;
 
  private:
   // Buffers of like size lie together, since only among those is the search for an overlap short.
@@ -28,7 +28,7 @@ class BufferIndex {
   };
 
   static Entry entry_of(std::span<std::byte> buffer, uint64_t place);
-  bool has_any_before(const Entry& later, const Buffers& buffers) const;
+  uint64_t find_before(const Entry& later, const Buffers& buffers) const;
 
   std::map<Entry, const Buffers*> entries_;
 };

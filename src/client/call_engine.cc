@@ -113,6 +113,7 @@ bool CallEngine::advance(Instant now) {
       } else if (Operation* const next = queues_.next()) {
         begin(*next, now);
       } else {
+        for (const Operation* each : queues_.update_inherited_timeouts()) pass_on_timeouts(*each);
         // Before looking, so that whatever is concluded afterwards rings.
         if (queues_.has_waiting() || watched_ > 0) doorbell.listen(Doorbell::kAnyConclusion);
         if (!collect()) return true;
@@ -143,7 +144,6 @@ void CallEngine::begin(Operation& call, Instant now) {
   queues_.begin(call);
   await_copy(call, kStaging);
   if (!status) return finish_copy(call, status);
-  if (call.is_held) requests_.slot_of(call).hold_timeout();
   if (std::max(call.call.sizes.input_bytes, call.call.sizes.output_bytes) > kLargestQuickCopy) {
     watch(call);
   }
@@ -225,7 +225,9 @@ void CallEngine::pass_on_timeouts(const Operation& call) {
   for (const Operation* each : queues_.under_way_with(call)) {
     if (each->slot == kNoSlot) continue;
     const uint32_t behind = shortest < each->timeout ? to_milliseconds(shortest) : 0;
-    const uint32_t known = requests_.slot_of(*each).timeout_behind_ms.exchange(behind);
+    Slot& slot = requests_.slot_of(*each);
+    each->is_held && !queues_.inherits_timeout(call) ? slot.hold_timeout() : slot.let_timeout_run();
+    const uint32_t known = slot.timeout_behind_ms.exchange(behind);
     is_news |= known != behind && each->stage == kSubmitted;
   }
   if (is_news) driver_.send({encode(ReviewTimeouts{.member = call.membership->number})});
@@ -300,15 +302,12 @@ void CallEngine::notify(Operation& call, Notification notification, Instant now)
   advance(now);
 }
 
-void CallEngine::hold_timeout(Operation& call, bool is_held) {
+void CallEngine::hold_timeout(Operation& call, bool is_held, Instant now) {
   call.is_held = is_held;
-  if (call.stage == kWaiting) {
-    queues_.set_held(call, is_held);
-    pass_on_timeouts(call);
-  } else if (call.slot != kNoSlot) {
-    Slot& slot = requests_.slot_of(call);
-    is_held ? slot.hold_timeout() : slot.let_timeout_run();
-  }
+  if (call.stage == kEnded) return;
+  if (call.stage == kWaiting) queues_.set_held(call, is_held);
+  pass_on_timeouts(call);
+  advance(now);
 }
 
 bool CallEngine::has_unfinished(const Membership& membership) const {

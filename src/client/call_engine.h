@@ -37,7 +37,7 @@ class CallEngine {
 
   // After an error or an exception the call has not counted.
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, Call call, Instant now);
-  void hold_timeout(Operation& call, bool is_held);
+  void hold_timeout(Operation& call, bool is_held, Instant now);
   void notify(Operation& call, Notification notification, Instant now);
 
   // Does all that is due, but for large copies. Whenever more may fall due that nobody waits for,

@@ -14,6 +14,7 @@ void CallQueues::move(Position queue, std::list<Queue>& to) {
 }
 
 void CallQueues::retry_stalled() {
+  has_changed_ = true;
   while (!stalled_.empty()) move(stalled_.begin(), ready_);
 }
 
@@ -27,13 +28,14 @@ bool CallQueues::has_room(const Queue& queue) const {
          bytes < kMostBytesInQueue && under_way_ < kMostCallsInClient;
 }
 
-bool CallQueues::depends_on_any(const Operation& call, uint64_t place) const {
-  const auto found = groups_.find(call.membership->number);
-  if (found == groups_.end()) return false;
-  const auto& [inputs, outputs] = found->second;
-  return outputs.has_any_before(call.call.inputs, place) ||
-         outputs.has_any_before(call.call.outputs, place) ||
-         inputs.has_any_before(call.call.outputs, place);
+// The place of a call that this one must wait for, or 0.
+uint64_t CallQueues::find_dependency(const Operation& call, uint64_t place) const {
+  const auto group = groups_.find(call.membership->number);
+  if (group == groups_.end()) return 0;
+  const auto& [inputs, outputs] = group->second;
+  uint64_t found = outputs.find_before(call.call.inputs, place);
+  if (found == 0) found = outputs.find_before(call.call.outputs, place);
+  return found != 0 ? found : inputs.find_before(call.call.outputs, place);
 }
 
 bool CallQueues::would_begin(const Operation& call) const {
@@ -41,7 +43,7 @@ bool CallQueues::would_begin(const Operation& call) const {
   if (queue != queues_.end() && !(queue->second->waiting.empty() && has_room(*queue->second))) {
     return false;
   }
-  return !depends_on_any(call, last_place_ + 1);
+  return find_dependency(call, last_place_ + 1) == 0;
 }
 
 void CallQueues::add(Operation& call) {
@@ -53,6 +55,8 @@ void CallQueues::add(Operation& call) {
   }
   const auto queue = find(call);
   call.place = ++last_place_;
+  keys_.emplace(call.place, key_of(call));
+  has_changed_ = true;
   if (queue->waiting.empty()) move(queue, ready_);
   queue->waiting.emplace(call.place, &call);
   ++waiting_;
@@ -67,6 +71,7 @@ void CallQueues::add(Operation& call) {
 void CallQueues::remove(Operation& call) {
   const uint64_t place = std::exchange(call.place, 0);
   if (place == 0) return;
+  keys_.erase(place);
   const MemberNumber member = call.membership->number;
   if (const auto group = groups_.find(member); group != groups_.end()) {
     group->second.inputs.remove(call.call.inputs, place);
@@ -96,7 +101,9 @@ Operation* CallQueues::next() {
       continue;
     }
     Operation* const first = queue->waiting.begin()->second;
-    if (!depends_on_any(*first, first->place)) return first;
+    queue->awaited_place = find_dependency(*first, first->place);
+    if (queue->awaited_place == 0) return first;
+    has_changed_ = true;
     move(queue, stalled_);
   }
   return nullptr;
@@ -149,10 +156,39 @@ std::span<Operation* const> CallQueues::under_way_with(const Operation& call) co
 
 Duration CallQueues::shortest_timeout_waiting_with(const Operation& call) const {
   const auto& timeouts = find(call)->running_timeouts;
-  return timeouts.empty() ? Duration::max() : timeouts.begin()->first;
+  const Duration inherited = inherits_timeout(call) ? inherited_.at(key_of(call)) : Duration::max();
+  return timeouts.empty() ? inherited : std::min(inherited, timeouts.begin()->first);
+}
+
+std::vector<Operation*> CallQueues::update_inherited_timeouts() {
+  if (!has_changed_) return {};
+  std::map<Key, Duration> inherited;
+  for (const Queue& stalled : stalled_) {
+    if (stalled.running_timeouts.empty()) continue;
+    const Duration timeout = stalled.running_timeouts.begin()->first;
+    for (const Queue* queue = &stalled; keys_.contains(queue->awaited_place);) {
+      const Key& key = keys_.at(queue->awaited_place);
+      if (std::exchange(queue, &*queues_.at(key)) == &*queues_.at(key)) break;
+      Duration& shortest = inherited.try_emplace(key, Duration::max()).first->second;
+      if (shortest <= timeout) break;
+      shortest = timeout;
+    }
+  }
+  std::vector<std::pair<Key, Duration>> changes;
+  std::ranges::set_symmetric_difference(inherited, inherited_, std::back_inserter(changes));
+  std::vector<Operation*> calls;
+  for (const auto& [key, timeout] : changes) {
+    const auto queue = queues_.find(key);
+    if (queue == queues_.end() || queue->second->under_way.empty()) continue;
+    calls.push_back(queue->second->under_way.front());
+  }
+  inherited_ = std::move(inherited);
+  has_changed_ = false;
+  return calls;
 }
 
 void CallQueues::set_held(Operation& call, bool is_held) {
+  has_changed_ = true;
   auto& timeouts = find(call)->running_timeouts;
   if (is_held && call.timeout >= kShortestTimeoutToHold) {
     timeouts.erase({call.timeout, call.place});

@@ -55,6 +55,11 @@ class CallQueues {
   Duration shortest_timeout_waiting_with(const Operation& call) const;
   void set_held(Operation& call, bool is_held);
 
+  // So must those of another queue that it waits for, even if their own timeouts are held. This
+  // gives a call under way of each queue for which that has changed.
+  std::vector<Operation*> update_inherited_timeouts();
+  bool inherits_timeout(const Operation& call) const { return inherited_.contains(key_of(call)); }
+
  private:
   using Key = std::pair<MemberNumber, Sequence>;
 
@@ -63,6 +68,7 @@ class CallQueues {
     std::set<std::pair<Duration, uint64_t>> running_timeouts;  // Of those, with their places.
     std::vector<Operation*> under_way;
     const Operation* unsubmitted = nullptr;
+    uint64_t awaited_place = 0;  // Of the call that its first waiting one was last found to need.
     std::list<Queue>* list = nullptr;  // That it is in.
   };
   using Position = std::list<Queue>::iterator;
@@ -77,13 +83,16 @@ class CallQueues {
   static void move(Position queue, std::list<Queue>& to);
   void retry_stalled();
   bool has_room(const Queue& queue) const;
-  bool depends_on_any(const Operation& call, uint64_t place) const;
+  uint64_t find_dependency(const Operation& call, uint64_t place) const;
 
   std::list<Queue> ready_;    // To be looked at.
   std::list<Queue> stalled_;  // Until any call lets go of memory.
   std::list<Queue> resting_;  // Until one of their own calls moves.
   std::map<Key, Position> queues_;
   std::map<MemberNumber, Group> groups_;  // Those that have queues.
+  std::map<uint64_t, Key> keys_;          // Of all calls, by place.
+  std::map<Key, Duration> inherited_;
+  bool has_changed_ = false;  // Since those were updated.
   uint64_t last_place_ = 0;
   size_t waiting_ = 0;
   size_t under_way_ = 0;

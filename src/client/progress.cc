@@ -24,7 +24,7 @@ Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, 
 
 void Client::hold_timeout(Operation& call, bool is_held) {
   const std::lock_guard lock(mutex_);
-  calls_.hold_timeout(call, is_held);
+  calls_.hold_timeout(call, is_held, surroundings_.now());
 }
 
 void Client::notify(Operation& call, std::function<void(const Status&)> tell) {

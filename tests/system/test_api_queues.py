@@ -120,6 +120,16 @@ def test_a_call_that_waits_keeps_its_own_timeout(fabric: Fabric, library: Librar
     assert failure_of(lambda: hasty.wait(PATIENCE)).status == TIMED_OUT
 
 
+@pytest.mark.parametrize("hosts", [[0, 0], [0, 1]], ids=["one host", "two hosts"])
+def test_so_does_one_that_waits_for_the_bytes_of_held_messages(fabric: Fabric, library: Library,
+                                                               hosts: list[int]) -> None:
+    (rank, _), array = library.form(fabric, hosts, 1800), numbers(1)
+    for start in rank.receive, rank.send:
+        library.call("hold_timeout", start(array, 1).handle, 1)
+    library.call("group_set_timeout", rank.handle, 1)
+    assert failure_of(lambda: rank.send(array, 0).wait(PATIENCE)).status == TIMED_OUT
+
+
 def test_no_collective_takes_effect_behind_one_that_fails(fabric: Fabric, library: Library) -> None:
     ranks, arrays = library.form(fabric, [0, 2]), [numbers(4, 1), numbers(4, 1)]
     check_sum(ranks)

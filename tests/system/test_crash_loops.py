@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import local_protocol as protocol
 from c_api import LONG, TIMED_OUT, UNAVAILABLE, Failure, check_sum, failure_of
 from fabrics import wait_for
 
@@ -99,7 +100,13 @@ class DyingDaemon:
         self.listener.listen()
         self.daemon = daemon
         self.is_failing = False
+        self.has_failed = threading.Event()
         threading.Thread(target=self.serve, daemon=True).start()
+
+    def begin_to_fail(self) -> None:
+        self.is_failing = True
+        self.client.shutdown(socket.SHUT_RD)
+        assert self.has_failed.wait(PATIENCE)
 
     def serve(self):
         while True:
@@ -116,12 +123,17 @@ class DyingDaemon:
 
     def relay(self, client, daemon):
         hello, files, _, _ = socket.recv_fds(client, 1024, 1)
-        socket.send_fds(daemon, [hello], files)
+        self.client = client
+        with protocol.make_memory() as other:  # In the client's own, it would find the requests.
+            socket.send_fds(daemon, [hello], [other.fileno()] if self.is_failing else files)
         for file in files:
             socket.close(file)
         client.send(daemon.recv(1024))
         while (message := client.recv(1 << 16)) and not self.is_failing:
             daemon.send(message)
+        daemon.shutdown(socket.SHUT_WR)
+        daemon.recv(1)
+        self.has_failed.set()
 
 
 def test_the_library_gives_up_on_daemons_that_die_before_they_read(make_fabric, library, tmp_path):
@@ -129,7 +141,7 @@ def test_the_library_gives_up_on_daemons_that_die_before_they_read(make_fabric, 
     client = library.connect(tmp_path / "s")
     rank = client.join(client.draw_id(), 0, [0, 1], LONG)
     library.call("group_set_timeout", rank.handle, float(TIMEOUT))
-    daemon.is_failing = True
+    daemon.begin_to_fail()
     barrier = rank.barrier()
     assert failure_of(lambda: barrier.wait(PATIENCE)).status == UNAVAILABLE
     daemon.listener.shutdown(socket.SHUT_RDWR)

@@ -83,7 +83,7 @@ void ScriptedRank::note_outcome(size_t number, const Status& outcome) {
 void ScriptedRank::check(std::span<const uint32_t> found, const Words& expected,
                          std::string_view what) {
   if (violation_ || std::ranges::equal(found, expected)) return;
-  violation_ = {"calls take effect in order",
+  violation_ = {"right answers",
                 fmt::format("rank {} has wrong bytes in {}, with success", rank_, what)};
 }
 

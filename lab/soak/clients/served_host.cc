@@ -37,11 +37,10 @@ bool ServedHost::read(clients::Session& session, Instant now) {
   for (int count = 0; count < kMessagesAtOnce; ++count) {
     clients::Received received = session.receive(buffer_);
     if (received.transfer == clients::Transfer::kLater) break;
-    if (received.transfer != clients::Transfer::kDone) {
+    if (received.transfer != clients::Transfer::kDone || !session.handle(received, now)) {
       session.close(now);
       return false;
     }
-    WEFT_CHECK(session.handle(received, now));
   }
   return true;
 }

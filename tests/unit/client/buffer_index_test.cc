@@ -29,7 +29,7 @@ TEST(BufferIndexTest, AgreesWithALookAtEveryBuffer) {
       const std::span<std::byte> held = each.second.hulls().front();
       return held.begin() < sought.end() && sought.begin() < held.end();
     });
-    ASSERT_EQ(index.has_any_before(Buffers(sought), before), expected) << place;
+    ASSERT_EQ(index.find_before(Buffers(sought), before) != 0, expected) << place;
   }
 }
 
@@ -45,8 +45,8 @@ TEST(BufferIndexTest, ColumnsOfAMatrixAreApartButCrossItsRows) {
   const Buffers received = column(3);
   BufferIndex index;
   index.add(received, 1);
-  EXPECT_FALSE(index.has_any_before(column(4), 2));
-  EXPECT_TRUE(index.has_any_before(Buffers(std::span(matrix).subspan(50, 10)), 2));
+  EXPECT_FALSE(index.find_before(column(4), 2));
+  EXPECT_TRUE(index.find_before(Buffers(std::span(matrix).subspan(50, 10)), 2));
 }
 
 }  // namespace

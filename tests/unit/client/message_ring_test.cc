@@ -17,7 +17,8 @@ TEST(MessageRing, KeepsOrderUntilItIsFullAndHasAllItsRoomOnceEmpty) {
     size_t pushed = 0;
     while (ring->push(message(pushed))) ++pushed;
     EXPECT_EQ(pushed, MessageRing::kBytes / buffer.size());
-    for (size_t number = 0; number < pushed; ++number) ASSERT_EQ(ring->pop(buffer), message(number));
+    for (size_t number = 0; number < pushed; ++number)
+      ASSERT_EQ(ring->pop(buffer), message(number));
     EXPECT_FALSE(ring->pop(buffer));
   }
 }
