@@ -15,6 +15,9 @@ constexpr double kPartToShare = 0.5;
 // then. So it gets the share of one among at least this many.
 constexpr int kFewestSharingAtFirst = 8;
 
+// Any processor reads a packet in this time. What it reads in a round trip needs no room.
+constexpr Duration kSlowestReading = 10us;
+
 // A wait is remembered for this many times its length.
 constexpr int kWaitsOfMemory = 8;
 
@@ -53,10 +56,12 @@ uint16_t ReceiveQueue::window_among(int senders, uint64_t packets_read) const {
   if (capacity_ == 0) return 0;
   senders = std::max(senders, 1);
   const double room = kPartToShare * capacity_;
-  const Duration in_fabric = std::max(timing_.full_queue, 2 * timing_.configured_round_trip());
-  const double at_first =
-      std::min(room / kFewestSharingAtFirst, ratio(in_fabric, timing_.packet) / senders);
-  const double window = std::min(room / senders, at_first + static_cast<double>(packets_read));
+  const Duration loaded_round_trip = 2 * timing_.configured_round_trip();
+  const double on_wire = ratio(loaded_round_trip, std::max(timing_.packet, kSlowestReading));
+  const double in_fabric = ratio(std::max(timing_.full_queue, loaded_round_trip), timing_.packet);
+  const double at_first = std::min(room / kFewestSharingAtFirst + on_wire, in_fabric / senders);
+  const double window =
+      std::min((room + on_wire) / senders, at_first + static_cast<double>(packets_read));
   return static_cast<uint16_t>(std::clamp<double>(window, 1, UINT16_MAX));
 }
 
