@@ -46,6 +46,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [one-queue-for-each-group](one-queue-for-each-group.md) | Calls wait in their client, and take effect as if in their order. |
 | [python-binding](python-binding.md), [nccl-plugin](nccl-plugin.md) | Fitting PyTorch and NCCL onto the C API. |
 | [a-drop-in-backend](a-drop-in-backend.md) | Be a backend and not a group. Receiving from any rank, and exchanging with 16,384. |
+| [a-backend-in-cpp](a-backend-in-cpp.md) | Replace the Python backend: when to compile, hooks, signals, and what it gained. |
 | [torchft](torchft.md) | A host that has lost only the fabric still sends heartbeats, so it must take itself out. |
 
 **State and trust**
