@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <climits>
 #include <cstring>
@@ -16,14 +15,6 @@ namespace weft::sim {
 namespace {
 
 constexpr uint64_t kRankStride = uint64_t{1} << 48;
-
-uint64_t hash_of(const Range& range) {
-  uint64_t hash = 0;
-  for (const uint64_t word : std::bit_cast<std::array<uint64_t, sizeof(Range) / 8>>(range)) {
-    hash = mix(hash ^ word) + 1;
-  }
-  return hash;
-}
 
 // Terms that are each rounded n times give a sum whose RMS error is the square root of n times that
 // of one rounding. So `auto` may round 16-bit floats four times, and a named algorithm as often as
@@ -50,25 +41,22 @@ CheckingStorage::CheckingStorage(const Task& task, HostId host, int slot_bytes)
 }
 
 Storage& CheckingStorage::attach(const Schedule& schedule, size_t shared_epochs) {
+  const auto slot_bytes = static_cast<int>(slot_bytes_);
   incoming_.resize(schedule.incoming.size());
+  write_cursors_.resize(incoming_.size() * local_ranks_.size());
   stream_of_range_.clear();
-  last_stream_ = -1;
-  for (int stream = 0; stream < std::ssize(incoming_); ++stream) {
-    incoming_[stream].unsaved.clear();
-    incoming_[stream].cursors.resize(local_ranks_.size());
-    incoming_[stream].length = schedule.incoming[stream].length(static_cast<int>(slot_bytes_));
-    incoming_[stream].saved =
-        std::min(incoming_[stream].saved,
-                 schedule.incoming[stream].most_kept(shared_epochs, static_cast<int>(slot_bytes_)));
-    for (const Range& range : schedule.incoming[stream].ranges) {
-      stream_of_range_.emplace_back(hash_of(range), stream);
-    }
+  for (int index = 0; index < std::ssize(incoming_); ++index) {
+    const Stream& stream = schedule.incoming[index];
+    Incoming& incoming = incoming_[index];
+    incoming.unsaved.clear();
+    incoming.length = stream.length(slot_bytes);
+    incoming.saved = std::min(incoming.saved, stream.most_kept(shared_epochs, slot_bytes));
+    if (!stream.ranges.empty()) stream_of_range_.push_back(index);
   }
-  std::ranges::sort(stream_of_range_);
-  bucket_starts_.assign(stream_of_range_.size() + 1, 0);
-  for (auto index = static_cast<uint32_t>(stream_of_range_.size()); index-- > 0;) {
-    bucket_starts_[bucket_of(stream_of_range_[index].first)] = index;
-  }
+  const auto first_range_of = [&](int index) { return schedule.incoming[index].ranges.data(); };
+  std::ranges::sort(stream_of_range_, {}, first_range_of);
+  first_ranges_.resize(stream_of_range_.size());
+  std::ranges::transform(stream_of_range_, first_ranges_.begin(), first_range_of);
   mixed_.clear();
   mixed_unsaved_ = 0;
   return *this;
@@ -144,7 +132,9 @@ Payload CheckingStorage::combine(const Range& range, const Terms& terms, uint64_
   const uint64_t bytes = range.in_tensor(length);
   std::optional<Provenance> sum;
   for (const Term& term : terms) {
-    const Piece piece = first_piece(term.place + range.in_tensor(at), bytes, with_cursor_);
+    ProvenanceMap::Cursor& cursor =
+        term.gate.is_open() ? with_cursor_ : incoming_[term.gate.stream].read_cursor;
+    const Piece piece = first_piece(term.place + range.in_tensor(at), bytes, cursor);
     if (piece.length != bytes) complain("a term has bytes of several origins", term.place.offset);
     sum = sum ? sum->reduced_with(piece.provenance) : piece.provenance;
   }
@@ -165,16 +155,8 @@ CheckingStorage::Pieces CheckingStorage::reduced(const Pieces& arrived, Place wi
 }
 
 CheckingStorage::Slot* CheckingStorage::claim_slot(const Range& range, uint64_t at) {
-  if (last_stream_ < 0 || std::memcmp(&range, &last_range_, sizeof range) != 0) {
-    const uint64_t hash = hash_of(range);
-    const auto known =
-        std::find_if(stream_of_range_.begin() + bucket_starts_[bucket_of(hash)],
-                     stream_of_range_.end(), [&](const auto& each) { return each.first >= hash; });
-    WEFT_CHECK(known != stream_of_range_.end() && known->first == hash);
-    last_range_ = range;
-    last_stream_ = known->second;
-  }
-  Incoming& incoming = incoming_[last_stream_];
+  const auto after = std::ranges::upper_bound(first_ranges_, &range);
+  Incoming& incoming = incoming_[stream_of_range_.at(after - first_ranges_.begin() - 1)];
   const uint64_t offset = range.start + at;
   if (offset >= incoming.saved) {
     const uint64_t index = (offset - incoming.saved) / slot_bytes_;
@@ -224,14 +206,15 @@ void CheckingStorage::write(const Range& range, uint64_t at, int length, const P
   ++mixed_unsaved_;
 }
 
-void CheckingStorage::commit(const Slot& slot, Incoming& incoming) {
+void CheckingStorage::commit(const Slot& slot, int stream) {
   const Piece whole{slot.provenance, slot.length};
   const std::span<const Piece> pieces =
       slot.is_mixed ? std::span<const Piece>(mixed_[slot.provenance.word()]) : std::span(&whole, 1);
   for (int rank = 0; rank < slot.ranks; ++rank) {
     uint64_t address = slot.address + rank * kRankStride;
     for (const Piece& piece : pieces) {
-      memory_.assign(address, piece.length, piece.provenance, incoming.cursors[rank]);
+      memory_.assign(address, piece.length, piece.provenance,
+                     write_cursors_[stream * local_ranks_.size() + rank]);
       address += piece.length;
     }
   }
@@ -246,7 +229,7 @@ void CheckingStorage::save(int stream, uint64_t offset) {
     if (slot.length == 0) {
       complain("a stream was saved past a gap", incoming.saved);
     } else {
-      commit(slot, incoming);
+      commit(slot, stream);
     }
   }
 }

@@ -49,7 +49,7 @@ class CheckingStorage final : public TaskMemory, public Storage {
     uint64_t saved = 0;
     uint64_t length = 0;
     Ring<Slot> unsaved;
-    std::vector<ProvenanceMap::Cursor> cursors;  // By local rank.
+    ProvenanceMap::Cursor read_cursor;  // For terms that it has landed.
   };
 
   uint64_t signature_of(int rank) const;
@@ -57,9 +57,8 @@ class CheckingStorage final : public TaskMemory, public Storage {
   Piece first_piece(Place place, uint64_t length, ProvenanceMap::Cursor& cursor);
   Pieces pieces_of(Place place, uint64_t length);
   Pieces reduced(const Pieces& arrived, Place with, bool rounds);
-  size_t bucket_of(uint64_t hash) const { return (hash >> 32) * bucket_starts_.size() >> 32; }
   Slot* claim_slot(const Range& range, uint64_t at);
-  void commit(const Slot& slot, Incoming& incoming);
+  void commit(const Slot& slot, int stream);
   std::optional<std::string> find_flaw_in_output(uint64_t local) const;
   void complain(const char* what, uint64_t offset);
 
@@ -68,15 +67,14 @@ class CheckingStorage final : public TaskMemory, public Storage {
   std::span<const int> local_ranks_;
   uint64_t local_signature_ = 0;  // Of the sum over them.
 
-  // A write does not say which stream it is for, so that is found from its range.
-  Range last_range_;
-  int last_stream_ = -1;
-  std::vector<std::pair<uint64_t, int>> stream_of_range_;  // Sorted by the range's hash.
-  std::vector<uint32_t>
-      bucket_starts_;  // In that list. A binary search would miss the cache often.
+  // A write does not say which stream it is for, so that is found from its range's address. These
+  // are the addresses of all streams' first ranges, in rising order, and whose they are.
+  std::vector<const Range*> first_ranges_;
+  std::vector<int> stream_of_range_;
 
   std::vector<Incoming> incoming_;
   ProvenanceMap memory_;
+  std::vector<ProvenanceMap::Cursor> write_cursors_;  // By stream, and then by local rank.
   ProvenanceMap::Cursor from_cursor_;
   ProvenanceMap::Cursor with_cursor_;
   std::vector<Pieces> mixed_;  // Indexed by the provenance word of a mixed slot.

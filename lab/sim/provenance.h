@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <set>
+#include <vector>
 
 namespace weft::sim {
 
@@ -70,35 +71,36 @@ class ProvenanceMap {
     mutable uint64_t start = 0;
     mutable uint64_t end = 0;
     mutable Provenance at_zero;  // What address 0 would hold if the run reached back so far.
+    mutable const Run* next = nullptr;
 
+    bool holds(uint64_t address) const { return start <= address && address < end; }
     Provenance at(uint64_t address) const { return at_zero + address; }
     bool operator<(const Run& other) const { return start < other.start; }
   };
 
-  // Lets a reader or a writer that moves forwards do without a search.
+  // Lets a reader or a writer that moves forwards do without a search. It is only a guess, and is
+  // safe to follow because no run's memory is ever freed.
   struct Cursor {
-    uint64_t version = 0;
     const Run* run = nullptr;
-    const Run* next = nullptr;
   };
 
   // Null if `address` was never written.
   const Run* find(uint64_t address, Cursor& cursor) const {
-    if (cursor.version == version_ && cursor.run->start <= address && address < cursor.run->end) {
-      return cursor.run;
-    }
-    return search(address, cursor);
+    return cursor.run != nullptr && cursor.run->holds(address) ? cursor.run
+                                                               : search(address, cursor);
   }
 
   void assign(uint64_t address, uint64_t length, Provenance provenance, Cursor& cursor);
 
  private:
+  using Position = std::set<Run>::const_iterator;
+
   const Run* search(uint64_t address, Cursor& cursor) const;
-  void point(Cursor& cursor, std::set<Run>::const_iterator run) const;
-  void split_at(uint64_t address);
+  Position insert_before(Position next, const Run& run);
+  Position erase(Position run);
 
   std::set<Run> runs_;
-  uint64_t version_ = 1;  // Moves when runs are added or removed.
+  std::vector<std::set<Run>::node_type> spare_;  // They hold no address.
 };
 
 }  // namespace weft::sim

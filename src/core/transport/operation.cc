@@ -109,7 +109,7 @@ void Operation::start(Instant now) {
     ++receivers_left_;
     if (schedule.is_incast) receiver.expect_data();
     if (receiver.peer() == context_.self) {
-      local_.push_back(&receiver);
+      local_.push_back({&receiver});
     } else if (has_gates(schedule.incoming[receiver.index()])) {
       gated_.push_back(&receiver);
       for (const Range& range : schedule.incoming[receiver.index()].ranges) {
@@ -287,12 +287,20 @@ void Operation::do_local_work(Instant now) {
   int budget = kLocalSlotsPerTurn;
   for (int before = 0; budget != before && budget > 0;) {
     before = budget;
-    for (Receiver* receiver : local_) {
+    for (auto& [receiver, awaited_stream, stuck_at] : local_) {
+      if (saved_[awaited_stream] == stuck_at) continue;
       const int done = receiver->work(budget);
       budget -= done;
       if (done > 0) incoming_advanced(*receiver, now);
+      if (receiver->is_finished()) {
+        receiver = nullptr;
+      } else if (const std::optional<int> stream = receiver->blocking_stream();
+                 stream && budget > 0) {
+        awaited_stream = *stream;
+        stuck_at = saved_[awaited_stream];
+      }
     }
-    std::erase_if(local_, [](const Receiver* receiver) { return receiver->is_finished(); });
+    std::erase_if(local_, [](const LocalWork& work) { return work.receiver == nullptr; });
   }
   has_local_work_ = budget == 0;
   if (has_local_work_) deadline_ = now;

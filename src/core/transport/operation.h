@@ -133,6 +133,13 @@ class Operation {
     bool ignores_queries = false;  // Nothing else speaks against it.
   };
 
+  // Nearly every packet leaves it waiting for the same stream as before, and need not look at it.
+  struct LocalWork {
+    Receiver* receiver;
+    int awaited_stream = 0;
+    uint64_t stuck_at = UINT64_MAX;  // The progress of that stream.
+  };
+
   // Visits this lane's slice, and then those of the side lanes that have not ended. `visit` runs
   // under a lane's lock, so it must not look at the other slices.
   void for_each_slice(const std::function<void(const Operation&)>& visit) const;
@@ -198,7 +205,7 @@ class Operation {
   std::deque<Receiver> receivers_;  // By incoming stream.
   std::vector<int> by_origin_;      // Incoming streams, sorted by peer and ordinal.
   std::vector<Receiver*> gated_;    // Unfinished, remote, and waiting on other streams.
-  std::vector<Receiver*> local_;    // Unfinished local work.
+  std::vector<LocalWork> local_;    // Unfinished.
   int receivers_left_ = 0;
   bool has_local_work_ = false;
 

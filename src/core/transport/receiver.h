@@ -55,6 +55,7 @@ class Receiver {
 
   // For a local stream: does up to `most` slots of the work, and returns how many it did.
   int work(int most);
+  std::optional<int> blocking_stream() const { return map_.blocking_stream(saved_); }
 
   Packet make_ack(Instant now);
 

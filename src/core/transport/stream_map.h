@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "core/base/rounding.h"
@@ -39,6 +40,21 @@ class StreamMap {
   // None unless the stream has them.
   const Terms* terms_of(const Range& range) const {
     return terms_ == nullptr ? nullptr : &terms_[&range - ranges_.data()];
+  }
+
+  // A stream that must advance before the frontier can, if one is known to.
+  std::optional<int> blocking_stream(std::span<const uint64_t> saved) const {
+    if (frontier_range_ == ranges_.size()) return std::nullopt;
+    const Range& range = ranges_[frontier_range_];
+    const Terms* terms = terms_of(range);
+    const Gate first =
+        terms != nullptr ? (*terms)[slowest_term_ % terms->size()].gate : range.gates[0];
+    const uint64_t needed =
+        std::min<uint64_t>((frontier_ + 1) * slot_bytes_ - range.start, range.length);
+    for (const Gate gate : {first, range.gates[1]}) {
+      if (bytes_passed(gate, range, saved) < needed) return static_cast<int>(gate.stream);
+    }
+    return std::nullopt;
   }
 
   // The first slot that its gates still hold back. `saved` has the progress, in bytes, of each of

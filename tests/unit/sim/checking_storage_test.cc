@@ -28,7 +28,7 @@ class TwoHostSum : public testing::Test {
 
   Payload sent(int slot) { return sender_.read(Range{.from = kInput}, slot * kSlot, kSlot); }
   void write(int slot, const Payload& payload) {
-    receiver_.write(incoming_, slot * kSlot, kSlot, payload);
+    receiver_.write(schedule_.incoming[0].ranges[0], slot * kSlot, kSlot, payload);
   }
   void carry(std::initializer_list<int> slots) {
     for (const int slot : slots) write(slot, sent(slot));
@@ -148,8 +148,9 @@ std::optional<std::string> flaw_after_chain(int hosts, Element element, Algorith
   std::optional<std::string> flaw;
   for (HostId host = 1; host < ranks.size(); ++host) {
     CheckingStorage storage(task, host, kSlot);
-    storage.attach({.incoming = {{.ranges = {incoming}}}}, Relief::kMostEpochs);
-    storage.write(incoming, 0, kSlot, sum);
+    const Schedule schedule{.incoming = {{.ranges = {incoming}}}};
+    storage.attach(schedule, Relief::kMostEpochs);
+    storage.write(schedule.incoming[0].ranges[0], 0, kSlot, sum);
     storage.save(0, kSlot);
     sum = storage.read(Range{.from = kOutput}, 0, kSlot);
     flaw = storage.find_flaw();
