@@ -44,6 +44,11 @@ constexpr int kFewestOwnersIfWide = 11;
 // A slow host that can carry fewer tensors than this in a step is a guest.
 constexpr double kLeastToOwn = 1.1;
 
+// A port that is always full has a standing queue, which holds up its whole row. So a slow host is
+// planned for this much less than its rate, if that costs the group no more than the second part.
+constexpr double kSlackOfSlowHost = 0.15;
+constexpr double kSlackOfGroup = 0.01;
+
 // The greatest of a set of shares, before they are cancelled.
 constexpr int kWholeShare = 256;
 
@@ -73,6 +78,9 @@ double least_time(const HostRates& rates) {
 
 std::vector<Rack> racks_of(const Roster& roster, const HostRates& rates) {
   const double time = least_time(rates);
+  const auto slow = std::ranges::count_if(rates, [](uint8_t rate) { return rate < kFullRate; });
+  const double slack = std::min(kSlackOfSlowHost, kSlackOfGroup * roster.members() /
+                                                      std::max(1.0, static_cast<double>(slow)));
   std::vector<Rack> racks;
   auto percent = rates.begin();
   for (const std::vector<int>& leaf : roster.by_leaf()) {
@@ -89,8 +97,14 @@ std::vector<Rack> racks_of(const Roster& roster, const HostRates& rates) {
           rack.slow.push_back({member, number, rate, rate * time >= kLeastToOwn});
         }
       }
-      if (!rack.sound.empty()) continue;
-      rack.uplinks = std::max(0.5, std::ranges::max(rack.slow, {}, &SlowHost::rate).rate);
+      if (rack.sound.empty()) {
+        rack.uplinks = std::max(0.5, std::ranges::max(rack.slow, {}, &SlowHost::rate).rate);
+      }
+      if (rack.can_form_own_rows()) continue;  // Whose loads are fixed.
+      for (SlowHost& host : rack.slow) {
+        host.rate *= 1 - slack;
+        host.owns = host.rate * time >= kLeastToOwn;
+      }
     }
   }
   return racks;

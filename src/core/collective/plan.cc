@@ -126,6 +126,17 @@ void plan_with_relief(const Planning& planning, const Relief& relief, bool goes_
   plan_two_levels(planning, relief);
 }
 
+double part_between_racks(const Schedule& schedule, HostId self, const Shape& shape) {
+  double leaving = 0;
+  double all = 0;
+  for (const Stream& stream : schedule.outgoing) {
+    const auto bytes = static_cast<double>(stream.length(1));
+    if (shape.rack_of(stream.peer) != shape.rack_of(self)) leaving += bytes;
+    all += bytes;
+  }
+  return all > 0 ? leaving / all : 1;
+}
+
 Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, const Roster& roster,
                          HostId self, const Relief& relief, Finish finish) {
   Builder builder(self, groundwork.slot_bytes, groundwork.stripes);
@@ -175,7 +186,12 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
   }
   if (Status status = check_pairs_within(self, collective, roster); !status) return status.error();
 
-  return plan_on({collective, roster, settings, relief}, collective, roster, self, relief, finish);
+  Result<Schedule> schedule =
+      plan_on({collective, roster, settings, relief}, collective, roster, self, relief, finish);
+  if (schedule && schedule->has_turns) {
+    schedule->part_between_racks = part_between_racks(*schedule, self, settings.shape);
+  }
+  return schedule;
 }
 
 }  // namespace weft

@@ -127,7 +127,7 @@ class Receiver {
   uint64_t granted_;   // The limit that the sender was last told.
   std::unique_ptr<std::array<std::byte, kBitmapBytes>> bitmap_;  // A ring, made at the first gap.
   std::vector<Receipt> receipts_;                                // Since the last acknowledgement.
-  int unacknowledged_ = 0;  // The packets that those stand for.
+  int unacknowledged_ = 0;   // The packets that those stand for.
   uint64_t slots_read_ = 0;  // From its present sender.
   Batch batch_;
 };

@@ -147,6 +147,9 @@ struct Schedule {
   // All incoming streams will start at once, so each sender is told of the others beforehand.
   bool is_incast = false;
 
+  // Of its bytes. Less than all only for a plan that keeps most within each rack.
+  double part_between_racks = 1;
+
   // Its streams rest on counts that are not in its description, so that only their layouts can show
   // that ranks disagree.
   bool has_pair_counts = false;
