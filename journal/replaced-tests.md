@@ -529,3 +529,11 @@ These reached into its modules, which are gone.
 | `more_than_fit_in_memory` and `memory_that_never_comes_free` filled the arena with calls on one tensor | each call has its own, since calls on one now wait for one another and fill nothing |
 
 Since requests come through shared memory, `DyingDaemon` keeps that from the real daemon, and the daemon that `test_a_rank_that_was_not_told_needs_nobody_else` plays reads the ring. Their checks are unchanged.
+
+## Shares and epochs
+
+| was | is |
+|---|---|
+| `ChooseRelief.RelievesOnlyHostsForWhichItPays`: a host at 60% stayed out beside one at 10%, and it was too late to start again with 40% left | `ChooseRelief.*`: every slow host has its rate, one host proposes a change, and that keeps the finished slices |
+| `RelievedAllReduce.IsRight...ThroughCrashes` drew a set of guests | it draws rates and slow racks, and changes the plan up to four times in mid-run |
+| `weft soak --disputes` drew sets of guests | the same draws of hosts, with rates and epochs from a stream of their own. Its check of resumption now holds across a change of plan |
