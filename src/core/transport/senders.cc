@@ -21,24 +21,20 @@ void insert_into(Entries& entries, Sender& sender) {
 
 void Senders::add(std::unique_ptr<Sender> sender) {
   sender->listing.place = {sender->turn(), ++arrivals_};
-  insert_into(all_, *sender);
   review_readiness(*sender);
-  owned_.push_back(std::move(sender));
+  all_.push_back(std::move(sender));
 }
 
 void Senders::remove(const Sender& sender) {
-  all_.erase(position_in(all_, sender));
   if (sender.listing.is_ready) ready_.erase(position_in(ready_, sender));
   std::erase_if(gated_, [&](const Gated& each) { return each.sender == &sender; });
-  std::erase_if(owned_, [&](const auto& each) { return each.get() == &sender; });
+  std::erase_if(all_, [&](const auto& each) { return each.get() == &sender; });
 }
 
 void Senders::review(Sender& sender) {
   if (sender.update_turn()) {
     set_ready(sender, false);
-    all_.erase(position_in(all_, sender));
     sender.listing.place = {sender.turn(), ++arrivals_};
-    insert_into(all_, sender);
   }
   review_readiness(sender);
 }

@@ -8,8 +8,9 @@
 
 namespace weft {
 
-// An operation's open senders, the most urgent first. A large one has hundreds, and nearly all wait
-// for a gate or a grant. So the few that may have something to send are listed apart.
+// An operation's open senders. A large one has hundreds, and nearly all wait
+// for a gate or a grant. So the few that may have something to send are listed apart, the most
+// urgent first.
 class Senders {
  public:
   // A pointer to a sender with a copy of its place in line, so that a search touches no sender.
@@ -38,7 +39,7 @@ class Senders {
 
   auto begin() const { return all_.begin(); }
   auto end() const { return all_.end(); }
-  const Entry& back() const { return all_.back(); }
+  const std::unique_ptr<Sender>& back() const { return all_.back(); }
   size_t size() const { return all_.size(); }
   bool empty() const { return all_.empty(); }
 
@@ -51,8 +52,7 @@ class Senders {
   void set_ready(Sender& sender, bool is_ready);
   void review_readiness(Sender& sender);
 
-  std::vector<std::unique_ptr<Sender>> owned_;
-  std::vector<Entry> all_;
+  std::vector<std::unique_ptr<Sender>> all_;
   std::vector<Entry> ready_;
   std::vector<Gated> gated_;
   std::vector<bool> is_awaited_;  // By incoming stream: whether `gated_` may name it.

@@ -59,6 +59,14 @@ INSTANTIATE_TEST_SUITE_P(
                     Case{"TwoApart", slow("host5-leaf1") + slow("leaf3>host15", "share = 0.6")}),
     testing::PrintToStringParamName());
 
+// To start again at this point would take 1.6, and so would going on at the cable's pace.
+TEST(SlowCable, InMidStepChangesOnlyTheSlicesThatAreLeftOnAnyNumberOfLanes) {
+  for (const char* lanes : {", lanes = 1", ", lanes = 3"}) {
+    const std::string fault = slow("host5-leaf1", "share = 0.5, at = '500us'");
+    EXPECT_LT(slowdown_of(simulate(scenario(fault, "steps = 1", lanes))), 1.35) << lanes;
+  }
+}
+
 // Jitter makes gaps on arrival short whatever the cable's rate, and nothing shows on leaving.
 TEST(SlowCable, IsFoundTowardsAJitteryHostAndClearedOnceItHeals) {
   Plans plans;
