@@ -275,9 +275,10 @@ double load_on_uplinks(std::span<const Rack> racks, const std::vector<Outline>& 
 uint64_t slices_for(Load load, int widest, bool has_slow_hosts, const Costs& costs) {
   const uint64_t smallest =
       std::max(costs.latency_bytes / 2, kFewestSlotsInBlock * widest * costs.quiet.slot_bytes);
-  const int for_speed = std::max(
-      has_slow_hosts ? kMostSlicesWanted : std::min(kBlocksInTensor / widest, kMostSlicesWanted),
-      kFewestSlicesInLane * load.lanes);
+  const int for_speed =
+      std::max(has_slow_hosts ? kMostSlicesWanted * load.lanes
+                              : std::min(kBlocksInTensor / widest, kMostSlicesWanted),
+               kFewestSlicesInLane * load.lanes);
   const uint64_t wanted = std::max<uint64_t>(for_speed, divide_up(load.bytes, kLargestSlice));
   return std::clamp<uint64_t>(std::min(wanted, load.bytes / smallest), 1, kMostSlices);
 }

@@ -15,7 +15,7 @@ constexpr uint64_t kFewestLatencies = 4;
 // A change of plan changes the last bits of a sum, and the estimates are rough.
 constexpr double kWorthHaving = 1.03;
 
-// Beyond the last complete result, all rows have probably reduced so many slices.
+// Beyond the last complete result, all rows have probably reduced so many slices in each lane.
 constexpr uint64_t kSlicesInFlight = 2;
 
 // For how long a grid that was made for the `assumed` rates keeps its busiest link in use.
@@ -80,7 +80,8 @@ Relief quickest(const ReliefChoice& choice, const Relief& in_force, Frontier fro
   // A host that is slow only to receive holds up results, but not its row's other reductions.
   const uint64_t complete = std::min(frontier.complete, load.bytes);
   const uint64_t bytes_reduced =
-      std::min(frontier.reduced, complete + kSlicesInFlight * epoch_at(complete)->grid.slice_bytes);
+      std::min(frontier.reduced,
+               complete + kSlicesInFlight * load.lanes * epoch_at(complete)->grid.slice_bytes);
   if (bytes_reduced >= load.bytes) return in_force;
   const auto current = epoch_at(bytes_reduced);
 
@@ -90,11 +91,12 @@ Relief quickest(const ReliefChoice& choice, const Relief& in_force, Frontier fro
   const double if_changed = busy_time(grid, rates, rates, load.bytes);
 
   // Inputs are half of a slice's work. One that has had enough of them is quicker to finish.
+  // The other lanes are about as far with the slices that follow it.
   const uint64_t length = current->grid.slice_bytes;
   const double inputs_done =
       static_cast<double>((bytes_reduced - current->start) % length) / static_cast<double>(length);
   uint64_t slices = (bytes_reduced - current->start) / length;
-  if (inputs_done > 0 && as_it_is * (1 - inputs_done / 2) < if_changed) ++slices;
+  if (inputs_done > 0 && as_it_is * (1 - inputs_done / 2) < if_changed) slices += load.lanes;
   const auto epoch = static_cast<size_t>(current - epochs.begin());
   if (epoch + 1 == Relief::kMostEpochs) slices = 0;
 
