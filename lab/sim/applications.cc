@@ -109,8 +109,8 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   ++submissions_;
   const Settings& settings = settings_for(task);
   const auto advise_relief = [this, &task, &host, has_resumed = running.relief.has_value()](
-                                 const Relief& in_force, Frontier frontier) {
-    return advise(task, host, has_resumed, &in_force, frontier);
+                                 const Relief& in_force, uint64_t bytes_reduced) {
+    return advise(task, host, has_resumed, &in_force, bytes_reduced);
   };
   if (!running.relief && may_relieve(task.collective, *task.roster, settings)) {
     running.relief = advise(task, host, false);
@@ -155,11 +155,11 @@ const Settings& Applications::settings_for(const Task& task) const {
 }
 
 Relief Applications::advise(const Task& task, const Host& host, bool has_resumed,
-                            const Relief* in_force, Frontier frontier) {
+                            const Relief* in_force, uint64_t bytes_reduced) {
   if (task.opinions.empty()) {
     const ReliefChoice view{task.collective, *task.roster, settings_for(task), self_,
                             host.link_states()};
-    return in_force != nullptr ? view.revised(*in_force, frontier) : view.at_start();
+    return in_force != nullptr ? view.revised(*in_force, bytes_reduced) : view.at_start();
   }
   const uint64_t occasion = mix(submissions_, host.link_states().size());
   const size_t choices = task.opinions.size() - (has_resumed ? 0 : 1);

@@ -80,7 +80,7 @@ class Applications {
   void submit(Running& running, Host& host, Instant now);
   const Settings& settings_for(const Task& task) const;
   Relief advise(const Task& task, const Host& host, bool has_resumed,
-                const Relief* in_force = nullptr, Frontier frontier = {});
+                const Relief* in_force = nullptr, uint64_t bytes_reduced = 0);
   void send_file(Running& running, Host& host, Instant now);
   void end(Running& running, Status status, Instant now);
 

@@ -15,9 +15,6 @@ constexpr uint64_t kFewestLatencies = 4;
 // A change of plan changes the last bits of a sum, and the estimates are rough.
 constexpr double kWorthHaving = 1.03;
 
-// Beyond the last complete result, all rows have probably reduced so many slices in each lane.
-constexpr uint64_t kSlicesInFlight = 2;
-
 // For how long a grid that was made for the `assumed` rates keeps its busiest link in use.
 double busy_time(const Grid& grid, const HostRates& assumed, const HostRates& rates,
                  uint64_t bytes) {
@@ -68,22 +65,14 @@ HostId proposer_for(const ReliefChoice& choice, const HostRates& assumed, const 
 }
 
 // The relief under which the rest of the call should end soonest.
-Relief quickest(const ReliefChoice& choice, const Relief& in_force, Frontier frontier,
+Relief quickest(const ReliefChoice& choice, const Relief& in_force, uint64_t bytes_reduced,
                 const HostRates& rates) {
   const Roster& roster = choice.roster;
   const Load load = load_of(choice.collective, roster, choice.settings);
   const Costs costs = Costs::of(choice.settings);
   const std::vector<EpochPlan> epochs = plan_epochs(roster, in_force, load, costs);
-  const auto epoch_at = [&](uint64_t offset) {
-    return std::ranges::upper_bound(epochs, std::min(offset, load.bytes - 1), {}, &EpochPlan::end);
-  };
-  // A host that is slow only to receive holds up results, but not its row's other reductions.
-  const uint64_t complete = std::min(frontier.complete, load.bytes);
-  const uint64_t bytes_reduced =
-      std::min(frontier.reduced,
-               complete + kSlicesInFlight * load.lanes * epoch_at(complete)->grid.slice_bytes);
-  if (bytes_reduced >= load.bytes) return in_force;
-  const auto current = epoch_at(bytes_reduced);
+  const auto current = std::ranges::upper_bound(epochs, bytes_reduced, {}, &EpochPlan::end);
+  if (current == epochs.end()) return in_force;
 
   const Grid grid = Grid::best(roster, rates, load, costs);
   const double as_it_is =
@@ -115,7 +104,7 @@ Relief quickest(const ReliefChoice& choice, const Relief& in_force, Frontier fro
 
 enum class Occasion : uint8_t { kStart, kRevision };
 
-Relief choose(const ReliefChoice& choice, const Relief& in_force, Frontier frontier,
+Relief choose(const ReliefChoice& choice, const Relief& in_force, uint64_t bytes_reduced,
               Occasion occasion) {
   const Roster& roster = choice.roster;
   const Shape& shape = choice.settings.shape;
@@ -140,7 +129,7 @@ Relief choose(const ReliefChoice& choice, const Relief& in_force, Frontier front
   if (occasion == Occasion::kRevision && proposer_for(choice, assumed, rates) != choice.self) {
     return in_force;
   }
-  return quickest(choice, in_force, frontier, rates);
+  return quickest(choice, in_force, bytes_reduced, rates);
 }
 
 bool is_auto(const Collective& collective) {
@@ -164,11 +153,11 @@ bool may_relieve(const Collective& collective, const Roster& roster, const Setti
 }
 
 Relief ReliefChoice::at_start() const {
-  return choose(*this, {}, {}, Occasion::kStart);
+  return choose(*this, {}, 0, Occasion::kStart);
 }
 
-Relief ReliefChoice::revised(const Relief& in_force, Frontier frontier) const {
-  return choose(*this, in_force, frontier, Occasion::kRevision);
+Relief ReliefChoice::revised(const Relief& in_force, uint64_t bytes_reduced) const {
+  return choose(*this, in_force, bytes_reduced, Occasion::kRevision);
 }
 
 std::vector<HostId> hosts_relieved_by(const Relief& relief, const Roster& roster) {

@@ -27,8 +27,9 @@ struct ReliefChoice {
   // Empty unless another plan is needed, or would end clearly sooner than the usual one.
   Relief at_start() const;
 
-  // A greater relief if this host should now propose one, and otherwise the one `in_force`.
-  Relief revised(const Relief& in_force, Frontier frontier) const;
+  // A greater relief if this host should now propose one, and otherwise the one `in_force`. Its
+  // first lane has reduced its blocks of the first `bytes_reduced`.
+  Relief revised(const Relief& in_force, uint64_t bytes_reduced) const;
 };
 
 // Those that its last epoch takes to be slow, in rising order.

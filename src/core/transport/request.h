@@ -92,8 +92,8 @@ class Requesters {
   virtual bool puts_off_timeout(Instant) { return false; }
 };
 
-// The relief that this host would now propose.
-using ReliefAdvice = std::function<Relief(const Relief& in_force, Frontier frontier)>;
+// The relief that this host would propose, now that it has reduced so much of the tensor.
+using ReliefAdvice = std::function<Relief(const Relief& in_force, uint64_t bytes_reduced)>;
 
 // Asks a host to play its part in an operation. Submitting it again to a restarted daemon, with
 // the same storage, resumes it.

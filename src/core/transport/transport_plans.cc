@@ -17,19 +17,6 @@ bool is_sponsor(HostId host, HostId of, const Relief& relief, std::vector<HostId
   return hosts[relief.sponsor_of(position, static_cast<int>(hosts.size()))] == host;
 }
 
-uint64_t first_result_missing(const Schedule& schedule, std::span<const uint64_t> saved) {
-  uint64_t first = UINT64_MAX;
-  for (size_t index = 0; index < saved.size(); ++index) {
-    const std::vector<Range>& ranges = schedule.incoming[index].ranges;
-    const auto next = std::ranges::partition_point(
-        ranges, [&](const Range& range) { return range.start + range.length <= saved[index]; });
-    if (next != ranges.end() && next->to.buffer == Buffer::kOutput) {
-      first = std::min<uint64_t>(first, next->to.offset);
-    }
-  }
-  return first;
-}
-
 }  // namespace
 
 // Only saved bytes are passed on, so this holds across restarts too.
@@ -61,8 +48,7 @@ std::optional<Relief> Operation::find_better_plan() const {
   if (!request_.relief || request_.is_on_side_lane) return std::nullopt;
   const std::optional<uint64_t> held_back = first_byte_held_back();
   if (!held_back) return std::nullopt;
-  Relief relief = request_.advise_relief(
-      *request_.relief, {*held_back, first_result_missing(request_.schedule, saved_)});
+  Relief relief = request_.advise_relief(*request_.relief, *held_back);
   return relief > *request_.relief ? std::optional(std::move(relief)) : std::nullopt;
 }
 

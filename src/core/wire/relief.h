@@ -78,10 +78,4 @@ struct Relief {
   auto operator<=>(const Relief&) const = default;
 };
 
-// How far one host has come, in bytes of the tensor from its start.
-struct Frontier {
-  uint64_t reduced = 0;   // In its row.
-  uint64_t complete = 0;  // Of the result.
-};
-
 }  // namespace weft

@@ -317,8 +317,8 @@ Result<Relief> LocalGroup::settle_relief(LocalOperation& operation) const {
     return ReliefChoice{call, *roster_, daemon_.settings, daemon_.self, daemon_.host.link_states()};
   };
   return operation.settle_relief([&] { return view().at_start(); },
-                                 [view](const Relief& in_force, Frontier frontier) {
-                                   return view().revised(in_force, frontier);
+                                 [view](const Relief& in_force, uint64_t bytes_reduced) {
+                                   return view().revised(in_force, bytes_reduced);
                                  });
 }
 

@@ -231,7 +231,7 @@ TEST_F(ChooseRelief, RelievesOnlyWhereItPays) {
   set_cable(5, 10);
   EXPECT_THAT(hosts_relieved_by(view_.at_start(), roster_), testing::ElementsAre(5, 9));
   view_.self = 5;
-  EXPECT_EQ(view_.revised(relief_of({9}, roster_, 60), {}), view_.at_start());
+  EXPECT_EQ(view_.revised(relief_of({9}, roster_, 60), 0), view_.at_start());
   view_.links.clear();
   for (const HostId host : roster_.hosts()) set_cable(host, 50);
   EXPECT_TRUE(view_.at_start().empty());
@@ -239,7 +239,7 @@ TEST_F(ChooseRelief, RelievesOnlyWhereItPays) {
 
 TEST_F(ChooseRelief, LeavesAChangeInMidStepToOneHostWhichKeepsWhatIsDone) {
   set_cable(40, 50);
-  const Frontier half{1 << 27, 1 << 27};
+  const uint64_t half = 1 << 27;
   for (const HostId host : roster_.hosts()) {
     view_.self = host;
     EXPECT_EQ(view_.revised({}, half).empty(), host != 40) << host;
@@ -251,7 +251,7 @@ TEST_F(ChooseRelief, LeavesAChangeInMidStepToOneHostWhichKeepsWhatIsDone) {
                 .start,
             1 << 27);
   EXPECT_EQ(view_.revised(changed, half), changed);
-  EXPECT_TRUE(view_.revised({}, {UINT64_MAX, (1 << 28) - 1}).empty()) << "it is too late";
+  EXPECT_TRUE(view_.revised({}, UINT64_MAX).empty()) << "it is too late";
 
   settings_.shape.planes = 4;
   set_cable(40, 0, 1);
