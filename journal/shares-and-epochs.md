@@ -19,7 +19,7 @@ The first figure for pairs was the transport's doing. It cut windows between rac
 Deeper pipelines, more scratch and fewer slices were wrong guesses (1.18 to 1.39). A schedule now says what part of its bytes leaves the rack.
 A pair has streams with half of the group, so beyond 1,024 hosts the rack joins other rows, and needs uplinks that are not oversubscribed.
 
-A host at 60% that was planned for all of its rate took `sim-slow-cables` to 1.20 in later steps. It now has up to 15% of slack, where that costs the group under 1%.
+A host at 60% that was planned for all of its rate took `sim-slow-cables` to 1.20 in later steps. It now has up to 15% of slack, where that costs the group under 1%: 1.12 to 1.13, and **1.23** in the step of the change.
 
 ## The change of plan
 

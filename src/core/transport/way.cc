@@ -104,9 +104,8 @@ int Way::contenders() const {
   if (paths_ == nullptr || at_last_hop <= kMostStragglers) return at_last_hop;
   // In whole links, since every change of the count starts the window afresh.
   const double links = std::max(std::round(paths_->open_links()), 1.0);
-  return static_cast<int>(at_last_hop * std::max(context_.timing.census.hosts_on_leaf *
-                                                     request_.schedule.part_between_racks / links,
-                                                 1.0));
+  return static_cast<int>(at_last_hop *
+                          std::max(context_.timing.census.hosts_on_leaf / links, 1.0));
 }
 
 // Worked out afresh each time, since a wait of seconds must not outlast the share that caused it.
