@@ -11,19 +11,20 @@
 
 namespace weft {
 
-// What a host's own settings say that moving data costs. Times are in the bytes that a link carries
-// meanwhile.
+// What a host's own settings say that moving data costs. Times are in the bytes that its ports
+// carry meanwhile.
 struct Costs {
   uint64_t latency_bytes = 0;  // Of one packet across the fabric, and so of a round.
   SmallCosts quiet;            // For a tensor too small to keep anything busy.
   int spines = 0;
 
   static Costs of(const Settings& settings) {
+    const uint64_t ports = settings.shape.planes;
     return {
-        .latency_bytes = settings.latency_bytes(),
-        .quiet = {.latency = settings.quiet_latency_bytes(),
-                  .packet =
-                      static_cast<uint64_t>(settings.link_rate.bytes_in(settings.packet_cost)),
+        .latency_bytes = ports * settings.latency_bytes(),
+        .quiet = {.latency = ports * settings.quiet_latency_bytes(),
+                  .packet = ports * static_cast<uint64_t>(
+                                        settings.link_rate.bytes_in(settings.packet_cost)),
                   .shared_cores = settings.shared_cores,
                   .slot_bytes = settings.slot_bytes()},
         .spines = settings.spines_to_reckon_with(),
