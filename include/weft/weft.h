@@ -86,6 +86,10 @@ WEFT_API double weft_link_rate(const weft_client* client);
  * nothing. Any other pointer works too, at the price of one copy. */
 WEFT_API weft_status weft_alloc(weft_client* client, size_t bytes, void** buffer);
 
+/* weft_alloc for a tensor allocator. The bytes may hold anything: buffers that were freed in the
+ * last seconds are used again, with no system call and no page fault. */
+WEFT_API weft_status weft_alloc_uninitialized(weft_client* client, size_t bytes, void** buffer);
+
 /* Fails, and frees nothing, if a request that has not been released uses the buffer. */
 WEFT_API weft_status weft_free(weft_client* client, void* buffer);
 

@@ -32,6 +32,8 @@ RealMemory::RealMemory(const Task& task, HostId host, int slot_bytes)
     } else {
       fill(ranks_.back().input, rank, 0, first_editions());
     }
+    Rank& made = ranks_.back();
+    if (task.is_staged) made.staging = std::make_unique<StagingRank>(made.input, made.output);
   }
 }
 
@@ -63,7 +65,11 @@ Storage& RealMemory::attach(const Schedule& schedule, size_t shared_epochs) {
   progress_.resize(schedule.incoming.size());
   carry_over_progress(schedule, shared_epochs, slot_bytes_, progress_);
   OperationMemory memory{.scratch = scratch_, .progress = progress_};
-  for (Rank& rank : ranks_) memory.ranks.push_back({rank.input, rank.output});
+  for (Rank& rank : ranks_) {
+    memory.ranks.push_back({rank.input, rank.output});
+    if (rank.staging == nullptr) continue;
+    memory.ranks.back().staging = {{&rank.staging->board(), [&rank] { rank.staging->attend(); }}};
+  }
   storage_ = std::move(*MemoryStorage::make(task_.collective, *task_.roster, host_, schedule,
                                             slot_bytes_, std::move(memory)));
   return *storage_;
@@ -88,7 +94,7 @@ bool RealMemory::advance(Editions& editions) const {
 OutputsByRank RealMemory::inexact_outputs() const {
   if (!is_inexact()) return {};
   OutputsByRank outputs;
-  for (const Rank& rank : ranks_) outputs[rank.rank] = rank.output;
+  for (const Rank& rank : ranks_) outputs[rank.rank] = rank.result();
   return outputs;
 }
 
@@ -109,8 +115,9 @@ std::optional<std::string> RealMemory::find_flaw(const Editions& editions) const
       fill(std::span(expected).subspan(part.offset, part.length), part.source_rank,
            part.source_offset, editions);
     }
-    if (expected == rank.output) continue;
-    const auto first_wrong = std::ranges::mismatch(expected, rank.output).in1;
+    const std::vector<std::byte> result = rank.result();
+    if (expected == result) continue;
+    const auto first_wrong = std::ranges::mismatch(expected, result).in1;
     return fmt::format("byte {} of rank {}'s output is wrong", first_wrong - expected.begin(),
                        rank.rank);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/collective/memory_storage.h"
+#include "lab/sim/staging_rank.h"
 #include "lab/sim/task.h"
 
 namespace weft::sim {
@@ -19,6 +20,9 @@ class RealMemory final : public TaskMemory {
     int rank;
     std::vector<std::byte> input;
     std::vector<std::byte> output;
+    std::unique_ptr<StagingRank> staging;
+
+    std::vector<std::byte> result() const { return staging ? staging->output() : output; }
   };
 
   using Editions = std::vector<int>;  // Of the input of each member.

@@ -21,6 +21,7 @@ struct Task {
   std::shared_ptr<const Roster> roster;
   uint64_t data_seed = 0;
   bool has_inexact_data = false;  // If it reduces: InexactData, in place of whole numbers.
+  bool is_staged = false;         // Its ranks copy while it runs: StagingRank.
   Duration timeout{};
   bool durable = false;  // A file from rank 0 to rank 1.
   std::string name;      // Of that file at its receiver. If empty, it is named after its identity.

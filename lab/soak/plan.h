@@ -120,6 +120,9 @@ Plan draw_inexact_plan(uint64_t seed);
 // A seed's usual or inexact plan, whose calls are made uneven or rooted, and whose sends get tags.
 Plan draw_uneven_plan(uint64_t seed);
 
+// Plans of several families, whose ranks copy their tensors in and out while the operations run.
+Plan draw_staged_plan(uint64_t seed);
+
 // Groups in which some hosts plan by other settings than the rest.
 Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes = 1);
 

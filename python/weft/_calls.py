@@ -79,7 +79,7 @@ def _units_of(array: Array) -> int:
 def _buffer_of(array: Array) -> Buffer:
     if array.flags.c_contiguous:
         return Buffer(address_of(array), elements_of(array)[0])
-    axes = (Axis * array.ndim)(*zip(array.shape, array.strides))
+    axes = (Axis * array.ndim)(*map(Axis, array.shape, array.strides))
     return Buffer(address_of(array), _units_of(array), axes, array.ndim)
 
 

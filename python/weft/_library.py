@@ -34,6 +34,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_host": [c_int, _HANDLE],
     "weft_find_host": [c_int, _HANDLE, c_char_p, c_double, _OUT],
     "weft_alloc": [c_int, _HANDLE, c_size_t, _OUT],
+    "weft_alloc_uninitialized": [c_int, _HANDLE, c_size_t, _OUT],
     "weft_free": [c_int, _HANDLE, _ARRAY],
     "weft_draw_group_id": [c_int, _HANDLE, _OUT],
     "weft_group_create": [c_int, _HANDLE, c_char_p, c_int, c_int, _ARRAY, c_double, _OUT],

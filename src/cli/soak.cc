@@ -33,6 +33,7 @@ struct SoakOptions {
   bool small = false;
   bool inexact = false;
   bool uneven = false;
+  bool staged = false;
   bool mixed = false;
   bool slow_disks = false;
   bool overlaps = false;
@@ -53,6 +54,7 @@ struct SoakOptions {
     if (clients) return soak::draw_plan_for_clients(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (inexact) return soak::draw_inexact_plan(seed);
+    if (staged) return soak::draw_staged_plan(seed);
     if (uneven) return soak::draw_uneven_plan(seed);
     if (repeats) return soak::draw_repetitive_plan(seed);
     return disputes ? soak::draw_disputed_plan(seed, lanes) : soak::draw_plan(seed, lanes);
@@ -172,6 +174,7 @@ Action declare(CLI::App& command) {
                    "Draw what packets and round trips cost a small all-reduce");
   command.add_flag("--inexact", options->inexact,
                    "Draw sums and averages that their types cannot hold exactly");
+  command.add_flag("--staged", options->staged, "Draw ranks that copy while their operations run");
   command.add_flag("--uneven", options->uneven, "Draw uneven collectives, reduce and tags");
   command.add_flag("--mixed", options->mixed, "Draw groups whose hosts plan by different settings");
   command.add_flag("--slow-disks", options->slow_disks, "Draw disks that are sound but very slow");

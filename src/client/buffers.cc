@@ -7,6 +7,8 @@
 #include <cstring>
 #include <utility>
 
+#include "core/base/cache.h"
+
 namespace weft::clients {
 namespace {
 
@@ -22,6 +24,19 @@ bool is_usable(std::byte* data, uint64_t bytes, bool for_writing) {
   const int advice = for_writing ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
   // Before Linux 5.14 even an empty range is refused, and the pointer has to be believed.
   return madvise(data - before, before + bytes, advice) == 0 || madvise(nullptr, 0, advice) != 0;
+}
+
+// A tensor that is larger would not stay in the cache until it is read.
+constexpr uint64_t kMostBytesCached = 4 << 20;
+constexpr uint64_t kShortestRowStreamed = 16 << 10;
+
+void copy_past_cache(std::byte* to, const std::byte* from, size_t bytes) {
+  const size_t head = -address_of(to) % kCacheLine;
+  const size_t body = (bytes - head) / kCacheLine * kCacheLine;
+  std::memcpy(to, from, head);
+  copy_slot(to + head, from + head, body, Stores::kStreaming);
+  std::memcpy(to + head + body, from + head + body, bytes - head - body);
+  finish_streaming();
 }
 
 // Gives the sizes of elements loops of their own, in which a copy is one instruction.
@@ -108,6 +123,15 @@ std::vector<std::span<std::byte>> Buffers::rows() const {
   return rows;
 }
 
+bool Buffers::cover(const Buffers& other) const {
+  if (!other.is_one_row()) return regions_ == other.regions_;
+  const Region& row = other.regions_.front();
+  return std::ranges::any_of(regions_, [&](const Region& region) {
+    return region.axes.empty() && address_of(region.data) <= address_of(row.data) &&
+           address_of(row.data) + row.row_bytes <= address_of(region.data) + region.row_bytes;
+  });
+}
+
 bool Buffers::have_readable_ends() const {
   return std::ranges::all_of(hulls_, [](std::span<std::byte> hull) {
     return is_usable(&hull.front(), 1, false) && is_usable(&hull.back(), 1, false);
@@ -147,7 +171,7 @@ bool Buffers::copy(uint64_t offset, std::span<std::byte> flat) const {
 }
 
 template <Buffers::Access kAccess>
-bool Buffers::copy(const Region& region, uint64_t offset, std::span<std::byte> flat) {
+bool Buffers::copy(const Region& region, uint64_t offset, std::span<std::byte> flat) const {
   constexpr bool kWrites = kAccess == Access::kWrite;
   const auto move = [](std::byte* theirs, std::byte* ours, size_t bytes) {
     std::memcpy(kWrites ? theirs : ours, kWrites ? ours : theirs, bytes);
@@ -162,7 +186,9 @@ bool Buffers::copy(const Region& region, uint64_t offset, std::span<std::byte> f
     const uint64_t number = offset / row_bytes;
     uint64_t length = std::min(flat.size(), row_bytes - offset % row_bytes);
     std::byte* const first = region.row(number) + offset % row_bytes;
-    if (length < row_bytes || region.axes.empty()) {
+    if (bytes_ > kMostBytesCached && length >= kShortestRowStreamed) {
+      copy_past_cache(kWrites ? first : flat.data(), kWrites ? flat.data() : first, length);
+    } else if (length < row_bytes || region.axes.empty()) {
       move(first, flat.data(), length);
     } else {
       const Axis inner = region.axes.front();

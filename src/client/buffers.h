@@ -29,8 +29,8 @@ class Buffers {
   // Exact, and slower: two columns of a matrix overlap, but share no bytes.
   bool share_bytes_with(const Buffers& other) const;
 
-  // Whether each byte of the two tensors lies at the same address.
-  bool operator==(const Buffers& other) const { return regions_ == other.regions_; }
+  // Whether all of the other's bytes are plainly among these.
+  bool cover(const Buffers& other) const;
 
   bool have_readable_ends() const;
 
@@ -59,7 +59,7 @@ class Buffers {
   template <Access kAccess>
   bool copy(uint64_t offset, std::span<std::byte> flat) const;
   template <Access kAccess>
-  static bool copy(const Region& region, uint64_t offset, std::span<std::byte> flat);
+  bool copy(const Region& region, uint64_t offset, std::span<std::byte> flat) const;
 
   std::vector<Region> regions_;  // Rows that touch are joined.
   std::vector<std::span<std::byte>> hulls_;

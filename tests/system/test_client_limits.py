@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from typing import Callable
 
 import pytest
 
@@ -59,9 +60,24 @@ client = library.connect(socket)
 rank = client.join(client.draw_id(), 0, [0])
 limit(resource.RLIMIT_FSIZE, 1 << 16)
 report(lambda: library.connect(socket))
-report(lambda: rank.allreduce(np.ones(4), np.ones(4)))
+rank.allreduce(np.ones(1 << 20), total := np.zeros(1 << 20)).wait()
+print(total.all())
 """)
-    assert [line.startswith(f"{UNAVAILABLE} ") and "ulimit -f" in line for line in lines] == [True] * 2
+    assert lines[0].startswith(f"{UNAVAILABLE} ") and "ulimit -f" in lines[0] and lines[1] == "True"
+
+
+def test_clients_need_few_more_addresses_than_they_use(application: Callable[[str], list[str]]) -> None:
+    lines = application("""
+in_use = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+limit(resource.RLIMIT_AS, in_use + (3 << 30))
+for client in [library.connect(socket) for _ in range(3)]:
+    client.join(client.draw_id(), 0, [0]).allreduce(np.ones(1 << 20), total := np.zeros(1 << 20)).wait()
+    print(total.all())
+for _ in range(20):
+    library.call("free", client.handle, library.make("alloc", client.handle, 900 << 20))
+report(lambda: library.make("alloc", client.handle, 4 << 30))
+""")
+    assert lines[:3] == ["True"] * 3 and lines[3].startswith(f"{UNAVAILABLE} ") and "ulimit -v" in lines[3]
 
 
 def test_under_a_limit_on_data_buffers_outlast_a_frozen_daemon(fabric, application):
@@ -107,7 +123,9 @@ buffer[:] = 7
 source, target = buffer[{source}], buffer[{target}]
 [file] = [int(os.path.basename(path)) for path in glob.glob("/proc/self/fd/*")
           if "memfd:weft" in os.path.realpath(path)]
-base = min(int(line.split("-")[0], 16) for line in open("/proc/self/maps") if "memfd:weft" in line)
+mappings = [(int(line.split("-")[0], 16), int(line.split()[2], 16)) for line in open("/proc/self/maps")]
+start, offset = max(each for each in mappings if each[0] <= address)
+base = start - offset
 os.kill(int(sys.argv[2]), signal.SIGSTOP)
 while ") T " not in open(f"/proc/{{sys.argv[2]}}/stat").read():
     pass

@@ -207,6 +207,10 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
     }
     return 0;
   };
+  if (collective.kind == CollectiveKind::kBroadcast && collective.spares_root != 0 &&
+      rank == collective.root) {
+    return {one, 0};
+  }
   return {bytes_for(traits_of(collective).input), bytes_for(traits_of(collective).output)};
 }
 

@@ -81,6 +81,7 @@ struct Collective {
   int root = 0;
   int peer = 0;
   int tag = 0;
+  uint8_t spares_root = 0;  // Unless it is 0, the root of a broadcast has no output.
 
   // In place of `count`, for an all-gather or a reduce-scatter whose parts differ: one for each
   // rank.

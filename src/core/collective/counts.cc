@@ -120,9 +120,9 @@ Status check_pairs_within(HostId host, const Collective& collective, const Roste
       if (sent == received) continue;
       return Error{
           ErrorCode::kMismatch,
-          fmt::format("ranks on {} disagree about the counts of \"{}\": rank {} sends {} to "
+          fmt::format("ranks on host{} disagree about the counts of \"{}\": rank {} sends {} to "
                       "rank {}, which expects {}",
-                      host_name(host), describe(collective, roster), sender, sent, receiver,
+                      host, describe(collective, roster), sender, sent, receiver,
                       received),
           host};
     }

@@ -92,8 +92,16 @@ Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& col
     }
     saved.push_back(offset);
   }
-  return std::unique_ptr<MemoryStorage>(
+  std::unique_ptr<MemoryStorage> made(
       new MemoryStorage(collective, roster, std::move(memory), std::move(saved)));
+  const auto stages = [](const RankMemory& rank) { return !rank.staging.empty(); };
+  if (std::ranges::any_of(made->memory_.ranks, stages)) {
+    made->staging_.emplace(schedule, made->memory_.ranks);
+    for (int stream = 0; stream < std::ssize(made->saved_); ++stream) {
+      made->staging_->note_saved(stream, made->saved_[stream]);
+    }
+  }
+  return made;
 }
 
 MemoryStorage::MemoryStorage(const Collective& collective, const Roster& roster,
@@ -192,6 +200,15 @@ void MemoryStorage::save(int stream, uint64_t offset) {
   finish_writes();
   saved_[stream] = offset;
   std::atomic_ref(memory_.progress[stream]).store(offset, std::memory_order_release);
+  if (staging_) staging_->note_saved(stream, offset);
+}
+
+void MemoryStorage::saved_by_receiver(int stream, uint64_t offset) {
+  if (staging_) staging_->note_delivered(stream, offset);
+}
+
+uint64_t MemoryStorage::input_present(Place place, uint64_t bytes) const {
+  return staging_ ? staging_->input_present(place, bytes) : bytes;
 }
 
 // What is at `place`. Only an input may have yet to be reduced over the ranks, or widened.

@@ -10,6 +10,7 @@
 #include "core/base/result.h"
 #include "core/collective/collective.h"
 #include "core/collective/headroom.h"
+#include "core/collective/staging_tracker.h"
 #include "core/transport/storage.h"
 
 namespace weft {
@@ -18,6 +19,8 @@ struct RankMemory {
   std::span<const std::byte> input;
   std::span<std::byte> output;
   double factor = 1;  // In a sum of floats, the input is multiplied by it as it is read.
+
+  std::vector<Staging> staging;  // A rank that sends to itself may have one for each end.
 };
 
 // All of it belongs to applications, and so outlives the daemon.
@@ -52,6 +55,9 @@ class MemoryStorage final : public Storage {
   void finish_writes() override;
   void save(int stream, uint64_t offset) override;
   uint64_t saved(int stream) const override { return saved_[stream]; }
+  void saved_by_receiver(int stream, uint64_t offset) override;
+  bool awaits_input() const override { return staging_ && staging_->awaits_input(); }
+  uint64_t input_present(Place place, uint64_t bytes) const override;
 
  private:
   MemoryStorage(const Collective& collective, const Roster& roster, OperationMemory memory,
@@ -76,6 +82,7 @@ class MemoryStorage final : public Storage {
   Headroom headroom_;
   Stores output_stores_;
   OperationMemory memory_;
+  std::optional<StagingTracker> staging_;
   std::vector<uint64_t> saved_;  // The shared words are read only once, since they are untrusted.
 };
 

@@ -66,6 +66,8 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, War
       own_timeout_(shortened(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
       timeout_(own_timeout_),
       deadline_(std::max(now, progress_.idle_since() + timeout_)) {
+  // Before any stream looks, so that none can wait unpolled.
+  awaits_input_ = request_.storage->awaits_input();
   if (request_.last_progress) lost_peer_ = request_.last_progress->lost_peer;
   // One that is resumed asks soon what it has missed, for its peers have been waiting meanwhile.
   roll_call_at_ = std::clamp(now - between_roll_calls() + between_queries(),
@@ -265,6 +267,20 @@ void Operation::storage_advanced(Instant now) {
   }
 }
 
+// A rank copies faster than any link carries, so this lasts a small part of the operation. One that
+// has stopped is asked ever less often.
+void Operation::poll_input(Instant now) {
+  const Duration shortest =
+      std::min<Duration>(50us + std::ssize(receivers_) * 100ns, context_.timing.round_trip);
+  const Duration longest = std::min<Duration>(2ms, timeout_ / 64);
+  awaits_input_ = request_.storage->awaits_input();
+  storage_advanced(now);
+  senders_.review_all();
+  do_local_work(now);
+  if (!awaits_input_) return;
+  deadline_ = std::min(deadline_, now + shortest + std::min((now - started_at_) / 8, longest));
+}
+
 void Operation::incoming_advanced(Receiver& receiver, Instant now) {
   progress_.advance(now);
   if (receiver.is_finished()) {
@@ -415,6 +431,7 @@ Status Operation::expire(Instant now) {
   }
   if (!started_) return {};
 
+  if (awaits_input_) poll_input(now);
   if (has_local_work_) deadline_ = now;
   const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls();
   if (is_roll_call) {

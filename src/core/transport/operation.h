@@ -62,6 +62,7 @@ class Operation {
   // Copies and reductions on this host. A turn does only a part, and expire() is due while any is
   // left.
   bool has_local_work() const { return has_local_work_; }
+  void poll_input(Instant now);
   void do_local_work(Instant now);
 
   // Whether it has bytes to send and has got nowhere for a good part of its timeout, or of a
@@ -207,6 +208,7 @@ class Operation {
   std::vector<Receiver*> gated_;    // Unfinished, remote, and waiting on other streams.
   std::vector<LocalWork> local_;    // Unfinished.
   int receivers_left_ = 0;
+  bool awaits_input_ = false;
   bool has_local_work_ = false;
 
   Senders senders_;  // Opened and unfinished.

@@ -15,7 +15,7 @@ Receiver::Receiver(Context& context, const Request& request, int index, std::spa
       request_(request),
       index_(index),
       saved_(saved),
-      map_(request.schedule.incoming[index], context.slot_bytes),
+      map_(request.schedule.incoming[index], context.slot_bytes, request.storage),
       received_(std::min(request.storage->saved(index) / context.slot_bytes, map_.slots())),
       highest_(received_),
       granted_(received_) {

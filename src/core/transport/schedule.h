@@ -90,6 +90,18 @@ struct Range {
   uint64_t in_tensor(uint64_t stream_bytes) const { return stream_bytes >> widening; }
 };
 
+// Calls `visit(place)` for each input that a range reads. `terms` is null if it has none.
+template <typename Visit>
+void for_each_input(const Range& range, const Terms* terms, Visit visit) {
+  for (const Place place : {range.from, range.with}) {
+    if (place.buffer == Buffer::kInput) visit(place);
+  }
+  if (terms == nullptr) return;
+  for (const Term& term : *terms) {
+    if (term.place.buffer == Buffer::kInput) visit(term.place);
+  }
+}
+
 // Ranges that cross between two hosts in order. The two ends agree on the length of every slot, but
 // one may list as several ranges what the other lists as one.
 struct Stream {

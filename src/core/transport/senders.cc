@@ -53,6 +53,10 @@ void Senders::review_gated_by(int stream) {
   }
 }
 
+void Senders::review_all() {
+  for (const auto& sender : owned_) review_readiness(*sender);
+}
+
 void Senders::set_ready(Sender& sender, bool is_ready) {
   if (std::exchange(sender.listing.is_ready, is_ready) == is_ready) return;
   if (is_ready) {

@@ -33,6 +33,7 @@ class Senders {
 
   // To be called when more of an incoming stream has been saved.
   void review_gated_by(int stream);
+  void review_all();
 
   // All that could send a packet, and perhaps a few more. Any call above invalidates it.
   std::span<const Entry> ready() const { return ready_; }

@@ -45,6 +45,17 @@ class Storage {
   // Whether its payloads only stand for bytes, and so cannot be copied as bytes.
   virtual bool has_stand_ins() const { return false; }
 
+  // Whether a rank is still copying its input in. Until that is over, the operation polls, and
+  // ranges are held back as by a gate. Once it is false it stays so.
+  virtual bool awaits_input() const { return false; }
+
+  // How many of these bytes of an input can be read.
+  virtual uint64_t input_present(Place /*place*/, uint64_t bytes) const { return bytes; }
+
+  // Outgoing stream number `stream` is saved at its receiver up to `offset`, and so is never read
+  // again before that.
+  virtual void saved_by_receiver(int /*stream*/, uint64_t /*offset*/) {}
+
   // The rest is for a storage that is slower than the link, and holds only a stretch in memory.
 
   // Whether read() can give these bytes without waiting. If not, the storage fetches them, and the

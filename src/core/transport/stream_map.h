@@ -4,9 +4,10 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "core/base/rounding.h"
-#include "core/transport/schedule.h"
+#include "core/transport/storage.h"
 
 namespace weft {
 
@@ -21,8 +22,9 @@ struct Piece {
 // far along the row the gates have opened.
 class StreamMap {
  public:
-  StreamMap(const Stream& stream, uint64_t slot_bytes)
-      : ranges_(stream.ranges),
+  StreamMap(const Stream& stream, uint64_t slot_bytes, const Storage* storage = nullptr)
+      : staged_(storage != nullptr && storage->awaits_input() ? storage : nullptr),
+        ranges_(stream.ranges),
         terms_(stream.terms.empty() ? nullptr : stream.terms.data()),
         slot_bytes_(slot_bytes),
         slots_(stream.length(static_cast<int>(slot_bytes)) / slot_bytes) {}
@@ -85,10 +87,13 @@ class StreamMap {
   }
 
   // For a stream without terms whose frontier is held back: one that must advance before it can.
-  int awaited_stream(std::span<const uint64_t> saved) const {
+  // None if it waits for its input.
+  std::optional<int> awaited_stream(std::span<const uint64_t> saved) const {
     const Range& range = ranges_[frontier_range_];
     const auto passed = [&](Gate gate) { return bytes_passed(gate, range, saved); };
-    return static_cast<int>(std::ranges::min(range.gates, {}, passed).stream);
+    const Gate slowest = std::ranges::min(range.gates, {}, passed);
+    if (&range == staged_range_ && staged_bytes_ < passed(slowest)) return std::nullopt;
+    return static_cast<int>(slowest.stream);
   }
 
  private:
@@ -97,6 +102,20 @@ class StreamMap {
   }
 
   uint64_t bytes_ready(const Range& range, std::span<const uint64_t> saved) {
+    const uint64_t passed = std::min<uint64_t>(bytes_through_gates(range, saved), range.length);
+    if (staged_ == nullptr) return passed;
+    if (std::exchange(staged_range_, &range) != &range) staged_bytes_ = 0;
+    if (passed > staged_bytes_) {
+      const uint64_t known = range.in_tensor(staged_bytes_);
+      uint64_t more = range.in_tensor(range.length) - known;
+      for_each_input(range, terms_of(range),
+                     [&](Place place) { more = staged_->input_present(place + known, more); });
+      staged_bytes_ += more << range.widening;
+    }
+    return std::min(passed, staged_bytes_);
+  }
+
+  uint64_t bytes_through_gates(const Range& range, std::span<const uint64_t> saved) {
     const auto passed = [&](Gate gate) { return bytes_passed(gate, range, saved); };
     const Terms* terms = terms_of(range);
     if (terms == nullptr) return std::min(passed(range.gates[0]), passed(range.gates[1]));
@@ -122,6 +141,9 @@ class StreamMap {
     return std::ranges::upper_bound(ranges_, offset, {}, &Range::start) - ranges_.begin() - 1;
   }
 
+  const Storage* staged_;  // Null if the input was whole from the start.
+  const Range* staged_range_ = nullptr;
+  uint64_t staged_bytes_ = 0;  // Of that range.
   std::span<const Range> ranges_;
   const Terms* terms_;
   uint64_t slot_bytes_;

@@ -380,6 +380,7 @@ std::vector<RankMemory> LocalOperation::rank_memories() const {
     if (!is_send || !part.receives) rank.input = part.buffers.input;
     if (!is_send || part.receives) rank.output = part.buffers.output;
     rank.factor = part.buffers.factor;
+    std::ranges::copy(part.buffers.staging, std::back_inserter(rank.staging));
   }
   return ranks;
 }

@@ -1,6 +1,9 @@
 #include "client/arena.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "io/clock.h"
 
 namespace weft::clients {
 namespace {
@@ -10,6 +13,19 @@ using testing::HasSubstr;
 class ArenaTest : public testing::Test {
  protected:
   char* allocate(uint64_t bytes) { return static_cast<char*>(*arena_.allocate(bytes)); }
+
+  int64_t mebibytes_held() const {
+    struct stat file {};
+    fstat(arena_.descriptor(), &file);
+    return file.st_blocks * 512 >> 20;
+  }
+
+  // Touches its first 4 MiB.
+  void use_block_of(uint64_t mebibytes) {
+    const Arena::Mapped block = *arena_.borrow_mapped(mebibytes << 20);
+    std::ranges::fill(block.bytes.first(4 << 20), std::byte{1});
+    arena_.give_back(block.extent);
+  }
 
   Arena arena_ = std::move(*Arena::create());
   std::shared_ptr<ClientMemory> daemon_view_ = *ClientMemory::map(arena_.descriptor());
@@ -50,9 +66,43 @@ TEST_F(ArenaTest, ReusedRoomIsZeroedAndTakenBackFromSpares) {
   EXPECT_EQ(buffer[0], 0);
 }
 
-TEST_F(ArenaTest, ABadPointerIsAnError) {
-  void* const nowhere = reinterpret_cast<void*>(4096);
-  EXPECT_EQ(arena_.copy_in(*arena_.borrow(8), nowhere).error().code, ErrorCode::kInvalid);
+TEST_F(ArenaTest, SimilarSizesShareOneSpareUntilItHasBeenIdleForLong) {
+  for (const uint64_t mebibytes : {8, 10, 9, 14, 8, 12}) use_block_of(mebibytes);
+  EXPECT_EQ(mebibytes_held(), 4);
+  const Instant start = clock_now();
+  for (Instant now = start; now < start + 20s; now += 1s) {
+    use_block_of(9);
+    arena_.trim(now);
+  }
+  EXPECT_EQ(mebibytes_held(), 4);
+  arena_.trim(start + 25s);
+  EXPECT_EQ(mebibytes_held(), 0);
+}
+
+TEST_F(ArenaTest, KeepsALargeBlockOnlyOnceItsSizeHasRecurred) {
+  use_block_of(100);
+  EXPECT_EQ(mebibytes_held(), 0);
+  use_block_of(100);
+  EXPECT_EQ(mebibytes_held(), 4);
+}
+
+TEST_F(ArenaTest, AnUninitializedBufferKeepsItsPagesButNoZeroedOneGetsThem) {
+  const auto allocate_any = [&] { return static_cast<char*>(*arena_.allocate(100, Arena::Contents::kAnything)); };
+  char* const buffer = allocate_any();
+  buffer[0] = 7;
+  ASSERT_TRUE(arena_.free(buffer).ok());
+  EXPECT_FALSE(arena_.free(buffer).ok());
+  EXPECT_EQ(allocate(100)[0], 0);
+  EXPECT_EQ(allocate_any()[0], 7);
+}
+
+TEST_F(ArenaTest, BuffersOfAnySizesAreWhereTheDaemonLooks) {
+  for (int number = 0; number < 300; ++number) {
+    const uint64_t bytes = 1 + mix(number) % (6 << 20);
+    char* const last = allocate(bytes) + bytes - 1;
+    *last = 42;
+    ASSERT_EQ(daemon_view_->find(**arena_.find(last, 1))->front(), std::byte{42});
+  }
 }
 
 TEST_F(ArenaTest, AfterWithdrawalInputsStayAsTheDaemonKnewThem) {

@@ -48,7 +48,16 @@ void plan_broadcast(const Planning& planning) {
   if (number == 0) {
     onward.from = input_at(0, planning.roster.local_index_of(root));
     Inlet local = builder.local_work();
-    builder.add(local, Range{.length = planning.bytes, .from = onward.from, .to = output_at(0)});
+    const auto copy_to = [&](Place to) {
+      builder.add(local, Range{.length = planning.bytes, .from = onward.from, .to = to});
+    };
+    if (planning.collective.spares_root == 0) {
+      copy_to(output_at(0));
+    } else {
+      for (const int rank : planning.own_ranks()) {
+        if (rank != root) copy_to(output_at(0, planning.roster.local_index_of(rank)));
+      }
+    }
   } else {
     Inlet inlet = builder.inlet_from(team.host(team.own_position() - worth));
     onward.from = output_at(0);

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <optional>
+
+#include "client_protocol/protocol.h"
+
+namespace weft::clients {
+
+// Blocks that have been given back, and keep their pages for a while: to fault one in costs five
+// times as much as to copy it. A program that repeats its steps so pays for faults only at first.
+class Spares {
+ public:
+  // Eight sizes to each doubling.
+  static uint64_t size_for(uint64_t bytes, uint64_t page_bytes);
+
+  // The smallest that has this size, and less than twice as much.
+  std::optional<Extent> take(uint64_t size);
+
+  // One that a new block of this size can stand in for.
+  std::optional<Extent> take_superseded_by(uint64_t size);
+
+  // A large block is not, unless one of about its size has been given back lately. Many a job makes
+  // one call that is far larger than all that follow.
+  bool is_worth_keeping(uint64_t size) const;
+  void note_return(uint64_t size);
+
+  // `place` is one entry, made beforehand so that giving back cannot fail.
+  struct Entry {
+    Extent block;
+    Instant since;
+  };
+  using Place = std::list<Entry>;
+  void keep(Place& place);
+
+  // Times are as fine as the calls of this.
+  void set_time(Instant now) { now_ = now; }
+  std::optional<Extent> take_stale();
+  std::optional<Extent> take_oldest();
+
+ private:
+  Extent take(Place::iterator entry);
+
+  std::list<Entry> entries_;                            // The latest first.
+  std::array<std::optional<Instant>, 64> returned_at_;  // By the logarithm of the size.
+  Instant now_{};
+};
+
+}  // namespace weft::clients

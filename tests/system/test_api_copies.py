@@ -1,0 +1,91 @@
+"""Ordinary memory is copied beside the transfer, and neither a failure nor a restart shows it."""
+import os
+import signal
+from typing import Any
+
+import numpy as np
+import pytest
+
+from c_api import ABORTED, PENDING, UNAVAILABLE, Library, Request, failure_of, wait_all
+from fabrics import wait_for
+from test_api_faults import restart
+
+VALUES = np.arange(1, 1 + (3 << 20), dtype=np.int32)
+
+
+@pytest.fixture
+def slow_fabric(make_fabric: Any) -> Any:
+    """An all-reduce of VALUES takes two seconds on it."""
+    return make_fabric("--link-rate", "50Mbps")
+
+
+def await_first_output(array: Any, request: Request) -> None:
+    wait_for(lambda: (array[::4096] != VALUES[::4096]).any(), "part of the output")
+    assert request.wait(0.0) == PENDING
+
+
+@pytest.mark.parametrize("fault", ["abort", "frozen daemon"])
+def test_a_failure_restores_an_input_that_was_partly_overwritten(slow_fabric: Any, library: Library, fault: str) -> None:
+    ranks = library.form(slow_fabric, [0, 2])
+    arrays = [VALUES.copy() for _ in ranks]
+    requests = [each.allreduce(array, array) for each, array in zip(ranks, arrays)]
+    daemon = slow_fabric.pid("host0")
+    await_first_output(arrays[0], requests[0])
+    if fault == "abort":
+        ranks[1].abort("a test")
+    else:
+        os.kill(daemon, signal.SIGSTOP)
+        library.call("group_set_timeout", ranks[0].handle, 1.0)
+        ranks[0].receive(np.zeros(1), 1)
+    try:
+        assert failure_of(requests[0].wait).status == (ABORTED if fault == "abort" else UNAVAILABLE)
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    np.testing.assert_array_equal(arrays[0], VALUES)
+
+
+def test_restarted_daemons_resume_over_a_partly_overwritten_input(slow_fabric: Any, library: Library) -> None:
+    ranks = library.form(slow_fabric, [0, 2, 0])
+    arrays = [VALUES.copy() for _ in ranks]
+    requests = [each.allreduce(array, array) for each, array in zip(ranks, arrays)]
+    await_first_output(arrays[0], requests[0])
+    for host in (0, 2):
+        restart(slow_fabric, host)
+    wait_all(requests)
+    np.testing.assert_array_equal(arrays, [3 * VALUES] * 3)
+
+
+def test_a_single_large_call_frees_its_copy_as_it_goes_and_outlasts_a_restart(make_fabric: Any, library: Library) -> None:
+    def shared_files() -> set[str]:
+        return {path for each in os.listdir("/proc/self/fd")
+                if "memfd:weft " in os.path.realpath(path := f"/proc/self/fd/{each}")}
+
+    fabric = make_fabric("--link-rate", "250Mbps")
+    receiver = library.connect(fabric.socket(2))
+    others = shared_files()
+    sender = library.connect(fabric.socket(0))
+    [file] = shared_files() - others
+    group_id = sender.draw_id()
+    ranks = [client.join(group_id, rank, [0, 2]) for rank, client in enumerate([sender, receiver])]
+    source = np.arange(16 << 20, dtype=np.int32)
+    target = np.zeros_like(source)
+
+    def mebibytes_held() -> int:
+        return os.stat(file).st_blocks >> 11
+
+    send = ranks[0].send(source, 1)
+    wait_for(lambda: mebibytes_held() >= 64, "the whole copy")
+    receive = ranks[1].receive(target, 0)
+    wait_for(lambda: mebibytes_held() < 60, "part of the copy to be freed")
+    assert send.wait(0.0) == PENDING
+    restart(fabric, 0)
+    wait_all([send, receive])
+    np.testing.assert_array_equal(target, source)
+    assert mebibytes_held() < 4
+
+
+def test_a_rank_sends_a_large_tensor_to_itself(fabric: Any, library: Library) -> None:
+    [rank] = library.form(fabric, [0])
+    target = np.zeros_like(VALUES)
+    wait_all([rank.receive(target, 0), rank.send(VALUES, 0)])
+    np.testing.assert_array_equal(target, VALUES)
