@@ -127,6 +127,16 @@ weft_status await_outcome(weft_request* request, double seconds, Client::Outcome
   return has_ended ? status : WEFT_PENDING;
 }
 
+weft_status allocate(weft_client* owner, size_t bytes, Arena::Contents wanted, void** buffer) {
+  return with_client(client_of(owner), [&](Client& client) -> Status {
+    if (buffer == nullptr) return invalid("weft_alloc needs somewhere to put the buffer");
+    const Result<void*> allocated = client.allocate(bytes, wanted);
+    if (!allocated) return allocated.error();
+    *buffer = *allocated;
+    return {};
+  });
+}
+
 NamedType look_up(Client& client, weft_type type) {
   const NamedType* const named = type >= NamedTypes::kFirst ? client.find_type(type) : nullptr;
   return named != nullptr ? *named : NamedType{narrow<Element>(type)};
@@ -298,13 +308,11 @@ double weft_link_rate(const weft_client* client) {
 }
 
 weft_status weft_alloc(weft_client* owner, size_t bytes, void** buffer) {
-  return with_client(client_of(owner), [&](Client& client) -> Status {
-    if (buffer == nullptr) return invalid("weft_alloc needs somewhere to put the buffer");
-    const Result<void*> allocated = client.allocate(bytes);
-    if (!allocated) return allocated.error();
-    *buffer = *allocated;
-    return {};
-  });
+  return allocate(owner, bytes, Arena::Contents::kZeros, buffer);
+}
+
+weft_status weft_alloc_uninitialized(weft_client* owner, size_t bytes, void** buffer) {
+  return allocate(owner, bytes, Arena::Contents::kAnything, buffer);
 }
 
 weft_status weft_free(weft_client* owner, void* buffer) {

@@ -23,9 +23,7 @@ constexpr uint64_t kTableBytes = round_up(sizeof(SlotTable), kPageBytes);
 
 // Addresses are handed out in turn only below this, since blocks that live long would otherwise
 // end up strewn over all of them, and leave no gap for a large tensor's scratch.
-constexpr uint64_t kRotatedBytes = uint64_t{4} << 30;
-
-constexpr size_t kMostSpares = 3072;
+constexpr uint64_t kRotatedBytes = uint64_t{1} << 30;
 
 // Each is a mapping, and counts as a page of private memory.
 constexpr size_t kMostIdleGuards = 1024;
@@ -50,35 +48,11 @@ bool never_overcommits() {
   return policy == kNeverOvercommit;
 }
 
-// Eight sizes to each doubling, so that operations of similar sizes share spare blocks.
-uint64_t size_class(uint64_t bytes) {
-  const uint64_t step = std::max(kPageBytes, std::bit_floor(bytes) / 8);
-  return round_up(bytes, step);
-}
-
 Error full(uint64_t bytes) {
   return {ErrorCode::kUnavailable,
           fmt::format("no room for {} bytes in the client's 64 GiB of shared memory: free some "
                       "buffers, or keep fewer operations in flight",
                       bytes)};
-}
-
-template <typename Pointer, typename Copy>
-Status copy_all(Copy copy, int file, Extent extent, Pointer* bytes, const char* what) {
-  for (uint64_t done = 0; done < extent.bytes;) {
-    const ssize_t step = copy(file, bytes + done, extent.bytes - done, extent.offset + done);
-    if (step > 0) {
-      done += step;
-    } else if (errno == EFAULT) {
-      return Error{ErrorCode::kInvalid,
-                   fmt::format("the {} is not {} bytes of usable host memory: was it freed, or is "
-                               "it on an accelerator?",
-                               what, extent.bytes)};
-    } else if (errno != EINTR) {
-      return system_error(fmt::format("cannot copy the {}", what));
-    }
-  }
-  return {};
 }
 
 uint64_t page_bytes() {
@@ -111,26 +85,52 @@ Result<Arena> Arena::create() {
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     return system_error("cannot make shared memory");
   }
-  Result<std::shared_ptr<ClientMemory>> memory = ClientMemory::map(file.get());
-  if (!memory) return memory.error();
-  return Arena(std::move(file), std::move(*memory));
-}
-
-Arena::Arena(Descriptor file, std::shared_ptr<ClientMemory> memory)
-    : file_(std::make_shared<Descriptor>(std::move(file))),
-      memory_(std::move(memory)),
-      never_overcommits_(never_overcommits()) {
-  blocks_[0] = {kTableBytes};
-  blocks_[kFailureNotesOffset] = {kFailureNotesBytes};
+  Arena arena(std::move(file));
+  for (const auto [offset, bytes] :
+       {Extent{0, kTableBytes}, Extent{kFailureNotesOffset, kFailureNotesBytes}}) {
+    const Status mapped = arena.map(arena.blocks_.emplace(offset, Block{bytes}).first);
+    if (!mapped) return mapped.error();
+  }
+  arena.table_ = reinterpret_cast<SlotTable*>(arena.address_of(0));
+  arena.failure_notes_ = reinterpret_cast<FailureNotes*>(arena.address_of(kFailureNotesOffset));
   // The daemon writes to this page before its welcome, and would count a hole against a tenant.
-  table().must_allocate_loans = 0;
+  arena.table().must_allocate_loans = 0;
+  return arena;
 }
 
-Result<void*> Arena::allocate(uint64_t bytes) {
+Arena::Arena(Descriptor file)
+    : file_(std::make_shared<Descriptor>(std::move(file))),
+      mappings_(descriptor()),
+      never_overcommits_(never_overcommits()) {}
+
+Status Arena::map(Blocks::iterator block) {
+  auto& [offset, contents] = *block;
+  if (contents.address != nullptr) return {};
+  Result<std::byte*> address = mappings_.acquire({offset, contents.reserved});
+  if (!address) {
+    release_spares();
+    address = mappings_.acquire({offset, contents.reserved});
+  }
+  if (!address) return address.error();
+  contents.address = *address;
+  return {};
+}
+
+std::byte* Arena::address_of(uint64_t offset) const {
+  const auto& [start, block] = *std::prev(blocks_.upper_bound(offset));
+  return block.address + (offset - start);
+}
+
+Result<void*> Arena::allocate(uint64_t bytes, Contents wanted) {
   if (bytes > kClientMemoryBytes) return full(bytes);
   bytes = std::max<uint64_t>(bytes, 1);
-  Result<Blocks::iterator> block = reserve(round_up(bytes, kPageBytes));
+  Result<Blocks::iterator> block =
+      wanted == Contents::kZeros ? reserve(round_up(bytes, kPageBytes)) : take(bytes, Use::kWhole);
   if (!block) return block.error();
+  if (const Status mapped = map(*block); !mapped) {
+    release(*block);
+    return mapped.error();
+  }
   auto& [offset, contents] = **block;
   // What withdraw() would like, and might be refused, is taken now.
   if (is_rationed()) {
@@ -144,7 +144,7 @@ Result<void*> Arena::allocate(uint64_t bytes) {
     }
   }
   contents.allocated = bytes;
-  return static_cast<void*>(memory_->base() + offset);
+  return static_cast<void*>(contents.address);
 }
 
 bool Arena::is_rationed() const {
@@ -164,9 +164,8 @@ void Arena::Unmap::operator()(void* view) const {
 }
 
 Status Arena::free(void* buffer) {
-  const auto block = blocks_.find(reinterpret_cast<uintptr_t>(buffer) -
-                                  reinterpret_cast<uintptr_t>(memory_->base()));
-  if (block == blocks_.end() || block->second.allocated == 0) {
+  const auto block = blocks_.find(mappings_.offset_of(buffer).value_or(0));
+  if (block == blocks_.end() || block->second.allocated == 0 || block->second.address != buffer) {
     return Error{ErrorCode::kInvalid,
                  "this buffer did not come from this client's weft_alloc, or is already freed"};
   }
@@ -174,16 +173,18 @@ Status Arena::free(void* buffer) {
     return Error{ErrorCode::kInvalid,
                  "an operation still uses this buffer: wait for its request before freeing it"};
   }
-  release(block);
+  block->second.allocated = 0;
+  block->second.reserve = nullptr;
+  give_back({block->first, block->second.reserved});
   return {};
 }
 
 Result<std::optional<Extent>> Arena::find(const void* pointer, uint64_t bytes) const {
-  const uint64_t offset =
-      reinterpret_cast<uintptr_t>(pointer) - reinterpret_cast<uintptr_t>(memory_->base());
-  if (offset >= kClientMemoryBytes) return std::optional<Extent>();
-  auto& [start, block] = *std::prev(blocks_.upper_bound(offset));
-  if (offset - start >= block.allocated) {
+  const std::optional<uint64_t> mapped = mappings_.offset_of(pointer);
+  if (!mapped) return std::optional<Extent>();
+  const uint64_t offset = *mapped;
+  const auto& [start, block] = *std::prev(blocks_.upper_bound(offset));
+  if (offset - start >= block.allocated || address_of(offset) != pointer) {
     return Error{ErrorCode::kInvalid, "a buffer given to this operation has been freed"};
   }
   const uint64_t room = block.allocated - (offset - start);
@@ -250,39 +251,63 @@ void Arena::release_ends(Extent extent) {
   }
 }
 
-Result<Extent> Arena::borrow(uint64_t bytes) {
-  if (bytes > kClientMemoryBytes) return full(bytes);
-  const uint64_t size = size_class(bytes);
-  const auto spare = std::find_if(spares_.begin(), spares_.end(),
-                                  [size](const Extent& extent) { return extent.bytes == size; });
-  uint64_t offset = 0;
-  if (spare != spares_.end() && !withdrawn_) {
-    offset = spare->offset;
-    spare_bytes_ -= size;
-    spares_.erase(spare);
-  } else {
-    Result<Blocks::iterator> block = reserve(size);
-    if (!block) return block.error();
-    offset = (*block)->first;
+Result<Extent> Arena::borrow(uint64_t bytes, Use use) {
+  const Result<Blocks::iterator> block = take(bytes, use);
+  if (!block) return block.error();
+  return Extent{(*block)->first, bytes};
+}
+
+Result<Arena::Mapped> Arena::borrow_mapped(uint64_t bytes) {
+  const Result<Blocks::iterator> block = take(bytes, Use::kWhole);
+  if (!block) return block.error();
+  if (const Status mapped = map(*block); !mapped) {
+    release(*block);
+    return mapped.error();
   }
-  borrowed_bytes_ += size;
-  most_borrowed_bytes_ = std::max(most_borrowed_bytes_, borrowed_bytes_);
-  return Extent{offset, bytes};
+  return Mapped{{(*block)->first, bytes}, {(*block)->second.address, bytes}};
+}
+
+Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
+  if (bytes > kClientMemoryBytes) return full(bytes);
+  const uint64_t size = Spares::size_for(bytes, kPageBytes);
+  Spares& spares = spares_for(use);
+  Spares::Place place(1);
+  const std::optional<Extent> spare = withdrawn_ ? std::nullopt : spares.take(size);
+  if (const auto smaller = spare ? std::nullopt : spares.take_superseded_by(size)) {
+    release(blocks_.find(smaller->offset));
+  }
+  Result<Blocks::iterator> block = spare ? blocks_.find(spare->offset) : reserve(size);
+  if (!block) return block;
+  auto& [offset, contents] = **block;
+  contents.use = use;
+  place.front().block = {offset, contents.reserved};
+  if (spare || spares.is_worth_keeping(size)) contents.place = std::move(place);
+  return block;
 }
 
 void Arena::give_back(Extent extent) {
-  const uint64_t size = size_class(extent.bytes);
-  borrowed_bytes_ -= size;
-  spare_bytes_ += size;
-  spares_.push_front({extent.offset, size});
-  trim_spares(2 * most_borrowed_bytes_);
+  const auto block = blocks_.find(extent.offset);
+  Spares& spares = spares_for(block->second.use);
+  spares.note_return(block->second.reserved);
+  if (block->second.place.empty() || withdrawn_) return release(block);
+  spares.keep(block->second.place);
+  if (const std::optional<Extent> stale = spares.take_stale()) release(blocks_.find(stale->offset));
 }
 
-void Arena::trim_spares(uint64_t most_bytes) {
-  while (spare_bytes_ > most_bytes || spares_.size() > kMostSpares) {
-    spare_bytes_ -= spares_.back().bytes;
-    release(blocks_.find(spares_.back().offset));
-    spares_.pop_back();
+void Arena::trim(Instant now) {
+  for (Spares& spares : spares_) {
+    spares.set_time(now);
+    while (const std::optional<Extent> stale = spares.take_stale()) {
+      release(blocks_.find(stale->offset));
+    }
+  }
+}
+
+void Arena::release_spares() {
+  for (Spares& spares : spares_) {
+    while (const std::optional<Extent> spare = spares.take_oldest()) {
+      release(blocks_.find(spare->offset));
+    }
   }
 }
 
@@ -295,7 +320,7 @@ Result<Arena::Blocks::iterator> Arena::reserve(uint64_t bytes) {
   std::optional<uint64_t> offset = find_gap(cursor_, bytes);
   if (!offset || *offset + bytes > kRotatedBytes) offset = find_gap(0, bytes);
   if (!offset) {
-    trim_spares(0);
+    release_spares();
     offset = find_gap(0, bytes);
   }
   if (!offset) return full(bytes);
@@ -316,18 +341,19 @@ std::optional<uint64_t> Arena::find_gap(uint64_t from, uint64_t bytes) const {
 
 void Arena::release(Blocks::iterator block) {
   const auto& [offset, contents] = *block;
-  if (withdrawn_) {
-    madvise(memory_->base() + offset, contents.reserved, MADV_DONTNEED);
-  } else {
+  if (!withdrawn_) {
     fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, contents.reserved);
+  } else if (contents.address != nullptr) {
+    madvise(contents.address, contents.reserved, MADV_DONTNEED);
   }
+  if (contents.address != nullptr) mappings_.release(contents.address);
   blocks_.erase(block);
 }
 
 // The first way also clears the pages, which the daemon would otherwise have to. It needs
 // Linux 5.14.
 bool Arena::populate(Extent pages) const {
-  return madvise(memory_->base() + pages.offset, pages.bytes, MADV_POPULATE_WRITE) == 0 ||
+  return madvise(address_of(pages.offset), pages.bytes, MADV_POPULATE_WRITE) == 0 ||
          fallocate(descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(pages.offset),
                    static_cast<off_t>(pages.bytes)) == 0;
 }
@@ -337,6 +363,7 @@ Status Arena::commit(Extent extent) {
   constexpr uint64_t kMostPagesAtOnce = 16;
   if (extent.bytes == 0 || withdrawn_ || table().must_allocate_loans == 0) return {};
   auto& [start, block] = *std::prev(blocks_.upper_bound(extent.offset));
+  if (Status mapped = map(blocks_.find(start)); !mapped) return mapped;
   block.is_committed.resize(block.reserved / kPageBytes);
   const auto pages = block.is_committed.begin();
   const auto end =
@@ -362,26 +389,10 @@ Status Arena::commit_failure_notes(size_t members) {
   return commit({kFailureNotesOffset, FailureNotes::bytes_for(members)});
 }
 
-Status Arena::copy_in(Extent to, const void* from) const {
-  if (Status allowed = check_file_size_limit(); !allowed) return allowed;
-  return copy_all(pwrite, descriptor(), to, static_cast<const std::byte*>(from), "input");
-}
-
-Status Arena::copy_out(Extent from, void* to) const {
-  return copy_all(pread, descriptor(), from, static_cast<std::byte*>(to), "output");
-}
-
-void Arena::clear(Extent extent) const {
-  std::memset(memory_->base() + extent.offset, 0, extent.bytes);
-}
-
-std::span<std::byte> Arena::bytes_of(Extent borrowed) const {
-  return {memory_->base() + borrowed.offset, borrowed.bytes};
-}
-
 // A block that the process may not have as private memory stays shared. Only what operations use
 // of it is then moved, to shared memory that the daemon does not have.
 void Arena::withdraw(const InUse& in_use) {
+  release_spares();
   withdrawn_ = true;
   for (auto& [offset, block] : blocks_) {
     if (block.pins > 0) block.is_shared = !make_private(offset, block);
@@ -389,7 +400,7 @@ void Arena::withdraw(const InUse& in_use) {
   // A copy of these would lose what other threads write to them meanwhile.
   for (auto& [offset, guard] : guards_) {
     if (guard.users == 0 || !is_shared({offset, page_bytes()})) continue;
-    move_view(guard.view.release(), page_bytes(), memory_->base() + offset);
+    move_view(guard.view.release(), page_bytes(), address_of(offset));
   }
   std::set<std::pair<uint64_t, uint64_t>> copied;
   for (const Extent input : in_use.inputs) {
@@ -404,7 +415,7 @@ void Arena::withdraw(const InUse& in_use) {
 // A private mapping of the same file keeps every address and byte, and copies a page when it is
 // next written. Made in place, it would be granted even if it left the process no memory at all.
 bool Arena::make_private(uint64_t offset, Block& block) const {
-  void* const address = memory_->base() + offset;
+  void* const address = address_of(offset);
   if (block.reserve == nullptr && !is_rationed()) {
     return mmap(address, block.reserved, PROT_READ | PROT_WRITE,
                 MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, descriptor(), offset) == address;
@@ -422,8 +433,9 @@ bool Arena::is_shared(Extent extent) const {
 // Nobody may be writing to them.
 void Arena::replace_with_copy(Extent pages) const {
   void* const copy = map_zeros(nullptr, pages.bytes, MAP_SHARED);
-  WEFT_CHECK(copy != MAP_FAILED && copy_out(pages, copy).ok());
-  move_pages(copy, pages.bytes, memory_->base() + pages.offset);
+  WEFT_CHECK(copy != MAP_FAILED);
+  std::memcpy(copy, address_of(pages.offset), pages.bytes);
+  move_pages(copy, pages.bytes, address_of(pages.offset));
 }
 
 // A private page follows the file until it is first written. The pages at the ends hold other bytes
@@ -432,11 +444,11 @@ void Arena::detach(Extent output) const {
   for (const std::optional<uint64_t> page : shared_end_pages(output)) {
     if (!page) continue;
     const uint64_t offset = std::max(*page, output.offset);
-    *static_cast<volatile std::byte*>(memory_->base() + offset) = std::byte{0};
+    *static_cast<volatile std::byte*>(address_of(offset)) = std::byte{0};
   }
   const Extent pages = unshared_pages(output);
   if (pages.bytes == 0) return;
-  void* const address = memory_->base() + pages.offset;
+  void* const address = address_of(pages.offset);
   if (!is_shared(output) && map_zeros(address, pages.bytes, MAP_PRIVATE | MAP_FIXED) == address) {
     return;
   }

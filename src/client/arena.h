@@ -2,12 +2,13 @@
 
 #include <array>
 #include <cstdint>
-#include <list>
 #include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "client/mappings.h"
+#include "client/spares.h"
 #include "client_protocol/client_memory.h"
 #include "io/descriptor.h"
 
@@ -16,18 +17,19 @@ namespace weft::clients {
 // The client's side of its shared memory: one nameless, sparse file, handed to the daemon once. It
 // holds the slots, the application's buffers, and what operations borrow while they run.
 //
-// Only the copies and the slots may be used by several threads at once.
+// Only the tables and borrowed bytes may be used by several threads at once.
 class Arena {
  public:
   static Result<Arena> create();
 
   int descriptor() const { return file_->get(); }
   const std::shared_ptr<const Descriptor>& file() const { return file_; }
-  SlotTable& table() const { return memory_->table(); }
-  const FailureNotes& failure_notes() const { return memory_->failure_notes(); }
+  SlotTable& table() const { return *table_; }
+  const FailureNotes& failure_notes() const { return *failure_notes_; }
 
-  // The application's buffers.
-  Result<void*> allocate(uint64_t bytes);
+  // The application's buffers. One that may hold anything is a spare block, and becomes one again.
+  enum class Contents : uint8_t { kZeros, kAnything };
+  Result<void*> allocate(uint64_t bytes, Contents wanted = Contents::kZeros);
   Status free(void* buffer);
 
   // Where these bytes lie, or nothing if they are ordinary memory.
@@ -42,22 +44,29 @@ class Arena {
   bool guard_ends(Extent extent);
   void release_ends(Extent extent);
 
-  // For staging and workspaces. It may hold anything.
-  Result<Extent> borrow(uint64_t bytes);
+  // It may hold anything. Most of a workspace is never touched, so those have spares of their own.
+  enum class Use : uint8_t { kWhole, kWorkspace };
+  Result<Extent> borrow(uint64_t bytes, Use use = Use::kWhole);
   void give_back(Extent extent);
-  void clear(Extent extent) const;
+
+  // Whether its pages will be freed as soon as it is given back.
+  bool is_for_one_use(Extent borrowed) const { return blocks_.at(borrowed.offset).place.empty(); }
+
+  // The same, for bytes that this process reads or writes too.
+  struct Mapped {
+    Extent extent;
+    std::span<std::byte> bytes;
+  };
+  Result<Mapped> borrow_mapped(uint64_t bytes);
+
+  // Frees the spares that have been idle for long. To be called about once a second.
+  void trim(Instant now);
 
   // Before the daemon is told of them. A page counts against whoever touches it first, and a tenant
   // has only a share of what counts against the daemon. For the operator these do nothing.
   Status commit(Extent extent);
   Status commit_slot(uint32_t slot);
   Status commit_failure_notes(size_t members);
-
-  // Through the kernel, which turns a bad pointer into an error.
-  Status copy_in(Extent to, const void* from) const;
-  Status copy_out(Extent from, void* to) const;
-
-  std::span<std::byte> bytes_of(Extent borrowed) const;
 
   // For when the daemon has stopped answering in mid-operation: were it to wake, it would send
   // whatever the inputs then held. From now on it sees nothing that the application writes to these
@@ -79,7 +88,10 @@ class Arena {
 
   struct Block {
     uint64_t reserved = 0;
-    uint64_t allocated = 0;  // What the application asked for. Zero if the block is ours.
+    uint64_t allocated = 0;        // What the application asked for. Zero if the block is ours.
+    std::byte* address = nullptr;  // Once it is mapped.
+    Use use = Use::kWhole;
+    Spares::Place place;  // Among the spares, if it is to become one.
     int pins = 0;
     PrivateView reserve;  // For withdraw(), where private memory is rationed.
     bool is_shared = true;
@@ -93,8 +105,12 @@ class Arena {
     int users = 0;
   };
 
-  Arena(Descriptor file, std::shared_ptr<ClientMemory> memory);
+  explicit Arena(Descriptor file);
 
+  Status map(Blocks::iterator block);
+  std::byte* address_of(uint64_t offset) const;
+  Spares& spares_for(Use use) { return spares_[static_cast<size_t>(use)]; }
+  Result<Blocks::iterator> take(uint64_t bytes, Use use);
   Result<Blocks::iterator> reserve(uint64_t bytes);
   std::optional<uint64_t> find_gap(uint64_t from, uint64_t bytes) const;
   PrivateView map_privately(uint64_t offset, uint64_t bytes) const;
@@ -107,22 +123,19 @@ class Arena {
   void replace_with_copy(Extent pages) const;
   void detach(Extent output) const;
   void release(Blocks::iterator block);
-  void trim_spares(uint64_t most_bytes);
+  void release_spares();
 
   std::shared_ptr<const Descriptor> file_;
-  std::shared_ptr<ClientMemory> memory_;
+  Mappings mappings_;
+  SlotTable* table_ = nullptr;
+  const FailureNotes* failure_notes_ = nullptr;
   bool never_overcommits_;
   Blocks blocks_;
   std::map<uint64_t, Guard> guards_;  // By offset. Idle ones stay, to spare system calls.
   size_t idle_guards_ = 0;
   uint64_t cursor_ = 0;
   bool withdrawn_ = false;
-
-  // Blocks that were given back keep their pages, which would be slow to fault in again.
-  std::list<Extent> spares_;  // The latest first.
-  uint64_t spare_bytes_ = 0;
-  uint64_t borrowed_bytes_ = 0;
-  uint64_t most_borrowed_bytes_ = 0;
+  std::array<Spares, 2> spares_;  // By use.
 };
 
 }  // namespace weft::clients

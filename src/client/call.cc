@@ -105,6 +105,7 @@ Status set_sizes(Call& call, const Membership& membership) {
   if (collective.element == Element::kBool && collective.reduction == Reduction::kSum) {
     collective.reduction = Reduction::kOr;
   }
+  collective.spares_root = 1;
   if (Status valid = validate(collective, membership.roster); !valid) return valid;
   call.sizes = buffer_sizes(collective, membership.roster, membership.rank);
   if (collective.kind == kSend) {
@@ -113,17 +114,12 @@ Status set_sizes(Call& call, const Membership& membership) {
   return {};
 }
 
-uint64_t bytes_delivered(const Call& call, int rank) {
-  const bool is_broadcast_root = call.collective.kind == kBroadcast && call.collective.root == rank;
-  return is_broadcast_root ? 0 : call.sizes.output_bytes;
-}
-
 Result<Call> with_buffers(Call call, const Tensor& input, const Tensor& output,
                           const Membership& member) {
   Result<Buffers> inputs = input.in_bytes(call.sizes.input_bytes, call.collective, member.roster);
   if (!inputs) return inputs.error();
   Result<Buffers> outputs =
-      output.in_bytes(bytes_delivered(call, member.rank), call.collective, member.roster);
+      output.in_bytes(call.sizes.output_bytes, call.collective, member.roster);
   if (!outputs) return outputs.error();
   call.inputs = std::move(*inputs);
   call.outputs = std::move(*outputs);
@@ -175,7 +171,7 @@ Result<Call> make_call(Collective collective, const void* input, void* output, b
   if (Status valid = set_sizes(call, membership); !valid) return valid.error();
   const uint64_t size = size_of(call.collective.element);
   const weft_buffer from{const_cast<void*>(input), call.sizes.input_bytes / size};
-  const weft_buffer to{output, bytes_delivered(call, membership.rank) / size};
+  const weft_buffer to{output, call.sizes.output_bytes / size};
   return with_buffers(std::move(call), {{&from, 1}}, {{&to, 1}}, membership);
 }
 

@@ -16,7 +16,7 @@ namespace weft::clients {
 struct Call {
   Collective collective;
   Buffers inputs;   // Never written.
-  Buffers outputs;  // None at the root of a broadcast, whose copy is thrown away.
+  Buffers outputs;  // None for a roll call, whose result only the daemon reads.
   BufferSizes sizes;
   bool receives = false;  // For kSend.
   double factor = 1;

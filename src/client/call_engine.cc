@@ -20,6 +20,7 @@ bool is_collective(const Operation& call) {
 }
 
 bool has_quick_copy(const Operation& call) {
+  if (call.stage == kSubmitted) return false;
   const uint64_t bytes =
       call.stage == kDelivering ? call.loan.bytes_to_deliver() : call.loan.bytes_to_stage();
   return bytes <= CallEngine::kLargestQuickCopy;
@@ -95,7 +96,7 @@ Status CallEngine::lend(Operation& call) {
   if (call.room == Room::kRefused) keep_only_pins();  // An exception has cut the last try short.
   call.room = Room::kRefused;
   Status status = call.loan.arrange(arena_, call.call, *call.membership, fabric_);
-  if (status && has_quick_copy(call)) status = call.loan.stage_input(arena_);
+  if (status && has_quick_copy(call)) status = call.loan.stage_input();
   if (status) {
     call.room = Room::kLent;
   } else {
@@ -156,8 +157,7 @@ void CallEngine::await_copy(Operation& call, Operation::Stage stage) {
 }
 
 void CallEngine::nudge(const Operation& call) const {
-  const bool is_due =
-      (call.stage == kStaging || call.stage == kDelivering) && !call.is_being_copied;
+  const bool is_due = !call.is_being_copied && std::ranges::count(copies_, &call) > 0;
   if (call.waiters > 0) {
     arena_.table().doorbell.ring(Doorbell::kCallMoved);
   } else if (is_due) {
@@ -181,8 +181,25 @@ Operation* CallEngine::take_copy(Operation* only) {
   return nullptr;
 }
 
-Status CallEngine::copy(const Operation& call) const {
-  return call.stage == kStaging ? call.loan.stage_input(arena_) : call.loan.deliver_output(arena_);
+Status CallEngine::copy(const Operation& call) {
+  if (call.stage == kStaging) return call.loan.stage_input();
+  if (call.stage == kSubmitted) return call.loan.copy_slices();
+  return call.outcome ? call.loan.deliver_output() : call.loan.restore_input();
+}
+
+void CallEngine::release_input_if_copied(Operation& call) {
+  if (call.loan.has_copied_input() && !std::exchange(call.is_input_released, true)) {
+    queues_.release_input(call);
+  }
+}
+
+// For a submitted call whose slot has news, or that has just been copied for.
+void CallEngine::review(Operation& call) {
+  if (call.is_being_copied) return;
+  std::erase(copies_, &call);
+  release_input_if_copied(call);
+  if (requests_.slot_of(call).is_concluded()) return conclude(call);
+  if (call.outcome && call.loan.has_slices_due()) await_copy(call, kSubmitted);
 }
 
 // If this throws, the copy is still listed, and is made again.
@@ -192,8 +209,11 @@ void CallEngine::finish_copy(Operation& call, const Status& status) {
     driver_.abort_for(call, call.stage == kStaging ? "start a call" : "take a result",
                       status.error());
   }
-  if (!status || call.stage == kDelivering) {
-    end(call, status);
+  if (call.outcome) call.outcome = status;
+  if (call.stage == kSubmitted) {
+    review(call);
+  } else if (!status || call.stage == kDelivering) {
+    end(call, call.outcome);
   } else if (const std::optional<Error>& failure = call.membership->failure) {
     end(call, *failure);
   } else {
@@ -215,7 +235,9 @@ void CallEngine::submit(Operation& call) {
   const Finish finish = finish_after_opening(*call.sequence);
   driver_.launch(call, {encode(message, encode(finish, call.call.type_name))});
   std::erase(copies_, &call);
-  queues_.note_submitted(call, call.loan.bytes_to_stage() > 0);
+  queues_.note_submitted(call);
+  release_input_if_copied(call);
+  if (call.loan.has_slices_due()) copies_.push_back(&call);
   nudge(call);
 }
 
@@ -240,14 +262,14 @@ bool CallEngine::collect() {
     has_found = true;
     Operation* const call = requests_.in_slot(slot);
     if (call == nullptr || !call->sequence || call->stage != kSubmitted) return;
-    if (requests_.slot_of(*call).is_concluded()) conclude(*call);
+    review(*call);
   });
   return has_found;
 }
 
 void CallEngine::conclude(Operation& call) {
   requests_.settle(call);
-  Status outcome = requests_.outcome_of(call);
+  Status outcome = call.outcome ? requests_.outcome_of(call) : call.outcome;
   // Collectives end in order: once ranks have disagreed, a later success may pair the wrong calls.
   if (outcome && is_collective(call)) {
     if (queues_.under_way_with(call).front() != &call) return;
@@ -255,7 +277,12 @@ void CallEngine::conclude(Operation& call) {
   }
   if (outcome) return await_copy(call, kDelivering);
   const std::shared_ptr<Membership> membership = call.membership;
-  end(call, std::move(outcome));
+  if (call.loan.must_restore_input()) {
+    call.outcome = std::move(outcome);
+    await_copy(call, kDelivering);
+  } else {
+    end(call, std::move(outcome));
+  }
   drop_waiting(*membership);
 }
 

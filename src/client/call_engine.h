@@ -52,7 +52,7 @@ class CallEngine {
   // A large copy, of this call or of any, that no other thread is making. The driver calls copy(),
   // for which it need not keep others out, and then finish_copy().
   Operation* take_copy(Operation* only);
-  Status copy(const Operation& call) const;
+  static Status copy(const Operation& call);
   void finish_copy(Operation& call, const Status& status);
 
   // Tells whoever is to see to the call's next step.
@@ -75,6 +75,8 @@ class CallEngine {
   Operation* next_quick_copy() const;
   void submit(Operation& call);
   bool collect();
+  void release_input_if_copied(Operation& call);
+  void review(Operation& call);
   void conclude(Operation& call);
   void end(Operation& call, Status outcome);
   void publish(Operation& call, Status outcome);
@@ -86,7 +88,7 @@ class CallEngine {
   const Welcome& fabric_;
   Driver& driver_;
   CallQueues queues_;
-  std::vector<Operation*> copies_;  // All that are staging or delivering.
+  std::vector<Operation*> copies_;  // All that are staging or delivering, or have slices due.
   size_t watched_ = 0;
 };
 

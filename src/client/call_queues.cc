@@ -132,11 +132,13 @@ void CallQueues::retry_overdue(Instant now) {
   }
 }
 
-void CallQueues::note_submitted(Operation& call, bool is_input_copied) {
+void CallQueues::note_submitted(Operation& call) {
   const auto queue = find(call);
   queue->unsubmitted = nullptr;
   move(queue, ready_);
-  if (!is_input_copied) return;
+}
+
+void CallQueues::release_input(const Operation& call) {
   groups_.at(call.membership->number).inputs.remove(call.call.inputs, call.place);
   retry_stalled();
 }

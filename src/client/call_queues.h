@@ -44,7 +44,8 @@ class CallQueues {
   void retry_overdue(Instant now);
 
   // The daemon takes a queue's calls in order, so the one behind begins only after this.
-  void note_submitted(Operation& call, bool is_input_copied);
+  void note_submitted(Operation& call);
+  void release_input(const Operation& call);  // Later calls may then write it.
 
   bool has_waiting() const { return waiting_ > 0; }
   size_t under_way() const { return under_way_; }

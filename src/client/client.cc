@@ -83,9 +83,9 @@ void Client::name_job(std::string_view name) {
   send({encode(NameJob{}, job_)});
 }
 
-Result<void*> Client::allocate(uint64_t bytes) {
+Result<void*> Client::allocate(uint64_t bytes, Arena::Contents wanted) {
   const std::lock_guard lock(mutex_);
-  return arena_.allocate(bytes);
+  return arena_.allocate(bytes, wanted);
 }
 
 Status Client::free(void* buffer) {
@@ -142,10 +142,10 @@ Result<Operation*> Client::begin_join(const GroupKey& key, int rank, std::vector
   if (broken_) return *broken_;
   if (Status made = arena_.commit_failure_notes(memberships_.size() + 1); !made)
     return made.error();
-  const Result<Extent> peers = arena_.borrow(peer_words(membership->roster) * sizeof(uint64_t));
+  const auto peers = arena_.borrow_mapped(peer_words(membership->roster) * sizeof(uint64_t));
   if (!peers) return peers.error();
-  arena_.clear(*peers);
-  membership->peers = *peers;
+  std::ranges::fill(peers->bytes, std::byte{0});
+  membership->peers = peers->extent;
   membership->incarnation = surroundings_.draw() | uint64_t{1} << 63;
   const Result<Operation*> taken = take_slot(Requests::Kind::kQuestion, timeout, membership);
   if (!taken) {

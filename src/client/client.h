@@ -54,7 +54,7 @@ class Client final : private CallEngine::Driver {
 
   void name_job(std::string_view name);
 
-  Result<void*> allocate(uint64_t bytes);
+  Result<void*> allocate(uint64_t bytes, Arena::Contents wanted);
   Status free(void* buffer);
 
   Result<int> name_type(Element element, std::string_view name);

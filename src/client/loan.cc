@@ -5,15 +5,8 @@
 #include "core/collective/counts.h"
 
 namespace weft::clients {
-namespace {
 
-Error unusable(std::string_view what, const Buffers& buffers) {
-  return invalid(
-      "the {} is not {} bytes of usable host memory: was it freed, or is it on an accelerator?",
-      what, buffers.bytes());
-}
-
-}  // namespace
+using Fault = SlicedCopies::Fault;
 
 Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
   buffers = given;
@@ -35,10 +28,10 @@ Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage) {
     extent = {pinned.front().offset, bytes};
     return {};
   }
-  Result<Extent> borrowed = arena.borrow(bytes);
+  const Result<Arena::Mapped> borrowed = arena.borrow_mapped(bytes);
   if (!borrowed) return borrowed.error();
-  extent = *borrowed;
-  is_borrowed = true;
+  extent = borrowed->extent;
+  copy = borrowed->bytes;
   return {};
 }
 
@@ -49,31 +42,59 @@ Status Loan::pin(Arena& arena, const Call& call) {
 
 Status Loan::arrange(Arena& arena, const Call& call, const Membership& membership,
                      const Welcome& fabric) {
-  const bool lends_workspace = call.collective.kind == CollectiveKind::kSend ||
-                               membership.roster.local_index_of(membership.rank) == 0;
-  const uint64_t workspace =
-      lends_workspace ? workspace_bytes(call.collective, membership.roster, call.sizes, fabric) : 0;
+  if (call.collective.kind == CollectiveKind::kSend ||
+      membership.roster.local_index_of(membership.rank) == 0) {
+    const Result<Extent> workspace =
+        arena.borrow(workspace_bytes(call.collective, membership.roster, call.sizes, fabric),
+                     Arena::Use::kWorkspace);
+    if (!workspace) return workspace.error();
+    workspace_.extent = *workspace;
+  }
   const std::vector<uint64_t> counts = pack_counts(call.collective);
-  // A restarted daemon reads inputs again, and an error must leave them intact. So an output that
-  // overlaps its input is kept aside until the operation has succeeded.
+  // A restarted daemon reads inputs again, so it never gets an output that overlaps one.
+  overlaps_ = is_in_place(call);
   Status status = input_.place(arena, call.sizes.input_bytes, false);
-  if (status)
-    status =
-        output_.place(arena, call.sizes.output_bytes, call.outputs.empty() || is_in_place(call));
-  if (status) status = workspace_.place(arena, workspace, true);
+  if (status) status = output_.place(arena, call.sizes.output_bytes, overlaps_);
   if (status) status = counts_.place(arena, counts.size() * sizeof(uint64_t), true);
+  if (status) status = arrange_slices(arena);
   for (const Piece* piece : {&input_, &output_, &workspace_}) {
     if (status) status = arena.commit(piece->extent);
   }
-  return status && !counts.empty() ? arena.copy_in(counts_.extent, counts.data()) : status;
+  if (status) std::ranges::copy(std::as_bytes(std::span(counts)), counts_.copy.begin());
+  return status;
+}
+
+// An error must leave the input intact. So an output is written over it early only if a whole copy
+// is kept, and if to restore that would touch no bytes that are not the output's.
+Status Loan::arrange_slices(Arena& arena) {
+  const auto sliced = [](const Piece& piece) {
+    const bool is_large = piece.copy.size() >= SlicedCopies::kLeastBytes && !piece.buffers.empty();
+    return is_large ? SlicedCopies::Tensor{piece.buffers, piece.copy} : SlicedCopies::Tensor();
+  };
+  SlicedCopies::Tensor input = sliced(input_);
+  const bool is_covered = output_.buffers.cover(input_.buffers);
+  // A freed slice may be needed again, so no later call may write the input meanwhile.
+  const bool frees_input =
+      is_covered && !input.shared.empty() && arena.is_for_one_use(input_.extent);
+  const bool can_restore = is_covered && !input_.copy.empty() && !frees_input;
+  SlicedCopies::Tensor output =
+      !overlaps_ || can_restore ? sliced(output_) : SlicedCopies::Tensor();
+  if (input.shared.empty() && output.shared.empty()) return {};
+  if (Status placed = board_.place(arena, sizeof(StagingBoard), true); !placed) return placed;
+  slices_ =
+      std::make_unique<SlicedCopies>(board_.copy, std::move(input), std::move(output), frees_input);
+  return {};
 }
 
 void Loan::return_to(Arena& arena) {
   // Spares are taken latest first, so this order gives each block the same use next time.
-  for (const Piece* piece : {&counts_, &workspace_, &output_, &input_}) {
-    if (piece->is_in_place) arena.release_ends(piece->extent);
+  for (const Piece* piece : {&board_, &counts_, &output_, &input_, &workspace_}) {
+    if (piece->is_in_place) {
+      arena.release_ends(piece->extent);
+    } else if (piece->extent.bytes > 0) {
+      arena.give_back(piece->extent);
+    }
     for (const Extent buffer : piece->pinned) arena.unpin(buffer);
-    if (piece->is_borrowed) arena.give_back(piece->extent);
   }
   *this = {};
 }
@@ -83,19 +104,33 @@ void Loan::add_buffers_to(Arena::InUse& in_use) const {
   if (output_.is_in_place) in_use.outputs.push_back(output_.extent);
 }
 
+Status Loan::status_of(Fault fault) const {
+  if (fault == Fault::kNone) return {};
+  const bool is_input = fault == Fault::kInput;
+  return invalid(
+      "the {} is not {} bytes of usable host memory: was it freed, or is it on an accelerator?",
+      is_input ? "input" : "output", (is_input ? input_ : output_).buffers.bytes());
+}
+
 Status Loan::probe_input() const {
-  return input_.buffers.have_readable_ends() ? Status() : unusable("input", input_.buffers);
+  const bool is_usable =
+      input_.pinned.size() == input_.buffers.hulls().size() || input_.buffers.have_readable_ends();
+  return is_usable ? Status() : status_of(Fault::kInput);
 }
 
-Status Loan::stage_input(const Arena& arena) const {
-  if (!input_.is_borrowed || input_.buffers.read(0, arena.bytes_of(input_.extent))) return {};
-  return unusable("input", input_.buffers);
+Status Loan::stage_input() const {
+  if (stages_slices()) return probe_input();
+  return input_.buffers.read(0, input_.copy) ? Status() : status_of(Fault::kInput);
 }
 
-Status Loan::deliver_output(const Arena& arena) const {
-  if (!output_.is_borrowed || output_.buffers.empty()) return {};
-  if (output_.buffers.write(0, arena.bytes_of(output_.extent))) return {};
-  return unusable("output", output_.buffers);
+Status Loan::deliver_output() const {
+  if (bytes_to_deliver() == 0) return {};
+  if (is_sliced() && slices_->takes_output()) return status_of(slices_->deliver_rest());
+  return output_.buffers.write(0, output_.copy) ? Status() : status_of(Fault::kOutput);
+}
+
+Status Loan::restore_input() const {
+  return input_.buffers.write(0, input_.copy) ? Status() : status_of(Fault::kOutput);
 }
 
 Submit Loan::submission_of(const Call& call) const {
@@ -105,7 +140,8 @@ Submit Loan::submission_of(const Call& call) const {
           .output = output_.extent,
           .workspace = workspace_.extent,
           .counts = counts_.extent,
-          .factor = call.factor};
+          .factor = call.factor,
+          .staging = board_.extent};
 }
 
 }  // namespace weft::clients

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "client/arena.h"
 #include "client/call.h"
+#include "client/sliced_copies.h"
 
 namespace weft::clients {
 
@@ -25,14 +27,29 @@ class Loan {
   // For an input that will be copied later. Fails if either end of a buffer cannot be read.
   Status probe_input() const;
 
-  uint64_t bytes_to_stage() const { return input_.is_borrowed ? input_.extent.bytes : 0; }
-  uint64_t bytes_to_deliver() const {
-    return output_.is_borrowed && !output_.buffers.empty() ? output_.extent.bytes : 0;
+  // The copies need no lock, but only one thread may make them at a time.
+
+  // Before the operation is submitted. A large input is left for copy_slices().
+  uint64_t bytes_to_stage() const { return stages_slices() ? 0 : input_.copy.size(); }
+  Status stage_input() const;
+  bool has_copied_input() const {
+    return stages_slices() ? slices_->has_staged_all() : !input_.copy.empty();
   }
 
-  // The copies, which need no lock.
-  Status stage_input(const Arena& arena) const;
-  Status deliver_output(const Arena& arena) const;
+  // While it runs. The daemon announces its slot when more fall due.
+  bool is_sliced() const { return slices_ != nullptr; }
+  bool has_slices_due() const { return is_sliced() && slices_->is_due(); }
+  Status copy_slices() const { return status_of(slices_->advance()); }
+
+  // After a success.
+  uint64_t bytes_to_deliver() const { return output_.buffers.empty() ? 0 : output_.copy.size(); }
+  Status deliver_output() const;
+
+  // After a failure, if part of the output has already been written over the input.
+  bool must_restore_input() const {
+    return overlaps_ && is_sliced() && slices_->has_written_output();
+  }
+  Status restore_input() const;
 
   // Lacks only what the group and its queue know.
   Submit submission_of(const Call& call) const;
@@ -43,17 +60,24 @@ class Loan {
     Buffers buffers;
     std::vector<Extent> pinned;  // Those of them that lie in the arena.
     Extent extent;
-    bool is_borrowed = false;
-    bool is_in_place = false;  // The daemon uses the application's own bytes.
+    std::span<std::byte> copy;  // The extent, if it is borrowed for a copy.
+    bool is_in_place = false;   // The daemon uses the application's own bytes.
 
     Status pin(Arena& arena, const Buffers& given);
     Status place(Arena& arena, uint64_t bytes, bool must_stage);
   };
 
+  Status arrange_slices(Arena& arena);
+  bool stages_slices() const { return is_sliced() && slices_->stages_input(); }
+  Status status_of(SlicedCopies::Fault fault) const;
+
   Piece input_;
   Piece output_;
   Piece workspace_;
   Piece counts_;
+  Piece board_;
+  bool overlaps_ = false;  // The output, with the input.
+  std::unique_ptr<SlicedCopies> slices_;
 };
 
 }  // namespace weft::clients

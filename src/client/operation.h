@@ -55,6 +55,7 @@ struct Operation {
   Instant needs_room_by = kNever;  // Once it has been refused memory.
   bool is_last_try = false;
   bool is_held = false;
+  bool is_input_released = false;
   bool is_being_copied = false;
   bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.
   int waiters = 0;

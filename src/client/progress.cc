@@ -88,8 +88,8 @@ bool Client::wait(Operation& operation, Instant deadline) {
     if (make_copy(&operation, lock)) continue;
 
     const bool is_submitted = operation.stage == Operation::Stage::kSubmitted;
-    const Doorbell::Events events =
-        is_submitted ? Doorbell::conclusion_of(operation.slot) : Doorbell::kCallMoved;
+    Doorbell::Events events = is_submitted ? Doorbell::conclusion_of(operation.slot) : 0;
+    if (!is_submitted || operation.loan.is_sliced()) events |= Doorbell::kCallMoved;
     lock.unlock();
     if (!std::exchange(may_spin, false) ||
         !spinner_.spin(deadline, [&] { return doorbell.rings() != rings; })) {

@@ -27,6 +27,7 @@ class SlicedCopies {
 
   bool stages_input() const { return !input_.shared.empty(); }
   bool takes_output() const { return !output_.shared.empty(); }
+  bool has_staged_all() const { return never_staged_ == 0; }
   bool has_written_output() const { return has_written_output_; }
 
   bool is_due() const { return next_to_stage() || next_to_free() || next_to_deliver(); }

@@ -35,7 +35,7 @@ class Spares {
   void keep(Place& place);
 
   // Times are as fine as the calls of this.
-  void set_time(Instant now) { now_ = now; }
+  void set_time(Instant now) { now_ += now - std::exchange(last_set_, now).value_or(now); }
   std::optional<Extent> take_stale();
   std::optional<Extent> take_oldest();
 
@@ -44,7 +44,8 @@ class Spares {
 
   std::list<Entry> entries_;                            // The latest first.
   std::array<std::optional<Instant>, 64> returned_at_;  // By the logarithm of the size.
-  Instant now_{};
+  std::optional<Instant> last_set_;
+  Instant now_{};  // Counted from the first time that it was set.
 };
 
 }  // namespace weft::clients

@@ -183,6 +183,7 @@ void Client::watch_daemon() {
   const std::lock_guard lock(mutex_);
   if (broken_) return;
   const Instant now = surroundings_.now();
+  arena_.trim(now);
   tend_link(now);
   repeat_announcements();
   if (!broken_) watch_silence(now);

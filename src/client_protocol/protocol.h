@@ -153,6 +153,7 @@ struct Submit {
   int64_t weight = kDefaultWeight;
   Extent counts;  // The collective's lists, which may be longer than any message: pack_counts().
   double factor = 1;  // As in RankMemory.
+  Extent staging;     // A StagingBoard, or nothing.
 
   // What the message holds, in its order.
   static auto fields_of(auto& self) {
@@ -160,7 +161,8 @@ struct Submit {
     return std::tie(self.kind, self.slot, self.member, self.number, self.timeout_ms, self.receives,
                     call.kind, call.algorithm, call.element, call.reduction, call.tag, call.count,
                     call.root, call.peer, self.input, self.output, self.workspace, self.peers,
-                    self.incarnation, self.weight, self.counts, self.factor);
+                    self.incarnation, self.weight, self.counts, self.factor, self.staging,
+                    call.spares_root);
   }
 };
 

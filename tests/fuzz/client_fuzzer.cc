@@ -59,7 +59,7 @@ Submit any_submit(Input& input) {
 Submit any_uneven_submit(Input& input) {
   using enum CollectiveKind;
   constexpr std::array kKinds = {kUnevenAllToAll, kUnevenGather, kUnevenScatter, kAllGather,
-                                 kReduceScatter,  kReduce,       kSend};
+                                 kReduceScatter,  kReduce,       kSend,          kBroadcast};
   Submit submit = any_submit(input);
   submit.collective.kind = kKinds[input.below(kKinds.size())];
   submit.collective.element = usually_below<Element>(13, input);
@@ -67,6 +67,8 @@ Submit any_uneven_submit(Input& input) {
   submit.collective.tag = usually_below<int>(2, input);
   submit.counts = {kBuffersStart + 4 * input.below(16),
                    sizeof(uint64_t) * usually_below<uint64_t>(7, input)};
+  submit.collective.spares_root = input.number<uint8_t>();
+  if (input.below(2) == 1) submit.staging = {extent(input).offset, sizeof(StagingBoard)};
   submit.factor = static_cast<double>(input.below(3));
   return submit;
 }

@@ -99,7 +99,7 @@ def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0
     """By default an all-reduce of `count` int32."""
     extents = extents or (INPUT, 4 * count, OUTPUT, 4 * count, WORKSPACE, 4 << 20)
     tag, counts, factor = 0, (0, 0), 1.0
-    return struct.pack("=IIQQIIBBBBiQii12QdB", SUBMIT, slot, member, number, timeout_ms, receives, kind, 0, 4, 0, tag,
+    return struct.pack("=IIQQIIBBBBiQii12Qd17xB", SUBMIT, slot, member, number, timeout_ms, receives, kind, 0, 4, 0, tag,
                        count, root, peer, *extents, PEERS, 1 << 19, INCARNATION, WEIGHT, *counts, factor, FINISH_ALONE)
 
 

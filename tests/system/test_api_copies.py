@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from c_api import ABORTED, PENDING, UNAVAILABLE, Library, Request, failure_of, wait_all
+from c_api import ABORTED, PENDING, RING, UNAVAILABLE, Library, Request, failure_of, wait_all
 from fabrics import wait_for
 from test_api_faults import restart
 
@@ -55,7 +55,8 @@ def test_restarted_daemons_resume_over_a_partly_overwritten_input(slow_fabric: A
     np.testing.assert_array_equal(arrays, [3 * VALUES] * 3)
 
 
-def test_a_single_large_call_frees_its_copy_as_it_goes_and_outlasts_a_restart(make_fabric: Any, library: Library) -> None:
+@pytest.mark.parametrize("restarted", [0, 2])
+def test_a_single_large_call_needs_one_copy(make_fabric: Any, library: Library, restarted: int) -> None:
     def shared_files() -> set[str]:
         return {path for each in os.listdir("/proc/self/fd")
                 if "memfd:weft " in os.path.realpath(path := f"/proc/self/fd/{each}")}
@@ -67,21 +68,31 @@ def test_a_single_large_call_frees_its_copy_as_it_goes_and_outlasts_a_restart(ma
     [file] = shared_files() - others
     group_id = sender.draw_id()
     ranks = [client.join(group_id, rank, [0, 2]) for rank, client in enumerate([sender, receiver])]
-    source = np.arange(16 << 20, dtype=np.int32)
-    target = np.zeros_like(source)
+    values = np.arange(16 << 20, dtype=np.int32)
+    arrays = [values.copy() for _ in ranks]
+    held = []
 
     def mebibytes_held() -> int:
-        return os.stat(file).st_blocks >> 11
+        held.append(os.stat(file).st_blocks >> 11)
+        return held[-1]
 
-    send = ranks[0].send(source, 1)
+    first = ranks[0].allreduce(arrays[0], arrays[0], algorithm=RING)
     wait_for(lambda: mebibytes_held() >= 64, "the whole copy")
-    receive = ranks[1].receive(target, 0)
-    wait_for(lambda: mebibytes_held() < 60, "part of the copy to be freed")
-    assert send.wait(0.0) == PENDING
-    restart(fabric, 0)
-    wait_all([send, receive])
-    np.testing.assert_array_equal(target, source)
-    assert mebibytes_held() < 4
+    second = ranks[1].allreduce(arrays[1], arrays[1], algorithm=RING)
+    assert first.wait(0.7) == PENDING
+    restart(fabric, restarted)
+    while first.wait(0.01) == PENDING:
+        mebibytes_held()
+    second.wait()
+    assert all(np.array_equal(array, 2 * values) for array in arrays)
+    assert max(held) < 110 and mebibytes_held() < 4
+
+
+def test_two_ranks_swap_large_tensors_in_place(fabric: Any, library: Library) -> None:
+    ranks = library.form(fabric, [0, 0])
+    arrays = [VALUES * (1 + each.rank) for each in ranks]
+    wait_all([start(array, 1 - each.rank) for each, array in zip(ranks, arrays) for start in (each.send, each.receive)])
+    assert np.array_equal(arrays, [2 * VALUES, VALUES])
 
 
 def test_a_rank_sends_a_large_tensor_to_itself(fabric: Any, library: Library) -> None:

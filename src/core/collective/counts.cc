@@ -122,8 +122,7 @@ Status check_pairs_within(HostId host, const Collective& collective, const Roste
           ErrorCode::kMismatch,
           fmt::format("ranks on host{} disagree about the counts of \"{}\": rank {} sends {} to "
                       "rank {}, which expects {}",
-                      host, describe(collective, roster), sender, sent, receiver,
-                      received),
+                      host, describe(collective, roster), sender, sent, receiver, received),
           host};
     }
   }

@@ -282,12 +282,21 @@ bool Session::submit(std::string_view message, Instant now) {
                              user_.id(), services_.daemon.name())},
                 now);
   }
+  RankMemory buffers{*input, *output, submit->factor};
+  if (submit->staging.bytes > 0) {
+    const auto board = account_->memory->find({submit->staging.offset, sizeof(StagingBoard)});
+    if (!board || submit->staging.offset % alignof(StagingBoard) != 0) return false;
+    const auto wake = [&table = account_->memory->table(), slot = submit->slot] {
+      table.announce(slot);
+    };
+    buffers.staging.push_back({reinterpret_cast<StagingBoard*>(board->data()), wake});
+  }
   Part part{.reply = std::move(*reply),
             .rank = rank,
             .receives = submit->receives != 0,
             .description = describe(submit->collective, group->roster(), message),
             .pair_counts = std::exchange(submit->collective.pair_counts, {}),
-            .buffers = {*input, *output, submit->factor},
+            .buffers = std::move(buffers),
             .workspace = *workspace,
             .incarnation = submit->incarnation,
             .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};

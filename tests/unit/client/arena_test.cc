@@ -87,7 +87,9 @@ TEST_F(ArenaTest, KeepsALargeBlockOnlyOnceItsSizeHasRecurred) {
 }
 
 TEST_F(ArenaTest, AnUninitializedBufferKeepsItsPagesButNoZeroedOneGetsThem) {
-  const auto allocate_any = [&] { return static_cast<char*>(*arena_.allocate(100, Arena::Contents::kAnything)); };
+  const auto allocate_any = [&] {
+    return static_cast<char*>(*arena_.allocate(100, Arena::Contents::kAnything));
+  };
   char* const buffer = allocate_any();
   buffer[0] = 7;
   ASSERT_TRUE(arena_.free(buffer).ok());
