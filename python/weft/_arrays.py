@@ -123,9 +123,7 @@ def address_of(array: Array) -> int:
 
 
 def as_input(array: Array) -> Array:
-    if _has_holes(_checked(array).dtype):
-        return _copy_of(array)
-    return numpy.asarray(array, order="C")
+    return _copy_of(array) if _has_holes(_checked(array).dtype) else numpy.asarray(array)
 
 
 def elements_of(
@@ -149,7 +147,7 @@ def elements_of(
 
 
 class Output:
-    """Where a result goes. The fabric fills a stand-in if that has gaps."""
+    """Where a result goes. The fabric fills a stand-in if its records have holes."""
 
     def __init__(self, array: Array, dtype: numpy.dtype | None = None, size: int | None = None):
         self._array = _checked(array)
@@ -159,16 +157,15 @@ class Output:
             raise InvalidError(
                 f"the output must be {size} {dtype}, but is {array.size} {array.dtype}"
             )
-        is_whole = array.flags.c_contiguous and not _has_holes(array.dtype)
-        self.contiguous = array if is_whole else _copy_of(array)
+        self.target = _copy_of(array) if _has_holes(array.dtype) else array
 
     def spare(self, array: Array, source: Array) -> None:
         """The library keeps an input intact until success, but cannot if it sees only a copy."""
-        overlaps = functools.partial(numpy.may_share_memory, self.contiguous)
+        overlaps = functools.partial(numpy.may_share_memory, self.target)
         if overlaps(array) and not overlaps(source):
-            self.contiguous = _copy_of(self._array)
+            self.target = _copy_of(self._array)
 
     def finish(self) -> Array:
-        if self.contiguous is not self._array:
-            _assign(self._array, self.contiguous)
+        if self.target is not self._array:
+            _assign(self._array, self.target)
         return self._array

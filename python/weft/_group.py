@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Callable, Iterator, Literal, Sequence, get_arg
 
 import numpy
 
-from ._arrays import Array, NamedType, Output, address_of, as_input, elements_of
+from ._arrays import Array, NamedType, Output, as_input, elements_of
 from ._calls import Call, Counts, Kind, checked_counts
 from ._errors import OK, PENDING, InvalidError
 from ._library import MOST_REQUESTS, call, create, last_error, library, number, numbers
@@ -95,7 +95,7 @@ class Group:
         output = _output_for(array, source, array if out is None else out, source.shape)
         described = _reducing(Kind.ALLREDUCE, source, op, factor)
         described.algorithm = _code_of(algorithm, Algorithm)
-        return self._start_call(described, output.finish, source, output.contiguous)
+        return self._start(described, output.finish, source, output.target)
 
     def reduce(
         self,
@@ -111,9 +111,9 @@ class Group:
         described = _reducing(Kind.REDUCE, source, op, factor)
         described.rank = number(root)
         if root != self.rank:
-            return self._start_call(described, lambda: None, source, None)
+            return self._start(described, lambda: None, source, None)
         output = _output_for(array, source, array if out is None else out, source.shape)
-        return self._start_call(described, output.finish, source, output.contiguous)
+        return self._start(described, output.finish, source, output.target)
 
     def reduce_scatter(
         self,
@@ -129,7 +129,7 @@ class Group:
         counts = self._parts_of(source, counts)
         described = _reducing(Kind.REDUCE_SCATTER, source, op, factor)
         output = _output_for(array, source, out, (counts[self.rank],))
-        return self._start_call(described, output.finish, source, output.contiguous, counts)
+        return self._start(described, output.finish, source, output.target, counts)
 
     def allgather(
         self, array: Array, out: Array | None = None, *, counts: Counts | None = None
@@ -143,7 +143,7 @@ class Group:
         """As allgather(), but only the root gets the result, and only it needs `counts`."""
         described = Call(Kind.GATHER, rank=number(root))
         if root != self.rank:
-            return self._start_call(described, lambda: None, as_input(array), None)
+            return self._start(described, lambda: None, as_input(array), None)
         return self._gather(described, array, out, counts)
 
     def scatter(
@@ -153,23 +153,21 @@ class Group:
         described = Call(Kind.SCATTER, rank=number(root))
         if root != self.rank:
             output = Output(out)
-            return self._start_call(described, output.finish, None, output.contiguous)
+            return self._start(described, output.finish, None, output.target)
         if array is None:
             raise InvalidError("the root of a scatter must give an array")
         source = as_input(array)
         counts = self._parts_of(source, counts)
         output = _output_for(array, source, out, (counts[self.rank],))
-        return self._start_call(described, output.finish, source, output.contiguous, counts)
+        return self._start(described, output.finish, source, output.target, counts)
 
     def broadcast(self, array: Array, root: int) -> Request[Array]:
         """Copies the root's array into every other rank's."""
+        described = Call(Kind.BROADCAST, rank=number(root))
         if root == self.rank:
-            source = as_input(array)
-            return self._start("weft_broadcast", lambda: array, source, *elements_of(source), root)
+            return self._start(described, lambda: array, as_input(array), None)
         output = Output(array)
-        return self._start(
-            "weft_broadcast", output.finish, output.contiguous, *elements_of(array), number(root)
-        )
+        return self._start(described, output.finish, None, output.target)
 
     def alltoall(
         self,
@@ -179,34 +177,28 @@ class Group:
         counts: Counts | None = None,
         out_counts: Counts | None = None,
     ) -> Request[Array]:
-        """`array` is `size` parts. Part r of rank s becomes part s of rank r.
-
-        If any rank gives `counts` or `out_counts`, each must give at least one of them.
-        """
+        """`array` is `size` parts. Part r of rank s becomes part s of rank r."""
         source = as_input(array)
-        if counts is None and out_counts is None:
-            elements = elements_of(source, parts=self.size)
-            output = _output_for(array, source, out, source.shape)
-            return self._start("weft_alltoall", output.finish, source, output.contiguous, *elements)
         sent = self._parts_of(source, counts)
-        received = self._parts_of(source if out is None else out, out_counts)
-        output = _output_for(array, source, out, (sum(received),))
-        return self._start_call(Call(Kind.ALLTOALL), output.finish, source, output.contiguous, sent, received)
+        received = self._parts_of(source if out is None or counts is None else out, out_counts)
+        is_even = counts is None and out_counts is None
+        output = _output_for(array, source, out, source.shape if is_even else (sum(received),))
+        return self._start(Call(Kind.ALLTOALL), output.finish, source, output.target, sent, received)
 
     def barrier(self) -> Request[None]:
         """Ends on no rank before every rank has started it."""
-        return self._start("weft_barrier", lambda: None)
+        return self._start(Call(Kind.BARRIER), lambda: None, None, None)
 
     def send(self, array: Array, to_rank: int, *, tag: int = 0) -> Request[None]:
         """Ends once the receiver holds every byte. Two ranks' messages with one tag keep their order."""
         described = Call(Kind.SEND, rank=number(to_rank), tag=number(tag))
-        return self._start_call(described, lambda: None, as_input(array), None)
+        return self._start(described, lambda: None, as_input(array), None)
 
     def receive(self, out: Array, from_rank: int, *, tag: int = 0) -> Request[Array]:
         """Fills `out`, which must have the size and type of what is sent."""
         output = Output(out)
         described = Call(Kind.RECEIVE, rank=number(from_rank), tag=number(tag))
-        return self._start_call(described, output.finish, None, output.contiguous)
+        return self._start(described, output.finish, None, output.target)
 
     def find_sender(self, *, tag: int = 0) -> int | None:
         """A rank whose send waits for a receive() that has not been started. They take turns."""
@@ -314,9 +306,9 @@ class Group:
         source = as_input(array)
         counts = None if counts is None else checked_counts(counts, self.size)
         output = _output_for(array, source, out, (self.size, *source.shape) if counts is None else (sum(counts),))
-        return self._start_call(described, output.finish, source, output.contiguous, None, counts)
+        return self._start(described, output.finish, source, output.target, None, counts)
 
-    def _start_call(
+    def _start(
         self,
         described: Call,
         finish: Callable[[], Result],
@@ -331,29 +323,20 @@ class Group:
         if target is not None:
             described.set_outputs([target], target_counts)
         with self._in_use() as handle:
-            described.type = self._raw(elements_of(arrays[0])[1])
-            return self._request("weft_start", [handle, byref(described)], finish, arrays)
+            if arrays:
+                described.type = self._type_of(arrays[0])
+            if len(self._unfinished) >= self._sweep_at:
+                for request in list(self._unfinished):  # Some may have been dropped unwaited.
+                    request.done()
+                self._sweep_at = max(MOST_REQUESTS, 2 * len(self._unfinished))
+            started = create("weft_start", handle, byref(described))
+            return Request(started, finish, (self, self._connection, arrays), self._unfinished)
 
-    def _start(
-        self, function: str, finish: Callable[[], Result], *arguments: Array | NamedType | int
-    ) -> Request[Result]:
-        with self._in_use() as handle:
-            return self._request(function, [handle, *map(self._raw, arguments)], finish, arguments)
-
-    def _request(
-        self, function: str, raw: Sequence[object], finish: Callable[[], Result], kept_alive: object
-    ) -> Request[Result]:
-        if len(self._unfinished) >= self._sweep_at:
-            for request in list(self._unfinished):  # Some may have been dropped unwaited.
-                request.done()
-            self._sweep_at = max(MOST_REQUESTS, 2 * len(self._unfinished))
-        started = create(function, *raw)
-        return Request(started, finish, (self, self._connection, kept_alive), self._unfinished)
-
-    def _raw(self, argument: Array | NamedType | int) -> int:
-        if isinstance(argument, NamedType):
-            code = c_int()
-            name = argument.name.encode(errors="backslashreplace")
-            call("weft_name_type", self._connection, argument.base, name, byref(code))
-            return code.value
-        return address_of(argument) if isinstance(argument, numpy.ndarray) else argument
+    def _type_of(self, array: Array) -> int:
+        _, known = elements_of(array)
+        if not isinstance(known, NamedType):
+            return known
+        code = c_int()
+        name = known.name.encode(errors="backslashreplace")
+        call("weft_name_type", self._connection, known.base, name, byref(code))
+        return code.value

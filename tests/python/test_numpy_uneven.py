@@ -87,7 +87,7 @@ def test_counts_that_disagree_are_a_mismatch(clients: list[weft.Client], odd: in
 
 @pytest.mark.parametrize("peer", [1, 2], ids=["on another host", "on the same host"])
 def test_each_tag_has_an_order_of_its_own(groups: Groups, peer: int) -> None:
-    tags = [0, 1, 1 << 16, 2**31 - 1]
+    tags = [0, 1, 1 << 16, 2**31 - 1, -1]
     sends = [groups[0].send(np.array([tag, number]), peer, tag=tag) for number in range(2) for tag in tags]
     for tag in reversed(tags):
         wait_for(lambda: groups[peer].find_sender(tag=tag) == 0, "the sender")
@@ -106,7 +106,7 @@ def test_wrong_counts_and_factors_are_refused(groups: Groups) -> None:
         "add up to 6": lambda: group.reduce_scatter(np.ones(5), counts=[2, 1, 1, 1, 1]),
         "only floats": lambda: group.allreduce(np.ones(1, int), factor=2),
         "takes integers": lambda: group.allreduce(np.ones(1), op="xor"),
-        "a tag is 0 or more": lambda: group.send(np.ones(1), 1, tag=-1),
+        "a tag must be": lambda: group.send(np.ones(1), 1, tag=-2**31),
     }.items():
         with pytest.raises(weft.InvalidError, match=words):
             start()
