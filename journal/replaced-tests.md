@@ -537,3 +537,8 @@ Since requests come through shared memory, `DyingDaemon` keeps that from the rea
 | `ChooseRelief.RelievesOnlyHostsForWhichItPays`: a host at 60% stayed out beside one at 10%, and it was too late to start again with 40% left | `ChooseRelief.*`: every slow host has its rate, one host proposes a change, and that keeps the finished slices |
 | `RelievedAllReduce.IsRight...ThroughCrashes` drew a set of guests | it draws rates and slow racks, and changes the plan up to four times in mid-run |
 | `weft soak --disputes` drew sets of guests | the same draws of hosts, with rates and epochs from a stream of their own. Its check of resumption now holds across a change of plan |
+## Copies no longer go through the kernel, and a client maps only what it uses
+
+- `test_a_limit_on_the_size_of_files_gives_advice` expected a call to fail if the limit was lowered after connecting. No call writes to the file now, so it must succeed with the right result. The check of connecting is unchanged.
+- `test_so_they_do_if_the_limit_comes_after_them` took a buffer's offset from the lowest mapping of the file. It now takes it from the mapping that holds the buffer. Its checks are the same.
+- `ArenaTest.ABadPointerIsAnError` tested `Arena::copy_in`, which is gone. `Buffers.RefuseMemoryThatCannotBeUsed` checks the same of reads, and of writes too.

@@ -341,7 +341,7 @@ at::Tensor Backend::allocateTensor(long count, at::TensorOptions options) {
   if (bytes == 0) return at::empty({0}, options);
   const Connection connection = group_->handles()->connection;
   void* memory = nullptr;
-  check(weft_alloc(connection.get(), bytes, &memory));
+  check(weft_alloc_uninitialized(connection.get(), bytes, &memory));
   return at::from_blob(
       memory, {count}, [connection](void* own) { weft_free(connection.get(), own); }, options);
 }
