@@ -35,7 +35,9 @@ void ScriptedRank::join(clients::Client& client) {
   if (joining_ == nullptr) {
     const size_t words = script_.first_memory.size();
     const Result<void*> shared =
-        random_.chance(0.5) ? client.allocate(words * sizeof(uint32_t), clients::Arena::Contents::kZeros) : Result<void*>(nullptr);
+        random_.chance(0.5)
+            ? client.allocate(words * sizeof(uint32_t), clients::Arena::Contents::kZeros)
+            : Result<void*>(nullptr);
     const auto begun = shared ? client.begin_join(group_.key, rank_, group_.hosts, group_.timeout)
                               : shared.error();
     if (!begun) {

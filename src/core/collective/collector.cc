@@ -6,13 +6,6 @@
 
 namespace weft {
 
-// Every lap of the scratch takes a range for each host, so many hosts get more of it instead.
-uint64_t Collector::scratch_for(uint64_t bytes, int hosts) {
-  constexpr uint64_t kScratchBytes = 64 << 20;
-  constexpr uint64_t kMostRanges = 1 << 17;
-  return std::max(kScratchBytes, bytes * hosts / divide_up(kMostRanges, hosts));
-}
-
 // A ring that is reused keeps step with the local stream, whose ranges start on slot boundaries.
 Collector::Collector(Builder& builder, uint64_t bytes, uint64_t ring_bytes, unsigned widening)
     : builder_(builder),

@@ -23,8 +23,13 @@ class Collector {
     Gate gate;
   };
 
-  // For all rings together, if one host takes `bytes` from each of `hosts`.
-  static uint64_t scratch_for(uint64_t bytes, int hosts);
+  // For all rings together, if one host takes `bytes` from each of `hosts`. Every lap of the
+  // scratch takes a range for each host, so many hosts get more of it instead.
+  static uint64_t scratch_for(uint64_t bytes, int hosts) {
+    constexpr uint64_t kScratchBytes = 64 << 20;
+    constexpr uint64_t kMostRanges = 1 << 17;
+    return std::max(kScratchBytes, bytes * hosts / divide_up(kMostRanges, hosts));
+  }
 
   // Each operand brings at most `bytes` of the tensor, and its ring holds about `ring_bytes` of
   // them. `widening` is that of what lands.
