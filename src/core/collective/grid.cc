@@ -256,8 +256,9 @@ double load_on_uplinks(std::span<const Rack> racks, const std::vector<Outline>& 
     for (const Rack& rack : row.racks) {
       count(&rack - racks.data(), static_cast<double>(rack.sound.size()), spare_of(1, time));
     }
-    for (const SlowHost& host : row.slow)
+    for (const SlowHost& host : row.slow) {
       count(host.rack, 1, host.owns ? spare_of(host.rate, time) : 0);
+    }
     for (Tally* tally : in_row) {
       const double owned = tally->spare_in_row / spare_in_all;
       const double elsewhere = row.members() - tally->hosts_in_row;
