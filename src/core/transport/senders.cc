@@ -54,7 +54,7 @@ void Senders::review_gated_by(int stream) {
 }
 
 void Senders::review_all() {
-  for (const auto& sender : owned_) review_readiness(*sender);
+  for (const auto& sender : all_) review_readiness(*sender);
 }
 
 void Senders::set_ready(Sender& sender, bool is_ready) {
