@@ -27,9 +27,9 @@ struct weft_group {
 };
 
 struct weft_client {
-  std::unique_ptr<Client> client;
   std::mutex mutex;
   std::map<weft_group*, std::unique_ptr<weft_group>> groups;
+  std::unique_ptr<Client> client;  // Goes first: its last notifications may still name a group.
 };
 
 namespace {
@@ -275,7 +275,7 @@ weft_status weft_connect(const char* socket_path, weft_client** client) {
     const char* job = std::getenv("WEFT_JOB");
     if (job == nullptr) job = std::getenv("SLURM_JOB_NAME");
     if (job != nullptr) (*connected)->name_job(job);
-    *client = new weft_client{std::move(*connected)};
+    *client = new weft_client{.client = std::move(*connected)};
     return {};
   });
 }

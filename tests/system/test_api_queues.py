@@ -1,12 +1,15 @@
 """Any number of calls wait in their client, and take effect as if in their order."""
 import ctypes
 import queue
+import random
+from concurrent.futures import ThreadPoolExecutor
+from typing import Callable
 
 import numpy as np
 import pytest
 
 from c_api import (ABORTED, AUTO, INT32, INVALID, MISMATCH, OK, PENDING, SUM, TIMED_OUT, Library,
-                   Request, check_sum, failure_of, wait_all)
+                   Rank, Request, check_sum, failure_of, wait_all)
 from fabrics import PATIENCE, Fabric
 
 pytestmark = pytest.mark.sanitized
@@ -92,6 +95,30 @@ def test_calls_end_and_are_told_of_with_nobody_waiting(fabric: Fabric, library: 
         assert listener.take(20) == [(number, OK, b"") for number in range(20)]
         assert (arrays[0] == 1 << 20).all()
     wait_all(requests[0] + requests[1])
+
+
+def test_threads_that_share_a_client_miss_no_end(make_fabric: Callable[..., Fabric], library: Library) -> None:
+    """They all sleep on one word, and finish each other's calls."""
+    fabric = make_fabric("--link-rate", "1Gbps", hosts_per_leaf=1)
+    ranks = library.form(fabric, [0, 1])
+    players = [(seed, rank.subset([0, 1])) for seed in range(4) for rank in ranks]
+
+    def play(seed: int, rank: Rank) -> None:
+        common, own, listener = random.Random(seed), random.Random(f"{seed} {rank.rank}"), Listener()
+        for _ in range(40):
+            array, calls = numbers(common.choice([1] * 9 + [1 << 17]), 1), common.randint(1, 4)
+            requests = [rank.allreduce(array, array) for _ in range(calls)]
+            if own.random() < 0.5:
+                listener.follow(requests[-1:])
+                listener.take(1)
+            else:
+                requests.pop().wait()
+            assert (array == 1 << calls).all()
+            wait_all(requests)
+
+    with ThreadPoolExecutor(len(players)) as pool:
+        for outcome in [pool.submit(play, *player) for player in players]:
+            outcome.result(PATIENCE)
 
 
 @pytest.mark.parametrize("disconnects", [False, True])
