@@ -11,7 +11,8 @@ may be held back by any limit without deadlock, so the limits are small: 16 call
 | more queues than slots | Keep 1,024 slots, and ask the peer which send it awaits, as the Python backend did. Or give every first call a slot | 32,768 slots, of which only those used take memory: a send and a receive for each of 16,384 ranks. Beyond that, or beyond the client's addresses, a first call waits too, and can time out |
 | order between a group's queues | None, as between NCCL's streams. Or as if in order | In order: otherwise a send of an all-reduce's output is silently stale. The price is that a receive and then a send of the same bytes, on every rank, now times out. `weft.h` never allowed it, and the other order works |
 | finding what a call depends on | A look at all earlier calls is quadratic when 100,000 wait | An index by size and address. Where the hulls of strided buffers overlap their rows are compared, or an exchange of a matrix's edges would deadlock |
-| a short timeout behind a long one | Begin the call out of turn, as the transport does. That is impossible if it reads the other's output | The slots under way carry the shortest timeout that waits behind them |
+| a short timeout behind a long one | Begin the call out of turn, as the transport does. That is impossible if it reads the other's output | The slots under way carry the shortest timeout that waits behind them, or for their bytes in another queue. At first they did not carry the latter, and a call behind a held receive hung |
+| a receive into the buffer of a send that is far back | Waiting for its turn deadlocks two ranks that both do so | That send and those before it begin, whatever the limits |
 | who copies | Always one thread, which costs a small call two hand-offs | Up to 256 KiB, whoever is in the library. Above, the thread that waits, or else the progress thread |
 | who runs `weft_notify`'s functions | The progress thread | Another, since a function that waits for Python's lock would stop all copies |
 | waking | A futex in each slot cannot tell one thread of any end | One event count with a mask of events. The daemon makes no system call unless somebody sleeps |

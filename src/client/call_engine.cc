@@ -173,8 +173,9 @@ Operation* CallEngine::next_quick_copy() const {
 
 Operation* CallEngine::take_copy(Operation* only) {
   for (Operation* each : copies_) {
-    if (each->is_being_copied || has_quick_copy(*each) || (only != nullptr && each != only))
+    if (each->is_being_copied || has_quick_copy(*each) || (only != nullptr && each != only)) {
       continue;
+    }
     each->is_being_copied = true;
     return each;
   }

@@ -1,6 +1,7 @@
 #include "client/call_queues.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace weft::clients {
 
@@ -20,12 +21,14 @@ void CallQueues::retry_stalled() {
 
 bool CallQueues::has_room(const Queue& queue) const {
   if (queue.under_way.empty()) return true;
+  if (queue.unsubmitted != nullptr) return false;
+  if (!queue.waiting.empty() && queue.waiting.begin()->first <= queue.urgent_until) return true;
   uint64_t bytes = 0;
   for (const Operation* each : queue.under_way) {
     bytes += std::max(each->call.sizes.input_bytes, each->call.sizes.output_bytes);
   }
-  return queue.unsubmitted == nullptr && queue.under_way.size() < kMostCallsInQueue &&
-         bytes < kMostBytesInQueue && under_way_ < kMostCallsInClient;
+  return queue.under_way.size() < kMostCallsInQueue && bytes < kMostBytesInQueue &&
+         under_way_ < kMostCallsInClient;
 }
 
 // The place of a call that this one must wait for, or 0.
@@ -61,8 +64,6 @@ void CallQueues::add(Operation& call) {
   queue->waiting.emplace(call.place, &call);
   ++waiting_;
   queue->running_timeouts.emplace(call.timeout, call.place);
-  // So that begin() cannot fail.
-  queue->under_way.reserve(kMostCallsInQueue);
   Group& group = groups_[call.membership->number];
   group.inputs.add(call.call.inputs, call.place);
   group.outputs.add(call.call.outputs, call.place);
@@ -93,6 +94,18 @@ void CallQueues::remove(Operation& call) {
   }
 }
 
+// A call needs this send's input to be copied. The sends before it may end only after that call, as
+// when two ranks each receive into the buffer of their last send.
+void CallQueues::hurry_send_at(uint64_t place) {
+  const auto queue = queues_.at(keys_.at(place));
+  const auto waiting = queue->waiting.find(place);
+  if (waiting == queue->waiting.end() || place <= queue->urgent_until) return;
+  const Call& call = waiting->second->call;
+  if (call.collective.kind != CollectiveKind::kSend || call.receives) return;
+  queue->urgent_until = place;
+  move(queue, ready_);
+}
+
 Operation* CallQueues::next() {
   while (!ready_.empty()) {
     const auto queue = ready_.begin();
@@ -101,10 +114,12 @@ Operation* CallQueues::next() {
       continue;
     }
     Operation* const first = queue->waiting.begin()->second;
+    queue->under_way.reserve(std::bit_ceil(queue->under_way.size() + 1));  // begin() must not fail.
     queue->awaited_place = find_dependency(*first, first->place);
     if (queue->awaited_place == 0) return first;
     has_changed_ = true;
     move(queue, stalled_);
+    hurry_send_at(queue->awaited_place);
   }
   return nullptr;
 }

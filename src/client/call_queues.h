@@ -70,6 +70,7 @@ class CallQueues {
     std::vector<Operation*> under_way;
     const Operation* unsubmitted = nullptr;
     uint64_t awaited_place = 0;  // Of the call that its first waiting one was last found to need.
+    uint64_t urgent_until = 0;   // Its calls up to this place begin whatever the limits are.
     std::list<Queue>* list = nullptr;  // That it is in.
   };
   using Position = std::list<Queue>::iterator;
@@ -83,6 +84,7 @@ class CallQueues {
   Position find(const Operation& call) const { return queues_.at(key_of(call)); }
   static void move(Position queue, std::list<Queue>& to);
   void retry_stalled();
+  void hurry_send_at(uint64_t place);
   bool has_room(const Queue& queue) const;
   uint64_t find_dependency(const Operation& call, uint64_t place) const;
 

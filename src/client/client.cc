@@ -140,8 +140,9 @@ Result<Operation*> Client::begin_join(const GroupKey& key, int rank, std::vector
 
   const std::lock_guard lock(mutex_);
   if (broken_) return *broken_;
-  if (Status made = arena_.commit_failure_notes(memberships_.size() + 1); !made)
+  if (Status made = arena_.commit_failure_notes(memberships_.size() + 1); !made) {
     return made.error();
+  }
   const auto peers = arena_.borrow_mapped(peer_words(membership->roster) * sizeof(uint64_t));
   if (!peers) return peers.error();
   std::ranges::fill(peers->bytes, std::byte{0});
@@ -351,8 +352,9 @@ Result<Operation*> Client::take_slot(Requests::Kind kind, Duration timeout,
   if (broken_) return *broken_;
   Operation& operation = requests_.make(timeout, std::move(membership));
   Undo release([&] { requests_.release(operation); });
-  if (Status taken = requests_.take_slot(operation, kind, surroundings_.now()); !taken)
+  if (Status taken = requests_.take_slot(operation, kind, surroundings_.now()); !taken) {
     return taken.error();
+  }
   release.cancel();
   return &operation;
 }

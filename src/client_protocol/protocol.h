@@ -263,8 +263,9 @@ constexpr Sequence sequence_of(const Collective& collective, uint64_t number) {
 // `tag`.
 constexpr std::optional<int> sender_in(Sequence sequence, int receiver, uint32_t tag) {
   if (sequence < kFirstSendSequence || tag_of(sequence) != tag ||
-      receiving_rank(sequence) != receiver)
+      receiving_rank(sequence) != receiver) {
     return {};
+  }
   return sending_rank(sequence);
 }
 

@@ -63,6 +63,17 @@ def test_ranks_swap_a_buffer_in_place(fabric: Fabric, library: Library, count: i
     assert (arrays[0] == 2).all() and (arrays[1] == 1).all()
 
 
+def test_so_they_do_if_its_send_is_far_back_in_its_queue(fabric: Fabric, library: Library) -> None:
+    ranks, rows = library.form(fabric, [0, 2], 20), np.arange(80, dtype=np.int32).reshape(2, 40, 1)
+    for rank in ranks:
+        for row in rows[rank.rank]:
+            rank.send(row, 1 - rank.rank)
+    wait_all([rank.receive(rows[rank.rank, -1], 1 - rank.rank) for rank in ranks])
+    assert rows[:, -1, 0].tolist() == [40, 0]
+    wait_all([ranks[0].receive(row, 1) for row in rows[0, :-1]])
+    assert rows[0, :-1, 0].tolist() == list(range(41, 80))
+
+
 def test_thousands_wait_and_outlast_a_restart(fabric: Fabric, library: Library) -> None:
     ranks = library.form(fabric, [0, 2])
     sent = np.arange(5000, dtype=np.int32).reshape(-1, 1)
