@@ -179,8 +179,9 @@ bool Buffers::copy(const Region& region, uint64_t offset, std::span<std::byte> f
   const uint64_t row_bytes = region.row_bytes;
   // The gaps between rows need not be usable, and to ask about every row would take too long.
   const uint64_t in_first_row = std::min(flat.size(), row_bytes - offset % row_bytes);
-  if (!is_usable(region.row(offset / row_bytes) + offset % row_bytes, in_first_row, kWrites))
+  if (!is_usable(region.row(offset / row_bytes) + offset % row_bytes, in_first_row, kWrites)) {
     return false;
+  }
 
   while (!flat.empty()) {
     const uint64_t number = offset / row_bytes;

@@ -174,8 +174,9 @@ std::string describe(const Collective& collective, const Roster& roster,
     words += fmt::format(" {} rank {}", root_sends ? "from" : "to", collective.root);
   }
   if (traits.has_peer()) words += fmt::format(" to rank {}", collective.peer);
-  if (traits.has_peer() && collective.tag != 0)
+  if (traits.has_peer() && collective.tag != 0) {
     words += fmt::format(" with tag {}", collective.tag);
+  }
   if (collective.kind == CollectiveKind::kAllReduce && collective.algorithm != Algorithm::kAuto) {
     words += fmt::format(" by {}", name_of(collective.algorithm));
   }
