@@ -19,10 +19,7 @@ template <typename Machine>
 class LinkDriver {
  public:
   LinkDriver(EventLoop& loop, const Nics& nics, Machine& machine)
-      : loop_(loop),
-        nics_(nics),
-        machine_(machine),
-        ready_at_(nics.size(), kNever) {}
+      : loop_(loop), nics_(nics), machine_(machine), ready_at_(nics.size(), kNever) {}
 
   // Does all that is due. `last_served` is when the machine was last given work from elsewhere.
   // Afterwards no NIC points into an application's memory.
@@ -41,7 +38,7 @@ class LinkDriver {
     if (machine_.deadline() <= loop_.now()) machine_.expire(loop_.now());
     const int packets = transmit(std::max(last_arrival, last_served));
     flush();
-    governor_.note_turn(began, clock_now(), packets);
+    note_turn(began, packets);
   }
 
   // When to poll again at the latest.
@@ -61,6 +58,17 @@ class LinkDriver {
   // Under a flood every poll is as long as a stall, and reading would crowd out the answers.
   static constexpr int kRestPerCatchUp = 8;
   static constexpr Duration kLongestRest = 5s;
+
+  void note_turn(Instant began, int packets) {
+    const Instant idle_since = std::exchange(turn_ended_at_, clock_now());
+    const Instant idle_until =
+        std::max(idle_since, std::min(std::exchange(first_arrival_, kNever), began));
+    // Only the NIC of a fast link leaves its runs to us.
+    if (nics_.front()->fixed_run_length() == 0 && nics_.front()->packets_per_message() > 1) {
+      governor_.note_wait(idle_until - idle_since, began - idle_until);
+    }
+    governor_.note_turn(began, turn_ended_at_, packets);
+  }
 
   int run_length() const {
     const Nic& nic = *nics_.front();
@@ -99,6 +107,7 @@ class LinkDriver {
         nics_[port]->receive([&](std::span<const Arrival> batch) {
           machine_.receive(port, batch, loop_.now());
           last_arrival = std::max(last_arrival, std::optional(batch.back().time));
+          first_arrival_ = std::min(first_arrival_, batch.front().time);
           may_have_more = true;
         });
       }
@@ -161,6 +170,8 @@ class LinkDriver {
   // By port: since when the machine has had a packet to send, or when it will.
   std::vector<Instant> ready_at_;
   Instant next_flush_ = kNever;
+  Instant first_arrival_ = kNever;  // In this turn.
+  Instant turn_ended_at_;
   Instant polled_at_;
   Instant may_catch_up_at_;
 };

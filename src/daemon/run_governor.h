@@ -18,6 +18,13 @@ class RunGovernor {
 
   int run_length() const { return length_; }
 
+  // Before a turn on a fast link, the thread had nothing to do for `idle`, and then packets waited
+  // for it for `late`. Neither that nor a pause between operations is time to spare.
+  void note_wait(Duration idle, Duration late) {
+    reviewed_at_ += late;
+    if (idle >= kShortestPause && ++pauses_ <= kMostPausesPerReview) reviewed_at_ += idle;
+  }
+
   // The thread has worked from `began` to `ended`, and has sent so many packets meanwhile.
   void note_turn(Instant began, Instant ended, int packets) {
     busy_ += ended - began;
@@ -30,6 +37,7 @@ class RunGovernor {
     if (std::exchange(was_relaxed_, is_relaxed) && is_relaxed) length_ = (length_ + 1) / 2;
     busy_ = {};
     packets_ = 0;
+    pauses_ = 0;
     reviewed_at_ = ended;
   }
 
@@ -38,10 +46,15 @@ class RunGovernor {
   static constexpr double kBusy = 0.8;
   static constexpr double kRelaxed = 0.5;
 
+  // A sender that waits for a fast link wakes more often. With more pauses, traffic is just sparse.
+  static constexpr Duration kShortestPause = 1ms;
+  static constexpr int64_t kMostPausesPerReview = 2;
+
   int longest_;
   int length_ = 1;
   Duration busy_{};
   int packets_ = 0;
+  int64_t pauses_ = 0;
   bool was_relaxed_ = false;
   Instant reviewed_at_;
 };

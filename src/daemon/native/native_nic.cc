@@ -26,7 +26,7 @@ constexpr Duration kComplaintPeriod = 10s;
 
 // On a link this fast the processor sets the pace, so packets are grouped by path to spare it. On a
 // slower one, a group would only be a burst for its path.
-constexpr Duration kLongestPacketToGroup = 4us;
+constexpr double kLeastBitsPerSecondToGroup = 8.5e9;
 
 // The queue carries the link over to the daemon's next wake, which can be this late.
 constexpr Duration kLateWake = 200us;
@@ -116,7 +116,8 @@ bool NativeNic::may_group(const ClusterPlan& plan) {
 }
 
 bool NativeNic::groups_by_itself(const ClusterPlan& plan) {
-  return !plan.network.shaped || plan.settings.packet_time() < kLongestPacketToGroup;
+  return !plan.network.shaped ||
+         8 * plan.settings.link_rate.bytes_in(1s) >= kLeastBitsPerSecondToGroup;
 }
 
 NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,

@@ -39,5 +39,27 @@ TEST(RunGovernor, NeverUsesThemWhereMessagesHoldOnePacket) {
   EXPECT_EQ(run_length_under(1, governor, now), 1);
 }
 
+// Each turn sends so many packets in 100 us.
+int run_length_after_waits(Duration idle, Duration late, int packets) {
+  RunGovernor governor(15);
+  Instant now;
+  for (int sent = 0; sent < 10'000; sent += packets, now += 100us) {
+    now += idle + late;
+    governor.note_wait(idle, late);
+    governor.note_turn(now, now + 100us, packets);
+  }
+  return governor.run_length();
+}
+
+TEST(RunGovernor, HasNoTimeToSpareWhileItWaitsForACoreOrForTheNextOperation) {
+  EXPECT_EQ(run_length_after_waits({}, 300us, 30), 15);
+  EXPECT_EQ(run_length_after_waits(20ms, {}, 400), 15);
+}
+
+TEST(RunGovernor, HasWhileItWaitsForTheLinkOrSeldomSends) {
+  EXPECT_EQ(run_length_after_waits(200us, {}, 30), 1);
+  EXPECT_EQ(run_length_after_waits(20ms, {}, 4), 1);
+}
+
 }  // namespace
 }  // namespace weft
