@@ -23,11 +23,6 @@ Result<std::unique_ptr<Ports>> Ports::open(EventLoop& loop, const Cluster& clust
     end.watch = std::make_unique<Watch>(loop, end.link.descriptor(),
                                         [all = ports.get(), port](uint32_t) { all->expect(port); });
   }
-  constexpr double kBitsPerSecondOfOneThread = 7e9;
-  const double capacity = 8 * cluster.settings().link_rate.bytes_in(1s) * ports->count();
-  if (self.is_switch() && capacity > kBitsPerSecondOfOneThread) {
-    ports->sending_thread_.emplace([all = ports.get()] { all->send_taken(); });
-  }
   return ports;
 }
 
@@ -107,31 +102,10 @@ Frame Ports::encode(const Packet& packet, const Passage& passage) {
 }
 
 Instant Ports::flush() {
-  constexpr size_t kFewestFramesWorthAWake = 64;
-  if (std::exchange(is_sending_, false)) {
-    sending_thread_->wait();
-    finish_sending();
-  }
   const Instant now = loop_.refresh_now();
-  size_t frames = 0;
-  for (End& end : ends_) frames += end.link.take_due(now);
-  is_sending_ = sending_thread_ && frames >= kFewestFramesWorthAWake;
-  if (is_sending_) {
-    sending_thread_->start();
-  } else {
-    send_taken();
-  }
-  meter_offers();
-  return is_sending_ ? now : finish_sending();
-}
-
-void Ports::send_taken() {
-  for (End& end : ends_) end.link.send_taken();
-}
-
-Instant Ports::finish_sending() {
   Instant next = kNever;
-  for (End& end : ends_) next = std::min(next, end.link.finish_sending());
+  for (End& end : ends_) next = std::min(next, end.link.flush(now));
+  meter_offers();
   return next;
 }
 

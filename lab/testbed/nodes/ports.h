@@ -10,7 +10,6 @@
 #include "daemon/udp/udp_link.h"
 #include "lab/network/node_links.h"
 #include "lab/testbed/nodes/capture/tap.h"
-#include "lab/testbed/nodes/sending_thread.h"
 
 namespace weft {
 
@@ -82,8 +81,6 @@ class Ports {
   void expect(Port port);
   bool read(std::span<const std::byte> bytes, Packet& packet);
   Frame encode(const Packet& packet, const Passage& passage);
-  void send_taken();
-  Instant finish_sending();
   void meter_offers();
 
   // No packet can be dated earlier than this any more.
@@ -104,8 +101,6 @@ class Ports {
   std::vector<Port> readable_;
   std::priority_queue<Offer> offers_;  // Since the horizon: an earlier one may yet come.
   Discards discards_;                  // Besides those that the codec and the links count.
-  bool is_sending_ = false;
-  std::optional<SendingThread> sending_thread_;  // Last, since it uses the links.
 };
 
 }  // namespace weft

@@ -29,7 +29,7 @@ Result<UdpLink> UdpLink::open(const Cluster& cluster, NodeId self, Port port) {
 }
 
 void UdpLink::enqueue(Frame frame) {
-  if (outgoing_.size() >= kMostOutgoing) return;
+  if (outgoing_.size() == kMostOutgoing) return;
   auto place = outgoing_.end();
   while (place != outgoing_.begin() && std::prev(place)->arrival > frame.arrival) --place;
   outgoing_.insert(place, std::move(frame));
@@ -43,33 +43,12 @@ void UdpLink::drop_data_due_before(Instant time) {
 }
 
 Instant UdpLink::flush(Instant now) {
-  take_due(now);
-  send_taken();
-  return finish_sending();
-}
-
-size_t UdpLink::take_due(Instant now) {
   if (is_at_host_) drop_data_due_before(now - oldest_age_ - kLongestHold);
-  const auto later = std::ranges::upper_bound(outgoing_, now, {}, &Frame::arrival);
-  taken_.assign(std::move_iterator(later), std::move_iterator(outgoing_.end()));
-  outgoing_.erase(later, outgoing_.end());
-  taken_.swap(outgoing_);  // Most are due, so it is the others that are moved.
-  taken_at_ = now;
-  return taken_.size();
-}
-
-void UdpLink::send_taken() {
-  sent_ = socket_.send(taken_, taken_at_);
-}
-
-Instant UdpLink::finish_sending() {
-  is_blocked_ = sent_ < taken_.size();
-  if (is_blocked_) {
-    const std::span unsent = std::span(taken_).subspan(sent_);
-    outgoing_.insert(outgoing_.begin(), unsent.begin(), unsent.end());
-    std::ranges::inplace_merge(outgoing_, outgoing_.begin() + std::ssize(unsent), {}, &Frame::arrival);
-  }
-  taken_.clear();
+  const size_t due =
+      std::ranges::upper_bound(outgoing_, now, {}, &Frame::arrival) - outgoing_.begin();
+  const size_t sent = socket_.send(std::span(outgoing_).first(due), now);
+  outgoing_.erase(outgoing_.begin(), outgoing_.begin() + static_cast<ptrdiff_t>(sent));
+  is_blocked_ = sent < due;
   if (outgoing_.empty()) return kNever;
 
   // A borrowed payload is an application's memory, which may be gone by the next call.
@@ -77,7 +56,7 @@ Instant UdpLink::finish_sending() {
     if (frame.body_size == 0 || !frame.body.is_borrowed()) continue;
     frame.body = Payload::copy_of({frame.body.data(), frame.body_size});
   }
-  return is_blocked_ ? taken_at_ + kRetryFullSocket : outgoing_.front().arrival;
+  return is_blocked_ ? now + kRetryFullSocket : outgoing_.front().arrival;
 }
 
 }  // namespace weft

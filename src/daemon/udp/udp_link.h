@@ -33,11 +33,6 @@ class UdpLink {
   // Sends the frames that are due, and returns when the next will be.
   Instant flush(Instant now);
 
-  // The same in steps. send_taken() may run on another thread, beside receive() and enqueue().
-  size_t take_due(Instant now);
-  void send_taken();
-  Instant finish_sending();
-
   // Whether the last flush() found the socket full.
   bool is_blocked() const { return is_blocked_; }
 
@@ -59,9 +54,6 @@ class UdpLink {
   Duration oldest_age_{};
   std::array<Instant, 2> last_arrivals_{};  // By class: data, then priority.
   std::vector<Frame> outgoing_;             // In order of arrival.
-  std::vector<Frame> taken_;
-  Instant taken_at_;
-  size_t sent_ = 0;  // Of those taken.
   bool is_at_host_ = false;
   bool is_blocked_ = false;
   uint64_t malformed_datagrams_ = 0;
