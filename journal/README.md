@@ -97,6 +97,9 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [nic-interface](nic-interface.md) | The daemon's NIC, and how the lab wraps the product from outside. |
 | [one-seam](one-seam.md) | The calls that ports and bursts share, changed first and with the same results bit for bit. |
 | [native-checksum](native-checksum.md) | The daemon sends to the segment list itself, and a filter with no table corrects the UDP checksum. |
+| [fewer-passes](fewer-passes.md) | A fair benchmark, our own GMAC loop, sums in one pass, streaming stores and jumbo packets. |
+| [brief-polling](brief-polling.md) | A daemon polls just after a request, and only while that pays. |
+| [performance-before-0.3](performance-before-0.3.md) | The real runs of the first two releases. |
 | [cheap-packets](cheap-packets.md) | Vector tags, and runs of packets for one path while the processor is the limit. |
 | [tickets](tickets.md) | A repeated exchange of one packet skips its handshake. |
 | [small-tensors](small-tensors.md) | The cost model charges for packets, and a group's id carries a measured round trip. |

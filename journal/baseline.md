@@ -33,7 +33,7 @@ What it got wrong:
 ## The first design
 
 The baseline grew into the first design, whose last commit is `fcc8199`. Its switches stamped delays into packets. It took turns with
-`794c509`, whose switches only forward, on one VM ([every run](../docs/data/scenarios.txt); [the main job](../docs/performance.md#against-earlier-versions)).
+`794c509`, whose switches only forward, on one VM ([every run](../docs/data/scenarios.txt); [the main job](performance-before-0.3.md#against-earlier-versions)).
 
 | | `fcc8199` | `794c509` |
 |---|---|---|

@@ -34,7 +34,7 @@ since a woken process often waits some tenths of a millisecond for a core. Three
 | the same, and it looks every 100 us while an operation runs, as Open MPI's ranks do here | 3.5, 3.5, 3.7 |
 | the same, and it spins | 2.8, 4.0, 15.8 |
 
-[The performance page](../docs/performance.md#small-tensors) has the rivals. Weft is ahead at 8 B and 64 KiB, and 7% behind Open MPI at 4 KiB.
+[The performance page](performance-before-0.3.md#small-tensors) has the rivals. Weft is ahead at 8 B and 64 KiB, and 7% behind Open MPI at 4 KiB.
 
 ## One round trip for all ranks
 

@@ -18,7 +18,7 @@ own data has arrived, it has shown its call. Recursive doubling, which `auto` pi
 a job of small operations would never find a failed link. So that open redeems the ticket too.
 
 **What it gained.** A stream now takes two packets, and a reference now and then. On 64 hosts that share 32 cores the time fell by less than the packets did
-([performance.md](../docs/performance.md#small-tensors)), since each host still wakes for each of six rounds, and for its rank.
+([performance.md](performance-before-0.3.md#small-tensors)), since each host still wakes for each of six rounds, and for its rank.
 
 `weft soak --repeats` tries tickets under every fault. A planted bug that ignored a ticket's fingerprint first went unnoticed, because the soak's disagreeing calls
 all differed in length too. It now also draws calls that differ only in the name of their algorithm.
