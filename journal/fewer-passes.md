@@ -74,4 +74,5 @@ Each has its default payload. It still sends over four times 0.3's acknowledgeme
 A tick of 800 us gave 2.7 to 2.9. We took the leaves' single threads for the limit, and gave them a second for sending ("Let a busy switch process send on a second thread", and its revert).
 That gave 2.7 to 2.8 on another VM, for 300 CPU-seconds. Only fewer copies can help: splicing between switches, or payloads in shared memory, which would no longer test sockets.
 
-**bfloat16 on two hosts** takes 34 ms for 25 MiB, twice float32's time, though by another benchmark. It goes by two levels, since a ring would widen it. Two single ranks need neither.
+**bfloat16 between two ranks** took 34 ms for 25 MiB on AMD, since it went by two levels to avoid a wide ring. It now takes a narrow ring, which is rounded once too.
+That gave 45 ms for 59 in one run on Intel, and has not been timed on a quiet machine.

@@ -85,11 +85,20 @@ int equal_leaves(const Roster& roster) {
   return std::ranges::all_of(roster.by_leaf(), is_full) ? leaves : 1;
 }
 
+// Two ranks' sum is rounded once in any form, and a large one is much quicker in the narrow.
+unsigned widening_of_partials(const Planning& planning) {
+  const bool is_one_addition =
+      planning.roster.ranks() == 2 && planning.collective.reduction == Reduction::kSum;
+  return is_one_addition && planning.bytes > kMostBytesWidened
+             ? 0
+             : widening_for_rounds(planning.collective);
+}
+
 // None if owners had better take their inputs directly.
 std::optional<SmallPlan> choose_rounds(const Planning& planning, const Costs& costs) {
   // Two levels take about so many latencies, with the opening of their streams.
   constexpr int kLatenciesOfTwoLevels = 5;
-  const unsigned widening = widening_for_rounds(planning.collective);
+  const unsigned widening = widening_of_partials(planning);
   if (widening > 0 && planning.bytes > kMostBytesWidened) return std::nullopt;
   const uint64_t bytes = planning.bytes << widening;
   const bool is_small = bytes <= costs.quiet.latency;
@@ -120,7 +129,7 @@ void run_in_rounds(const Planning& planning, const Team& team, const SmallPlan& 
   Dataflow flow(planning.builder,
                 {.landing = planning.chooser.landing_limit(),
                  .partials_in_output = true,
-                 .widening = team.size() > 1 ? widening_for_rounds(planning.collective) : 0});
+                 .widening = team.size() > 1 ? widening_of_partials(planning) : 0});
   const Extent tensor{0, planning.bytes};
   flow.hold(tensor, input_at(0));
   if (plan.algorithm == Algorithm::kTwoLevel) {
