@@ -43,7 +43,7 @@ class TwoHosts : private Observer {
     for (HostId id = 0; id < 2; ++id) {
       Side& side = sides_[id];
       side.host.emplace(settings_, id, id + 1, static_cast<Observer&>(*this), side.disk, now_);
-      side.host->install(plan_paths(settings_.shape, id), now_);
+      side.host->install({plan_paths(settings_.shape, id)}, now_);
       side.host->set_driver_state({.burst_length = burst_length, .run_length = run_length}, now_);
     }
     exchange(8);  // They catch up on the state of links.

@@ -21,13 +21,15 @@ BackgroundTraffic::BackgroundTraffic(const Settings& settings, NodeId self, uint
 
 void BackgroundTraffic::set_faults(const InjectedFaults& faults) {
   sources_.clear();
-  for (const auto& [id, fault, at, until] : faults) {
+  for (const InjectedFault& injected : faults) {
+    const Fault& fault = injected.fault;
+    const int id = injected.id;
     if (fault.kind != FaultKind::kBackground) continue;
     for (const Link link : fault.links) {
       if (link.from != self_) continue;
-      const Instant from = std::max(at, last_taken_);
+      const Instant from = std::max(injected.at, last_taken_);
       Source source{.port = shape_.port_towards(self_, link.to),
-                    .until = until,
+                    .until = injected.until,
                     .mean_gap = scaled(packet_time_, 1 / fault.share),
                     .random = Random(mix(mix(seed_, id), from.time_since_epoch().count())),
                     .next = from};

@@ -15,6 +15,10 @@ struct InjectedFault {
   Instant at;
   Instant until = kNever;
 
+  // For a fault on a plane: its leaves, at one of which each of its cables ends.
+  int first_leaf = 0;
+  int leaves = 0;
+
   // The fault's own times count from `origin`.
   static InjectedFault of(int id, const Fault& fault, Instant origin) {
     return {id, fault, origin + fault.at, fault.until == kForever ? kNever : origin + fault.until};
@@ -22,8 +26,12 @@ struct InjectedFault {
 
   bool is_active(Instant now) const { return at <= now && now < until; }
 
-  // Whether it names this direction, or the switch at either end of it.
+  // Whether it names this direction, the switch at either end of it, or its plane.
   bool covers(Link link) const {
+    if (fault.node.is_plane()) {
+      const int leaf = (link.from.is_leaf() ? link.from : link.to).index();
+      return leaf >= first_leaf && leaf < first_leaf + leaves;
+    }
     if (fault.node.is_switch()) return fault.node == link.from || fault.node == link.to;
     return std::ranges::find(fault.links, link) != fault.links.end();
   }

@@ -25,6 +25,10 @@ void NodeLinks::inject(int id, const Fault& fault, Instant origin) {
     faults_.erase(std::ranges::min_element(faults_, {}, &InjectedFault::until));
   }
   faults_.push_back(InjectedFault::of(id, fault, origin));
+  if (fault.node.is_plane()) {
+    faults_.back().first_leaf = shape_.leaf_at(fault.node.index(), 0);
+    faults_.back().leaves = shape_.leaves;
+  }
   spread_faults();
 }
 
@@ -44,21 +48,17 @@ void NodeLinks::spread_faults() {
     ports_[port].link.set_faults(std::move(covering));
   }
   background_.set_faults(faults_);
-  if (self_.is_host()) {
-    reaction_.set_faults(faults_);
-  } else {
-    light_.set_faults(faults_);
-  }
+  if (self_.is_host()) reaction_.set_faults(faults_);
+  if (!self_.is_host() || shape_.planes > 1) light_.set_faults(faults_);
 }
 
 // Returns when the link is free of it.
-Instant NodeLinks::send_background_until(Instant time) {
-  ShapedLink& link = ports_[0].link;
-  while (background_.next_arrival() <= time) {
-    link.send(background_.packet(), std::max(background_.next_arrival(), link.free_at()));
-    background_.take();
+Instant NodeLinks::send_background_until(Port port, Instant time) {
+  for (Instant due; (due = background_.next_arrival()) <= time;) {
+    ShapedLink& link = ports_[background_.take()].link;
+    link.send(background_.packet(), std::max(due, link.free_at()));
   }
-  return std::max(time, link.free_at());
+  return std::max(time, ports_[port].link.free_at());
 }
 
 LinkMeasures NodeLinks::measures(Instant now) {

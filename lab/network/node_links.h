@@ -38,7 +38,7 @@ class NodeLinks {
   Passage send(Port port, const Packet& packet, Instant start, Instant chosen) {
     if (self_.is_host()) {
       reaction_.note(packet, chosen);
-      if (background_.next_arrival() <= start) start = send_background_until(start);
+      if (background_.next_arrival() <= start) start = send_background_until(port, start);
     }
     return ports_[port].link.send(packet, start);
   }
@@ -81,7 +81,7 @@ class NodeLinks {
   };
 
   void spread_faults();
-  Instant send_background_until(Instant time);
+  Instant send_background_until(Port port, Instant time);
 
   NodeId self_;
   std::vector<MeteredLink> ports_;

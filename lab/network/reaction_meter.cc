@@ -4,60 +4,65 @@ namespace weft {
 
 void ReactionMeter::set_faults(const InjectedFaults& faults) {
   faults_.clear();
-  faults_at_edge_.clear();
-  has_fault_.clear();
+  is_suspect_.clear();
   for (const InjectedFault& injected : faults) {
-    if (!injected.fault.fails_links()) continue;
-    NodeId spine = injected.fault.node;
-    for (const Link link : injected.fault.links) spine = link.from.is_spine() ? link.from : link.to;
-    if (!spine.is_spine()) {
-      faults_at_edge_.push_back(injected);
-      last_onset_at_edge_ = std::max(last_onset_at_edge_, injected.at);
-      continue;
-    }
+    const Fault& fault = injected.fault;
+    if (!fault.fails_links()) continue;
     faults_.push_back(injected);
-    has_fault_.resize(shape_.spines);
-    has_fault_[spine.index()] = true;
+    is_suspect_.resize(UINT16_MAX + 1);
+    if (fault.node.is_switch()) is_suspect_[fault.node.bits()] = true;
+    if (fault.node.is_plane())
+      is_suspect_[shape_.neighbour(self_, fault.node.index()).bits()] = true;
+    for (const Link link : fault.links) {
+      if (link.from.is_host() && link.from != self_) continue;
+      is_suspect_[(link.from.is_spine() ? link.from : link.to).bits()] = true;
+    }
   }
 }
 
-bool ReactionMeter::is_on_path(const InjectedFault& injected, NodeId spine, NodeId far_leaf) const {
-  return injected.covers({shape_.neighbour(self_, 0), spine}) || injected.covers({spine, far_leaf});
+bool ReactionMeter::is_on(const InjectedFault& injected, const Route& route) const {
+  const Link first = shape_.link_from(self_, route.plane);
+  const Link last = shape_.link_from(route.destination, route.plane).reversed();
+  if (injected.covers(first) || injected.covers(last)) return true;
+  return route.spine.is_spine() &&
+         (injected.covers({first.to, route.spine}) || injected.covers({route.spine, last.from}));
 }
 
-ReactionMeter::Health ReactionMeter::health_of_path(NodeId spine, NodeId far_leaf,
-                                                    Instant now) const {
+// With one plane there is no way round a host's link or a leaf.
+bool ReactionMeter::is_unavoidable(const InjectedFault& injected) const {
+  const Fault& fault = injected.fault;
+  return shape_.planes == 1 &&
+         (fault.node.is_leaf() || std::ranges::any_of(fault.links, &Link::touches_host));
+}
+
+ReactionMeter::Health ReactionMeter::health_of(const Route& route, Instant now) const {
   Health health = Health::kHealthy;
   for (const InjectedFault& injected : faults_) {
-    if (!injected.is_active(now) || !is_on_path(injected, spine, far_leaf)) continue;
+    if (!injected.is_active(now) || is_unavoidable(injected) || !is_on(injected, route)) continue;
     health = std::min(health, injected.fault.is_lossy() ? Health::kLossy : Health::kDead);
   }
   return health;
 }
 
-// There is no way round a host's link or a leaf, so every packet during such a fault is exempt.
-void ReactionMeter::note_before_faults_at_edge(const Packet& packet, Instant now) {
-  if (!packet.carries_application_bytes()) return;
-  const Link first = shape_.link_from(self_, 0);
-  const Link last = shape_.link_from(packet.destination, 0).reversed();
-  for (const InjectedFault& injected : faults_at_edge_) {
-    if (now < injected.at && (injected.covers(first) || injected.covers(last))) {
-      last_packet_[injected.id] = std::max(last_packet_[injected.id], now);
+bool ReactionMeter::has_better_than(const Route& route, Instant now) const {
+  const Health health = health_of(route, now);
+  const bool crosses_spines = route.spine.is_spine();
+  for (int plane = 0; plane < shape_.planes; ++plane) {
+    for (int at = 0; at < (crosses_spines ? shape_.spines : 1); ++at) {
+      const NodeId spine = crosses_spines ? NodeId::spine(shape_.spine_at(plane, at)) : NodeId();
+      if (health_of({plane, spine, route.destination}, now) > health) return true;
     }
   }
+  return false;
 }
 
-void ReactionMeter::note_through_faulty_spine(const Packet& packet, Instant now) {
-  const NodeId spine = packet.segments.nodes[1];
-  const NodeId far_leaf = packet.segments.nodes[2];
-  const Health health = health_of_path(spine, far_leaf, now);
-  bool is_exempt = health != Health::kHealthy;
-  for (int other = 0; other < shape_.spines && is_exempt; ++other) {
-    is_exempt = health_of_path(NodeId::spine(other), far_leaf, now) <= health;
-  }
-
+void ReactionMeter::note_near_fault(const Packet& packet, Instant now) {
+  const auto& nodes = packet.segments.nodes;
+  const Route route{shape_.plane_of(nodes[0]), nodes[1].is_spine() ? nodes[1] : NodeId(),
+                    packet.destination};
   for (const InjectedFault& injected : faults_) {
-    if (now < (is_exempt ? injected.at : injected.until) && is_on_path(injected, spine, far_leaf)) {
+    if (now >= injected.until || !is_on(injected, route)) continue;
+    if (now < injected.at || (!is_unavoidable(injected) && has_better_than(route, now))) {
       last_packet_[injected.id] = std::max(last_packet_[injected.id], now);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -22,11 +23,11 @@ class ReactionMeter {
   void set_faults(const InjectedFaults& faults);
 
   void note(const Packet& packet, Instant now) {
-    if (now < last_onset_at_edge_) note_before_faults_at_edge(packet, now);
-    const NodeId spine = packet.segments.next();
-    if (spine.is_spine() && spine.index() < has_fault_.size() && has_fault_[spine.index()] &&
-        packet.carries_application_bytes()) {
-      note_through_faulty_spine(packet, now);
+    if (is_suspect_.empty() || !packet.carries_application_bytes()) return;
+    const auto& nodes = packet.segments.nodes;
+    if (std::ranges::any_of(nodes,
+                            [this](NodeId node) -> bool { return is_suspect_[node.bits()]; })) {
+      note_near_fault(packet, now);
     }
   }
 
@@ -36,17 +37,23 @@ class ReactionMeter {
  private:
   enum class Health { kDead, kLossy, kHealthy };
 
-  void note_before_faults_at_edge(const Packet& packet, Instant now);
-  void note_through_faulty_spine(const Packet& packet, Instant now);
-  bool is_on_path(const InjectedFault& injected, NodeId spine, NodeId far_leaf) const;
-  Health health_of_path(NodeId spine, NodeId far_leaf, Instant now) const;
+  struct Route {
+    int plane;
+    NodeId spine;  // None within a rack.
+    NodeId destination;
+  };
 
-  Instant last_onset_at_edge_;
-  std::vector<bool> has_fault_;  // By spine. Empty if there are no faults.
+  void note_near_fault(const Packet& packet, Instant now);
+  bool is_on(const InjectedFault& injected, const Route& route) const;
+  Health health_of(const Route& route, Instant now) const;
+  bool has_better_than(const Route& route, Instant now) const;
+  bool is_unavoidable(const InjectedFault& injected) const;
+
+  // By NodeId::bits(): every packet through a fault names one of these. Empty without faults.
+  std::vector<bool> is_suspect_;
   Shape shape_;
   NodeId self_;
   InjectedFaults faults_;
-  InjectedFaults faults_at_edge_;  // On a host's link or a leaf.
   std::map<int, Instant> last_packet_;
 };
 

@@ -47,11 +47,26 @@ std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fa
 
 std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& verdicts) {
   std::set<Link> failed;
+  std::set<Link> dead;
   for (const auto& [state, time] : verdicts) {
     if (state.failed()) failed.insert(state.link);
+    if (state.condition == Condition::kBlackholed) dead.insert(state.link);
   }
   std::vector<std::string> names;
-  for (int index = 0; index < shape.spines; ++index) {
+  const auto blame_if_dead = [&](NodeId node) {
+    const std::vector<Link> links = shape.links_at(node);
+    const auto is_port = [](Link link) { return link.from.is_host(); };
+    const auto lives = [&](Link link) { return is_port(link) && !failed.contains(link); };
+    const auto is_dead = [&](Link link) { return is_port(link) && dead.contains(link); };
+    if (std::ranges::any_of(links, lives) || std::ranges::count_if(links, is_dead) < 2) return;
+    names.push_back(node.name());
+    for (const Link link : links) failed.erase(link);
+  };
+  if (shape.planes > 1) {
+    for (int plane = 0; plane < shape.planes; ++plane) blame_if_dead(NodeId::plane(plane));
+    for (int leaf = 0; leaf < shape.all_leaves(); ++leaf) blame_if_dead(NodeId::leaf(leaf));
+  }
+  for (int index = 0; index < shape.all_spines(); ++index) {
     const std::vector<Link> links = shape.links_at(NodeId::spine(index));
     if (!std::ranges::all_of(links, [&](Link link) { return failed.contains(link); })) continue;
     names.push_back(NodeId::spine(index).name());

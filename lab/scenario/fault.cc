@@ -14,7 +14,7 @@ std::string_view name_of(FaultKind kind) {
 }
 
 std::vector<Link> Fault::directions(const Shape& shape) const {
-  return node.is_switch() ? shape.links_at(node) : links;
+  return node.is_switch() || node.is_plane() ? shape.links_at(node) : links;
 }
 
 std::string Fault::where() const {

@@ -71,10 +71,16 @@ struct Fault {
   // Whether its directions count as failed while it lasts.
   bool fails_links() const {
     return kind == FaultKind::kDown || kind == FaultKind::kFlap || kind == FaultKind::kBlackhole ||
-           is_lossy() || node.is_switch();
+           is_lossy() || node.is_switch() || node.is_plane();
   }
 
-  // Its links, or both directions of every cable of its switch.
+  // Whether it is on that node, or on its plane.
+  bool strikes(NodeId other, const Shape& shape) const {
+    return node == other ||
+           (node.is_plane() && other.is_switch() && shape.plane_of(other) == node.index());
+  }
+
+  // Its links, or both directions of every cable of its switch or plane.
   std::vector<Link> directions(const Shape& shape) const;
 
   // Its link or node as a scenario names it. Empty for kStale.

@@ -7,15 +7,15 @@
 namespace weft {
 namespace {
 
-// The bytes that a step puts on each cut. A leaf's uplinks are the cut from it to no node, and its
-// downlinks the cut from no node to it.
+// The bytes that a step puts on each cut. A host's links out, or a rack's, are the cut from it to
+// no node, and those in the cut from no node to it. A rack goes by its leaf in the first plane.
 class Traffic {
  public:
   explicit Traffic(const Shape& shape) : shape_(shape) {}
 
   void add_on_host_links(HostId from, HostId to, double bytes) {
-    cuts_[{NodeId::host(from), NodeId::leaf(shape_.leaf_of(from, kFirstPlane))}] += bytes;
-    cuts_[{NodeId::leaf(shape_.leaf_of(to, kFirstPlane)), NodeId::host(to)}] += bytes;
+    cuts_[{NodeId::host(from), NodeId()}] += bytes;
+    cuts_[{NodeId(), NodeId::host(to)}] += bytes;
   }
 
   void add_between_leaves(LeafId from, LeafId to, double bytes) {
@@ -27,17 +27,30 @@ class Traffic {
 
   void add(HostId from, HostId to, double bytes) {
     add_on_host_links(from, to, bytes);
+    if (shape_.planes > 1) cuts_[{NodeId::host(from), NodeId::host(to)}] += bytes;
     add_between_leaves(shape_.rack_of(from), shape_.rack_of(to), bytes);
   }
 
-  // By leaves, since there are four million pairs of hosts at full size.
-  void add_all_to_all(std::span<const HostId> hosts, double size) {
+  // By leaves, since there are four million pairs of hosts at full size. Of the hosts in a rack
+  // whose cables are sound, one stands for all in the cuts between pairs.
+  void add_all_to_all(std::span<const HostId> hosts, double size, const std::set<HostId>& harmed) {
+    std::vector<HostId> distinct;
+    std::set<int> represented;
     std::map<LeafId, double> hosts_on;
     for (HostId host : hosts) {
       add_on_host_links(host, host, size);
       ++hosts_on[shape_.rack_of(host)];
+      if (shape_.planes > 1 &&
+          (harmed.contains(host) || represented.insert(shape_.rack_of(host)).second)) {
+        distinct.push_back(host);
+      }
     }
     const double part = size / static_cast<double>(hosts.size() - 1);
+    for (const HostId from : distinct) {
+      for (const HostId to : distinct) {
+        if (from != to) cuts_[{NodeId::host(from), NodeId::host(to)}] += part;
+      }
+    }
     for (const auto& [from, senders] : hosts_on) {
       for (const auto& [to, receivers] : hosts_on) {
         add_between_leaves(from, to, senders * receivers * part);
@@ -83,6 +96,9 @@ Ideal::Ideal(const Scenario& scenario)
   for (const Fault& fault : scenario.faults) {
     const double strict = share_left_by(fault);
     if (strict == 1) continue;
+    for (const Link link : fault.links) {
+      if (link.touches_host()) with_harmed_cable_.insert(link.host_end().index());
+    }
     const double lenient = fault.is_lossy() ? 1 - fault.share : strict;
     for (Link link : fault.directions(shape_)) {
       std::vector<Capacity>& capacities = harmed_[link];
@@ -106,7 +122,9 @@ Ideal::Loads Ideal::loads(const Workload& workload, int step) const {
   }
   Traffic traffic(shape_);
   for (int group = 0; group < job.groups; ++group) {
-    if (job.kind == JobKind::kAllToAll) traffic.add_all_to_all(workload.group(group), size);
+    if (job.kind == JobKind::kAllToAll) {
+      traffic.add_all_to_all(workload.group(group), size, with_harmed_cable_);
+    }
     if (job.kind == JobKind::kAllReduce) {
       traffic.add_all_reduce(workload.group(group), job.algorithm, size);
     }
@@ -158,7 +176,7 @@ void Ideal::add_loads(Loads& loads, const Parties& parties) const {
   for (const bool is_sending : {true, false}) {
     Profile together(changes_.size() - 1);
     for (const auto& [node, bytes] : parties.each) {
-      const Link up = node.is_host() ? shape_.link_from(node, 0) : Link{node, NodeId()};
+      const Link up{node, NodeId()};
       const Profile profile = profile_of_cut(is_sending ? up : up.reversed());
       std::ranges::transform(together, profile, together.begin(), std::plus());
       add(profile, bytes);
@@ -168,7 +186,13 @@ void Ideal::add_loads(Loads& loads, const Parties& parties) const {
 }
 
 Ideal::Profile Ideal::profile_of_cut(Link cut) const {
-  return cut.touches_host() ? profile_of({{cut}}) : profile_between(cut.from, cut.to);
+  Capacities sum = constant(0);
+  for (int plane = 0; plane < shape_.planes; ++plane) {
+    widen(sum, cut.touches_host() ? between_hosts(cut, plane) : between_racks(cut, plane));
+  }
+  Profile profile;
+  for (const auto& [strict, lenient] : sum) profile.push_back(strict > 0 ? strict : lenient);
+  return profile;
 }
 
 double Ideal::seconds(const Loads& loads, Duration start) const {
@@ -192,39 +216,61 @@ double Ideal::seconds(const Loads& loads, Duration start) const {
   return longest;
 }
 
-Ideal::Profile Ideal::profile_of(const std::vector<Route>& routes) const {
-  const size_t periods = changes_.size() - 1;
-  Profile strict(periods);
-  Profile lenient(periods);
-  std::vector<Capacity> narrowest;
-  for (const Route& route : routes) {
-    narrowest.assign(periods, Capacity{});
-    for (Link link : route) {
-      const auto found = harmed_.find(link);
-      for (size_t period = 0; period < periods && found != harmed_.end(); ++period) {
-        const Capacity& left = found->second[period];
-        narrowest[period] = {std::min(narrowest[period].strict, left.strict),
-                             std::min(narrowest[period].lenient, left.lenient)};
-      }
-    }
-    for (size_t period = 0; period < periods; ++period) {
-      strict[period] += narrowest[period].strict;
-      lenient[period] += narrowest[period].lenient;
-    }
+void Ideal::widen(Capacities& sum, const Capacities& beside) {
+  for (size_t period = 0; period < sum.size(); ++period) {
+    sum[period].strict += beside[period].strict;
+    sum[period].lenient += beside[period].lenient;
   }
-  for (size_t period = 0; period < periods; ++period) {
-    if (strict[period] == 0) strict[period] = lenient[period];
-  }
-  return strict;
 }
 
-Ideal::Profile Ideal::profile_between(NodeId from_leaf, NodeId to_leaf) const {
-  std::vector<Route> routes(shape_.spines);
-  for (int spine = 0; spine < shape_.spines; ++spine) {
-    if (!from_leaf.is_none()) routes[spine].push_back({from_leaf, NodeId::spine(spine)});
-    if (!to_leaf.is_none()) routes[spine].push_back({NodeId::spine(spine), to_leaf});
+void Ideal::narrow(Capacities& least, const Capacities& behind) {
+  for (size_t period = 0; period < least.size(); ++period) {
+    least[period] = {std::min(least[period].strict, behind[period].strict),
+                     std::min(least[period].lenient, behind[period].lenient)};
   }
-  return profile_of(routes);
+}
+
+// An end that is no node stands for anybody, so such a link is sound.
+Ideal::Capacities Ideal::of_link(Link link) const {
+  const auto found = harmed_.find(link);
+  return found == harmed_.end() ? constant(1) : found->second;
+}
+
+Ideal::Capacities Ideal::between_hosts(Link cut, int plane) const {
+  Capacities least = constant(1);
+  if (cut.from.is_host()) narrow(least, of_link(shape_.link_from(cut.from, plane)));
+  if (cut.to.is_host()) narrow(least, of_link(shape_.link_from(cut.to, plane).reversed()));
+  if (cut.from.is_host() && cut.to.is_host()) {
+    const Link racks{shape_.neighbour(cut.from, 0), shape_.neighbour(cut.to, 0)};
+    if (racks.from != racks.to) narrow(least, between_racks(racks, plane));
+  }
+  return least;
+}
+
+const Ideal::Capacities& Ideal::between_racks(Link cut, int plane) const {
+  const auto [known, is_new] = between_racks_.try_emplace({cut, plane}, constant(0));
+  Capacities& sum = known->second;
+  if (!is_new) return sum;
+  const auto leaf_of = [&](NodeId rack) {
+    return rack.is_none() ? rack : NodeId::leaf(shape_.leaf_at(plane, rack.index()));
+  };
+  for (int at = 0; at < shape_.spines; ++at) {
+    const NodeId spine = NodeId::spine(shape_.spine_at(plane, at));
+    Capacities route = of_link({leaf_of(cut.from), spine});
+    narrow(route, of_link({spine, leaf_of(cut.to)}));
+    widen(sum, route);
+  }
+  // One of several planes carries no more than the rack's ports in it.
+  for (const NodeId rack : {cut.from, cut.to}) {
+    if (rack.is_none() || shape_.planes == 1) continue;
+    Capacities ports = constant(0);
+    for (int position = 0; position < shape_.hosts_per_leaf; ++position) {
+      const Link down = shape_.link_from(leaf_of(rack), position);
+      widen(ports, of_link(rack == cut.to ? down : down.reversed()));
+    }
+    narrow(sum, ports);
+  }
+  return sum;
 }
 
 }  // namespace weft

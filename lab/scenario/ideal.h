@@ -10,8 +10,9 @@
 namespace weft {
 
 // The least time in which a step's payload can cross the fabric's tightest cut, as capacity follows
-// the faults. The cuts are each host's link, each leaf's uplinks together, its downlinks together,
-// and the spines that join each ordered pair of leaves.
+// the faults. The cuts are each host's links, each rack's uplinks together, its downlinks together,
+// the spines that join each ordered pair of racks and, with several planes, what those can carry
+// between each ordered pair of hosts.
 class Ideal {
  public:
   explicit Ideal(const Scenario& scenario);
@@ -34,7 +35,7 @@ class Ideal {
     double strict = 1;   // A lossy link counts as nothing.
     double lenient = 1;  // It counts for what gets through.
   };
-  using Route = std::vector<Link>;
+  using Capacities = std::vector<Capacity>;  // In each period.
 
   // Hosts or leaves, and the least that all-reduces make them carry each way.
   struct Parties {
@@ -47,13 +48,21 @@ class Ideal {
   Loads loads_of_any_all_reduce(const Workload& workload) const;
   void add_loads(Loads& loads, const Parties& parties) const;
   Profile profile_of_cut(Link cut) const;
-  Profile profile_of(const std::vector<Route>& routes) const;
-  Profile profile_between(NodeId from_leaf, NodeId to_leaf) const;
+  Capacities between_hosts(Link cut, int plane) const;
+  const Capacities& between_racks(Link cut, int plane) const;
+  Capacities of_link(Link link) const;
+  Capacities constant(double links) const {
+    return Capacities(changes_.size() - 1, {links, links});
+  }
+  static void widen(Capacities& sum, const Capacities& beside);
+  static void narrow(Capacities& least, const Capacities& behind);
 
   Shape shape_;
   Rate rate_;
-  std::vector<Duration> changes_;                 // The periods' bounds, 0 to kForever.
-  std::map<Link, std::vector<Capacity>> harmed_;  // In each period.
+  std::vector<Duration> changes_;  // The periods' bounds, 0 to kForever.
+  std::map<Link, Capacities> harmed_;
+  std::set<HostId> with_harmed_cable_;
+  mutable std::map<std::pair<Link, int>, Capacities> between_racks_;  // Many hosts share each.
 };
 
 }  // namespace weft

@@ -50,7 +50,9 @@ std::vector<double> bytes_in_bins(const std::vector<LoadSpan>& spans, Duration b
 std::vector<Link> pictured_links(const Scenario& scenario) {
   const LeafId leaf = pictured_leaf(scenario);
   std::vector<Link> links;
-  for (int spine = 0; spine < std::min(scenario.settings.shape.spines, kMostSpines); ++spine) {
+  const Shape& shape = scenario.settings.shape;
+  for (int at = 0; at < std::min(shape.spines, kMostSpines); ++at) {
+    const SpineId spine = shape.spine_at(shape.plane_of(NodeId::leaf(leaf)), at);
     links.push_back(Link::up(leaf, spine));
     links.push_back(Link::down(spine, leaf));
   }

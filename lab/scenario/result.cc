@@ -35,6 +35,7 @@ Json describe_fabric(const Scenario& scenario) {
   return {{"leaves", settings.shape.leaves},
           {"spines", settings.shape.spines},
           {"hosts_per_leaf", settings.shape.hosts_per_leaf},
+          {"planes", settings.shape.planes},
           {"link_rate", format_rate(settings.link_rate)},
           {"paths", settings.paths()},
           {"payload", std::to_string(settings.payload_bytes) + "B"},

@@ -10,12 +10,12 @@ constexpr uint64_t kEventsWorthSharing = 200;
 
 Fabric::Fabric(const Context& context, int threads) : context_(context) {
   const Shape& shape = context.settings.shape;
-  leaves_.groups = std::vector<NodeGroup>(shape.leaves);
-  others_.groups = std::vector<NodeGroup>(shape.leaves + shape.spines + 1);
-  for (int leaf = 0; leaf < shape.leaves; ++leaf) {
+  leaves_.groups = std::vector<NodeGroup>(shape.all_leaves());
+  others_.groups = std::vector<NodeGroup>(shape.leaves + shape.all_spines() + 1);
+  for (int leaf = 0; leaf < shape.all_leaves(); ++leaf) {
     nodes_.push_back(&switches_.emplace_back(context, NodeId::leaf(leaf), leaves_.groups[leaf]));
   }
-  for (int spine = 0; spine < shape.spines; ++spine) {
+  for (int spine = 0; spine < shape.all_spines(); ++spine) {
     NodeGroup& group = others_.groups[shape.leaves + spine];
     nodes_.push_back(&switches_.emplace_back(context, NodeId::spine(spine), group));
   }
@@ -45,7 +45,7 @@ void Fabric::connect_nodes() {
 }
 
 SimulatedSwitch& Fabric::switch_named(NodeId node) {
-  return switches_[node.index() + (node.is_spine() ? context_.settings.shape.leaves : 0)];
+  return switches_[node.index() + (node.is_spine() ? context_.settings.shape.all_leaves() : 0)];
 }
 
 SimulatedNode& Fabric::node(NodeId node) {

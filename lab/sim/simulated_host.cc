@@ -51,38 +51,56 @@ void SimulatedHost::handle(Arrival& arrival) {
   }
 }
 
-Instant SimulatedHost::next_send() const {
-  return std::max(links_.port(kFirstPlane).free_at(), ring_.next_send());
+Instant SimulatedHost::next_send(Port port) const {
+  return std::max(links_.port(port).free_at(), ring_.next_send());
 }
 
 Instant SimulatedHost::next_work() const {
-  return may_have_packet_ ? std::min(deadline_, next_send()) : deadline_;
+  Instant next = deadline_;
+  for (Port port = 0; port < context_.settings.shape.planes; ++port) {
+    if (may_have_packet_[port]) next = std::min(next, next_send(port));
+  }
+  return next;
+}
+
+Instant SimulatedHost::next_light_change() const {
+  const Instant change = links_.next_light_change();
+  return change == kNever ? kNever : change + context_.delays.down_notice;
+}
+
+void SimulatedHost::offer(Port port) {
+  Burst burst;
+  const Instant now = own_now();
+  may_have_packet_[port] = host_->transmit(port, now, now, burst);
+  if (may_have_packet_[port]) {
+    if (ring_.is_used() && burst.first().kind != PacketKind::kData) ring_.note_control_sent(now_);
+    burst.give_each_packet([&](Packet&& packet) {
+      send(port, std::move(packet), std::max(now_, links_.port(port).free_at()));
+    });
+  }
 }
 
 void SimulatedHost::work() {
   if (ring_.next_poll() <= now_) poll_ring();
+  while (next_light_change() <= now_) {
+    const auto change = links_.take_light_change(now_ - context_.delays.down_notice);
+    if (!change || change->lit) continue;
+    host_->note_darkness(context_.settings.shape.plane_of(change->link), own_now());
+  }
   if (deadline_ <= now_) expire(*host_);
-  may_have_packet_ = true;
-  if (next_send() <= now_) {
-    Burst burst;
-    const Instant now = own_now();
-    may_have_packet_ = host_->transmit(kFirstPlane, now, now, burst);
-    if (may_have_packet_) {
-      if (ring_.is_used() && burst.first().kind != PacketKind::kData) ring_.note_control_sent(now_);
-      burst.give_each_packet([&](Packet&& packet) {
-        send(kFirstPlane, std::move(packet), std::max(now_, links_.port(kFirstPlane).free_at()));
-      });
-    }
+  may_have_packet_.set();
+  for (Port port = 0; port < context_.settings.shape.planes; ++port) {
+    if (next_send(port) <= now_) offer(port);
   }
   while (const auto completion = tell_others_of_death_ ? std::nullopt : host_->take_completion()) {
     if (completion->superseded_by) {
       if (resends_)
         resends_->forget(self_.index(), completion->id.group, folded(completion->id.sequence));
       applications_.replan(completion->id, *completion->superseded_by, *host_, now_);
-      may_have_packet_ = true;
+      may_have_packet_.set();
     } else {
       applications_.complete(*completion, now_);
-      may_have_packet_ |= applications_.has_unsubmitted();
+      if (applications_.has_unsubmitted()) may_have_packet_.set();
       applications_.submit_to(*host_, now_);
     }
   }
@@ -90,7 +108,7 @@ void SimulatedHost::work() {
     applications_.complete(*completion, now_);
   }
   send_control_from(*host_);
-  deadline_ = std::min(deadline_of(*host_), ring_.next_poll());
+  deadline_ = std::min({deadline_of(*host_), ring_.next_poll(), next_light_change()});
 }
 
 void SimulatedHost::poll_ring() {
@@ -137,7 +155,7 @@ void SimulatedHost::wait_for_daemon() {
 }
 
 void SimulatedHost::will_stop_running() {
-  may_have_packet_ = false;
+  may_have_packet_.reset();
   deadline_ = kNever;
   away_since_ = now_;
   at(now_, [this] { wait_for_daemon(); });
@@ -153,6 +171,7 @@ void SimulatedHost::create_machine(uint64_t seed) {
   const Calendar calendar(own_now(), Calendar({}, kFirstDate).date_of(now_ + wall_clock_error_));
   host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now(),
                                  calendar);
+  links_.forget_light();
   host_->keep_successes_in(SuccessLog(successes_, self_.index()));
   tell_driver_state();
 }

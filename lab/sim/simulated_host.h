@@ -54,7 +54,9 @@ class SimulatedHost final : public SimulatedNode {
   void runs_again() override;
 
   void handle(Arrival& arrival);
-  Instant next_send() const;
+  Instant next_send(Port port) const;
+  Instant next_light_change() const;
+  void offer(Port port);
   Instant next_work() const;
   void work();
   void poll_ring();
@@ -69,7 +71,7 @@ class SimulatedHost final : public SimulatedNode {
   Duration wall_clock_error_{};
   std::array<uint64_t, SuccessLog::words_for(64)> successes_{};  // Survives all but a power cut.
   std::unique_ptr<Host> host_;
-  bool may_have_packet_ = false;
+  PlaneSet may_have_packet_;  // By port.
   Instant deadline_ = kNever;
   Applications applications_;
   Action tell_others_of_death_;

@@ -79,10 +79,10 @@ void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
   if (!self_.is_controller()) links_.inject(id, fault, origin);
   const Instant from = origin + fault.at;
   const Instant until = InjectedFault::of(id, fault, origin).until;
-  if (fault.is_on_link() && self_.is_switch()) {
+  if (fault.is_on_link() && (self_.is_switch() || links_.next_light_change() != kNever)) {
     at(from, [] {});  // Wakes it for loss of light, or for background traffic.
   }
-  if (fault.node != self_) return;
+  if (!fault.strikes(self_, context_.settings.shape)) return;
   if (fault.kind == FaultKind::kPause) {
     at(from, [this] { pause(); });
     if (until != kNever) at(until, [this] { resume(); });

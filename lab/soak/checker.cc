@@ -30,8 +30,9 @@ bool has_detour(const Shape& shape, Link link, const std::function<bool(Link)>& 
   const bool is_up = link.to.is_spine();
   const Link up = is_up ? link : link.reversed();
   const auto passes = [&](Link crossed) { return is_sound(is_up ? crossed : crossed.reversed()); };
-  for (int leaf = 0; leaf < shape.leaves; ++leaf) {
-    for (int spine = 0; spine < shape.spines; ++spine) {
+  const int plane = shape.plane_of(link);
+  for (int leaf = shape.leaf_at(plane, 0); leaf < shape.leaf_at(plane + 1, 0); ++leaf) {
+    for (int spine = shape.spine_at(plane, 0); spine < shape.spine_at(plane + 1, 0); ++spine) {
       if (leaf == up.from.index() || spine == up.to.index()) continue;
       if (passes(Link::down(up.to.index(), leaf)) && passes(Link::up(leaf, spine)) &&
           passes(Link::down(spine, up.from.index()))) {

@@ -101,6 +101,7 @@ std::unique_ptr<Checker> check_files(RunState& state);
 std::unique_ptr<Checker> check_shared_names(RunState& state);
 std::unique_ptr<Checker> check_resumption(RunState& state);
 std::unique_ptr<Checker> check_reaction(RunState& state);
+std::unique_ptr<Checker> check_choice_of_planes(RunState& state);
 std::unique_ptr<Checker> check_blame(RunState& state);
 std::unique_ptr<Checker> check_detection(RunState& state);
 std::unique_ptr<Checker> check_healing(RunState& state);

@@ -24,21 +24,31 @@ class Damage {
 
   // Adds the nodes at which the way from one host to another is cut, and says if there are any.
   bool cuts(HostId from, HostId to, std::set<NodeId>& culprits) const {
-    const bool is_sender_away = is_away(from, culprits);
-    if (is_away(to, culprits) || is_sender_away) return true;
-    const LeafId near = shape_.leaf_of(from, kFirstPlane);
-    const LeafId far = shape_.leaf_of(to, kFirstPlane);
+    std::set<NodeId> found;
+    for (int plane = 0; plane < shape_.planes; ++plane) {
+      if (!cuts_in(plane, from, to, found)) return false;
+    }
+    culprits.merge(found);
+    return true;
+  }
+
+ private:
+  bool cuts_in(int plane, HostId from, HostId to, std::set<NodeId>& culprits) const {
+    const bool is_sender_away = is_away(plane, from, culprits);
+    if (is_away(plane, to, culprits) || is_sender_away) return true;
+    const LeafId near = shape_.leaf_of(from, plane);
+    const LeafId far = shape_.leaf_of(to, plane);
     if (near == far) return false;
-    for (int spine = 0; spine < shape_.spines; ++spine) {
+    for (int at = 0; at < shape_.spines; ++at) {
+      const SpineId spine = shape_.spine_at(plane, at);
       if (!is_cut(Link::up(near, spine)) && !is_cut(Link::down(spine, far))) return false;
     }
     culprits.insert({NodeId::host(from), NodeId::host(to), NodeId::leaf(near), NodeId::leaf(far)});
     return true;
   }
 
- private:
-  bool is_away(HostId host, std::set<NodeId>& culprits) const {
-    const Link link{NodeId::host(host), NodeId::leaf(shape_.leaf_of(host, kFirstPlane))};
+  bool is_away(int plane, HostId host, std::set<NodeId>& culprits) const {
+    const Link link{NodeId::host(host), NodeId::leaf(shape_.leaf_of(host, plane))};
     if (is_cut(link) || is_cut(link.reversed())) {
       culprits.insert({link.from, link.to});
       return true;

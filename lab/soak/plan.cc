@@ -231,6 +231,9 @@ std::string describe(const Plan& plan) {
         driver.burst_length, driver.run_length, driver.receive_ring,
         ratio(driver.receive_cost, settings.packet_time()));
   }
+  if (plan.shape().planes > 1) {
+    text += fmt::format("{} such planes, and {} lanes\n", plan.shape().planes, settings.lanes);
+  }
   text += fmt::format("Wall clocks wrong by up to {}\n", trips(plan.wall_clock_error));
   if (plan.survivor) {
     text += fmt::format("Policy {}; spine{} survives{}\n", settings.policy, plan.survivor->spine,

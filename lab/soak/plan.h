@@ -144,6 +144,9 @@ Plan draw_plan_with_a_lossy_link(uint64_t seed);
 // receive in batches, in some plans more slowly than their links deliver.
 Plan draw_plan_with_bursts(uint64_t seed, int lanes = 1);
 
+// Hosts with several ports, and with any lanes and bursts, that lose ports, leaves and planes.
+Plan draw_plan_with_planes(uint64_t seed);
+
 // What draw_plan() adds to a well-behaved plan.
 Plan with_troubles(Plan plan);
 

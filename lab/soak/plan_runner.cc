@@ -29,10 +29,10 @@ class PlanRunner final : private sim::Watcher {
         injector_(state_),
         random_(mix(plan.scenario.seed, 2)) {
     if (trace.print) checkers_.push_back(make_tracer(state_, trace.detail, trace.print));
-    for (const auto make :
-         {check_right_answers, check_participation, check_files, check_resumption, check_patience,
-          check_completion, check_nothing_hangs, check_reaction, check_blame, check_detection,
-          check_healing, check_epochs, check_freshness, check_shared_names}) {
+    for (const auto make : {check_right_answers, check_participation, check_files, check_resumption,
+                            check_patience, check_completion, check_nothing_hangs, check_reaction,
+                            check_blame, check_detection, check_healing, check_epochs,
+                            check_freshness, check_shared_names, check_choice_of_planes}) {
       if (make == check_detection && !plan.asks_for_exact_verdicts) continue;
       checkers_.push_back(make(state_));
     }

@@ -41,6 +41,7 @@ struct SoakOptions {
   bool exact_verdicts = false;
   bool lossy = false;
   bool bursts = false;
+  bool planes = false;
 
   auto runner() const { return clients ? soak::run_clients : soak::run_plan; }
 
@@ -51,6 +52,7 @@ struct SoakOptions {
     if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
     if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
     if (bursts) return soak::draw_plan_with_bursts(seed, lanes);
+    if (planes) return soak::draw_plan_with_planes(seed);
     if (clients) return soak::draw_plan_for_clients(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (inexact) return soak::draw_inexact_plan(seed);
@@ -170,6 +172,7 @@ Action declare(CLI::App& command) {
                    "Run the library itself, and the daemon's sessions");
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
+  command.add_flag("--planes", options->planes, "Draw several planes, their faults, and lanes");
   command.add_flag("--small", options->small,
                    "Draw what packets and round trips cost a small all-reduce");
   command.add_flag("--inexact", options->inexact,

@@ -72,7 +72,7 @@ void hand_out(const PathPlan& plan, TinyFabric& fabric, Input& input) {
     paths.members.assign(shape.hosts(), true);
     if (input.below(4) == 1) paths.members[input.below(shape.hosts())] = false;
     if (input.below(4) == 1) paths.drained = {fabric.any_link(input)};
-    fabric.host(host).install(std::move(paths), fabric.now());
+    fabric.host(host).install({std::move(paths)}, fabric.now());
   }
 }
 

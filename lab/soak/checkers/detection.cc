@@ -29,11 +29,11 @@ class Detection final : public Checker {
     if (!state_.is_recovery_phase || !packet.carries_application_bytes()) return true;
     const bool is_lost = passage.copies == 0 || passage.flipped_bit;
     if (is_lost && loses_steadily(link) && !is_explained(link, packet)) ++losses_[link];
-    if (!link.from.is_host() || packet.path == kNoPath) return true;
+    if (!link.from.is_host() || is_within_rack(packet.path)) return true;
     const Shape& shape = state_.plan.shape();
     const Path path{
         Link::up(link.to.index(), packet.path),
-        Link::down(packet.path, shape.leaf_of(packet.destination.index(), kFirstPlane))};
+        Link::down(packet.path, shape.leaf_of(packet.destination.index(), shape.plane_of(link)))};
     const auto swallows = [&](const Fault& fault) {
       // Probes pass a stuck data queue, so it gets no verdict: its path is named instead.
       return fault.kind == FaultKind::kBlackhole && !fault.data_only && fault.until == kForever &&
@@ -73,8 +73,10 @@ class Detection final : public Checker {
   // Hosts report no loss on a path that they know to be faulty, and they cannot avoid their cables.
   bool is_explained(Link link, const Packet& packet) {
     const Shape& shape = state_.plan.shape();
-    const NodeId near_leaf = NodeId::leaf(shape.leaf_of(packet.source.index(), kFirstPlane));
-    const NodeId far_leaf = NodeId::leaf(shape.leaf_of(packet.destination.index(), kFirstPlane));
+    const NodeId near_leaf =
+        NodeId::leaf(shape.leaf_of(packet.source.index(), shape.plane_of(link)));
+    const NodeId far_leaf =
+        NodeId::leaf(shape.leaf_of(packet.destination.index(), shape.plane_of(link)));
     const NodeId spine = link.to.is_spine() ? link.to : link.from;
     return is_failed_[{packet.source, near_leaf}] || is_failed_[{near_leaf, spine}] ||
            is_failed_[{spine, far_leaf}] || is_failed_[{far_leaf, packet.destination}];

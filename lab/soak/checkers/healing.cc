@@ -16,7 +16,7 @@ class Healing final : public Checker {
       const std::vector<LinkState> states = state_.fabric.host(host).machine()->link_states();
       for (const LinkState& state : states) {
         if (!state.failed() || !can_be_cleared(state.link) || still_crawls(state) ||
-            is_held_out(state.link, states)) {
+            is_held_out(state.link, states) || is_out_of_sight(state.link, NodeId::host(host))) {
           continue;
         }
         return fmt::format("host{} still holds {} to be {}", host, state.link.name(),
@@ -44,6 +44,18 @@ class Healing final : public Checker {
     return has_detour(state_.plan.shape(), link, [this](Link crossed) {
       return is_sound(crossed) && least_rate(state_.plan, crossed, kForever, kForever) > kTooSlow;
     });
+  }
+
+  // A host cannot follow a plane that it has lost for good, nor test a leaf's links there.
+  bool is_out_of_sight(Link link, NodeId host) const {
+    const Shape& shape = state_.plan.shape();
+    if (shape.planes == 1) return false;
+    const auto works = [this](Link cable) { return is_sound(cable) && is_sound(cable.reversed()); };
+    bool has_prober = false;
+    for (Port port = 0; port < shape.hosts_per_leaf; ++port) {
+      has_prober |= works(shape.link_from(link.from.is_leaf() ? link.from : link.to, port));
+    }
+    return !has_prober || !works(shape.link_from(host, shape.plane_of(link)));
   }
 
   bool still_crawls(const LinkState& state) const {

@@ -78,7 +78,7 @@ class Reaction final : public Checker {
     const auto failure = failures_.find(link);
     if (failure == failures_.end() || !is_known_to_a_host(host, link)) return false;
     return could_have_asked(host, link, failure->second, now) ||
-           could_have_been_told(host, failure->second, now);
+           could_have_been_told(host, link, failure->second, now);
   }
 
   // A host that starts must ask before it sends. Only after ten round trips may it carry on without
@@ -90,12 +90,12 @@ class Reaction final : public Checker {
     }
     const Plan& plan = state_.plan;
     return now < start.at + kRoundTripsOfAsking * plan.round_trip ||
-           (plan.shape().hosts_per_leaf > 1 && !was_troubled(leaf_of(host), start.at, now));
+           (plan.shape().hosts_per_leaf > 1 && !was_troubled(leaf_of(host, link), start.at, now));
   }
 
   // News travels through the spared spine, from the prober's leaf to this host's. Faults on any
   // other leaf are no excuse.
-  bool could_have_been_told(NodeId host, const Failure& failure, Instant now) const {
+  bool could_have_been_told(NodeId host, Link link, const Failure& failure, Instant now) const {
     const Plan& plan = state_.plan;
     // It waits behind data at a slow relay and at this host, whose rings data may fill by half.
     const SimulatedDriver& driver = plan.scenario.delays.driver;
@@ -106,11 +106,11 @@ class Reaction final : public Checker {
     const Instant since = std::max(failure.judged_at, now - kRoundTripsPromised * plan.round_trip);
     // News passes neither to nor from a host that the cabling lacks.
     const auto is_always_cabled = [&](NodeId end) {
-      return !has_lacked({end, leaf_of(end)}, since);
+      return !has_lacked({end, leaf_of(end, link)}, since);
     };
     return is_always_cabled(host) && is_always_cabled(failure.prober) &&
-           !was_troubled(leaf_of(host), since, now) &&
-           !was_troubled(leaf_of(failure.prober), since, now);
+           !was_troubled(leaf_of(host, link), since, now) &&
+           !was_troubled(leaf_of(failure.prober, link), since, now);
   }
 
   // Whether a fault has hit this leaf, one of its hosts or one of their cables between these times.
@@ -118,7 +118,8 @@ class Reaction final : public Checker {
     return std::ranges::any_of(state_.plan.scenario.faults, [&](const Fault& fault) {
       if (fault.until <= from - state_.origin || fault.at > until - state_.origin) return false;
       if (!fault.is_on_link()) {
-        return fault.node == leaf || (fault.node.is_host() && leaf_of(fault.node) == leaf);
+        return fault.node == leaf ||
+               (fault.node.is_host() && state_.plan.shape().contains(Link{fault.node, leaf}));
       }
       const Link link = fault.links.front();
       return link.touches_host() && (link.from == leaf || link.to == leaf);
@@ -146,8 +147,8 @@ class Reaction final : public Checker {
     }
   }
 
-  NodeId leaf_of(NodeId host) const {
-    return NodeId::leaf(state_.plan.shape().leaf_of(host.index(), kFirstPlane));
+  NodeId leaf_of(NodeId host, Link in_its_plane) const {
+    return state_.plan.shape().neighbour(host, state_.plan.shape().plane_of(in_its_plane));
   }
 
   std::vector<Link> known_to_all_but(NodeId newcomer) {
@@ -198,8 +199,9 @@ class Reaction final : public Checker {
 
   bool knows_a_healthy_path(Link own_cable, NodeId far_leaf, Link used, Instant now) {
     std::map<Link, bool>& has_failed = views_[own_cable.from];
-    for (int index = 0; index < state_.plan.shape().spines; ++index) {
-      const NodeId spine = NodeId::spine(index);
+    const Shape& shape = state_.plan.shape();
+    for (int index = 0; index < shape.spines; ++index) {
+      const NodeId spine = NodeId::spine(shape.spine_at(shape.plane_of(own_cable), index));
       const Link up{own_cable.to, spine};
       const Link down{spine, far_leaf};
       if (has_failed[up] || has_failed[down]) continue;

@@ -53,8 +53,8 @@ Duration FabricMap::probation(const LinkState& state, const Timing& timing, Inst
   }
   const NodeId spine = state.link.to.is_leaf() ? state.link.from : state.link.to;
   size_t cables = 0;
-  for (size_t leaf = 0; leaf < leaves(); ++leaf) {
-    cables += links_.was_failed_since({NodeId::leaf(leaf), spine}, start - usual);
+  for (size_t rack = 0; rack < leaves(); ++rack) {
+    cables += links_.was_failed_since({NodeId::leaf(leaf_at(rack)), spine}, start - usual);
   }
   const bool was_spine_out =
       cables >= std::clamp(leaves(), kFewestOfADeadSpine, kCablesOfADeadSpine);
@@ -132,8 +132,8 @@ bool FabricMap::is_loss_explained(Link link, NodeId far_leaf, Instant since) con
            links_.changed_at(other) >= since;
   };
   if (far_leaf.is_leaf()) return explains(far_leaf);
-  for (size_t leaf = 0; leaf < leaves(); ++leaf) {
-    if (explains(NodeId::leaf(leaf))) return true;
+  for (size_t rack = 0; rack < leaves(); ++rack) {
+    if (explains(NodeId::leaf(leaf_at(rack)))) return true;
   }
   return false;
 }
@@ -174,6 +174,7 @@ void FabricMap::send(Packet packet, HostId to, const Path* path) {
   if (queue.size() == kLongestOutbox || (path == nullptr && leaf_of(to) != own_leaf())) return;
   packet.protocol = paths_->protocol;
   packet.source = self();
+  packet.path = path_within_rack(plane());
   packet.destination = NodeId::host(to);
   packet.segments = {{NodeId::leaf(own_leaf()), packet.destination}};
   if (path != nullptr) {

@@ -33,17 +33,18 @@ struct Loops {
   bool has_detours() const { return !routes[kUp].empty(); }
 };
 
-// The fabric as one host's path set shows it, and the way to any other host for small messages.
+// A plane as one host's path set shows it, and the way to any other host for small messages.
 // It is empty until there is a path set.
 class FabricMap {
  public:
-  FabricMap(HostId self, const LinkTable& links, Random& random)
-      : self_(self), links_(links), random_(random) {}
+  FabricMap(HostId self, const LinkTable& links, Random& random, int planes = 1)
+      : self_(self), planes_(planes), links_(links), random_(random) {}
 
   // `paths` must live until the next call.
   void install(const PathSet& paths);
   bool knows(HostId host) const {
-    return paths_ != nullptr && host < paths_->leaf_of.size() && leaf_of(host) != kNoLeaf;
+    return paths_ != nullptr && host < paths_->leaf_of.size() && leaf_of(host) != kNoLeaf &&
+           own_leaf() != kNoLeaf;
   }
   bool knows(Link link) const { return paths_ != nullptr && paths_->has_link(link); }
 
@@ -51,7 +52,9 @@ class FabricMap {
   LeafId own_leaf() const { return leaf_of(self_); }
   LeafId leaf_of(HostId host) const { return paths_->leaf_of[host]; }
   Link cable_of(HostId host) const { return {NodeId::host(host), NodeId::leaf(leaf_of(host))}; }
-  size_t leaves() const { return hosts_.size(); }
+  size_t leaves() const { return hosts_.size() / planes_; }
+  LeafId leaf_at(size_t rack) const { return static_cast<LeafId>(plane() * leaves() + rack); }
+  int plane() const { return paths_->plane; }
   std::span<const HostId> hosts_on(LeafId leaf) const { return hosts_[leaf]; }
   std::span<const Link> uplinks() const { return uplinks_; }
 
@@ -103,6 +106,7 @@ class FabricMap {
   std::string describe(Link link) const;
 
   HostId self_;
+  int planes_;
   const LinkTable& links_;
   Random& random_;
   const PathSet* paths_ = nullptr;

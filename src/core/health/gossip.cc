@@ -43,16 +43,19 @@ void Gossip::link_changed(Instant now) {
   next_query_at_ = std::min(next_query_at_, now + query_pause_);
 }
 
-void Gossip::announce(std::vector<LinkState> verdicts, Instant now) {
+void Gossip::announce(std::vector<LinkState> verdicts, Instant now, std::optional<int> plane) {
   for (size_t first = 0; first < verdicts.size(); first += Notice::kMostStates) {
     const auto part =
         std::span(verdicts).subspan(first, std::min(Notice::kMostStates, verdicts.size() - first));
     Announcement& announcement = announcements_.emplace_back();
     announcement.notice = {.purpose = Purpose::kAnnouncement,
                            .subject = static_cast<uint32_t>(random_.next()),
-                           .states = {part.begin(), part.end()}};
-    for (size_t leaf = 0; leaf < map_.leaves(); ++leaf) announcement.unconfirmed.insert(leaf);
-    tell_neighbours(announcement.notice.states);
+                           .states = {part.begin(), part.end()},
+                           .plane = static_cast<uint8_t>(plane.value_or(map_.plane()))};
+    for (size_t rack = 0; rack < map_.leaves(); ++rack) {
+      announcement.unconfirmed.insert(map_.leaf_at(rack));
+    }
+    tell_neighbours(announcement.notice);
     send(announcement, now);
   }
 }
@@ -77,8 +80,8 @@ void Gossip::send(Announcement& announcement, Instant now) {
   announcement.due_at = now + timing_.probe_return * (1 << announcement.attempts++);
 }
 
-void Gossip::tell_neighbours(std::vector<LinkState> states) {
-  const Packet packet = Notice{.states = std::move(states)}.to_packet();
+void Gossip::tell_neighbours(const Notice& news) {
+  const Packet packet = Notice{.states = news.states, .plane = news.plane}.to_packet();
   for (const HostId host : map_.hosts_on(map_.own_leaf())) {
     if (host != map_.self().index()) map_.send(packet, host);
   }
@@ -87,8 +90,9 @@ void Gossip::tell_neighbours(std::vector<LinkState> states) {
 // Neighbours are asked in turn with hosts anywhere, by a path that may be wrongly labelled.
 void Gossip::compare_tables() {
   const bool has_neighbours = map_.hosts_on(map_.own_leaf()).size() > 1;
-  const LeafId leaf =
-      ++queries_ % 2 == 1 && has_neighbours ? map_.own_leaf() : random_.below(map_.leaves());
+  const LeafId leaf = ++queries_ % 2 == 1 && has_neighbours
+                          ? map_.own_leaf()
+                          : map_.leaf_at(random_.below(map_.leaves()));
   const std::span<const HostId> hosts = map_.hosts_on(leaf);
   if (hosts.empty()) return;
   const uint64_t drawn = random_.below(hosts.size());
@@ -121,9 +125,9 @@ void Gossip::receive(const Notice& notice, HostId from, Instant now) {
   switch (notice.purpose) {
     case Purpose::kAnnouncement:
       if (std::exchange(last_relayed_, notice.subject) != notice.subject) {
-        tell_neighbours(notice.states);
+        tell_neighbours(notice);
       }
-      return map_.send(Notice{Purpose::kConfirmation, notice.subject}.to_packet(), from);
+      return confirm(notice, from);
     case Purpose::kConfirmation:
       for (Announcement& each : announcements_) {
         if (each.notice.subject == notice.subject) each.unconfirmed.erase(map_.leaf_of(from));
@@ -139,6 +143,10 @@ void Gossip::receive(const Notice& notice, HostId from, Instant now) {
     default:
       return;
   }
+}
+
+void Gossip::confirm(const Notice& notice, HostId from) {
+  map_.send(Notice{Purpose::kConfirmation, notice.subject}.to_packet(), from);
 }
 
 Instant Gossip::deadline() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -30,13 +31,17 @@ class Gossip {
   // Whether another host has told it all that it knows, or none has answered for long.
   bool has_caught_up() const { return has_caught_up_; }
 
-  void announce(std::vector<LinkState> verdicts, Instant now);
+  // The verdicts are about this plane's links, unless another is named.
+  void announce(std::vector<LinkState> verdicts, Instant now, std::optional<int> plane = {});
   void compare_tables();
 
   // Tables differ most often just after a change, so comparisons are then frequent for a while.
   void link_changed(Instant now);
 
   void receive(const Notice& notice, HostId from, Instant now);
+
+  // Answers an announcement without passing it on.
+  void confirm(const Notice& notice, HostId from);
 
   Instant deadline() const;
   void expire(Instant now);
@@ -50,7 +55,7 @@ class Gossip {
   };
 
   void send(Announcement& announcement, Instant now);
-  void tell_neighbours(std::vector<LinkState> states);
+  void tell_neighbours(const Notice& news);
   void send_table(HostId to, Notice::Purpose last_part, const Path* path = nullptr);
 
   const Timing& timing_;

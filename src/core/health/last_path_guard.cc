@@ -74,8 +74,8 @@ void LastPathGuard::probe_returned(const Packet& probe, Instant arrived_at) {
 // Whether every path by another cable has failed, to some leaf or from it. Otherwise data can leave
 // this cable, and probes that were held would only put off the verdict that makes it.
 bool LastPathGuard::has_no_way_round(Link up) const {
-  for (size_t leaf = 0; leaf < map_.leaves(); ++leaf) {
-    const std::span<const Path> paths = map_.paths_to(static_cast<LeafId>(leaf));
+  for (size_t rack = 0; rack < map_.leaves(); ++rack) {
+    const std::span<const Path> paths = map_.paths_to(map_.leaf_at(rack));
     int outwards = 0;
     int inwards = 0;
     for (const Path& path : paths) {

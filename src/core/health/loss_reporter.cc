@@ -66,7 +66,7 @@ void LossReporter::report_stall(HostId peer, Instant now) {
 
 // A host's cable loses packets on all paths alike.
 bool LossReporter::suspects_host_cables(Sign sign, PathId path) {
-  if (path == kNoPath || ++signs_ % kSignsPerLongShot == 0) return true;
+  if (is_within_rack(path) || ++signs_ % kSignsPerLongShot == 0) return true;
   if (sign != Sign::kLoss || std::ranges::count(last_lossy_paths_, path) > 0) return false;
   const bool is_third = last_lossy_paths_[0] != kNoPath;
   last_lossy_paths_ = {last_lossy_paths_[1], path};

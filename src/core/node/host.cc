@@ -24,13 +24,18 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
       self_(self),
       observer_(observer),
       freshness_(timing_, calendar, mix(seed, 9), now),
-      steering_(settings_, timing_, self, mix(seed, 1), observer, calendar),
-      transport_(settings_, lane_timing_, self, mix(seed, 2), steering_, observer),
+      planes_(settings_.shape, self, make_steering(mix(seed, 1), calendar)),
+      transport_(settings_, lane_timing_, self, mix(seed, 2), planes_, observer),
       lanes_(settings_, self, mix(seed, 7), transport_, steering_, freshness_, observer),
       files_(settings_, self, mix(seed, 4), transport_, disk, now),
       control_(settings_, self, mix(seed, 3), disk, now),
-      log_(settings_) {
-  WEFT_CHECK(settings.shape.planes == 1);  // It has one Steering, and each lane one Congestion.
+      log_(settings_) {}
+
+std::deque<Steering>& Host::make_steering(uint64_t seed, Calendar calendar) {
+  for (int plane = 0; plane < settings_.shape.planes; ++plane, seed = mix(seed)) {
+    steering_.emplace_back(settings_, timing_, self_, seed, observer_, calendar, steering_, plane);
+  }
+  return steering_;
 }
 
 void Host::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
@@ -58,15 +63,20 @@ void Host::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
 }
 
 void Host::receive_dated(Port port, const Arrival& arrival, Instant now) {
-  const auto admit = [&](const Arrival& fresh) {
+  const auto admit = [&](Port by, const Arrival& fresh) {
     observer_.packet_admitted(fresh.packet);
-    dispatch(port, {&fresh, 1}, now);
+    dispatch(by, {&fresh, 1}, now);
   };
   const Freshness::Ruling ruling = freshness_.receive(arrival.packet, now);
-  if (ruling.is_fresh) admit(arrival);
-  for (const Packet& released : ruling.released) admit({arrival.time, released});
+  if (ruling.is_fresh) admit(port, arrival);
+  for (const Packet& released : ruling.released) {
+    admit(planes_.plane_of(released.path), {arrival.time, released});
+  }
   if (const auto& reply = ruling.reply) {
-    steering_.send(reply->packet, reply->to, reply->takes_every_path);
+    for (Port each = 0; each < planes_.size(); ++each) {
+      if (each != port && !reply->takes_every_path) continue;
+      steering_[each].send(reply->packet, reply->to, reply->takes_every_path);
+    }
   }
 }
 
@@ -78,7 +88,7 @@ void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
     case PacketKind::kLossReport:
     case PacketKind::kNotice:
     case PacketKind::kPathCheck:
-      for (const auto& [time, packet] : arrivals) steering_.receive(packet, now, time);
+      for (const auto& [time, packet] : arrivals) steering_[port].receive(packet, now, time);
       return;
     case PacketKind::kMessage:
       for (const auto& [time, packet] : arrivals) {
@@ -91,22 +101,24 @@ void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
 }
 
 bool Host::transmit(Port port, Instant now, Instant start, Burst& burst) {
-  steering_.note_link_free(start);
-  if (!arbiter_.next([&] { return burst.assign_if_any(steering_.transmit(now)); },
-                     [&] { return lanes_.transmit(port, now, start, burst); }, burst, start,
-                     steering_.is_timing_own_cable())) {
-    packets_in_a_row_ = 0;
+  Steering& steering = steering_[port];
+  Egress& egress = ports_[port];
+  steering.note_link_free(start);
+  if (!egress.arbiter.next([&] { return burst.assign_if_any(steering.transmit(now)); },
+                           [&] { return lanes_.transmit(port, now, start, burst); }, burst, start,
+                           steering.is_timing_own_cable())) {
+    egress.packets_in_a_row = 0;
     return false;
   }
   if (Freshness::is_dated(burst.first().kind)) freshness_.stamp(burst.first(), now);
-  packets_in_a_row_ += burst.size();
+  egress.packets_in_a_row += burst.size();
   // A busy processor spaces packets out as a slow link does, and so do lanes that share the link
   // from other threads. So the link is timed only if it has backed up, or probes have found it
   // slow.
-  const bool is_link_slow = backed_up_at_ > now - kBetweenBackUps ||
-                            (!lanes_.has_lent() && steering_.own_cable_share() < 1);
-  const bool times_link = packets_in_a_row_ > kLongestBatch && is_link_slow;
-  backlog_.count(burst.link_bytes(), times_link, now);
+  const bool is_link_slow = egress.backed_up_at > now - kBetweenBackUps ||
+                            (!lanes_.has_lent() && steering.own_cable_share() < 1);
+  const bool times_link = egress.packets_in_a_row > kLongestBatch && is_link_slow;
+  egress.backlog.count(burst.link_bytes(), times_link, now);
   traffic_.count(burst);
   return true;
 }
@@ -124,9 +136,12 @@ void Host::hear_from_lane(int number, const LaneNews& news, Instant now) {
 void Host::receive_control(const ControlMessage& message, Instant now) {
   if (shares_loads(settings_)) {
     std::optional<FabricLoads> loads = read_loads(message, settings_.shape);
-    if (loads) return steering_.paths().learn(std::move(*loads));
+    if (loads) {
+      for (Steering& plane : steering_) plane.paths().learn(FabricLoads(*loads));
+      return;
+    }
   }
-  for (PathSet& paths : control_.receive(message, *this, now)) install(std::move(paths), now);
+  install(control_.receive(message, *this, now), now);
 }
 
 std::optional<ControlMessage> Host::take_control() {
@@ -134,18 +149,23 @@ std::optional<ControlMessage> Host::take_control() {
 }
 
 Instant Host::deadline() const {
-  return std::min(
-      {steering_.deadline(), lanes_.deadline(), files_.deadline(), control_.deadline()});
+  Instant deadline = std::min({lanes_.deadline(), files_.deadline(), control_.deadline()});
+  for (const Steering& plane : steering_) deadline = std::min(deadline, plane.deadline());
+  return deadline;
 }
 
 void Host::expire(Instant now) {
   last_event_ = now;
   if (now >= control_.deadline()) {
     if (const std::optional<HostId> peer = files_.any_receiver()) control_.suggest_peer(*peer);
-    for (PathSet& paths : control_.expire(now)) install(std::move(paths), now);
+    install(control_.expire(now), now);
   }
-  steering_.expire(now);
-  if (steering_.take_news_of_host_cables()) transport_.note_news_of_host_cables(now);
+  bool has_news = false;
+  for (Steering& plane : steering_) {
+    plane.expire(now);
+    has_news |= plane.take_news_of_host_cables();
+  }
+  if (has_news) transport_.note_news_of_host_cables(now);
   transport_.start_waiting_operations(now);
   lanes_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
@@ -194,12 +214,38 @@ void Host::recall_completed(GroupId group, Incarnation incarnation, Sequence fir
   transport_.recall_completed(group, incarnation, first_sequence, last_sequence);
 }
 
-void Host::install(PathSet paths, Instant now) {
+std::vector<PathReport> Host::paths_to(LeafId leaf) const {
+  if (leaf >= settings_.shape.all_leaves()) return {};
+  return steering_[settings_.shape.plane_of(NodeId::leaf(leaf))].paths().report(leaf);
+}
+
+std::vector<LinkState> Host::link_states() const {
+  std::vector<LinkState> states;
+  for (const Steering& plane : steering_) {
+    std::ranges::copy(plane.links().states(), std::back_inserter(states));
+  }
+  return states;
+}
+
+void Host::install(std::vector<PathSet> by_plane, Instant now) {
+  if (by_plane.empty()) return;
+  WEFT_CHECK(by_plane.size() == steering_.size());
+  const PathSet& paths = by_plane.front();
   members_ = static_cast<int>(std::count(paths.members.begin(), paths.members.end(), true));
-  if (paths.labels != steering_.paths().path_set().labels) observer_.labels_changed(paths.labels);
-  lanes_.set_census(paths.census(self_));
-  if (!steering_.paths().has_path_set()) freshness_.end_pauses();
-  steering_.install(std::move(paths), now);
+  if (paths.labels != path_set().labels) observer_.labels_changed(paths.labels);
+  // Planes differ only by missing cables, so the fullest stands for all.
+  Census fullest;
+  for (const PathSet& plane : by_plane) {
+    const Census census = plane.census(self_);
+    fullest = {std::max(fullest.hosts, census.hosts),
+               std::max(fullest.hosts_on_leaf, census.hosts_on_leaf),
+               std::max(fullest.uplinks, census.uplinks)};
+  }
+  lanes_.set_census(fullest);
+  if (!planes_.paths().has_path_set()) freshness_.end_pauses();
+  for (size_t plane = 0; plane < by_plane.size(); ++plane) {
+    steering_[plane].install(std::move(by_plane[plane]), now);
+  }
   transport_.start_waiting_operations(now);
 }
 

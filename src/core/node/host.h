@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <span>
@@ -28,7 +29,7 @@ namespace weft {
 
 // A host daemon, as a passive state machine.
 //
-// After any call a driver should take completions and control messages, offer the link if it is
+// After any call a driver should take completions and control messages, offer every link that is
 // free, and look at the deadline again. `now` never goes back.
 class Host : private Reporter {
  public:
@@ -53,12 +54,17 @@ class Host : private Reporter {
   // Best told between receiving and sending, so that acknowledgements have the latest.
   void set_driver_state(const DriverState& driver, Instant now) {
     lanes_.set_driver_state(driver, now);
-    steering_.note_processor_busy(driver.is_busy);
-    if (driver.has_overflowed) steering_.distrust_probes(now);
+    for (Steering& plane : steering_) {
+      plane.note_processor_busy(driver.is_busy);
+      if (driver.has_overflowed) plane.distrust_probes(now);
+    }
   }
 
   // A port's link has taken less than the driver offered it at the nominal rate.
-  void note_link_backed_up(Port /*port*/, Instant now) { backed_up_at_ = now; }
+  void note_link_backed_up(Port port, Instant now) { ports_[port].backed_up_at = now; }
+
+  // A port has lost its light. Only probes bring it back, since it may be flapping.
+  void note_darkness(Port port, Instant now) { steering_[port].note_darkness(now); }
 
   // For a driver that gives lanes threads of their own. See LaneSet.
   SideLane& lend_lane(int number, LaneLock& lock) { return lanes_.lend(number, lock, traffic_); }
@@ -149,9 +155,9 @@ class Host : private Reporter {
   // Names that as the cause of an error, whether it is so of this host or of the one to blame.
   void explain_refusal(Status& outcome) const;
 
-  void install(PathSet paths, Instant now);
+  void install(std::vector<PathSet> by_plane, Instant now);
 
-  const PathSet& path_set() const { return steering_.paths().path_set(); }
+  const PathSet& path_set(int plane = 0) const { return steering_[plane].paths().path_set(); }
 
   // For Roster::round_trip(), when a group forms.
   Duration round_trip_for_new_group() const {
@@ -172,14 +178,15 @@ class Host : private Reporter {
 
   TransportCounters counters() const { return lanes_.counters(); }
   std::vector<OperationReport> operations(Instant now) const { return transport_.operations(now); }
-  std::vector<PathReport> paths_to(LeafId leaf) const { return steering_.paths().report(leaf); }
-  std::vector<LinkState> link_states() const { return steering_.links().states(); }
+  std::vector<PathReport> paths_to(LeafId leaf) const;
+  std::vector<LinkState> link_states() const;  // Of all planes.
 
  private:
+  std::deque<Steering>& make_steering(uint64_t seed, Calendar calendar);
   void receive_dated(Port port, const Arrival& arrival, Instant now);
   void dispatch(Port port, std::span<const Arrival> arrivals, Instant now);
   void report(pb::Telemetry& telemetry, Instant now) const override;
-  void trace(LeafId leaf, pb::Trace& trace) const override;
+  void trace(LeafId rack, pb::Trace& trace) const override;
 
   const Settings settings_;
   Timing timing_;  // The transport keeps its round trip up to date.
@@ -187,7 +194,8 @@ class Host : private Reporter {
   const HostId self_;
   Observer& observer_;
   Freshness freshness_;
-  Steering steering_;
+  std::deque<Steering> steering_;  // By plane.
+  Planes planes_;
   Transport transport_;  // Of the first lane, which also has all files and small operations.
   LaneSet lanes_;
   FileService files_;
@@ -195,13 +203,18 @@ class Host : private Reporter {
   int members_ = 0;
 
   OperationLog log_;
-  BacklogMeter backlog_;
   TrafficMeter traffic_{settings_};
   std::function<Discards()> count_discards_ = [] { return Discards(); };
   std::string key_fingerprint_;
-  uint64_t packets_in_a_row_ = 0;
-  Instant backed_up_at_ = Instant::min();
-  LinkArbiter arbiter_{timing_};
+
+  struct Egress {
+    LinkArbiter arbiter;
+    BacklogMeter backlog;
+    uint64_t packets_in_a_row = 0;
+    Instant backed_up_at = Instant::min();
+  };
+  std::vector<Egress> ports_{steering_.size(), Egress{LinkArbiter(timing_)}};
+
   Instant last_event_;  // The time given to the next completion in the log.
   const RankDirectory* ranks_ = nullptr;
 };

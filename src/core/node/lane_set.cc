@@ -6,22 +6,24 @@
 namespace weft {
 
 LaneSet::LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport& first,
-                 Steering& steering, const Freshness& freshness, Observer& observer)
+                 std::deque<Steering>& steering, const Freshness& freshness, Observer& observer)
     : first_(first), steering_(steering), observer_(observer), turn_bytes_(settings.slot_bytes()) {
   if (settings.lanes == 1) return;
   for (int number = 1; number < settings.lanes; ++number) {
     sides_.push_back({std::make_unique<SideLane>(settings, self, number, mix(seed, number),
-                                                 steering.links(), freshness)});
+                                                 steering, freshness)});
   }
   first.set_side_lanes(*this);
-  steering.paths().lead([this](const PathTable::Change& change) {
-    for (Side& side : sides_) {
-      visit(side, [&](SideLane& lane) {
-        change(lane.paths());
-        lane.set_own_cable_share(steering_.own_cable_share());
-      });
-    }
-  });
+  for (int plane = 0; plane < settings.shape.planes; ++plane) {
+    steering[plane].paths().lead([this, plane](const PathTable::Change& change) {
+      for (Side& side : sides_) {
+        visit(side, [&](SideLane& lane) {
+          change(lane.paths(plane));
+          lane.set_own_cable_share(plane, steering_[plane].own_cable_share());
+        });
+      }
+    });
+  }
 }
 
 SideLane& LaneSet::lend(int number, LaneLock& lock, TrafficMeter& traffic) {
@@ -59,10 +61,16 @@ void LaneSet::for_each(Instant now, const Action& action) {
 
 void LaneSet::hear(int number, const LaneNews& news, Instant now) {
   sides_[number - 1].counters = news.counters;
-  for (const auto way : {HostCableMeter::kSent, HostCableMeter::kReceived}) {
-    for (int packet = 0; packet < news.traffic[way]; ++packet) steering_.count_traffic(way, now);
+  for (size_t plane = 0; plane < steering_.size(); ++plane) {
+    for (const auto way : {HostCableMeter::kSent, HostCableMeter::kReceived}) {
+      for (int left = news.traffic[plane][way]; left > 0; --left) {
+        steering_[plane].count_traffic(way, now);
+      }
+    }
   }
-  for (const auto& [report, peer, path] : news.troubles) (steering_.*report)(peer, path, now);
+  for (const auto& [report, plane, peer, path] : news.troubles) {
+    (steering_[plane].*report)(peer, path, now);
+  }
   for (const auto& [tell, operation, stream, offset] : news.stream_events) {
     (observer_.*tell)(operation, stream, offset);
   }
@@ -89,30 +97,32 @@ bool LaneSet::transmit(Port port, Instant now, Instant start, Burst& burst) {
   is_held_ = now > lease_;
   if (is_held_) return false;
   if (sides_.empty()) return first_.transmit(port, now, start, burst);
-  if (bytes_out_of_turn_ < turn_bytes_ && first_.has_control_waiting() &&
+  int& bytes_out_of_turn = turns_[port].bytes_out_of_turn;
+  if (bytes_out_of_turn < turn_bytes_ && first_.has_control_waiting(port) &&
       first_.transmit(port, now, start, burst)) {
-    bytes_out_of_turn_ += burst.link_bytes();
+    bytes_out_of_turn += burst.link_bytes();
     return true;
   }
   const bool has_burst = transmit_in_turn(port, now, start, burst);
-  bytes_out_of_turn_ = has_burst ? std::max(bytes_out_of_turn_ - burst.link_bytes(), 0) : 0;
+  bytes_out_of_turn = has_burst ? std::max(bytes_out_of_turn - burst.link_bytes(), 0) : 0;
   return has_burst;
 }
 
 // A turn is a full packet's worth of bytes. Were it one packet, each acknowledgement would wait for
 // a data packet of every other lane, which on a choked link outlasts its sender's patience.
 bool LaneSet::transmit_in_turn(Port port, Instant now, Instant start, Burst& burst) {
+  Turn& turn = turns_[port];
   bool has_burst = false;
   for (size_t asked = 0; asked <= sides_.size() && !has_burst; ++asked) {
-    if (turn_ == 0) {
+    if (turn.lane == 0) {
       has_burst = first_.transmit(port, now, start, burst);
-    } else if (Side& side = sides_[turn_ - 1]; side.lock == nullptr) {
+    } else if (Side& side = sides_[turn.lane - 1]; side.lock == nullptr) {
       has_burst = side.lane->transmit(port, now, start, burst);
     }
-    bytes_in_turn_ += has_burst ? burst.link_bytes() : turn_bytes_;
-    if (bytes_in_turn_ < turn_bytes_) continue;
-    bytes_in_turn_ = 0;
-    turn_ = (turn_ + 1) % (sides_.size() + 1);
+    turn.bytes += has_burst ? burst.link_bytes() : turn_bytes_;
+    if (turn.bytes < turn_bytes_) continue;
+    turn.bytes = 0;
+    turn.lane = (turn.lane + 1) % (sides_.size() + 1);
   }
   return has_burst;
 }
@@ -138,7 +148,8 @@ Instant LaneSet::deadline() const {
 }
 
 void LaneSet::expire(Instant now) {
-  if (std::exchange(lease_, steering_.lease()) != steering_.lease()) {
+  const Instant lease = std::ranges::min_element(steering_, {}, &Steering::lease)->lease();
+  if (std::exchange(lease_, lease) != lease) {
     for (Side& side : sides_) visit(side, [this](SideLane& lane) { lane.set_lease(lease_); });
   }
   for (Side& side : sides_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -21,13 +22,13 @@ class LaneLock {
   virtual void unlock() = 0;
 };
 
-// All of a host's lanes, which share its link in turn. A driver that has cores to spare may borrow
-// the side lanes, and then serves the link and the time for each by itself.
+// All of a host's lanes, which share each of its links in turn. A driver that has cores to spare
+// may borrow the side lanes, and then serves the link and the time for each by itself.
 class LaneSet final : private SideLanes {
  public:
   // `first` is the transport of lane 0.
   LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport& first,
-          Steering& steering, const Freshness& freshness, Observer& observer);
+          std::deque<Steering>& steering, const Freshness& freshness, Observer& observer);
 
   // For good. The driver must pass the lane's news on, in order.
   SideLane& lend(int number, LaneLock& lock, TrafficMeter& traffic);
@@ -68,15 +69,19 @@ class LaneSet final : private SideLanes {
   void collect_news(Side& side, Instant now);
 
   Transport& first_;
-  Steering& steering_;
+  std::deque<Steering>& steering_;
   Observer& observer_;
   std::vector<Side> sides_;  // Lane 1 first.
   Instant lease_ = kNever;   // Steering's, as the lanes know it.
   bool is_held_ = false;     // It had run out at the last transmit().
-  size_t turn_ = 0;          // The lane that has the link.
   int turn_bytes_;
-  int bytes_in_turn_ = 0;
-  int bytes_out_of_turn_ = 0;
+
+  struct Turn {
+    size_t lane = 0;  // The one that has the link.
+    int bytes = 0;
+    int bytes_out_of_turn = 0;
+  };
+  std::array<Turn, kMostPorts> turns_;  // By port.
   bool has_lent_ = false;
   bool is_visiting_ = false;
   int passes_ = 0;  // Under way, one inside another.

@@ -71,7 +71,7 @@ const Path& path_of(const PathReport& report, const std::vector<Path>& paths) {
   return *std::ranges::find(paths, report.spine, &Path::id);
 }
 
-void report_losses(const PathTable& table, pb::Telemetry& telemetry) {
+void report_losses(const PathTable& table, size_t most, pb::Telemetry& telemetry) {
   const std::vector<std::vector<Path>>& to_leaf = table.path_set().to_leaf;
   std::map<Link, uint64_t> by_link;
   for (size_t leaf = 0; leaf < to_leaf.size(); ++leaf) {
@@ -84,7 +84,7 @@ void report_losses(const PathTable& table, pb::Telemetry& telemetry) {
   }
   std::vector<std::pair<Link, uint64_t>> losses(by_link.begin(), by_link.end());
   std::ranges::stable_sort(losses, std::greater(), &std::pair<Link, uint64_t>::second);
-  losses.resize(std::min(losses.size(), kMostLossyLinks));
+  losses.resize(std::min(losses.size(), most));
   for (const auto& [link, packets] : losses) {
     pb::Telemetry::LinkLoss& out = *telemetry.add_losses();
     out.set_link(link.bits());
@@ -112,16 +112,18 @@ void report_silent_paths(const PathTable& table, Duration patience, Instant now,
   }
 }
 
-// If not all fit, those of the host's own leaf go first, so that each link has some reporter.
-void report_links(const LinkTable& links, NodeId own_leaf, Instant now, pb::Telemetry& telemetry) {
-  std::vector<LinkState> states = links.states();
+// If not all fit, those of the host's own leaves go first, so that each link has some reporter.
+void report_links(std::vector<LinkState> states, const std::deque<Steering>& planes,
+                  const Shape& shape, Instant now, pb::Telemetry& telemetry) {
   std::ranges::stable_sort(states, {}, [&](const LinkState& state) {
+    const NodeId own_leaf = planes[shape.plane_of(state.link)].paths().own_leaf();
     return std::pair(state.link.from != own_leaf && state.link.to != own_leaf,
                      state.condition == Condition::kHealthy);
   });
   telemetry.set_has_more_links(states.size() > kMostLinkStates);
   states.resize(std::min(states.size(), kMostLinkStates));
   for (const LinkState& state : states) {
+    const LinkTable& links = planes[shape.plane_of(state.link)].links();
     pb::Telemetry::LinkState& out = *telemetry.add_links();
     out.set_from(state.link.from.bits());
     out.set_to(state.link.to.bits());
@@ -162,24 +164,50 @@ std::vector<Report> longest_idle(std::vector<Report> reports) {
   return reports;
 }
 
+// What stands for the status of all its paths, if a plane is out of use for a whole rack.
+std::optional<PathStatus> status_of_cables(PathTable& table, const Shape& shape, int rack) {
+  Reach best = Reach::kNone;
+  for (int position = 0; position < shape.hosts_per_leaf; ++position) {
+    best = std::min(best, table.reach(shape.host_at(rack, position)));
+  }
+  if (best < Reach::kDrained) return std::nullopt;
+  return best == Reach::kDrained ? PathStatus::kDrained : PathStatus::kFailed;
+}
+
+void trace_plane(const PathTable& table, LeafId leaf, std::optional<PathStatus> of_cables,
+                 double share, pb::Trace& trace) {
+  for (const PathReport& path : table.report(leaf)) {
+    pb::Trace::Path& out = *trace.add_paths();
+    const Path& route = path_of(path, table.path_set().to_leaf[leaf]);
+    for (size_t hop = 0; hop < route.length(); ++hop) out.add_switches(route.switches[hop].bits());
+    out.set_status(static_cast<uint32_t>(of_cables.value_or(path.status)));
+    out.set_share(static_cast<float>(path.share * share));
+    out.set_delay_seconds(static_cast<float>(to_seconds(path.queueing_delay)));
+    out.set_lost_packets(path.lost_packets);
+  }
+}
+
 }  // namespace
 
 void Host::report(pb::Telemetry& telemetry, Instant now) const {
-  const NodeId own_leaf = steering_.paths().own_leaf();
-  pb::Telemetry::Port& cable = *telemetry.add_ports();
-  cable.set_neighbour(own_leaf.bits());
-  cable.set_bytes_sent(counters().bytes_sent);
-  cable.set_bytes_received(counters().bytes_received);
-  report_backlog(backlog_, cable);
-  report_counters(counters(), telemetry);
+  const TransportCounters all = counters();
+  for (Port port = 0; port < planes_.size(); ++port) {
+    const PathTable& paths = planes_.paths(port);
+    pb::Telemetry::Port& cable = *telemetry.add_ports();
+    cable.set_neighbour(paths.own_leaf().bits());
+    cable.set_bytes_sent(all.ports[port].bytes_sent);
+    cable.set_bytes_received(all.ports[port].bytes_received);
+    report_backlog(ports_[port].backlog, cable);
+    if (all.lost_packets > 0) report_losses(paths, kMostLossyLinks / steering_.size(), telemetry);
+    if (all.retransmitted_packets > 0) {
+      report_silent_paths(paths, timing_.idle_check, now, telemetry);
+    }
+  }
+  report_counters(all, telemetry);
   report_settings(settings_, telemetry);
   telemetry.set_keys(key_fingerprint_);
   report_discards(count_discards_(), stale_packets(), *telemetry.mutable_discards());
-  if (counters().lost_packets > 0) report_losses(steering_.paths(), telemetry);
-  if (counters().retransmitted_packets > 0) {
-    report_silent_paths(steering_.paths(), timing_.idle_check, now, telemetry);
-  }
-  report_links(steering_.links(), own_leaf, now, telemetry);
+  report_links(link_states(), steering_, settings_.shape, now, telemetry);
   log_.report(telemetry, now);
   report_failed_sends(files_.failures(), now, telemetry);
   traffic_.report(telemetry);
@@ -207,15 +235,25 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
   for (auto& each : *telemetry.mutable_finished()) each.set_job(ranks_->job_of(each.group()));
 }
 
-void Host::trace(LeafId leaf, pb::Trace& trace) const {
-  for (const PathReport& path : paths_to(leaf)) {
+void Host::trace(LeafId rack, pb::Trace& trace) const {
+  const Shape& shape = settings_.shape;
+  if (rack >= shape.leaves) return;
+  const bool is_own = rack == shape.rack_of(self_);
+  std::vector<std::optional<PathStatus>> of_cables(shape.planes);
+  for (int plane = 0; plane < shape.planes && shape.planes > 1; ++plane) {
+    of_cables[plane] = status_of_cables(planes_.paths(plane), shape, rack);
+  }
+  const double share = 1.0 / static_cast<double>(std::max<int64_t>(
+                                 std::ranges::count(of_cables, std::optional<PathStatus>()), 1));
+  for (int plane = 0; plane < shape.planes; ++plane) {
+    const PathTable& table = planes_.paths(plane);
+    const std::optional<PathStatus> status = of_cables[plane];
+    trace_plane(table, shape.leaf_at(plane, rack), status, status ? 0 : share, trace);
+    if (!is_own || shape.planes == 1 || !table.is_cabled(self_)) continue;
     pb::Trace::Path& out = *trace.add_paths();
-    const Path& route = path_of(path, steering_.paths().path_set().to_leaf[leaf]);
-    for (size_t hop = 0; hop < route.length(); ++hop) out.add_switches(route.switches[hop].bits());
-    out.set_status(static_cast<uint32_t>(path.status));
-    out.set_share(static_cast<float>(path.share));
-    out.set_delay_seconds(static_cast<float>(to_seconds(path.queueing_delay)));
-    out.set_lost_packets(path.lost_packets);
+    out.add_switches(table.own_leaf().bits());
+    out.set_status(static_cast<uint32_t>(status.value_or(PathStatus::kInUse)));
+    out.set_share(status ? 0 : static_cast<float>(share));
   }
 }
 

@@ -5,7 +5,7 @@
 namespace weft {
 
 SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t seed,
-                   const LinkTable& links, const Freshness& freshness)
+                   const std::deque<Steering>& steering, const Freshness& freshness)
     : settings_(settings),
       self_(self),
       number_(number),
@@ -13,8 +13,16 @@ SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t s
       link_timing_(settings),
       timing_(Timing::for_lane(settings, link_timing_)),
       random_(mix(seed, 1)),
-      paths_(settings, link_timing_, self, links, random_),
-      transport_(settings, timing_, self, mix(seed, 2), *this, *this) {}
+      planes_(make_planes(steering)),
+      transport_(settings, timing_, self, mix(seed, 2), steering_, *this) {}
+
+std::deque<SideLane::Plane> SideLane::make_planes(const std::deque<Steering>& steering) {
+  std::deque<Plane> planes;
+  for (int plane = 0; plane < std::ssize(steering); ++plane) {
+    planes.emplace_back(*this, steering[plane].links(), plane);
+  }
+  return planes;
+}
 
 void SideLane::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
   const auto is_ours = [&](const Packet& packet) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <span>
 #include <vector>
 
 #include "core/control/traffic.h"
 #include "core/node/freshness.h"
+#include "core/steering/steering.h"
 #include "core/transport/transport.h"
 
 namespace weft {
@@ -18,6 +20,7 @@ struct LaneNews {
   };
   struct PathTrouble {
     void (LaneSteering::*report)(HostId, PathId, Instant);
+    int plane;
     HostId peer;
     PathId path;
   };
@@ -33,20 +36,22 @@ struct LaneNews {
   std::vector<StreamEvent> stream_events;
   std::vector<Advance> advances;
   std::vector<Completion> completions;
-  std::array<int, 2> traffic{};  // Packets, by HostCableMeter::Direction.
-  TransportCounters counters;    // Since the lane began.
+  using Traffic = std::array<std::array<int, 2>, kMostPorts>;
+  Traffic traffic{};           // Packets, by port and HostCableMeter::Direction.
+  TransportCounters counters;  // Since the lane began.
 
-  bool was_busy() const { return traffic[0] + traffic[1] > 0 || !stream_events.empty(); }
+  bool was_busy() const { return traffic != Traffic{} || !stream_events.empty(); }
 };
 
 // One of a host's lanes other than the first: a transport with its own streams, windows and path
 // weights. It is passive, and has the same calls for the link and for time as Host. Those touch
 // nothing of the host's, so a driver may make them on a thread of the lane's own.
-class SideLane final : private LaneSteering, private Observer {
+class SideLane final : private Observer {
  public:
-  // Only the host's calls read `links`. Of `freshness` it uses only stamp(), which changes nothing.
-  SideLane(const Settings& settings, HostId self, int number, uint64_t seed, const LinkTable& links,
-           const Freshness& freshness);
+  // Only the host's calls read `steering`. Of `freshness` it uses only stamp(), which changes
+  // nothing.
+  SideLane(const Settings& settings, HostId self, int number, uint64_t seed,
+           const std::deque<Steering>& steering, const Freshness& freshness);
 
   int number() const { return number_; }
 
@@ -68,41 +73,58 @@ class SideLane final : private LaneSteering, private Observer {
   // For the host.
   Transport& transport() { return transport_; }
   void count_packets_in(TrafficMeter& traffic) { traffic_ = &traffic; }
-  void set_own_cable_share(double share) { own_cable_share_ = share; }
+  void set_own_cable_share(int plane, double share) { planes_[plane].cable_share = share; }
   void set_lease(Instant lease) { lease_ = lease; }  // Steering::lease().
-  PathTable& paths() override { return paths_; }
+  PathTable& paths(int plane) { return planes_[plane].table; }
 
   // Two threads read the clock for a lane, and its time must still never go back.
   Instant advance_to(Instant now) { return now_ = std::max(now_, now); }
   Instant now() const { return now_; }
 
  private:
-  // The first lane starts this one's slices when the host is ready, and explains their failures.
-  bool has_caught_up() const override { return false; }
-  std::string explain_cut(HostId, bool) const override { return {}; }
-  bool is_held_to_be_deaf(HostId) const override { return false; }
-  bool is_held_to_be_mute(HostId) const override { return false; }
-  bool has_own_cable_failed_after(HostId) const override { return false; }
+  // Turns what the transport reports of one plane into news.
+  struct Plane final : LaneSteering {
+    Plane(SideLane& lane, const LinkTable& links, int number)
+        : plane(number),
+          news(lane.news_),
+          table(lane.settings_, lane.link_timing_, lane.self_, links, lane.random_, number) {}
 
-  void report_loss(HostId destination, PathId path, Instant) override {
-    news_.troubles.push_back({&LaneSteering::report_loss, destination, path});
-  }
-  void report_stall(HostId destination, PathId path, Instant) override {
-    news_.troubles.push_back({&LaneSteering::report_stall, destination, path});
-  }
-  void report_lost_ack(HostId from, PathId path, Instant) override {
-    news_.troubles.push_back({&LaneSteering::report_lost_ack, from, path});
-  }
-  void report_unanswered(HostId destination, PathId path, Instant) override {
-    news_.troubles.push_back({&LaneSteering::report_unanswered, destination, path});
-  }
-  void report_delay(HostId destination, PathId path, Instant) override {
-    news_.troubles.push_back({&LaneSteering::report_delay, destination, path});
-  }
-  void count_traffic(HostCableMeter::Direction direction, Instant) override {
-    ++news_.traffic[direction];
-  }
-  double own_cable_share() const override { return own_cable_share_; }
+    PathTable& paths() override { return table; }
+
+    // The first lane starts this one's slices when the host is ready, and explains their failures.
+    bool has_caught_up() const override { return false; }
+    std::string explain_cut(HostId, bool) const override { return {}; }
+    bool is_held_to_be_deaf(HostId) const override { return false; }
+    bool is_held_to_be_mute(HostId) const override { return false; }
+    bool has_own_cable_failed_after(HostId) const override { return false; }
+
+    void report_loss(HostId destination, PathId path, Instant) override {
+      news.troubles.push_back({&LaneSteering::report_loss, plane, destination, path});
+    }
+    void report_stall(HostId destination, PathId path, Instant) override {
+      news.troubles.push_back({&LaneSteering::report_stall, plane, destination, path});
+    }
+    void report_lost_ack(HostId from, PathId path, Instant) override {
+      news.troubles.push_back({&LaneSteering::report_lost_ack, plane, from, path});
+    }
+    void report_unanswered(HostId destination, PathId path, Instant) override {
+      news.troubles.push_back({&LaneSteering::report_unanswered, plane, destination, path});
+    }
+    void report_delay(HostId destination, PathId path, Instant) override {
+      news.troubles.push_back({&LaneSteering::report_delay, plane, destination, path});
+    }
+    void count_traffic(HostCableMeter::Direction direction, Instant) override {
+      ++news.traffic[plane][direction];
+    }
+    double own_cable_share() const override { return cable_share; }
+
+    int plane;
+    LaneNews& news;
+    PathTable table;
+    double cable_share = 1;
+  };
+
+  std::deque<Plane> make_planes(const std::deque<Steering>& steering);
 
   void stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) override {
     news_.stream_events.push_back({&Observer::stream_acknowledged, operation, stream, offset});
@@ -118,12 +140,13 @@ class SideLane final : private LaneSteering, private Observer {
   Timing link_timing_;
   Timing timing_;
   Random random_;
-  PathTable paths_;
+  LaneNews news_;
+  std::deque<Plane> planes_;
+  Planes steering_{settings_.shape, self_, planes_};
   Transport transport_;
   TrafficMeter* traffic_ = nullptr;  // Null while its packets pass through the host.
   double own_cable_share_ = 1;
   Instant lease_ = kNever;
-  LaneNews news_;
   Instant now_ = Instant::min();
 };
 

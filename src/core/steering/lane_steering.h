@@ -7,8 +7,9 @@
 
 namespace weft {
 
-// What one lane's transport needs of steering: paths of its own, and somewhere to report how they
-// have fared. A host's lanes pool their reports, and one Steering acts on them all.
+// What one lane's transport needs of steering in one plane: paths of its own, and somewhere to
+// report how they have fared. A host's lanes pool their reports, and the plane's Steering acts on
+// them all.
 class LaneSteering {
  public:
   virtual ~LaneSteering() = default;

@@ -5,19 +5,20 @@
 namespace weft {
 
 PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self,
-                     const LinkTable& links, Random& random)
+                     const LinkTable& links, Random& random, int plane)
     : settings_(settings),
       timing_(timing),
       self_(self),
+      plane_(plane),
       links_(links),
       random_(random),
-      paths_{.to_leaf = std::vector<std::vector<Path>>(settings.shape.leaves),
+      paths_{.to_leaf = std::vector<std::vector<Path>>(settings.shape.all_leaves()),
              .leaf_of = std::vector<LeafId>(settings.shape.hosts(), kNoLeaf)},
       policy_(make_policy({settings, timing, self, random})),
-      groups_(settings.shape.leaves) {}
+      groups_(settings.shape.all_leaves()) {}
 
 void PathTable::install(PathSet paths) {
-  WEFT_CHECK(paths.to_leaf.size() == groups_.size() && paths.leaf_of[self_] != kNoLeaf);
+  WEFT_CHECK(paths.to_leaf.size() == groups_.size() && paths.plane == plane_);
   last_copied_.reset();
   if (copy_to_lanes_) {
     copy_to_lanes_([&](PathTable& table) {
@@ -26,8 +27,10 @@ void PathTable::install(PathSet paths) {
       for (size_t leaf = 0; leaf < groups_.size(); ++leaf) table.to_leaf(static_cast<LeafId>(leaf));
     });
   }
-  own_leaf_ = paths.leaf_of[self_];
   std::swap(paths_, paths);
+  own_leaf_ = is_cabled(self_) ? paths_.leaf_of[self_] : settings_.shape.leaf_of(self_, plane_);
+  std::erase_if(host_cables_, [this](const auto& each) { return !paths_.has_link(each.first); });
+  ++revision_;
   has_path_set_ = true;
   for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
     if (!groups_[leaf]) continue;
@@ -61,10 +64,10 @@ void PathTable::address(Packet& packet, HostId destination, PathId path) const {
   packet.source = NodeId::host(self_);
   packet.destination = NodeId::host(destination);
   packet.protocol = paths_.protocol;
-  packet.path = path;
+  packet.path = path == kNoPath ? path_within_rack(plane_) : path;
   packet.segments = {};
   const LeafId leaf = paths_.leaf_of[destination];
-  if (leaf == own_leaf_) {
+  if (leaf == own_leaf_ && is_cabled(self_)) {
     packet.segments = {{own_leaf(), packet.destination}};
   } else if (leaf != kNoLeaf && groups_[leaf] && groups_[leaf]->contains(path)) {
     packet.segments = groups_[leaf]->segments_to(destination, path);
@@ -80,9 +83,13 @@ void PathTable::address_control(Packet& packet, HostId destination) {
 void PathTable::follow(std::span<const LinkState> changes) {
   last_copied_.reset();
   if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.follow(changes); });
+  ++revision_;
   std::vector<bool> touched(groups_.size());
   for (const LinkState& state : changes) {
-    if (state.link.touches_host()) continue;
+    if (state.link.touches_host()) {
+      host_cables_[state.link] = state;
+      continue;
+    }
     // A link's state says whether its reverse is in doubt.
     for (const Link link : {state.link, state.link.reversed()}) {
       if (link.to.is_leaf()) touched[link.to.index()] = true;
@@ -109,6 +116,24 @@ void PathTable::prove(HostId peer, uint32_t check, std::span<const PathId> paths
     }
   }
   to_host(peer)->prove(check, paths);
+}
+
+Reach PathTable::reach_over(Link cable) const {
+  const auto known = host_cables_.find(cable);
+  return reach_of(known == host_cables_.end() ? Condition::kHealthy : known->second.condition,
+                  std::ranges::binary_search(paths_.drained, cable));
+}
+
+Reach PathTable::reach(HostId destination) {
+  if (!is_cabled(self_) || !is_cabled(destination)) return Reach::kNone;
+  const PathGroup* group = to_host(destination);
+  return std::max({reach_over(cable_of(self_)), group != nullptr ? group->reach() : Reach::kSound,
+                   reach_over(cable_of(destination).reversed())});
+}
+
+double PathTable::cable_share(HostId host) const {
+  const auto known = host_cables_.find(cable_of(host).reversed());
+  return known == host_cables_.end() ? 1 : std::max<int>(known->second.rate_in_percent, 1) / 100.0;
 }
 
 std::vector<PathReport> PathTable::report(LeafId leaf) const {

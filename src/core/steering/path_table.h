@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -13,15 +14,17 @@
 
 namespace weft {
 
-// One host's paths to every other: the controller's path set, in step with the states of links.
+// One host's paths to every other through one plane: the controller's path set, in step with the
+// states of links.
 class PathTable {
  public:
   PathTable(const Settings& settings, const Timing& timing, HostId self, const LinkTable& links,
-            Random& random);
+            Random& random, int plane = 0);
 
   void install(PathSet paths);
   const PathSet& path_set() const { return paths_; }
   bool has_path_set() const { return has_path_set_; }
+  bool is_cabled(HostId host) const { return paths_.leaf_of[host] != kNoLeaf; }
   bool is_member(HostId host) const {
     return host < paths_.members.size() &&
            (paths_.may_be_old || (paths_.members[host] && paths_.leaf_of[host] != kNoLeaf));
@@ -57,6 +60,13 @@ class PathTable {
   void address(Packet& packet, HostId destination, PathId path) const;
   void address_control(Packet& packet, HostId destination);
 
+  // Counts both hosts' cables. It changes only together with revision().
+  Reach reach(HostId destination);
+  uint32_t revision() const { return revision_; }
+
+  // The part of its nominal rate at which the cable into that host is held to run.
+  double cable_share(HostId host) const;
+
   std::vector<PathReport> report(LeafId leaf) const;
 
  private:
@@ -69,10 +79,16 @@ class PathTable {
   };
 
   std::unique_ptr<PathGroup> make_group(LeafId leaf, uint64_t phase) const;
+  Link cable_of(HostId host) const {
+    return {NodeId::host(host), NodeId::leaf(paths_.leaf_of[host])};
+  }
+  Reach reach_over(Link cable) const;
 
   const Settings& settings_;
   const Timing& timing_;
   HostId self_;
+  int plane_;
+  uint32_t revision_ = 1;
   LeafId own_leaf_ = 0;  // Means nothing until there is a path set.
   const LinkTable& links_;
   Random& random_;
@@ -81,6 +97,7 @@ class PathTable {
   std::optional<Proof> last_copied_;  // Unless another change has been made since.
   PathSet paths_;
   bool has_path_set_ = false;
+  std::map<Link, LinkState> host_cables_;  // A copy, which a lane's own thread may read.
   std::unique_ptr<PathPolicy> policy_;
   std::vector<std::unique_ptr<PathGroup>> groups_;  // By leaf, made on first use.
 };

@@ -7,12 +7,14 @@ namespace weft {
 using Sign = LossReporter::Sign;
 
 Steering::Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
-                   Observer& observer, Calendar calendar)
+                   Observer& observer, Calendar calendar, std::deque<Steering>& planes, int plane)
     : timing_(timing),
+      planes_(planes),
+      plane_(plane),
       random_(seed),
       links_(timing, NodeId::host(self), observer, calendar),
-      paths_(settings, timing, self, links_, random_),
-      map_(self, links_, random_),
+      paths_(settings, timing, self, links_, random_, plane),
+      map_(self, links_, random_, settings.shape.planes),
       prober_(settings, timing, map_, links_, random_),
       own_cable_(settings, timing, map_, links_, mix(seed, 1)),
       reporter_(timing, map_, links_, prober_, random_),
@@ -24,6 +26,13 @@ void Steering::install(PathSet paths, Instant now) {
   links_.keep_only(paths);
   paths_.install(std::move(paths));
   map_.install(paths_.path_set());
+  const bool was_uncabled = std::exchange(is_uncabled_, !map_.knows(self()));
+  if (is_uncabled_) {
+    lease_ = renewal_at_ = kNever;
+    may_have_packet_ = false;
+    return;
+  }
+  if (was_uncabled) gossip_.start_again(now);
   prober_.follow_map(now);
   gossip_.start(now);
   if (idle_check_at_ == kNever) idle_check_at_ = now + scaled(timing_.idle_check, random_.unit());
@@ -61,7 +70,7 @@ void Steering::report_delay(HostId destination, PathId path, Instant now) {
 }
 
 void Steering::run_routine_checks(Instant now) {
-  if (!paths_.has_path_set()) return;
+  if (!map_.knows(self())) return;
   gossip_.compare_tables();
   if (packets_ % kPacketsPerRoutineProbe == 0) prober_.probe_next_cable(now);
   wake(now);
@@ -105,11 +114,79 @@ void Steering::receive_loss_report(const LossReport& report, HostId from, Instan
 }
 
 void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
+  if (notice.plane != plane_ && notice.plane < planes_.size()) {
+    // Those who have lost a plane pass on no news of it. Otherwise a dead plane would be a verdict
+    // from every host, each relayed to every host.
+    const bool has_plane = planes_[notice.plane].learn_from_another_plane(notice, now);
+    if (!has_plane && notice.purpose == Notice::Purpose::kAnnouncement) {
+      return gossip_.confirm(notice, from);
+    }
+  }
   gossip_.receive(notice, from, now);
   if (notice.purpose >= Notice::Purpose::kUnderTest) {
     reporter_.receive_answer(Link::from_bits(notice.subject),
                              notice.purpose == Notice::Purpose::kCleared, now);
   }
+}
+
+// Returns whether this host still has the plane.
+bool Steering::learn_from_another_plane(const Notice& notice, Instant now) {
+  if (!map_.knows(self())) return false;
+  for (const LinkState& state : notice.states) {
+    if (!map_.knows(state.link) || !state.supersedes(links_.state_of(state.link))) continue;
+    links_.merge(state, now);
+    // The whole leaf may have died.
+    if (state.condition == Condition::kBlackholed && state.link.to == own_cable().to) {
+      prober_.receive({.link = own_cable()}, now);
+    }
+    wake(now);
+  }
+  follow_changes(now);
+  return !is_held_to_be_mute(self());
+}
+
+void Steering::note_darkness(Instant now) {
+  // A host's only cable is used whatever is said of it.
+  if (planes_.size() == 1 || !map_.knows(self())) return;
+  for (const Link link : {own_cable(), own_cable().reversed()}) {
+    if (links_.condition_of(link) == Condition::kBlackholed) continue;
+    links_.judge(
+        {.link = link, .condition = Condition::kBlackholed, .loss_in_ten_thousand = 10'000}, now);
+  }
+  follow_changes(now);
+  wake(now);
+}
+
+void Steering::announce(std::vector<LinkState> verdicts, Instant now) {
+  if (planes_.size() > 1) {
+    std::erase_if(verdicts, [](const LinkState& each) {
+      return each.link.touches_host() && each.condition == Condition::kBlackholed &&
+             !each.spares_small_packets;
+    });
+  }
+  gossip_.announce(std::move(verdicts), now);
+}
+
+// No comparison of tables can fetch this news from here, and the plane that carries it may be dead
+// too. So it is repeated, ever more rarely, by each of the others in turn.
+void Steering::announce_own_cable_elsewhere(Instant now) {
+  reminder_at_ = kNever;
+  const std::vector states = {links_.state_of(own_cable()),
+                              links_.state_of(own_cable().reversed())};
+  if (std::ranges::none_of(states, &LinkState::failed)) return;
+  const bool has_sound_port = std::ranges::any_of(planes_, &Steering::has_sound_cable);
+  std::vector<Steering*> carriers;
+  for (Steering& other : planes_) {
+    const bool may_carry = has_sound_port ? other.has_sound_cable() : other.map_.knows(self());
+    if (may_carry && &other != this) carriers.push_back(&other);
+  }
+  ++reminders_;
+  reminder_at_ = now + std::min(timing_.probe_patience * (1 << 3 * std::min(reminders_, 6)),
+                                timing_.idle_check);
+  if (carriers.empty()) return;
+  Steering& carrier = *carriers[(self() + reminders_) % carriers.size()];
+  carrier.gossip_.announce(states, now, plane_);
+  carrier.wake(now);
 }
 
 void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
@@ -133,6 +210,7 @@ std::optional<Packet> Steering::next_packet(Instant now) {
 }
 
 void Steering::expire(Instant now) {
+  if (is_uncabled_) deadline_ = kNever;
   if (now < deadline_) return;
   // A verdict waits only so long for late probes, so a longer stall may have hidden them.
   const Duration longest_stall = std::min(timing_.host_stall, timing_.verdict_wait());
@@ -151,13 +229,14 @@ void Steering::expire(Instant now) {
   renew_lease(now);
   path_checker_.expire(now);
   reporter_.expire(now);
-  gossip_.announce(prober_.advance(now), now);
-  gossip_.announce(own_cable_.advance(now), now);
+  announce(prober_.advance(now), now);
+  announce(own_cable_.advance(now), now);
   follow_changes(now);
+  if (now >= reminder_at_) announce_own_cable_elsewhere(now);
   may_have_packet_ = true;
   deadline_ =
       std::min({idle_check_at_, gossip_.deadline(), path_checker_.deadline(), reporter_.deadline(),
-                prober_.deadline(now), own_cable_.deadline(), renewal_at_});
+                prober_.deadline(now), own_cable_.deadline(), renewal_at_, reminder_at_});
 }
 
 void Steering::renew_lease(Instant now) {
@@ -175,6 +254,10 @@ void Steering::follow_changes(Instant now) {
     own_cable_.link_changed(state, now);
     has_news_of_host_cables_ |= state.link.touches_host();
     reporter_.link_changed(state);
+    if (planes_.size() > 1 && state.failed() && state.link.host_end() == map_.self()) {
+      reminder_at_ = now;
+      reminders_ = 0;
+    }
   }
   gossip_.link_changed(now);
   path_checker_.link_changed(now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <utility>
@@ -13,15 +14,17 @@
 
 namespace weft {
 
-// Everything that one host knows about the fabric, and so the path of each of its packets.
+// Everything that one host knows about one plane, and so the path of each of its packets there.
 //
 // A failure climbs three steps. The loss reporter asks a prober on each leaf of a troubled path to
 // test its half. A prober's verdict goes into its link table, and gossip takes it to every host.
-// There the path table takes the link's paths out of use.
+// There the path table takes the link's paths out of use. The news that a host's own cable has
+// failed cannot leave by that cable, so another plane's gossip carries it.
 class Steering final : public LaneSteering {
  public:
+  // It is to be appended to `planes`, the host's Steering for each.
   Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
-           Observer& observer, Calendar calendar = {});
+           Observer& observer, Calendar calendar, std::deque<Steering>& planes, int plane);
 
   void install(PathSet paths, Instant now);
 
@@ -35,7 +38,11 @@ class Steering final : public LaneSteering {
   void distrust_probes(Instant now) { prober_.distrust_probes(now); }
   bool is_timing_own_cable() const { return own_cable_.is_mid_train(); }
   bool take_news_of_host_cables() { return std::exchange(has_news_of_host_cables_, false); }
-  bool has_caught_up() const override { return gossip_.has_caught_up(); }
+  bool has_caught_up() const override { return is_uncabled_ || gossip_.has_caught_up(); }
+  bool has_sound_cable() const { return map_.knows(self()) && !links_.has_failed(own_cable()); }
+
+  // The port has no light, which needs no probe to prove it.
+  void note_darkness(Instant now);
 
   // Lanes may send until then. A host that is frozen for longer may miss news of failed links,
   // which goes stale in its socket, so it must first catch up again. expire() renews this lease.
@@ -89,6 +96,11 @@ class Steering final : public LaneSteering {
   static constexpr uint32_t kPacketsPerComparison = 2048;
   static constexpr uint32_t kPacketsPerRoutineProbe = 16 * kPacketsPerComparison;
 
+  HostId self() const { return map_.self().index(); }
+  Link own_cable() const { return map_.cable_of(self()); }
+  void announce(std::vector<LinkState> verdicts, Instant now);
+  void announce_own_cable_elsewhere(Instant now);
+  bool learn_from_another_plane(const Notice& notice, Instant now);
   void run_routine_checks(Instant now);
   void receive_loss_report(const LossReport& report, HostId from, Instant now);
   void receive_notice(const Notice& notice, HostId from, Instant now);
@@ -101,6 +113,9 @@ class Steering final : public LaneSteering {
   void wake(Instant now) { deadline_ = std::min(deadline_, now); }
 
   const Timing& timing_;
+  std::deque<Steering>& planes_;
+  const int plane_;
+  bool is_uncabled_ = false;  // The path set gives this host no cable into the plane.
   Random random_;
   LinkTable links_;
   PathTable paths_;
@@ -113,6 +128,8 @@ class Steering final : public LaneSteering {
 
   uint32_t packets_;
   Instant idle_check_at_ = kNever;
+  Instant reminder_at_ = kNever;  // For announcing that this host's cable has failed.
+  int reminders_ = 0;
   Instant lease_ = kNever;
   Instant renewal_at_ = kNever;  // While it is catching up.
   bool may_have_packet_ = false;

@@ -18,32 +18,35 @@ Congestion::Congestion(const Settings& settings, Timing& timing)
       timing_(timing),
       round_trip_(timing),
       law_(settings, timing),
-      fabric_(law_, kFabricWindows, timing.census.hosts_on_leaf),
-      pacer_(settings, timing) {}
+      uplinks_(settings.shape.planes, {Window(law_, kFabricWindows, timing.census.hosts_on_leaf),
+                                       Pacer(settings, timing)}) {}
 
 void Congestion::set_census(const Census& census) {
-  if (census.hosts_on_leaf != timing_.census.hosts_on_leaf) fabric_.set_floor(census.hosts_on_leaf);
+  if (census.hosts_on_leaf != timing_.census.hosts_on_leaf) {
+    for (Uplinks& each : uplinks_) each.window.set_floor(census.hosts_on_leaf);
+  }
   timing_.set_census(census);
 }
 
-Destination& Congestion::destination(HostId host, bool crosses_spines) {
-  const Destination fresh{host, crosses_spines, Window(law_, 1, timing_.census.hosts),
+Destination& Congestion::destination(HostId host, int plane, bool crosses_spines) {
+  const Destination fresh{host, plane, crosses_spines, Window(law_, 1, timing_.census.hosts),
                           DelayMeter(timing_)};
-  return destinations_.try_emplace(host, fresh).first->second;
+  return destinations_.try_emplace(host * settings_.shape.planes + plane, fresh).first->second;
 }
 
 Congestion::Room Congestion::room(const Destination& to) const {
   const int own = std::min(to.window.packets(), to.receive_window);
   Room room{own, own - to.window.in_flight(), to.queue.room(to.window.in_flight())};
   if (to.crosses_spines) {
-    room.window = std::min(own, fabric_.packets());
-    room.on_the_way = std::min(room.on_the_way, fabric_.packets() - fabric_.in_flight());
+    room.window = std::min(own, uplinks_[to.plane].window.packets());
+    room.on_the_way = std::min(room.on_the_way, uplinks_[to.plane].window.packets() -
+                                                    uplinks_[to.plane].window.in_flight());
   }
   return room;
 }
 
 void Congestion::start_measuring(Destination& to) const {
-  to.delays.reset(to.crosses_spines ? fabric_delay_ : Duration());
+  to.delays.reset(to.crosses_spines ? uplinks_[to.plane].delay : Duration());
   to.packets_until_reference = 0;
 }
 
@@ -55,8 +58,8 @@ void Congestion::learn_delay(Destination& to, Duration delay, int packets, Insta
   to.queue.add_delay(least, timing_, now, packets);
   if (!to.crosses_spines) return;
   const Duration in_fabric = to.is_crowded ? Duration() : common;
-  fabric_delay_ += (in_fabric - fabric_delay_) / kDelaysInMean;
-  fabric_.learn(in_fabric, delay, packets);
+  uplinks_[to.plane].delay += (in_fabric - uplinks_[to.plane].delay) / kDelaysInMean;
+  uplinks_[to.plane].window.learn(in_fabric, delay, packets);
 }
 
 void Congestion::learn_noise(Duration error) {
@@ -74,7 +77,7 @@ bool Congestion::is_congested(const Destination& to) const {
 
 void Congestion::learn_drop(Destination& to, int packets) {
   to.window.shrink_for_drop(packets);
-  if (to.crosses_spines && !to.is_crowded) fabric_.shrink_for_drop(packets);
+  if (to.crosses_spines && !to.is_crowded) uplinks_[to.plane].window.shrink_for_drop(packets);
 }
 
 }  // namespace weft

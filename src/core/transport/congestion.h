@@ -2,6 +2,7 @@
 
 #include <map>
 #include <unordered_map>
+#include <vector>
 
 #include "core/transport/delay_meter.h"
 #include "core/transport/pacer.h"
@@ -12,9 +13,11 @@
 
 namespace weft {
 
-// What a host knows of the way to one other host. All of its streams there share it.
+// What a host knows of the way to one other host through one plane. All of its streams there share
+// it.
 struct Destination {
   HostId host;
+  int plane;
   bool crosses_spines;
   Window window;
   DelayMeter delays;
@@ -36,6 +39,11 @@ struct Destination {
   PathId delivered_by = kNoPath;         // The path of the latest data to arrive.
   bool delivered_though_failed = false;  // That path was already labelled failed then.
 
+  // With several planes: one that has stopped delivering carries only scouts, until one arrives.
+  int lost_in_a_row = 0;
+  Instant silent_since = kNever;
+  Instant scouted_at = Instant::min();
+
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
   Instant searched_at = Instant::min();          // The latest round of a PathSearch.
@@ -46,10 +54,10 @@ struct Destination {
   std::map<Weight, float> shares;
 };
 
-// A host's windows. A packet counts against its destination's, and against one more for all that
-// leave the leaf. The second learns from the delays that cannot be the last hop's. So an incast
-// slows only the packets that are part of it, and an all-to-all, whose streams end before they have
-// heard anything, still finds out that the uplinks are full.
+// A host's windows, which each plane has for itself. A packet counts against its destination's, and
+// against one more for all that leave the leaf. The second learns from the delays that cannot be
+// the last hop's. So an incast slows only the packets that are part of it, and an all-to-all, whose
+// streams end before they have heard anything, still finds out that the uplinks are full.
 class Congestion {
  public:
   Congestion(const Settings& settings, Timing& timing);
@@ -57,14 +65,14 @@ class Congestion {
   void set_census(const Census& census);
 
   // The result lives as long as this does.
-  Destination& destination(HostId host, bool crosses_spines);
+  Destination& destination(HostId host, int plane, bool crosses_spines);
 
   // When a packet may next be sent: kNever until an acknowledgement makes room.
   Instant opens_at(const Destination& to) const {
     const int in_flight = to.window.in_flight();
     if (to.queue.holds_back(in_flight) || in_flight >= to.receive_window) return kNever;
     const Instant own = to.window.opens_at();
-    return to.crosses_spines ? std::max(own, fabric_.opens_at()) : own;
+    return to.crosses_spines ? std::max(own, uplinks_[to.plane].window.opens_at()) : own;
   }
 
   // In packets, once opens_at() has come.
@@ -83,19 +91,20 @@ class Congestion {
       const Duration pause = scaled(queue, settings_.tuning.pause_gain);
       to.window.pause_until(now + std::min(pause, timing_.longest_pause));
     }
-    if (to.crosses_spines) fabric_.packet_sent(random, now);
+    if (to.crosses_spines) uplinks_[to.plane].window.packet_sent(random, now);
   }
 
   void add_in_flight(Destination& to, int packets) {
     to.window.add_in_flight(packets);
-    if (to.crosses_spines) fabric_.add_in_flight(packets);
+    if (to.crosses_spines) uplinks_[to.plane].window.add_in_flight(packets);
   }
 
   // A stream starts where no packets are in flight, so what was known of delays there is old.
   void start_measuring(Destination& to) const;
   void learn_delay(Destination& to, Duration delay, int packets, Instant now);
   void learn_delivered(const Destination& to, int packets, Instant now) {
-    pacer_.packets_delivered(packets, to.is_crowded ? Duration() : to.delays.mean_delay(), now);
+    pacer(to.plane).packets_delivered(packets, to.is_crowded ? Duration() : to.delays.mean_delay(),
+                                      now);
   }
   // `error` is how far a reference's delay was from what earlier ones had led to expect.
   void learn_noise(Duration error);
@@ -105,14 +114,15 @@ class Congestion {
   // A short stream may end before it has measured any delay, but its packets meet the same uplinks
   // as those of the others.
   Duration expected_delay(const Destination& to) const {
-    return std::max(to.delays.mean_delay(), to.crosses_spines ? fabric_delay_ : Duration());
+    return std::max(to.delays.mean_delay(),
+                    to.crosses_spines ? uplinks_[to.plane].delay : Duration());
   }
 
   // Whether the queues on the way to it are long enough for a buffer to have overflowed.
   bool is_congested(const Destination& to) const;
   void learn_drop(Destination& to, int packets);
 
-  Pacer& pacer() { return pacer_; }
+  Pacer& pacer(int plane) { return uplinks_[plane].pacer; }
   const WindowLaw& law() const { return law_; }
 
  private:
@@ -120,11 +130,14 @@ class Congestion {
   Timing& timing_;
   RoundTripMeter round_trip_;
   WindowLaw law_;
-  Window fabric_;
-  Pacer pacer_;
-  std::unordered_map<HostId, Destination> destinations_;
 
-  Duration fabric_delay_{};  // The recent mean of what that window has learnt.
+  struct Uplinks {
+    Window window;
+    Pacer pacer;
+    Duration delay{};  // The recent mean of what the window has learnt.
+  };
+  std::vector<Uplinks> uplinks_;                       // By plane.
+  std::unordered_map<int, Destination> destinations_;  // By host and plane.
 };
 
 }  // namespace weft

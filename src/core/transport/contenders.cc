@@ -36,7 +36,7 @@ Duration Contenders::period() const {
   return kRoundTripsPerPeriod * timing_.feedback;
 }
 
-void Contenders::count_packets(Weight weight, int packets, Instant now) {
+void Contenders::count_packets(Port port, Weight weight, int packets, Instant now) {
   Level& level = levels_[weight];
   if (const Duration age = now - level.period_began; age >= period()) {
     level.packets_before = age < 2 * period() ? level.packets : 0;
@@ -44,21 +44,23 @@ void Contenders::count_packets(Weight weight, int packets, Instant now) {
     level.period_began = now;
   }
   level.packets += packets;
-  mean_gap_ += (std::min(now - last_packet_at_, timing_.feedback) - mean_gap_) / kGapsInMean;
-  for (int more = 1; more < packets; ++more) mean_gap_ -= mean_gap_ / kGapsInMean;
-  last_packet_at_ = now;
+  auto& [last_at, mean_gap] = ports_[port];
+  mean_gap += (std::min(now - last_at, timing_.feedback) - mean_gap) / kGapsInMean;
+  for (int more = 1; more < packets; ++more) mean_gap -= mean_gap / kGapsInMean;
+  last_at = now;
 }
 
-bool Contenders::is_busy(Instant now, double cable_share) const {
-  return now - last_packet_at_ < timing_.feedback &&
-         scaled(mean_gap_, kBusyLoad * cable_share) < timing_.packet;
+bool Contenders::is_busy(Port port, Instant now, double cable_share) const {
+  const auto& [last_at, mean_gap] = ports_[port];
+  return now - last_at < timing_.feedback &&
+         scaled(mean_gap, kBusyLoad * cable_share) < timing_.packet;
 }
 
 // The fraction of the link that these streams have lately used.
 float Contenders::load(const Level& level, Instant now) const {
   if (now - level.period_began >= 2 * period()) return 0;
   const Duration busy = std::max(level.packets, level.packets_before) * timing_.packet;
-  return static_cast<float>(to_seconds(busy) / to_seconds(period()));
+  return static_cast<float>(to_seconds(busy) / to_seconds(std::ssize(ports_) * period()));
 }
 
 int Contenders::hosts(Weight weight, HostId sender) const {

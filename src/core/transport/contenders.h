@@ -2,25 +2,26 @@
 
 #include <map>
 #include <unordered_map>
+#include <vector>
 
 #include "core/settings/timing.h"
 #include "core/transport/request.h"
 
 namespace weft {
 
-// The senders that want this host's incoming link, by weight.
+// The senders that want this host's incoming links, by weight.
 //
 // Windows alone would bring all senders to equal rates. So while heavier streams are arriving, each
 // lighter one is told a share of the link to which it must pace itself.
 class Contenders {
  public:
-  explicit Contenders(const Timing& timing) : timing_(timing) {}
+  Contenders(const Timing& timing, int ports) : timing_(timing), ports_(ports) {}
 
   // A stream starts, or stops, having something to send here.
   void add(Weight weight, HostId sender);
   void remove(Weight weight, HostId sender);
 
-  void count_packets(Weight weight, int packets, Instant now);
+  void count_packets(Port port, Weight weight, int packets, Instant now);
 
   // How many hosts share the link as equals, for the windows of `sender`. Lighter hosts are paced,
   // and do not count. Nor do further streams, since those of one host share one window.
@@ -31,7 +32,7 @@ class Contenders {
 
   // Whether data has lately come nearly back to back. If not, none of it has queued for this link.
   // It runs at `cable_share` of its nominal rate.
-  bool is_busy(Instant now, double cable_share) const;
+  bool is_busy(Port port, Instant now, double cable_share) const;
 
   // The fraction of the link that one stream of this weight may use: 1 if nothing is heavier.
   float share(Weight weight, Instant now) const;
@@ -51,8 +52,12 @@ class Contenders {
   const Timing& timing_;
   std::map<Weight, Level> levels_;
   int all_hosts_ = 0;
-  Instant last_packet_at_;
-  Duration mean_gap_{};
+
+  struct Arrivals {
+    Instant last_at;
+    Duration mean_gap{};
+  };
+  std::vector<Arrivals> ports_;
 };
 
 }  // namespace weft

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <array>
+#include <vector>
+
 #include "core/base/random.h"
 #include "core/settings/observer.h"
-#include "core/steering/lane_steering.h"
+#include "core/steering/planes.h"
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
 #include "core/transport/receive_queue.h"
@@ -20,7 +23,7 @@ struct Context {
   HostId self;
   uint64_t slot_bytes;
   int ack_every;
-  LaneSteering& steering;
+  Planes& steering;
   Observer& observer;
   Congestion congestion;
   ReceiveQueue receive_queue;
@@ -30,13 +33,17 @@ struct Context {
   // When the packet that is being asked for starts to leave, and when the one in hand arrived.
   Instant start;
   Instant arrived_at;
+  Port port = 0;  // By which either does.
 
   SideLanes* side_lanes = nullptr;  // Only the first of several lanes has them.
   DriverState driver;
 
   Instant lost_at = Instant::min();  // When any data packet was last found to be lost.
   uint64_t dropped_runs = 0;
-  Contenders contenders{timing};
+  Contenders contenders{timing, settings.shape.planes};
+
+  std::array<std::vector<Receipt>, kMostPorts>
+      receipts_by_plane;  // Of the acknowledgement in hand.
 
   Tickets tickets_given;  // By this lane's receivers.
   Tickets tickets_held;   // For its senders.

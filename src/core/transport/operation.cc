@@ -94,7 +94,7 @@ bool Operation::is_resumed() const {
 
 std::optional<HostId> Operation::peer_beyond_path_set() const {
   for (const HostId host : request_.hosts) {
-    if (context_.steering.paths().may_predate(host)) return host;
+    if (context_.steering.may_predate(host)) return host;
   }
   return std::nullopt;
 }
@@ -188,7 +188,8 @@ void Operation::open_more_senders(Instant now) {
   for (const auto& sender : senders_) count(*sender);
 
   const auto enough =
-      static_cast<uint64_t>(kRoundTripsOpenedAhead * context_.congestion.law().full_rate);
+      static_cast<uint64_t>(kRoundTripsOpenedAhead * context_.congestion.law().full_rate) *
+      context_.steering.size();
   while (!unopened_.empty() && senders_.size() < kMostOpenedAhead &&
          (streams < kFewestOpenedAhead || slots < enough)) {
     open_sender(unopened_.pop(), now);
@@ -509,7 +510,7 @@ void Operation::skip_waits() {
 }
 
 void Operation::send(Packet packet, HostId peer, const OperationId& subject) {
-  context_.steering.paths().address_control(packet, peer);
+  context_.steering.address_control(packet, peer);
   outbox_.push_latest(std::move(packet), subject);
 }
 

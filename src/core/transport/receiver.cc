@@ -92,6 +92,7 @@ AckNeed Receiver::receive_slot(const Arrival& arrival) {
     const Piece piece = map_.piece(slot);
     request_.storage->write(piece.range, piece.at, piece.length, packet.payload);
     context_.counters.bytes_received += piece.length;
+    context_.counters.ports[context_.port].bytes_received += piece.length;
     ++batch_.new_slots;
     accept(slot);
   }
@@ -102,7 +103,7 @@ AckNeed Receiver::receive_slot(const Arrival& arrival) {
 
 Receiver::Batch Receiver::end_batch(Instant now) {
   if (batch_.new_slots > 0) {
-    context_.contenders.count_packets(request_.weight, batch_.new_slots, now);
+    context_.contenders.count_packets(context_.port, request_.weight, batch_.new_slots, now);
     has_news_ = true;
     slots_read_ += batch_.new_slots;
   }
@@ -212,15 +213,23 @@ Packet Receiver::make_ack(Instant now) {
   }
   grant();
   if (std::exchange(has_news_, false)) news_sent_at_ = now;
-  // To its senders, a slow cable is like a sound one that has that many more of them.
-  const double cable_share = context_.steering.own_cable_share();
+  // To its senders, a slow cable is like a sound one that has that many more of them. Where it is
+  // one of several, they allow for that themselves.
+  const Planes& planes = context_.steering;
+  const double cable_share = planes.size() == 1 ? planes.in(0).own_cable_share() : 1;
+  uint8_t busy_ports = 0;
+  for (Port port = 0; port < planes.size(); ++port) {
+    if (context_.contenders.is_busy(port, now, planes.in(port).own_cable_share())) {
+      busy_ports |= 1 << port;
+    }
+  }
   const auto contenders =
       static_cast<int>(context_.contenders.hosts(request_.weight, peer()) / cable_share);
   const Ack ack{
       .stream_id = stream_id_,
       .serial = serial_,
       .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
-      .busy_ports = context_.contenders.is_busy(now, cable_share),
+      .busy_ports = busy_ports,
       .gives_ticket = give_ticket(),
       .number = ++acks_sent_,
       .previous_path = ack_path_,
@@ -238,7 +247,7 @@ Packet Receiver::make_ack(Instant now) {
       .receipts = receipts_};
   Packet packet = ack.to_packet();
   packet.stream_id = sender_id_;
-  context_.steering.paths().address_control(packet, peer());
+  context_.steering.address_control(packet, peer());
   ack_path_ = packet.path;
   receipts_.clear();
   unacknowledged_ = 0;

@@ -62,6 +62,10 @@ TransportCounters& TransportCounters::operator+=(const TransportCounters& other)
   lost_packets += other.lost_packets;
   bytes_sent += other.bytes_sent;
   bytes_received += other.bytes_received;
+  for (size_t port = 0; port < ports.size(); ++port) {
+    ports[port].bytes_sent += other.ports[port].bytes_sent;
+    ports[port].bytes_received += other.ports[port].bytes_received;
+  }
   duplicate_packets += other.duplicate_packets;
   rejected_packets += other.rejected_packets;
   return *this;

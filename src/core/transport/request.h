@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <functional>
@@ -15,6 +16,7 @@
 #include "core/transport/participants.h"
 #include "core/transport/schedule.h"
 #include "core/transport/storage.h"
+#include "core/wire/packet.h"
 #include "core/wire/relief.h"
 
 namespace weft {
@@ -183,6 +185,12 @@ struct OperationReport {
 };
 
 struct TransportCounters {
+  struct OfPort {
+    uint64_t bytes_sent = 0;
+    uint64_t bytes_received = 0;
+  };
+  std::array<OfPort, kMostPorts> ports{};
+
   uint64_t data_packets = 0;  // Sent, the repeated ones included.
   uint64_t retransmitted_packets = 0;
   uint64_t dropped_packets = 0;  // Missed while queues were long, so probably dropped by one.

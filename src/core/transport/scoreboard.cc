@@ -10,14 +10,17 @@ void Scoreboard::restart_at(uint64_t slot) {
   entries_.clear();
   repeats_.clear();
   in_flight_ = arrived_beyond_gap_ = guesses_ = 0;
-  paths_.resize(spines_ + 1);
+  in_plane_ = {};
+  paths_.resize(static_cast<size_t>(spines_ + 1) * planes_);
 }
 
 uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
-  ++in_flight_;
+  const auto plane = static_cast<uint8_t>(plane_of_path(path, spines_, planes_));
+  Entry sent{now, path, 0, State::kInFlight, plane};
+  count_in_flight(sent, 1);
   record_of(path).last_slot = slot;
   if (slot == next_new()) {
-    entries_.push({now, path, 0, State::kInFlight});
+    entries_.push(sent);
     return 0;
   }
   repeats_.pop();
@@ -26,9 +29,9 @@ uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
     guessed_at_ = now;
   }
   Entry& entry = entries_[slot - first_];
-  const auto attempt = static_cast<uint8_t>(entry.attempt % Receipt::kLastAttempt + 1);
-  entry = {now, path, attempt, State::kInFlight};
-  return attempt;
+  sent.attempt = static_cast<uint8_t>(entry.attempt % Receipt::kLastAttempt + 1);
+  entry = sent;
+  return sent.attempt;
 }
 
 std::optional<Scoreboard::Sent> Scoreboard::take_last_on_a_path() {
@@ -46,7 +49,7 @@ void Scoreboard::take_back_repeats() {
     const uint64_t slot = repeats_.pop();
     if (!needs_repeat(slot)) continue;
     entries_[slot - first_].state = State::kInFlight;
-    ++in_flight_;
+    count_in_flight(entries_[slot - first_], 1);
   }
 }
 
@@ -86,7 +89,7 @@ void Scoreboard::apply(const Ack& ack) {
 }
 
 void Scoreboard::mark_arrived(Entry& entry) {
-  in_flight_ -= entry.state == State::kInFlight;
+  if (entry.state == State::kInFlight) count_in_flight(entry, -1);
   arrived_beyond_gap_ += entry.state != State::kArrived;
   entry.state = State::kArrived;
 }
@@ -104,7 +107,7 @@ int Scoreboard::mark_run_for_repeat(uint64_t first) {
 
 void Scoreboard::mark_for_repeat(uint64_t slot) {
   entries_[slot - first_].state = State::kToRepeat;
-  --in_flight_;
+  count_in_flight(entries_[slot - first_], -1);
   repeats_.push(slot);
 }
 

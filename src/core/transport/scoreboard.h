@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -14,13 +15,18 @@ namespace weft {
 // which are in flight, which have arrived, and which must go again.
 class Scoreboard {
  public:
-  explicit Scoreboard(int spines) : spines_(spines) {}
+  explicit Scoreboard(int spines, int planes = 1) : spines_(spines), planes_(planes) {}
 
   // Forgets everything, and goes on from `slot`.
   void restart_at(uint64_t slot);
 
   uint64_t next_new() const { return first_ + entries_.size(); }
   int in_flight() const { return in_flight_; }
+  using ByPlane = std::array<int, kMostPorts>;
+  const ByPlane& in_flight_by_plane() const { return in_plane_; }
+
+  // Of the latest packet with a slot that has not arrived.
+  int plane_of(uint64_t slot) const { return entries_[slot - first_].plane; }
 
   // All slots that are known to have arrived, those beyond a gap included.
   uint64_t arrived() const { return first_ + arrived_beyond_gap_; }
@@ -110,6 +116,7 @@ class Scoreboard {
     PathId path;
     uint8_t attempt;
     State state;
+    uint8_t plane;
 
     bool operator==(const Entry&) const = default;
   };
@@ -122,21 +129,29 @@ class Scoreboard {
     Instant newest_arrived;
     uint64_t last_slot = kNoSlot;
   };
-  PathRecord& record_of(PathId path) { return paths_[std::min<size_t>(path, paths_.size() - 1)]; }
+  PathRecord& record_of(PathId path) {
+    return paths_[is_within_rack(path) ? paths_.size() - 1 - (kNoPath - path) : path];
+  }
+  void count_in_flight(const Entry& entry, int packets) {
+    in_flight_ += packets;
+    in_plane_[entry.plane] += packets;
+  }
   void mark_arrived(Entry& entry);
   void mark_for_repeat(uint64_t slot);
   int mark_run_for_repeat(uint64_t first);
 
-  int spines_;
+  int spines_;  // In each plane.
+  int planes_;
   uint64_t first_ = 0;
   Ring<Entry> entries_;
   Ring<uint64_t> repeats_;
   int in_flight_ = 0;
+  ByPlane in_plane_{};
   int arrived_beyond_gap_ = 0;
 
   // When the latest-sent packet that is known to have arrived whole was sent.
   Instant newest_arrived_;
-  std::vector<PathRecord> paths_;  // The last is for kNoPath.
+  std::vector<PathRecord> paths_;  // The last are those within a rack.
   Instant answered_;
 
   int guesses_ = 0;

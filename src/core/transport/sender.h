@@ -10,12 +10,12 @@
 #include "core/transport/context.h"
 #include "core/transport/scoreboard.h"
 #include "core/transport/stream_map.h"
-#include "core/transport/way.h"
+#include "core/transport/ways.h"
 
 namespace weft {
 
 // The sending end of one stream: its handshake, and which slots go or must go again. When they go,
-// and by which paths, is for its Way to say.
+// and by which paths, is for its Ways to say.
 //
 // It never resends on a timer. When acknowledgements stop it sends its open again, and the answer
 // says exactly what is missing. So the same packet is the handshake, the tail probe and the way
@@ -55,7 +55,7 @@ class Sender {
   Instant open_due_at();
 
   // Lets the next packet go without waiting for its share of the receiver's link.
-  void skip_wait() { way_.skip_wait(); }
+  void skip_wait() { ways_.skip_wait(); }
 
   bool has_data_to_send() {
     return scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data());
@@ -70,7 +70,7 @@ class Sender {
     return map_.awaited_stream(saved_);
   }
 
-  bool is_blocked(Instant now) const { return way_.is_blocked(now); }
+  bool is_blocked(Instant now) const { return ways_[context_.port].is_blocked(now); }
   bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
   bool is_finished() const { return finished_; }
   uint64_t stream_id() const { return stream_id_; }
@@ -88,7 +88,7 @@ class Sender {
   bool is_unanswered() const { return unanswered_opens_ >= 2; }
   bool is_unknown_there() const { return unknown_there_; }
   bool is_forgotten_there() const { return unknown_there_ && !is_disputed_ && was_accepted(); }
-  bool has_no_path() const { return way_.has_no_path(); }
+  bool has_no_path() const { return ways_.has_no_path(); }
   bool has_started() const { return receiver_id_ != 0; }
 
   // Whether the receiver has ever accepted this stream, in this life of the daemon or an earlier.
@@ -123,7 +123,7 @@ class Sender {
   void end_stall(Instant now);
   bool watch_for_stall(const Ack& ack, uint64_t slots, Instant now);
   bool is_urgent_copy_due(Instant now) const;
-  bool take_urgent_copy(Packet& packet, Instant now);
+  bool take_urgent_copy(Way& way, Packet& packet, Instant now);
   Instant search_due_at() const;
   void note_lost_opens(const Ack& ack, Instant now);
   Duration longest_between_opens() const;
@@ -136,7 +136,7 @@ class Sender {
   StreamMap map_;
   Scoreboard scoreboard_;
   AckWatch ack_watch_;
-  Way way_;
+  Ways ways_;
 
   // The time for which data has been outstanding, and none has arrived by the data class.
   struct Stall {

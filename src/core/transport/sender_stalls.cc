@@ -35,7 +35,7 @@ Duration Sender::part_of_timeout(int parts) const {
 
 void Sender::end_stall(Instant now) {
   stall_ = {.since = now, .answered_serial = serial_};
-  way_.end_search();
+  ways_.end_search();
 }
 
 // `slots` are those that this acknowledgement is the first to tell of. Returns whether any of them
@@ -58,7 +58,7 @@ bool Sender::watch_for_stall(const Ack& ack, uint64_t slots, Instant now) {
 
 void Sender::report_any_stall(Instant now) {
   if (stall_.answers >= kAnswersInAStall && has_data_outstanding() && !unknown_there_) {
-    context_.steering.report_stall(peer(), open_path_, now);
+    context_.steering.along(open_path_).report_stall(peer(), open_path_, now);
   }
 }
 
@@ -71,7 +71,7 @@ bool Sender::is_urgent_copy_due(Instant now) const {
 }
 
 // The scoreboard is not told, or it would hold all that the copy passes to be lost.
-bool Sender::take_urgent_copy(Packet& packet, Instant now) {
+bool Sender::take_urgent_copy(Way& way, Packet& packet, Instant now) {
   if (!has_data_outstanding()) return stall_.owes_copy = false;
   const Scoreboard::Sent missing = scoreboard_.first_missing();
   const Piece piece = map_.piece(missing.slot);
@@ -89,17 +89,18 @@ bool Sender::take_urgent_copy(Packet& packet, Instant now) {
   packet.offset = missing.slot * context_.slot_bytes;
   packet.length = static_cast<uint16_t>(piece.length);
   packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
-  was_last_lost ? way_.address_urgent_again(packet) : way_.address_urgent(packet);
+  was_last_lost ? way.address_urgent_again(packet) : way.address_urgent(packet);
   ++context_.counters.data_packets;
   ++context_.counters.retransmitted_packets;
   context_.counters.bytes_sent += piece.length;
+  context_.counters.ports[context_.port].bytes_sent += piece.length;
   return true;
 }
 
 // A search goes with opens. A crawling path makes those rare, by the long delays that are measured
 // on it, and a sender whose repeats wait for a window has no other cause to send one.
 Instant Sender::search_due_at() const {
-  if (!has_data_outstanding() || !way_.crosses_spines() || unanswered_opens_ > 0 ||
+  if (!has_data_outstanding() || !ways_.crosses_spines() || unanswered_opens_ > 0 ||
       unknown_there_) {
     return kNever;
   }
@@ -115,8 +116,8 @@ std::vector<Packet> Sender::take_round_of_search(Instant now) {
     return {};
   }
   // Of the streams to one host, the one that has begun to search goes on alone.
-  const Duration pause = way_.is_searching() ? part_of_timeout(kRoundsPerTimeout) : patience;
-  std::vector<Packet> scouts = way_.take_round_of_search(pause, now);
+  const Duration pause = ways_.is_searching() ? part_of_timeout(kRoundsPerTimeout) : patience;
+  std::vector<Packet> scouts = ways_.take_round_of_search(pause, now);
   for (Packet& scout : scouts) scout.stream_id = receiver_id_;
   // A receiver that has gone silent is for path checks.
   if (!scouts.empty()) stall_.is_confirmed = false;
@@ -127,7 +128,7 @@ std::vector<Packet> Sender::take_round_of_search(Instant now) {
 void Sender::note_lost_opens(const Ack& ack, Instant now) {
   if (unanswered_opens_ > 1 && ack.serial == serial_ &&
       now - open_sent_at_ < context_.timing.probe_return) {
-    way_.note_lost_open(now);
+    ways_.note_lost_open(now);
   }
 }
 
@@ -135,7 +136,7 @@ Duration Sender::longest_between_opens() const {
   if (unanswered_opens_ == 0 && !has_data_outstanding()) return Duration::max();
   const Instant since = has_data_outstanding() ? stall_.since : asking_since_;
   if (open_sent_at_ - since <= part_of_timeout(kPatiencesPerTimeout)) return Duration::max();
-  const bool is_lossy = way_.may_lose_open(open_path_, open_sent_at_);
+  const bool is_lossy = ways_.may_lose_open(open_path_, open_sent_at_);
   return is_lossy ? part_of_timeout(kOpensPerTimeoutUnderLoss) : Duration::max();
 }
 

@@ -33,7 +33,7 @@ Packet message_of(std::span<const std::byte> body) {
 }  // namespace
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
-                     LaneSteering& steering, Observer& observer)
+                     Planes& steering, Observer& observer)
     : context_{.settings = settings,
                .timing = timing,
                .self = self,
@@ -306,7 +306,7 @@ Outbox& Transport::outbox_of(UserId user) {
 PathId Transport::send(Packet packet, HostId destination, std::optional<OperationId> subject,
                        UserId user) {
   if (destination >= context_.settings.shape.hosts()) return kNoPath;
-  context_.steering.paths().address_control(packet, destination);
+  context_.steering.address_control(packet, destination);
   const PathId path = packet.path;
   Outbox& outbox = outbox_of(user == kOperator && subject ? user_of(subject->group) : user);
   subject ? outbox.push_latest(std::move(packet), *subject) : outbox.push(std::move(packet));
@@ -327,7 +327,7 @@ void Transport::send_answer(HostId destination, std::span<const std::byte> body,
   if (user == kOperator) return send_message(destination, body, is_repeat, subject, user, now);
   if (destination >= context_.settings.shape.hosts()) return;
   Packet packet = message_of(body);
-  context_.steering.paths().address_control(packet, destination);
+  context_.steering.address_control(packet, destination);
   const PathId path = packet.path;
   const auto ask_for_turns = [this, user] { outbox_.serve(tenants_answers_.at(user)); };
   Outbox& answers = tenants_answers_.try_emplace(user, outbox_, ask_for_turns).first->second;
@@ -338,10 +338,23 @@ void Transport::send_answer(HostId destination, std::span<const std::byte> body,
 // A packet for which there is no path, or none yet, is dropped here as a router would drop it.
 bool Transport::transmit(Port port, Instant now, Instant start, Burst& burst) {
   context_.start = start;
+  context_.port = port;
+  Egress& own = ports_[port];
+  const auto take_waiting = [&] {
+    return burst.assign_if_any(own.control.pop_in_turn(static_cast<int>(context_.slot_bytes)));
+  };
+  own.is_idle = false;
+  if (take_waiting()) return true;
   while (next_burst(port, now, burst)) {
-    if (!burst.first().segments.current().is_none()) return true;
+    Packet& packet = burst.first();
+    if (packet.segments.current().is_none()) continue;
+    Egress& egress = ports_[context_.steering.plane_of(packet.path)];
+    if (&egress == &own) return true;
+    egress.control.push(std::move(packet));
+    if (egress.is_idle) egress.paced_until = now;
   }
-  return false;
+  own.is_idle = !take_waiting();
+  return !own.is_idle;
 }
 
 bool Transport::next_burst(Port port, Instant now, Burst& burst) {
@@ -372,7 +385,7 @@ bool Transport::transmit_progress(Port port, Instant now, Burst& burst) {
 }
 
 bool Transport::transmit_data(Port port, Instant now, Burst& burst) {
-  paced_until_ = kNever;
+  ports_[port].paced_until = kNever;
   if (turns_.empty()) return false;
 
   burst.clear();
@@ -388,10 +401,10 @@ bool Transport::transmit_data(Port port, Instant now, Burst& burst) {
     return control = transmit_control_of(tenant, burst.first(), now);
   };
   const bool has_burst = turns_.offer(transmit, std::ref(send_control));
-  paced_until_ = has_burst ? kNever : paced_until;
+  ports_[port].paced_until = has_burst ? kNever : paced_until;
   if (!has_burst || control) return has_burst;
   for (int packets = burst.size(); packets > 0; --packets) {
-    context_.steering.count_traffic(HostCableMeter::kSent, now);
+    context_.steering.in(context_.port).count_traffic(HostCableMeter::kSent, now);
   }
   return true;
 }

@@ -12,6 +12,7 @@
 #include "core/transport/early_opens.h"
 #include "core/transport/operation.h"
 #include "core/transport/outcomes.h"
+#include "core/transport/port_queue.h"
 #include "core/transport/queued_requests.h"
 #include "core/transport/success_log.h"
 #include "core/transport/turns.h"
@@ -24,8 +25,8 @@ namespace weft {
 // among the groups by weight, and answers for those that are not here yet, or any more.
 class Transport {
  public:
-  Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
-            LaneSteering& steering, Observer& observer);
+  Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed, Planes& steering,
+            Observer& observer);
 
   // Every request leads to exactly one completion, unless its group is forgotten first.
   void submit(Request request, Instant now);
@@ -109,7 +110,7 @@ class Transport {
     return context_.steering.paths().has_path_set() && context_.steering.has_caught_up();
   }
   Instant sent_through(Instant now) const { return outbox_.sent_through(now); }
-  bool is_member(HostId host) const { return context_.steering.paths().is_member(host); }
+  bool is_member(HostId host) const { return context_.steering.is_member(host); }
 
   // Of the host that has this number, if the path set names it.
   std::optional<HostKey> key_of(HostId host) const {
@@ -142,14 +143,20 @@ class Transport {
   // Everything that concerns a stream, an operation or a group.
   void receive(Port port, std::span<const Arrival> arrivals, Instant now);
   bool transmit(Port port, Instant now, Instant start, Burst& burst);
-  bool has_control_waiting() const { return !outbox_.empty(); }
-  Instant paced_until() const { return paced_until_; }
+  bool has_control_waiting(Port port) const {
+    return !outbox_.empty() || !ports_[port].control.empty();
+  }
+  Instant paced_until() const { return ports_[context_.port].paced_until; }
   void set_driver_state(const DriverState& driver, Instant now) {
     context_.driver = driver;
     context_.receive_queue.follow(driver, now);
   }
 
-  Instant deadline() const { return std::min({deadline_, paced_until_, outbox_.deadline()}); }
+  Instant deadline() const {
+    Instant deadline = std::min(deadline_, outbox_.deadline());
+    for (const Egress& port : ports_) deadline = std::min(deadline, port.paced_until);
+    return deadline;
+  }
   void expire(Instant now);
 
   const TransportCounters& counters() const { return context_.counters; }
@@ -273,7 +280,13 @@ class Transport {
   std::vector<Advance> advances_;
 
   Instant deadline_ = kNever;
-  Instant paced_until_ = kNever;
+
+  struct Egress {
+    PortQueue control;
+    Instant paced_until = kNever;
+    bool is_idle = true;  // It got nothing when it last asked, so only a deadline brings it back.
+  };
+  std::vector<Egress> ports_{static_cast<size_t>(context_.steering.size())};
 };
 
 }  // namespace weft

@@ -6,7 +6,8 @@
 
 namespace weft {
 
-void Transport::receive(Port /*port*/, std::span<const Arrival> arrivals, Instant now) {
+void Transport::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
+  context_.port = port;
   context_.receive_queue.note_batch(arrivals.front().time, now);
   for (const Arrival& arrival : arrivals) {
     if (arrival.packet.is_for_a_receiver()) {
@@ -65,7 +66,7 @@ void Transport::receive_data(const Arrival& arrival, Instant now) {
     ++context_.counters.rejected_packets;
     return;
   }
-  context_.steering.count_traffic(HostCableMeter::kReceived, now);
+  context_.steering.in(context_.port).count_traffic(HostCableMeter::kReceived, now);
   if (holder->receiver->receive_data(arrival)) in_batch_.push_back(packet.stream_id);
 }
 

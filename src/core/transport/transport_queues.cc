@@ -165,7 +165,9 @@ void Transport::share_out_local_work(Instant now) {
 
 void Transport::expire(Instant now) {
   outbox_.expire(now);
-  if (now >= paced_until_) paced_until_ = kNever;
+  for (Egress& port : ports_) {
+    if (now >= port.paced_until) port.paced_until = kNever;
+  }
   if (now < deadline_) return;
 
   const LanePass pass = begin_pass();

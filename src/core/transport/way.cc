@@ -28,9 +28,15 @@ constexpr uint64_t kFewestRunsInRange = 4;
 // and says nothing of the receiver's neighbours.
 constexpr int kMostStragglers = 4;
 
-// A fault that probes can find is labelled by then, and a short one is
-// over. Until then no search may put data on a path that is labelled failed.
-constexpr int kRoundTripsForVerdicts = 192;
+// So many may wait there before one is taken for lost.
+constexpr int kPacketsAtASlowCable = 4;
+
+// A plane is silent after so many losses with no arrival between them.
+constexpr int kLossesForSilence = 8;
+
+// It is scouted after this part of the time for which it has been silent, if that is the longer
+// wait.
+constexpr int kScoutsPerSilence = 8;
 
 // A link that takes longer over a packet than this many times the usual is failed as too slow.
 constexpr int kSlowestUsableLink = 10;
@@ -45,8 +51,10 @@ Way::Way(Context& context, const Request& request, HostId peer, Port port, Insta
       request_(request),
       peer_(peer),
       port_(port),
-      paths_(context.steering.paths().to_host(peer)),
-      destination_(context.congestion.destination(peer, paths_ != nullptr)),
+      steering_(context.steering.in(port)),
+      table_(context.steering.paths(port)),
+      paths_(table_.to_host(peer)),
+      destination_(context.congestion.destination(peer, port, paths_ != nullptr)),
       share_(destination_.shares.try_emplace(request.weight, 1).first->second),
       echoed_at_(now) {}
 
@@ -57,13 +65,12 @@ void Way::start_by_ticket(Instant now) {
 }
 
 void Way::restart() {
-  release_windows();
+  charge_windows(0);
   scout_watch_ = {};
   if (destination_.window.is_idle()) context_.congestion.start_measuring(destination_);
 }
 
-int Way::admit(Port port, Instant now, Instant& paced_until) {
-  if (port != port_) return 0;
+int Way::admit(Instant now, Instant& paced_until) {
   if (!std::exchange(is_sending_, true) && destination_.window.is_idle()) {
     destination_.window.start_among(contenders(), context_.random, now);
   }
@@ -73,7 +80,7 @@ int Way::admit(Port port, Instant now, Instant& paced_until) {
     paced_until = std::min(paced_until, opens_at);
     return 0;
   }
-  if (const Instant opens_at = context_.congestion.pacer().opens_at();
+  if (const Instant opens_at = context_.congestion.pacer(port_).opens_at();
       paths_ != nullptr && opens_at > context_.start) {
     paced_until = std::min(paced_until, opens_at);
     return 0;
@@ -84,7 +91,7 @@ int Way::admit(Port port, Instant now, Instant& paced_until) {
 // A burst stays a small part of the windows and of a round trip, so that they work as they do
 // packet by packet.
 int Way::burst_length() const {
-  const double paced = paths_ != nullptr ? context_.congestion.pacer().rate() : 1;
+  const double paced = paths_ != nullptr ? context_.congestion.pacer(port_).rate() : 1;
   const double in_round_trip =
       std::min<double>(paced, share_) * ratio(context_.timing.feedback, context_.timing.packet);
   const Congestion::Room room = context_.congestion.room(destination_);
@@ -104,8 +111,9 @@ int Way::contenders() const {
   if (paths_ == nullptr || at_last_hop <= kMostStragglers) return at_last_hop;
   // In whole links, since every change of the count starts the window afresh.
   const double links = std::max(std::round(paths_->open_links()), 1.0);
-  return static_cast<int>(at_last_hop *
-                          std::max(context_.timing.census.hosts_on_leaf / links, 1.0));
+  const double receivers =
+      context_.timing.census.hosts_on_leaf * request_.schedule.part_between_racks;
+  return static_cast<int>(at_last_hop * std::max(receivers / links, 1.0));
 }
 
 // Worked out afresh each time, since a wait of seconds must not outlast the share that caused it.
@@ -115,12 +123,11 @@ Instant Way::share_opens_at() const {
 }
 
 void Way::send(Burst& burst, const Slots& slots, Instant now) {
-  const PathTable& table = context_.steering.paths();
   const int packets = burst.size();
   burst.first().wants_ack =
       slots.are_repeats || destination_.window.is_small() ||
       destination_.window.in_flight() + packets >= destination_.receive_window;
-  table.address(burst.first(), peer_, paths_ != nullptr ? choose_path(slots, now) : kNoPath);
+  table_.address(burst.first(), peer_, paths_ != nullptr ? choose_path(slots, now) : kNoPath);
   if (paths_ != nullptr && packets > 1) {
     const int length = run_length(slots);
     for (int first = length; first < packets; first += length) {
@@ -156,7 +163,7 @@ PathId Way::choose_path(const Slots& slots, Instant now) {
 
 void Way::pace(int bytes) {
   if (context_.settings.rate_is_nominal) return;  // There is no rate to take a share of.
-  Pacer& pacer = context_.congestion.pacer();
+  Pacer& pacer = context_.congestion.pacer(port_);
   PathRoom room = paths_->room();
   // Runs wait for one another in their own host, which makes equal paths look unequal.
   if (context_.driver.run_length > 1) room.evenness = 1;
@@ -168,7 +175,7 @@ void Way::pace(int bytes) {
 
 void Way::address_urgent(Packet& packet) {
   const PathId path = paths_ != nullptr ? paths_->choose_for_reference() : kNoPath;
-  context_.steering.paths().address(packet, peer_, path);
+  table_.address(packet, peer_, path);
 }
 
 // A crawling path is suspended or failed for its long queue, so all paths in use may be ones that
@@ -181,7 +188,7 @@ void Way::address_urgent_again(Packet& packet) {
                           (!paths_->is_failed(path) || destination_.delivered_though_failed ||
                            paths_->uses_failed_paths());
   if (!is_allowed) return address_urgent(packet);
-  context_.steering.paths().address(packet, peer_, path);
+  table_.address(packet, peer_, path);
 }
 
 bool Way::is_reference_stale(Instant now) const {
@@ -207,7 +214,7 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
   if (const std::optional<PathId> path = paths_->take_scout(now)) {
     if (paths_->is_suspended(*path)) scout_watch_.scout_sent(*path, now);
     packet.kind = PacketKind::kScout;
-    context_.steering.paths().address(packet, peer_, *path);
+    table_.address(packet, peer_, *path);
   } else if (const std::optional<PathId> again = paths_->take_retry()) {
     scout_watch_.scout_sent(*again, now);
     packet = make_search_scout(*again, PathSearch::kFull, context_.start);
@@ -234,7 +241,7 @@ std::vector<Packet> Way::take_round_of_search(Duration pause, Instant now) {
 Packet Way::make_search_scout(PathId path, PathSearch::Size size, Instant now) const {
   Packet scout{.kind = PacketKind::kScout, .attempt = size, .sent_at = Timestamp::of(now)};
   if (size == PathSearch::kFull) scout.pad_to(static_cast<uint16_t>(context_.slot_bytes));
-  context_.steering.paths().address(scout, peer_, path);
+  table_.address(scout, peer_, path);
   return scout;
 }
 
@@ -255,14 +262,17 @@ void Way::wait_for_scout(PathId path, uint64_t slots_unsent, Instant now) {
   if (allows_delay) destination_.waited_for_scout_at = now;
 }
 
-void Way::learn(const Ack& ack, const Outcome& outcome, Scoreboard& scoreboard, Instant now) {
-  destination_.contenders = std::max<int>(ack.contenders, 1);
-  destination_.is_crowded = ack.busy_ports != 0 && ack.contenders > 1;
+void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
+  // An acknowledgement speaks for all of its host's ports, so gossip tells which of several is
+  // slow.
+  const double cable_share = context_.steering.size() > 1 ? table_.cable_share(peer_) : 1;
+  destination_.contenders = static_cast<int>(std::max<int>(ack.contenders, 1) / cable_share);
+  destination_.is_crowded = (ack.busy_ports >> port_ & 1) != 0 && ack.contenders > 1;
   destination_.receive_window = ack.window > 0 ? ack.window : INT_MAX;
   destination_.receive_wait =
       context_.timing.configured_round_trip() * ack.wait / Ack::kWaitsInRoundTrip;
   destination_.has_overflowed = ack.has_overflowed;
-  share_ = ack.share;
+  share_ = ack.share * static_cast<float>(cable_share);
   if (is_sending_ && !ack.receipts.empty()) destination_.window.follow_contenders(contenders());
   if (outcome.has_data_arrived) {
     if (const auto silent = scout_watch_.take_silent_path(context_.timing, now)) {
@@ -274,13 +284,16 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Scoreboard& scoreboard, 
   }
   for (const Receipt& receipt : ack.receipts) learn_receipt(receipt, outcome.stalled_since, now);
   if (ack.echo) learn_round_trip(*ack.echo, now);
-  find_losses(scoreboard, now);
-  charge_windows(scoreboard.in_flight());
 }
 
 void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant now) {
   if (receipt.of == Receipt::Of::kTailProbe) return;
   if (paths_ != nullptr && !paths_->contains(receipt.path)) return;
+  if (receipt.of == Receipt::Of::kData ||
+      (receipt.of == Receipt::Of::kScout && receipt.attempt == PathSearch::kFull)) {
+    destination_.lost_in_a_row = 0;
+    destination_.silent_since = kNever;
+  }
   if (receipt.of == Receipt::Of::kData && paths_ != nullptr) {
     destination_.delivered_by = receipt.path;
     destination_.delivered_though_failed = paths_->is_failed(receipt.path);
@@ -308,7 +321,7 @@ void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant n
                           jump,
                           receipt.count};
   if (paths_ != nullptr && paths_->learn(sample, now)) {
-    context_.steering.report_delay(peer_, sample.path, now);
+    steering_.report_delay(peer_, sample.path, now);
   }
 }
 
@@ -351,23 +364,53 @@ Duration Way::allowance_for(Duration queueing_delay) const {
                     std::min(request_.timeout / kWaitsPerTimeout, 2 * context_.timing.full_queue));
 }
 
-void Way::find_losses(Scoreboard& scoreboard, Instant now) {
+Duration Way::allowance_on(PathId path) const {
   const Timing& timing = context_.timing;
-  const bool answers_count = !crawl_.is_draining(request_.timeout, now);
-  scoreboard.find_losses(
-      [&](PathId path) {
-        if (paths_ == nullptr) return timing.reordering;
-        // Another path may be empty. Beyond one buffer's worth, sending again is the quicker way.
-        return timing.reordering +
-               std::min(allowance_for(paths_->queueing_delay(path)), timing.full_queue);
-      },
-      answers_count ? queueing_allowance() : now - Instant(),
-      [&](const Scoreboard::Loss& loss) { learn_loss(loss, now); });
+  // Another path may be empty. Beyond one buffer's worth, sending again is the quicker way.
+  Duration queue = paths_ != nullptr ? allowance_for(paths_->queueing_delay(path)) : Duration();
+  if (context_.steering.size() == 1) return timing.reordering + std::min(queue, timing.full_queue);
+
+  // Packets in other planes share neither the last hop's queue nor a slow cable at either end.
+  queue = std::max(queue, queueing_allowance());
+  const double slowness = 1 / steering_.own_cable_share() + 1 / table_.cable_share(peer_) - 2;
+  return timing.reordering + std::min(queue, timing.full_queue) +
+         scaled(timing.packet, kPacketsAtASlowCable * slowness);
+}
+
+void Way::count_towards_silence(int packets, Instant now) {
+  if (destination_.silent_since != kNever) return;
+  destination_.lost_in_a_row += packets;
+  if (destination_.lost_in_a_row < kLossesForSilence * context_.driver.run_length) return;
+  destination_.silent_since = now;
+  destination_.scouted_at = Instant::min();
+  // The packets may only be queued for a slow cable, which as many again would swamp again.
+  destination_.window.halve();
+}
+
+Instant Way::scout_due_at() const {
+  const Instant last = destination_.scouted_at;
+  if (last == Instant::min()) return last;
+  const Duration pause =
+      std::min((last - silent_since()) / kScoutsPerSilence, context_.timing.idle_check);
+  return last + std::max(pause, context_.timing.probe_return);
+}
+
+// Without data, only these keep the probers looking for the fault.
+Packet Way::take_scout(Instant now) {
+  const PathId path = paths_ != nullptr ? paths_->choose_for_reference() : path_within_rack(port_);
+  if (std::exchange(destination_.scouted_at, now) != Instant::min()) {
+    steering_.report_delay(peer_, path_within_rack(port_), now);
+    steering_.report_delay(peer_, path, now);
+  }
+  return make_search_scout(path, PathSearch::kFull, context_.start);
 }
 
 // A loss among long delays is congestion, and one among short delays is a fault.
 void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
   context_.lost_at = now;
+  if (context_.steering.size() > 1 && loss.overdue > Duration()) {
+    count_towards_silence(loss.packets, now);
+  }
   if (destination_.has_overflowed) {
     context_.counters.dropped_packets += loss.packets;
     return destination_.window.shrink_for_drop(loss.packets);
@@ -383,15 +426,15 @@ void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
     context_.congestion.learn_drop(destination_, loss.packets);
     if (paths_ != nullptr) paths_->learn_drop(path, all_are_long, now);
     if (destination_.is_crowded || context_.dropped_runs % kDropsPerLongShot != 0) {
-      return context_.steering.report_delay(peer_, path, now);
+      return steering_.report_delay(peer_, path, now);
     }
-    context_.steering.report_loss(peer_, path, now);
+    steering_.report_loss(peer_, path, now);
   } else if (is_overdue && paths_ != nullptr && paths_->is_slow(path)) {
     // It is most likely still on its way, and probes would only make the link slower.
-    context_.steering.report_delay(peer_, path, now);
+    steering_.report_delay(peer_, path, now);
   } else {
     context_.counters.lost_packets += loss.packets;
-    context_.steering.report_loss(peer_, path, now);
+    steering_.report_loss(peer_, path, now);
   }
 }
 

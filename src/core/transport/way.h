@@ -15,21 +15,25 @@ namespace weft {
 // A sender that hears nothing asks, and repeats what was lost, about this often before it gives up.
 inline constexpr int kWaitsPerTimeout = 16;
 
+// A fault that probes can find is labelled by then, and a short one is over. Until then no data may
+// be put on a path that is labelled failed, while there are others.
+inline constexpr int kRoundTripsForVerdicts = 192;
+
 // How one stream's packets reach its peer through one plane: their paths, the windows and the pace
 // that hold them back, and the references and scouts that measure for those. Which bytes go is for
-// the Sender to say.
+// the Sender to say, and whether they go by this plane for Ways.
 //
 // Data needs three calls: admit(), send() and learn().
 class Way {
  public:
   Way(Context& context, const Request& request, HostId peer, Port port, Instant now);
-  ~Way() { release_windows(); }
+  ~Way() { charge_windows(0); }
   Way(const Way&) = delete;
   Way& operator=(const Way&) = delete;
 
-  // How many slots may leave by `port` now. If none may and only time holds them back, brings
+  // How many slots may leave now. If none may and only time holds them back, brings
   // `paced_until` forward to when it will not.
-  int admit(Port port, Instant now, Instant& paced_until);
+  int admit(Instant now, Instant& paced_until);
 
   // What the choice of paths must know of the slots in a burst.
   struct Slots {
@@ -42,12 +46,29 @@ class Way {
 
   // What an acknowledgement has meant to the stream.
   struct Outcome {
-    int delivered;          // Packets that were in flight until now.
+    int delivered = 0;      // Packets that were in flight until now.
     bool has_data_arrived;  // By the data class.
     Instant stalled_since;
   };
-  // This is how they fared. `scoreboard` has applied `ack`, and is told what has been lost.
-  void learn(const Ack& ack, const Outcome& outcome, Scoreboard& scoreboard, Instant now);
+  // This is how they fared. Here and below, `ack` has only this plane's receipts.
+  void learn(const Ack& ack, const Outcome& outcome, Instant now);
+
+  // For Scoreboard::find_losses.
+  Duration allowance_on(PathId path) const;
+  Duration allowance_of_answers(Instant now) const {
+    return crawl_.is_draining(request_.timeout, now) ? now - Instant() : queueing_allowance();
+  }
+  void learn_loss(const Scoreboard::Loss& loss, Instant now);
+
+  // So many of the stream's packets count against this plane's windows from now on.
+  void charge_windows(int packets);
+
+  // When the plane was found to deliver nothing to the peer, or kNever.
+  Instant silent_since() const { return destination_.silent_since; }
+
+  // A silent plane is tried with full-size scouts.
+  Instant scout_due_at() const;
+  Packet take_scout(Instant now);
 
   // Must see each acknowledgement before the scoreboard does.
   void watch_for_crawl(const Ack& ack, Scoreboard& scoreboard, Instant now) {
@@ -67,9 +88,6 @@ class Way {
   void start_by_ticket(Instant now);
   void restart();
 
-  // What is in flight no longer counts against the windows.
-  void release_windows() { charge_windows(0); }
-
   // Lets the next packet go without waiting for its share of the receiver's link.
   void skip_wait() { share_used_at_ = Instant::min(); }
 
@@ -85,7 +103,7 @@ class Way {
   bool has_no_path() const { return paths_ != nullptr && !paths_->is_reachable(); }
   bool is_blocked(Instant now) const {
     return context_.congestion.opens_at(destination_) > now ||
-           (paths_ != nullptr && context_.congestion.pacer().opens_at() > context_.start);
+           (paths_ != nullptr && context_.congestion.pacer(port_).opens_at() > context_.start);
   }
 
   // How much later than usual an answer may come because of queues.
@@ -117,10 +135,8 @@ class Way {
   void learn_search_scout(const Receipt& receipt, Duration stalled_for);
   void learn_reference(const Receipt& receipt, Duration extra_length);
   void learn_round_trip(Timestamp echo, Instant now);
-  void learn_loss(const Scoreboard::Loss& loss, Instant now);
+  void count_towards_silence(int packets, Instant now);
   Duration allowance_for(Duration queueing_delay) const;
-  void find_losses(Scoreboard& scoreboard, Instant now);
-  void charge_windows(int packets);
 
   Context& context_;
   const Request& request_;
@@ -128,6 +144,8 @@ class Way {
   bool has_just_scouted_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
   Port port_;
+  LaneSteering& steering_;
+  PathTable& table_;
   PathGroup* paths_;  // Null within a rack.
   Destination& destination_;
   float& share_;  // In Destination::shares.

@@ -76,6 +76,7 @@ class Window {
   // With a shallow buffer, delay cannot grow enough to show how far over the window is. The
   // window also stops growing for a while, or growth and cuts would balance at a steady loss.
   void shrink_for_drop(int packets = 1);
+  void halve() { resize(size_ / 2); }
 
   // For the last hop, whose receiver says how many senders it has. Delay would tell the same, but
   // only after filling the queue when they come, and after idling the link when they go.

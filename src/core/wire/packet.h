@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -44,6 +45,15 @@ inline constexpr int kMostPorts = 8;  // Of a host, which has one into each plan
 // Two hosts of one rack have one path in each plane. Those through spines count up from 0.
 constexpr PathId path_within_rack(int plane) {
   return static_cast<PathId>(kNoPath - plane);
+}
+constexpr bool is_within_rack(PathId path) {
+  return path > kNoPath - kMostPorts;
+}
+
+// Each plane has `spines`. `path` may come straight from a packet, and still gives one of `planes`.
+constexpr int plane_of_path(PathId path, int spines, int planes) {
+  if (planes == 1) return 0;
+  return std::min(is_within_rack(path) ? kNoPath - path : path / spines, planes - 1);
 }
 
 inline constexpr int kHeaderBytes = 96;    // IPv6's 40, UDP's 8, and 48 of ours with the tag.

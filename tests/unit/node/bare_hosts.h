@@ -102,7 +102,7 @@ class BareHosts : private Observer {
     for (int lane = 1; lane < settings_.lanes; ++lane) {
       machine.lanes.push_back(&machine.host->lend_lane(lane, locks_.emplace_back()));
     }
-    machine.host->install(plan_paths(settings_.shape, id), now_);
+    machine.host->install({plan_paths(settings_.shape, id)}, now_);
   }
 
   // Until it thaws or restarts.

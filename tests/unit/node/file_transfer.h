@@ -33,7 +33,7 @@ class FileTransfer : public testing::Test, private Observer {
     End& end = ends_[id];
     end.host = std::make_unique<Host>(settings_, id, ++lives_, static_cast<Observer&>(*this),
                                       end.disk, now_);
-    end.host->install(plan_paths(settings_.shape, id), now_);
+    end.host->install({plan_paths(settings_.shape, id)}, now_);
   }
   void kill(HostId id) { ends_[id].host.reset(); }
   void cut_power(HostId id) {

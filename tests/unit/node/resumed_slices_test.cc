@@ -111,8 +111,8 @@ class ResumedSlices : public testing::TestWithParam<bool>, private Observer, pri
 };
 
 TEST_P(ResumedSlices, AreClaimedBeforeTheLastIsConfirmed) {
-  sender_.install(plan_paths(settings_.shape, 0), now_);
-  receiver_.install(plan_paths(settings_.shape, 1), now_);
+  sender_.install({plan_paths(settings_.shape, 0)}, now_);
+  receiver_.install({plan_paths(settings_.shape, 1)}, now_);
   for (const int lane : {0, 2}) {
     sending_.record_delivery(lane, Delivery::kFinished);
     receiving_.save(lane, settings_.slot_bytes());

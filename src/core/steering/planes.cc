@@ -1,0 +1,102 @@
+#include "core/steering/planes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace weft {
+namespace {
+
+// Labels can be wrong, so one repeated control packet in this many pays them no heed.
+constexpr uint64_t kRepeatsPerLongShot = 4;
+
+}  // namespace
+
+Planes::Ranking Planes::rank(HostId peer) {
+  uint32_t revision = 0;
+  for (const PathTable* table : tables_) revision += table->revision();
+  Peer& known = peers_[peer];
+  if (std::exchange(known.revision, revision) != revision) {
+    known.best = known.cabled = 0;
+    Reach best = Reach::kNone;
+    for (int plane = 0; plane < size(); ++plane) {
+      const Reach reach = paths(plane).reach(peer);
+      if (reach == Reach::kNone) continue;
+      if (reach < best) known.best = 0;
+      best = std::min(best, reach);
+      if (reach == best) known.best |= 1 << plane;
+      known.cabled |= 1 << plane;
+    }
+  }
+  return {known.best, known.cabled};
+}
+
+// Strict turns would fall into step with periodic packets, and give every answer the same plane.
+int Planes::choose_for_control(HostId peer) {
+  const Ranking ranking = rank(peer);
+  const uint64_t draw = mix(self_, ++control_turn_);
+  PlaneSet choices = ranking.best;
+  if (const PlaneSet tried = std::exchange(peers_[peer].unanswered, 0); tried.any()) {
+    choices &= ~tried;
+    if (choices.none() || draw % kRepeatsPerLongShot == 0) choices = ranking.cabled & ~tried;
+    if (choices.none()) choices = ranking.best;
+  }
+  if (choices.none()) return 0;
+  uint64_t bits = choices.to_ulong();
+  for (uint64_t skip = draw / kRepeatsPerLongShot % choices.count(); skip > 0; --skip) {
+    bits &= bits - 1;
+  }
+  return std::countr_zero(bits);
+}
+
+void Planes::address_control(Packet& packet, HostId peer) {
+  paths(size() > 1 ? choose_for_control(peer) : 0).address_control(packet, peer);
+}
+
+void Planes::report_unanswered(HostId peer, PathId path, Instant now) {
+  if (peer < peers_.size()) peers_[peer].unanswered = static_cast<uint8_t>(1 << plane_of(path));
+  along(path).report_unanswered(peer, path, now);
+}
+
+bool Planes::is_member(HostId host) const {
+  return std::ranges::any_of(tables_, [&](const PathTable* each) { return each->is_member(host); });
+}
+
+bool Planes::may_predate(HostId host) const {
+  return std::ranges::all_of(tables_,
+                             [&](const PathTable* each) { return each->may_predate(host); });
+}
+
+bool Planes::has_caught_up() const {
+  return std::ranges::all_of(planes_, &LaneSteering::has_caught_up);
+}
+
+bool Planes::holds_for_all_cables(HostId host, bool (LaneSteering::*holds)(HostId) const) const {
+  bool has_cable = false;
+  for (int plane = 0; plane < size() && host < shape_.hosts(); ++plane) {
+    if (!joins(plane, host)) continue;
+    if (!(in(plane).*holds)(host)) return false;
+    has_cable = true;
+  }
+  return has_cable;
+}
+
+std::string Planes::explain_cut(HostId peer, bool own_cable_works) const {
+  if (size() == 1 || peer >= shape_.hosts()) return in(0).explain_cut(peer, own_cable_works);
+  // That some port works speaks against a verdict only if all are held to have failed.
+  for (PathTable* table : tables_) own_cable_works &= table->reach(self_) > Reach::kDrained;
+  std::vector<std::string> cuts;
+  for (int plane = 0; plane < size(); ++plane) {
+    const HostId uncabled = paths(plane).is_cabled(self_) ? peer : self_;
+    const std::string cut = joins(plane, peer) ? in(plane).explain_cut(peer, own_cable_works)
+                                               : host_name(uncabled) + " has no cable";
+    if (cut.empty()) return {};
+    cuts.push_back(fmt::format("in plane{}, {}", plane, cut));
+  }
+  return fmt::format("{} and {} have no working plane in common: {}", host_name(self_),
+                     host_name(peer), fmt::join(cuts, "; "));
+}
+
+}  // namespace weft
