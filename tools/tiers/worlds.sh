@@ -5,3 +5,4 @@ need python
 # A world takes ten seconds of a core. In a small sample each miss weighs more.
 if is_large_machine; then count=256 least=0.99; else count=20 least=0.9; fi
 python3 tools/worlds.py build/weft "${1:-0}" "${2:-$count}" --least "$least"
+python3 tools/worlds.py build/weft "${1:-0}" "$(((${2:-$count} + 15) / 16))" --planes --least "$least"

@@ -51,10 +51,13 @@ class FreshPackets final : public Checker {
     Instant admitted_at = Instant::min();
   };
 
-  // Two runs of a host may use one date, if its clock was set back, but not at the same age.
-  using Identity = std::tuple<NodeId, uint64_t, uint32_t>;
-  static Identity identity_of(const Packet& packet) {
-    return {packet.source, packet.offset, packet.sent_at.bits};
+  // Two runs of a host may use one date, if its clock was set back, but not at the same age. Its
+  // ports may each send a packet at one instant.
+  using Identity = std::tuple<NodeId, uint64_t, uint32_t, int>;
+  Identity identity_of(const Packet& packet) const {
+    const Shape& shape = state_.plan.shape();
+    return {packet.source, packet.offset, packet.sent_at.bits,
+            plane_of_path(packet.path, shape.spines, shape.planes)};
   }
 
   Duration error_of(NodeId host) const {

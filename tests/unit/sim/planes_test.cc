@@ -1,0 +1,77 @@
+#include "tests/unit/sim/simulate.h"
+
+namespace weft::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string fabric_of(int planes) {
+  return fmt::format(
+      "fabric = {{planes = {}, leaves = 3, spines = 2, hosts_per_leaf = 2, link_rate = "
+      "'100Gbps'}}\n",
+      planes);
+}
+
+TEST(Planes, EveryPortCarriesItsShare) {
+  for (const int planes : {2, 3, 8}) {
+    EXPECT_LT(slowdown_of(simulate(fabric_of(planes) + ring_job())), 1.2) << planes;
+  }
+}
+
+class PlaneFault : public testing::TestWithParam<Case> {};
+
+TEST_P(PlaneFault, CostsOnlyItsRateWithTheControllerDown) {
+  const ScenarioResult result = simulate(
+      fabric_of(3) + ring_job(5) + "fault = [{kind = 'kill', node = 'controller'}, {at = '1ms', " +
+      GetParam().keys + "}]");
+  EXPECT_LT(slowdown_of(result), 1.3);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Planes, PlaneFault,
+    testing::Values(Case{"DarkPort", "kind = 'down', link = 'host0-leaf3'"},
+                    Case{"FlappingPort", "kind = 'flap', period = '300us', link = 'host0-leaf3'"},
+                    Case{"LossyPort", "kind = 'loss', share = 0.05, link = 'leaf3>host0'"},
+                    Case{"SlowPort", "kind = 'degrade', share = 0.25, link = 'leaf3>host0'"},
+                    Case{"DeadLeaf", "kind = 'kill', node = 'leaf4'"},
+                    Case{"DeadPlane", "kind = 'kill', node = 'plane0'"}),
+    testing::PrintToStringParamName());
+
+TEST(Planes, DataLeavesASilentPlaneBeforeAnyVerdict) {
+  const ScenarioResult result = simulate(
+      fabric_of(3) + ring_job(3) + "fault = [{kind = 'kill', node = 'plane1', at = '200us'}]");
+  EXPECT_LT(result["faults"][0]["last_packet_s"], 0.0004);
+  EXPECT_THAT(result["blamed"], ElementsAre("plane1"));
+}
+
+// The step takes 0.5 ms, and the port dies as it begins. Headers take 4% of any rate.
+TEST(Planes, NineTenthsOfTheRemainingRateFlowInTheFirstHalfMillisecond) {
+  const ScenarioResult result =
+      simulate(fabric_of(4) +
+               "job = [{kind = 'incast', hosts = '0,2', size = '17MB'}]\n"
+               "fault = [{kind = 'blackhole', link = 'host0-leaf3', at = '30us'}]");
+  EXPECT_LT(slowdown_of(result), 1.04 / 0.9);
+}
+
+TEST(Planes, AHealedPlaneIsUsedAgain) {
+  const ScenarioResult result = simulate(fabric_of(2) + ring_job(12) +
+                                         "fault = [{kind = 'kill', node = 'controller'}, {kind = "
+                                         "'kill', node = 'plane0', at = '1ms', until = '4ms'}]");
+  const auto& last = result["jobs"][0]["steps"].back();
+  EXPECT_THAT(result["blamed"], ElementsAre("plane0"));
+  EXPECT_LT(last["seconds"].get<double>(), 1.15 * last["ideal_s"].get<double>());
+}
+
+TEST(Planes, ASendWithNoPlaneInCommonSaysSo) {
+  const ScenarioResult result =
+      simulate(fabric_of(2) +
+               "job = [{kind = 'incast', hosts = '0,2', size = '64MiB', timeout = '20ms'}]\n"
+               "fault = [{kind = 'down', link = 'host0-leaf0', at = '50us'}, {kind = 'down', link "
+               "= 'host2-leaf4', at = '50us'}]");
+  EXPECT_THAT(result["jobs"][0]["steps"][0].value("error", ""),
+              HasSubstr("no working plane in common"));
+}
+
+}  // namespace
+}  // namespace weft::sim
