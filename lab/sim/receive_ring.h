@@ -14,15 +14,15 @@ namespace weft::sim {
 // Packets that an adapter has stamped, and that wait for a processor which takes them in batches.
 class ReceiveRing {
  public:
-  ReceiveRing(const SimulatedDriver& driver, int slot_bytes)
-      : driver_(driver), slot_bytes_(slot_bytes) {}
+  ReceiveRing(const SimulatedDriver& driver, int slot_bytes, int ports = 1)
+      : driver_(driver), capacity_(ports * driver.receive_ring), slot_bytes_(slot_bytes) {}
 
   // Otherwise packets are handled as they arrive.
   bool is_used() const { return driver_.receive_cost > 0s; }
 
   void push(Arrival&& arrival, Instant now) {
     if (waiting_.empty()) free_at_ = std::max(free_at_, now);
-    if (std::ssize(waiting_) == driver_.receive_ring) {
+    if (std::ssize(waiting_) == capacity_) {
       has_overflowed_ = true;
     } else {
       waiting_.push({arrival.ingress, {arrival.time, std::move(arrival.packet)}});
@@ -78,6 +78,7 @@ class ReceiveRing {
   }
 
   const SimulatedDriver& driver_;
+  int capacity_;  // Each port adds a ring.
   int slot_bytes_;
   size_t sent_ = 0;  // Since the processor was last free.
   Ring<Waiting> waiting_;

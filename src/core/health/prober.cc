@@ -115,6 +115,7 @@ void Prober::probe_returned(const Packet& probe, Instant arrived_at, Instant now
 }
 
 void Prober::distrust_probes(Instant now) {
+  fell_behind_at_ = now;
   for (auto& [up, monitor] : monitors_) {
     if (monitor.deadline(now) != kNever) monitor.restart(now);
   }
@@ -196,6 +197,9 @@ void Prober::forfeit_unused_budget(const Packet& probe, int cost, Instant now) {
 }
 
 void Prober::pay(Duration link_time, int cost) {
+  // One processor reads the probes of all planes. If it cannot keep up, they share one link's
+  // budget.
+  if (fell_behind_at_ > link_free_at_ - timing_.idle_check) link_time *= settings_.shape.planes;
   const bool is_routine = cost == kRoutineCost;
   paid_until_ += (is_routine ? kFastFullCost : cost) * link_time;
   if (is_routine) routine_paid_until_ += cost * link_time;

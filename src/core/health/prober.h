@@ -86,6 +86,7 @@ class Prober {
   std::optional<Leaving> leaving_;  // The probe that is on the host's link.
   Instant link_free_at_;
   Instant traffic_at_ = Instant::min();
+  Instant fell_behind_at_ = Instant::min();
 };
 
 }  // namespace weft
