@@ -8,9 +8,21 @@ from fabrics import Fabric, wait_for
 
 LEAVES, SPINES, HOSTS_PER_LEAF = 2, 4, 2
 HOSTS = [f"host{host}" for host in range(LEAVES * HOSTS_PER_LEAF)]
-SWITCHES = [f"leaf{leaf}" for leaf in range(LEAVES)] + [f"spine{spine}" for spine in range(SPINES)]
-CABLES = [(f"leaf{host // HOSTS_PER_LEAF}", name) for host, name in enumerate(HOSTS)] + [
-    (f"leaf{leaf}", f"spine{spine}") for leaf in range(LEAVES) for spine in range(SPINES)]
+PLANES = 2  # All are cabled, but a fabric uses only the first unless it asks for more.
+
+
+def switches_of(planes: int) -> list[str]:
+    return [f"leaf{leaf}" for leaf in range(planes * LEAVES)] + [f"spine{spine}" for spine in range(planes * SPINES)]
+
+
+def cables_of(plane: int) -> list[tuple[str, str]]:
+    leaves = [f"leaf{plane * LEAVES + rack}" for rack in range(LEAVES)]
+    return [(leaves[host // HOSTS_PER_LEAF], name) for host, name in enumerate(HOSTS)] + [
+        (leaf, f"spine{plane * SPINES + spine}") for leaf in leaves for spine in range(SPINES)]
+
+
+SWITCHES = switches_of(PLANES)
+CABLES = [cable for plane in range(PLANES) for cable in cables_of(plane)]
 
 NOBODY = 65534
 WITHOUT_PRIVILEGE = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups",
@@ -51,13 +63,14 @@ def lay_cables():
 class LinuxFabric(Fabric):
     """`program` must lie where anybody can run it."""
 
-    def __init__(self, program, directory, *options):
+    def __init__(self, program, directory, *options, planes: int = 1):
         super().__init__(program, directory)
+        self.planes = planes
         machines = [f"10.0.0.{number}" for number in [*range(1, len(HOSTS) + 1), 254]]
         # An emulated processor, on a machine that has other work, stops for longer than a real one.
         self.run("init", "--switches", "external", "--leaves", LEAVES, "--spines", SPINES,
                  "--hosts-per-leaf", HOSTS_PER_LEAF, "--hop-delay", "2ms", "--stall-allowance", "1s",
-                 *options, *machines)
+                 "--planes", planes, *options, *machines)
         for path in [directory, *directory.iterdir()]:
             shutil.chown(path, NOBODY, NOBODY)
 
@@ -65,10 +78,11 @@ class LinuxFabric(Fabric):
         run(*inside(switch), "sh", stdin=self.run("export", "linux", switch).stdout)
 
     def set_up(self):
-        for switch in SWITCHES:
+        for switch in switches_of(self.planes):
             self.configure(switch)
-        for leaf, host in CABLES[:len(HOSTS)]:
-            run(*inside(host), self.program, "setup", "--fabric", self.directory, "--interface", leaf)
+        for host in HOSTS:
+            leaves = [leaf for leaf, far in CABLES if far == host][:self.planes]
+            run(*inside(host), self.program, "setup", "--fabric", self.directory, "--interface", ",".join(leaves))
 
     def start_programs(self):
         for node in ["controller", *HOSTS]:

@@ -2,6 +2,7 @@
 import contextlib
 import os
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -24,8 +25,8 @@ def cables(installed):
 
 
 @contextlib.contextmanager
-def running(program, name, *options):
-    with contextlib.closing(LinuxFabric(program, program.with_name(name), *options)) as fabric:
+def running(program, name, *options, planes: int = 1):
+    with contextlib.closing(LinuxFabric(program, program.with_name(name), *options, planes=planes)) as fabric:
         fabric.set_up()
         fabric.start_programs()
         yield fabric
@@ -122,6 +123,21 @@ def test_a_scenario_runs_on_external_switches(installed):
                                   link_rate="10Mbps", switches="external")
         result = run_scenario(installed, scenario, "--fabric", fabric.directory)
     assert (outcomes(result), result["jobs"][0]["wrong"]) == (["ok", "ok"], 0)
+
+
+def test_a_job_uses_two_interfaces_and_outlives_a_pulled_cable(installed: Path) -> None:
+    with (running(installed, "planes", "--link-rate", "10Mbps", planes=2) as fabric,
+          Job(fabric, STRIPED, COUNT) as job):
+        sent = growth(lambda: {leaf: bytes_sent(leaf, "host0") for leaf in ("leaf0", "leaf2")}, job.advance)
+        assert min(sent.values()) > sum(sent.values()) / 5
+        run("ip", "-netns", "leaf0", "link", "set", "host0", "down")  # The host's end loses its carrier.
+        job.advance()
+        wait_for_status(fabric, lambda status: set(blamed(status)) == {"host0>leaf0", "leaf0>host0"}, "a verdict")
+
+        fabric.configure("leaf0")
+        wait_for_status(fabric, lambda status: not blamed(status), "the repair")
+        wait_for(lambda: bytes_sent("leaf0", "host0") > STEP_BYTES, "data to return")
+    assert [checksum_errors(host) for host in HOSTS] == [0] * len(HOSTS)
 
 
 def test_this_network_would_notice_a_wrong_checksum(installed):
