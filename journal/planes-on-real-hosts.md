@@ -13,3 +13,11 @@
 | When is a plane dead? | When every leaf that has a host still reporting is, and there are at least two. | "Most leaves" would hide which racks still have it. |
 | May this be drained? | Racks are compared by a mask of planes, and hosts by two samples of each pair of masks in a rack. | All pairs of 16,384 hosts are 268 million. |
 | Numbering a plan | The first switch of a plane or rack to get a number decides for the rest, in the old order: `number`, the last version, the name, any free one. | Planes in the order of the file would change their numbers when lines move. |
+
+## What running it showed
+
+- A pulled cable fills the socket, since the kernel keeps packets while it seeks the leaf, and no probe could then leave. So a full port asks for its carrier, and without one drops its queue and tells the host.
+  Only the first lane tells, and only under load. The lab's `down` gives hosts no such sign: there a dead port took 304 ms to be judged, by probes.
+- `weft check` passed after two ports were exchanged, because its sockets looked for their interfaces only once a second. They now look at each round.
+- The test of drains found received bytes counted at the port that had last sent.
+- `run-planes.toml`, seed 9101, once, on a machine with a load of 45: median 1.18, worst 1.40 in the step in which the leaf died, and exact blame. It needs about four cores.

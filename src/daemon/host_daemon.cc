@@ -136,6 +136,7 @@ Instant HostDaemon::poll() {
   link_.poll(clients_->last_served());
   for (Port port = 0; port < std::ssize(devices_.nics); ++port) {
     if (devices_.nics[port]->is_backed_up()) host_.note_link_backed_up(port, loop_.now());
+    if (devices_.nics[port]->is_dark()) host_.note_darkness(port, loop_.now());
   }
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);

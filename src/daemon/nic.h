@@ -66,6 +66,9 @@ class Nic {
   // Whether the link took less than the last flush() offered, and so is slower than its rate.
   virtual bool is_backed_up() const { return false; }
 
+  // Whether the last flush() found that the port has no carrier.
+  virtual bool is_dark() const { return false; }
+
   // How many full packets for one path it can send for about the cost of one.
   virtual int packets_per_message() const { return 1; }
 

@@ -23,6 +23,7 @@ class MeteredNic final : public Nic {
   Instant next_start(Instant ready_at) const override { return nic_->next_start(ready_at); }
   bool is_borrowing() const override { return nic_->is_borrowing(); }
   bool is_backed_up() const override { return nic_->is_backed_up(); }
+  bool is_dark() const override { return nic_->is_dark(); }
   int packets_per_message() const override { return nic_->packets_per_message(); }
   int fixed_run_length() const override { return nic_->fixed_run_length(); }
   int receive_capacity() const override { return nic_->receive_capacity(); }

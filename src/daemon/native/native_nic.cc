@@ -204,12 +204,14 @@ Instant NativeNic::flush() {
   // A lane that only receives meets no error that would tell it to look.
   binding_.follow(socket_, loop_.now());
   const Instant held_since = is_blocked_ ? blocked_at_ : loop_.now();
+  is_dark_ = false;
   if (outgoing_.empty()) return binding_.deadline();
   if (clock_now() > held_since + kLongestHold) outgoing_.drop_data();
   if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
   // With the cable pulled, the kernel holds packets for seconds while it seeks the leaf. Probes
   // must be lost meanwhile, not kept waiting, or the port would not be found dead.
-  if (!outgoing_.empty() && !binding_.has_carrier(socket_)) outgoing_.drop_all();
+  is_dark_ = !outgoing_.empty() && !binding_.has_carrier(socket_);
+  if (is_dark_) outgoing_.drop_all();
   if (!is_blocked_) blocked_since_ = loop_.now();
   is_blocked_ = !outgoing_.empty();
   if (!is_blocked_) return binding_.deadline();

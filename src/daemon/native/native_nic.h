@@ -37,6 +37,7 @@ class NativeNic final : public Nic {
   void send(const Burst& burst, Instant start) override;
   Instant flush() override;
   bool is_backed_up() const override { return is_blocked_; }
+  bool is_dark() const override { return is_dark_; }
   int packets_per_message() const override { return packets_per_message_; }
   int fixed_run_length() const override { return fixed_run_length_; }
   int receive_capacity() const override { return receive_capacity_; }
@@ -95,6 +96,7 @@ class NativeNic final : public Nic {
   bool is_blocked_ = false;  // The socket is full: the link is slower than its rate.
   Instant blocked_at_{};     // When it was last found so.
   Instant blocked_since_{};
+  bool is_dark_ = false;
 
   Instant last_arrival_{};
   Instant next_complaint_{};
