@@ -122,6 +122,7 @@ void SimulatedHost::tell_driver_state() {
   const SimulatedDriver& driver = context_.delays.driver;
   host_->set_driver_state({.burst_length = driver.burst_length,
                            .run_length = driver.run_length,
+                           .packets_per_message = driver.run_length,
                            .receive_capacity = ring_.is_used() ? driver.receive_ring : 0,
                            .has_overflowed = ring_.take_overflow()},
                           own_now());

@@ -83,6 +83,7 @@ class LinkDriver {
     const uint64_t overflows = discards_of(nics_).socket_overflows;
     return {.burst_length = std::max(governor_.run_length(), in_message),
             .run_length = run,
+            .packets_per_message = in_message,
             .is_busy = std::max(governor_.run_length(), run) > 1,
             .receive_capacity = nic.receive_capacity(),
             .has_overflowed = std::exchange(overflows_, overflows) != overflows};

@@ -10,6 +10,7 @@ struct DriverState {
   // Long runs also spread the load on the fabric less evenly.
   int burst_length = 1;
   int run_length = 1;
+  int packets_per_message = 1;  // That it can send by one path for about the cost of one.
 
   bool is_busy = false;  // The processor, and not the link, is what spaces its packets out.
 

@@ -123,6 +123,7 @@ class Congestion {
   void learn_drop(Destination& to, int packets);
 
   Pacer& pacer(int plane) { return uplinks_[plane].pacer; }
+  int in_fabric(int plane) const { return uplinks_[plane].window.in_flight(); }
   const WindowLaw& law() const { return law_; }
 
  private:

@@ -67,7 +67,12 @@ void Way::start_by_ticket(Instant now) {
 void Way::restart() {
   charge_windows(0);
   scout_watch_ = {};
-  if (destination_.window.is_idle()) context_.congestion.start_measuring(destination_);
+  // Where messages are dear, a new base would be a fifth of what a small operation costs.
+  const bool keeps_base =
+      context_.driver.packets_per_message > 1 && !is_reference_stale(context_.arrived_at);
+  if (destination_.window.is_idle() && !keeps_base) {
+    context_.congestion.start_measuring(destination_);
+  }
 }
 
 int Way::admit(Instant now, Instant& paced_until) {
@@ -150,6 +155,12 @@ void Way::send(Burst& burst, const Slots& slots, Instant now) {
 
 int Way::run_length(const Slots& slots) const {
   const uint64_t fitting = slots.range_bytes / context_.slot_bytes / kFewestRunsInRange;
+  // A short range that has the uplinks to itself waits for nothing but the cost of its messages.
+  const int in_message = context_.driver.packets_per_message;
+  if (std::cmp_less(fitting, in_message) && context_.congestion.in_fabric(port_) == charged_ &&
+      charged_ < static_cast<int>(kFewestRunsInRange) * in_message) {
+    return in_message;
+  }
   return static_cast<int>(std::clamp<uint64_t>(fitting, 1, context_.driver.run_length));
 }
 
