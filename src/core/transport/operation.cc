@@ -159,16 +159,22 @@ void Operation::open_sender(int index, Instant now) {
   const Stream& stream = request_.schedule.outgoing[index];
   std::optional<Ticket> ticket =
       context_.tickets_held.take({request_.id, stream.peer, stream.ordinal});
-  if (ticket && !ticket->fits(request_, stream, StreamMap(stream, context_.slot_bytes).slots())) {
-    ticket.reset();
+  const uint64_t slots = StreamMap(stream, context_.slot_bytes).slots();
+  const bool needs_open = !ticket || !ticket->fits(request_, stream, slots);
+  if (ticket && needs_open) {
+    ticket->sender_id = ticket->announced_sender_id(request_);
+    ticket->receiver_id = ticket->announced_receiver_id();
+    if (!announces_calls(context_.driver) || ticket->incarnation != request_.own_incarnation() ||
+        !may_have_ticket(request_, stream, slots, context_.driver)) {
+      ticket.reset();
+    }
   }
   StreamTable::Holder& holder = ticket ? streams_.issue_agreed(ticket->sender_id, *this)
                                        : streams_.issue(*this, context_.random);
   auto sender = std::make_unique<Sender>(context_, request_, index, saved_, holder.stream_id, now);
   holder.sender = sender.get();
-  if (ticket) {
-    sender->use_ticket(*ticket, now);
-  } else {
+  if (ticket) sender->use_ticket(*ticket, now);
+  if (needs_open) {
     outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
     deadline_ = std::min(deadline_, sender->open_due_at());
   }
@@ -233,9 +239,12 @@ Status Operation::receive_open(const Open& open, const Packet& packet, Instant n
   // A new sender gets a new stream id, which shuts out whatever the old one left in flight.
   if (packet.stream_id != receiver->sender_id()) {
     streams_.revoke(receiver->stream_id());
-    StreamTable::Holder& holder = streams_.issue(*this, context_.random);
+    const std::optional<uint64_t> agreed = announced_id(*receiver, packet.stream_id);
+    StreamTable::Holder& holder =
+        agreed ? streams_.issue_agreed(*agreed, *this) : streams_.issue(*this, context_.random);
     holder.receiver = receiver;
     receiver->bind(holder.stream_id, packet.stream_id);
+    if (agreed) receiver->grant();
   }
   // A packet that says nothing new may be a replay, and is no sign of life.
   if (open.serial > receiver->serial()) receiver->heard_at = now;

@@ -156,6 +156,7 @@ class Operation {
   std::optional<uint64_t> first_byte_held_back() const;
 
   void open_sender(int index, Instant now);
+  std::optional<uint64_t> announced_id(Receiver& receiver, uint64_t sender_id);
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
   void ask_about_progress(Instant now);

@@ -194,7 +194,8 @@ AckNeed Receiver::review_limit() {
 // Behind a gate, data that came unasked would have to be dropped.
 bool Receiver::give_ticket() {
   const Stream& stream = request_.schedule.incoming[index_];
-  if (!is_finished() || !may_have_ticket(request_, stream, slots()) || has_gates(stream)) {
+  if (!is_finished() || !may_have_ticket(request_, stream, slots(), context_.driver) ||
+      has_gates(stream)) {
     return false;
   }
   if (!std::exchange(has_given_ticket_, true)) {

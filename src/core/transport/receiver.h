@@ -29,6 +29,7 @@ class Receiver {
 
   // Takes data up to the present limit, which an acknowledgement or a ticket tells the sender.
   void grant() { granted_ = std::max(granted_, limit()); }
+  bool may_grant_all() { return limit() == slots(); }
 
   void receive_open(const Open& open, bool was_answer_lost, Instant now);
 

@@ -29,14 +29,20 @@ bool Ticket::fits(const Request& request, const Stream& stream, uint64_t slots) 
          fingerprint == fingerprint_of(request.description, stream, slots);
 }
 
-bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slots) {
+uint64_t Ticket::announced_sender_id(const Request& request) const {
+  return StreamTable::successor_of(mix(sender_id, request.schedule.choices));
+}
+
+bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slots,
+                     const DriverState& driver) {
+  if (slots == 0 || slots > (announces_calls(driver) ? Ticket::kMostSlots : 1)) return false;
   const auto has_bytes_with_peer = [&](const std::vector<Stream>& streams) {
     return std::ranges::any_of(streams, [&](const Stream& each) {
       return each.peer == stream.peer && !each.ranges.empty();
     });
   };
   const Schedule& schedule = request.schedule;
-  return slots == 1 && !request.is_file() && !schedule.sponsor &&
+  return !request.is_file() && !schedule.sponsor &&
          schedule.outgoing.size() <= kMostStreamsWithTickets &&
          has_bytes_with_peer(schedule.outgoing) && has_bytes_with_peer(schedule.incoming);
 }
@@ -72,7 +78,10 @@ std::vector<Ticket::Name> Tickets::with_early_data(const OperationId& operation)
   std::vector<Ticket::Name> names;
   for (auto next = entries_.lower_bound({operation});
        next != entries_.end() && next->first.operation == operation; ++next) {
-    if (next->second.ticket.early_data) names.push_back(next->first);
+    const Ticket& ticket = next->second.ticket;
+    if (!ticket.early_data.empty() && ticket.early_data[0].packet.stream_id == ticket.receiver_id) {
+      names.push_back(next->first);
+    }
   }
   return names;
 }
@@ -89,6 +98,19 @@ void Operation::redeem(const Ticket& ticket) {
   receiver->grant();
 }
 
+// For an open that has been accepted. Behind a gate, data that came unasked would have to be
+// dropped.
+std::optional<uint64_t> Operation::announced_id(Receiver& receiver, uint64_t sender_id) {
+  const Stream& stream = request_.schedule.incoming[receiver.index()];
+  const Ticket* ticket = context_.tickets_given.find({request_.id, stream.peer, stream.ordinal});
+  if (ticket == nullptr || ticket->announced_sender_id(request_) != sender_id ||
+      ticket->incarnation != request_.own_incarnation() || receiver.stream_id() != 0 ||
+      !receiver.may_grant_all()) {
+    return std::nullopt;
+  }
+  return ticket->announced_receiver_id();
+}
+
 // Does nothing until the ticket's operation has started.
 void Transport::redeem(Ticket::Name name, Instant now) {
   Operation* operation = find(name.operation);
@@ -96,26 +118,35 @@ void Transport::redeem(Ticket::Name name, Instant now) {
   const std::optional<Ticket> ticket = context_.tickets_given.take(name);
   if (!ticket) return;
   operation->redeem(*ticket);
-  if (!ticket->early_data) return;
-  // The wait here is no delay of its path.
-  receive_data({ticket->arrived_at, *ticket->early_data}, now);
+  receive_early_data(*ticket, now);
+}
+
+// Each packet keeps its time of arrival, since the wait here is no delay of its path.
+void Transport::receive_early_data(const Ticket& ticket, Instant now) {
+  for (const Arrival& arrival : ticket.early_data) receive_data(arrival, now);
   end_batch(now);
 }
 
-// Returns whether the packet is to be left alone, because its operation has yet to start.
+// Returns whether the packet is to be left alone, because its operation or its open has yet to
+// come.
 bool Transport::redeem_or_hold(const Arrival& arrival, Instant now) {
   const Packet& packet = arrival.packet;
-  Ticket* ticket = context_.tickets_given.find_by_receiver_id(packet.stream_id);
+  Tickets& given = context_.tickets_given;
+  Ticket* ticket = given.find_by_receiver_id(packet.stream_id);
+  const bool is_announced = ticket == nullptr;
+  if (is_announced) ticket = given.find_by_receiver_id(packet.stream_id ^ Ticket::kAnnounced);
   if (ticket == nullptr || ticket->name.peer != packet.source.index()) return false;
   if (const Operation* operation = find(ticket->name.operation);
-      operation != nullptr && operation->has_started()) {
+      !is_announced && operation != nullptr && operation->has_started()) {
     redeem(ticket->name, now);
     return false;
   }
   // A reference that was held would give a wrong round trip.
-  if (packet.kind == PacketKind::kData && !ticket->early_data) {
-    ticket->early_data = ticket->has_stand_ins ? packet : packet.with_own_payload();
-    ticket->arrived_at = arrival.time;
+  const auto is_copy = [&](const Arrival& held) { return held.packet.offset == packet.offset; };
+  if (packet.kind == PacketKind::kData && ticket->early_data.size() < Ticket::kMostSlots &&
+      std::ranges::none_of(ticket->early_data, is_copy)) {
+    ticket->early_data.push_back(
+        {arrival.time, ticket->has_stand_ins ? packet : packet.with_own_payload()});
   }
   return true;
 }

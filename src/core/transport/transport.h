@@ -192,6 +192,7 @@ class Transport {
   void end_batch(Instant now);
   void end_batch_of(Operation& operation, Receiver& receiver, Instant now);
   void redeem(Ticket::Name name, Instant now);
+  void receive_early_data(const Ticket& ticket, Instant now);
   bool redeem_or_hold(const Arrival& arrival, Instant now);
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);

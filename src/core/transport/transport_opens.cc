@@ -21,9 +21,9 @@ void Transport::receive_open(const Packet& packet, Instant now) {
     return;
   }
   const OperationId id{open->group, open->sequence};
+  const Ticket::Name name{id, packet.source.index(), open->ordinal};
   // If its data was lost, the answer must show that as a loss, and not as a restart.
-  if (const Ticket* ticket =
-          context_.tickets_given.find({id, packet.source.index(), open->ordinal});
+  if (const Ticket* ticket = context_.tickets_given.find(name);
       ticket != nullptr && ticket->sender_id == packet.stream_id) {
     redeem(ticket->name, now);
   }
@@ -50,7 +50,11 @@ void Transport::receive_open(const Packet& packet, Instant now) {
   const Request& request = found->second->request();
   if (is_of_another_plan(*open, request)) return settle_dispute(request, *open, packet, now);
   if (const Status agreed = found->second->receive_open(*open, packet, now); !agreed) {
-    abort(id.group, request.hosts, agreed.error(), now);
+    return abort(id.group, request.hosts, agreed.error(), now);
+  }
+  if (const Ticket* ticket = context_.tickets_given.find(name);
+      ticket != nullptr && ticket->announced_sender_id(request) == packet.stream_id) {
+    receive_early_data(*context_.tickets_given.take(name), now);
   }
 }
 

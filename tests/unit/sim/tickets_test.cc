@@ -23,6 +23,27 @@ TEST(Tickets, HoldDataForARankThatIsLate) {
   EXPECT_EQ(result["data_packets"], 20 * 16 * 4);
 }
 
+ScenarioResult exchange_over_sockets(const std::string& rest) {
+  return simulate(
+      "fabric = {leaves = 2, spines = 4, hosts_per_leaf = 1, link_rate = '400Gbps', "
+      "burst_length = 15, run_length = 15}\n"
+      "job = [{name = 'a', kind = 'allreduce', algorithm = 'recursive-doubling', size = '64KiB', " +
+      rest + "}]\n");
+}
+
+TEST(Tickets, LetALongerStreamFollowItsOpenAtOnce) {
+  const ScenarioResult result = exchange_over_sockets("steps = 3, gap = '100us'");
+  expect_every_step_ok(result);
+  const auto& steps = result["jobs"][0]["steps"];
+  EXPECT_LT(steps[2]["seconds"].get<double>(), 0.6 * steps[0]["seconds"].get<double>());
+}
+
+TEST(Tickets, HoldAllOfSuchAStreamForARankThatIsLate) {
+  const ScenarioResult result = exchange_over_sockets("steps = 20, skew = '200us'");
+  expect_every_step_ok(result);
+  EXPECT_EQ(result["data_packets"], 20 * 2 * 16);
+}
+
 TEST(Tickets, ServeLeadersAndTheirFollowers) {
   const ScenarioResult result = simulate(R"(
       job = [{name = 'a', kind = 'allreduce', size = '8B', steps = 3, gap = '100us'}]
