@@ -84,7 +84,7 @@ void Timing::set_receive_wait(Duration wait) {
 
 // A measurement that is too short must never make a sound link look dead.
 void Timing::set_patience() {
-  probe_return = 3 * std::max({round_trip, configured_round_trip_, receive_wait_});
+  probe_return = std::max(fabric_return(), 3 * receive_wait_);
   probe_patience = probe_return * 10 / 3 + stall_allowance_;
   host_stall = std::max(probe_return, kUsualHostStall);
 }

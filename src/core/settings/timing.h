@@ -38,6 +38,9 @@ struct Timing {
   // What `round_trip` is before any measurement.
   Duration configured_round_trip() const { return configured_round_trip_; }
 
+  // What probe_return would be if no packet waited for this host's processor.
+  Duration fabric_return() const { return 3 * std::max(round_trip, configured_round_trip_); }
+
   // The part of probe_patience that is not for switches that stall.
   Duration verdict_wait() const { return probe_patience - stall_allowance_; }
 

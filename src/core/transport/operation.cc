@@ -540,11 +540,11 @@ void Operation::ask_about_progress(Instant now) {
 
 Duration Operation::between_roll_calls() const {
   return std::max(std::min(timeout_ / kRollCalls, kLongestBetweenRollCalls),
-                  context_.timing.probe_return);
+                  context_.timing.fabric_return());
 }
 
 Duration Operation::between_queries() const {
-  return std::max(timeout_ / (kRollCalls * kQueriesPerRollCall), context_.timing.probe_return);
+  return std::max(timeout_ / (kRollCalls * kQueriesPerRollCall), context_.timing.fabric_return());
 }
 
 // Two lost packets would otherwise make a peer the culprit.
