@@ -101,6 +101,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [fewer-passes](fewer-passes.md) | A fair benchmark, our own GMAC loop, sums in one pass, streaming stores and jumbo packets. |
 | [brief-polling](brief-polling.md) | A daemon polls just after a request, and only while that pays. |
 | [performance-before-0.3](performance-before-0.3.md) | The real runs of the first two releases. |
+| [bursts](bursts.md) | Bursts and batches as the unit of bookkeeping, and fewer messages in a small operation. |
+| [slow-receivers](slow-receivers.md) | Flow control for a host that is slower than its link. |
 | [cheap-packets](cheap-packets.md) | Vector tags, and runs of packets for one path while the processor is the limit. |
 | [tickets](tickets.md) | A repeated exchange of one packet skips its handshake. |
 | [small-tensors](small-tensors.md) | The cost model charges for packets, and a group's id carries a measured round trip. |

@@ -1,0 +1,62 @@
+#include "unit/node/bare_hosts.h"
+
+namespace weft {
+namespace {
+
+// Two hosts with sockets, which have exchanged a packet and so hold tickets.
+class AnnouncedCalls : public testing::Test {
+ protected:
+  AnnouncedCalls() {
+    for (const HostId id : {0, 1}) {
+      hosts_.host(id).set_driver_state({.packets_per_message = 15}, hosts_.now());
+      call(id, {1, 0}, "a sum");
+    }
+    hosts_.run_for(500ms);
+  }
+
+  void call(HostId id, OperationId operation, const char* description, uint64_t choices = 1) {
+    Request request = hosts_.request(operation, {0, 1}, 10s);
+    request.description = description;
+    request.schedule.outgoing = request.schedule.incoming = hosts_.streams(1 - id);
+    request.schedule.choices = choices;
+    hosts_.host(id).submit(request, hosts_.now());
+  }
+
+  static constexpr OperationId kNext{1, 1};
+  BareHosts hosts_{{.leaves = 2, .spines = 2, .hosts_per_leaf = 1}, 1};
+};
+
+TEST_F(AnnouncedCalls, DataWhoseOpenIsLostDoesNotPassForThatOfARepeatedCall) {
+  hosts_.loses = [](const Packet& packet) { return packet.kind == PacketKind::kOpen; };
+  const int acks = hosts_.packets_sent(PacketKind::kAck);
+  call(0, kNext, "a product");
+  call(1, kNext, "a sum");
+  hosts_.run_for(100ms);
+  EXPECT_EQ(hosts_.packets_sent(PacketKind::kData), 4);
+  EXPECT_EQ(hosts_.packets_sent(PacketKind::kAck), acks);
+
+  hosts_.loses = nullptr;
+  hosts_.run_for(500ms);
+  EXPECT_NE(hosts_.first_error().find("ranks disagree"), std::string::npos);
+}
+
+TEST_F(AnnouncedCalls, HostsThatPlanDifferentlyBothFail) {
+  call(0, kNext, "a product", 1);
+  call(1, kNext, "a product", 2);
+  hosts_.run_for(100ms);
+  for (const HostId id : {0, 1}) {
+    ASSERT_NE(hosts_.ending(id, kNext), nullptr);
+    EXPECT_FALSE(hosts_.has_succeeded(id, kNext));
+    EXPECT_EQ(hosts_.host(id).counters().bytes_received, hosts_.settings().slot_bytes())
+        << hosts_.first_error();
+  }
+}
+
+TEST_F(AnnouncedCalls, AnotherCallTakesOneRoundTrip) {
+  for (const HostId id : {0, 1}) call(id, kNext, "a product");
+  hosts_.run_for(3 * BareHosts::kTick);
+  for (const HostId id : {0, 1}) EXPECT_TRUE(hosts_.has_succeeded(id, kNext));
+}
+
+}  // namespace
+}  // namespace weft
