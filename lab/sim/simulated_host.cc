@@ -94,8 +94,9 @@ void SimulatedHost::work() {
   }
   while (const auto completion = tell_others_of_death_ ? std::nullopt : host_->take_completion()) {
     if (completion->superseded_by) {
-      if (resends_)
+      if (resends_) {
         resends_->forget(self_.index(), completion->id.group, folded(completion->id.sequence));
+      }
       applications_.replan(completion->id, *completion->superseded_by, *host_, now_);
       may_have_packet_.set();
     } else {
@@ -216,8 +217,9 @@ void SimulatedHost::packet_admitted(const Packet& packet) {
 
 void SimulatedHost::stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) {
   const HostId self = self_.index();
-  if (resends_)
+  if (resends_) {
     resends_->acknowledged({self, operation.group, folded(operation.sequence), stream}, offset);
+  }
   if (context_.watcher != nullptr) {
     context_.watcher->stream_acknowledged(self, operation, stream, offset, now_);
   }
@@ -225,8 +227,9 @@ void SimulatedHost::stream_acknowledged(const OperationId& operation, int stream
 
 void SimulatedHost::stream_started(const OperationId& operation, int stream, uint64_t offset) {
   const HostId self = self_.index();
-  if (resends_)
+  if (resends_) {
     resends_->started({self, operation.group, folded(operation.sequence), stream}, offset);
+  }
   if (context_.watcher != nullptr) {
     context_.watcher->stream_started(self, operation, stream, offset, now_);
   }
