@@ -308,6 +308,9 @@ TEST(Soak, DrawsEveryKindOfFaultAndOfCollective) {
     for (const Session& session : plan.fault_phase) {
       collectives.insert(session.tasks[0]->collective.kind);
     }
+    for (const Session& session : draw_uneven_plan(seed).fault_phase) {
+      collectives.insert(session.tasks[0]->collective.kind);
+    }
   }
   EXPECT_EQ(faults.size(), fault_kind_names().size());
   EXPECT_TRUE(name_of(static_cast<CollectiveKind>(collectives.size())).empty());
