@@ -11,6 +11,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [congestion-from-host-clocks](congestion-from-host-clocks.md) | One-way delays against references in the priority class replace the switches' stamps, and win in a rough world. |
 | [windows](windows.md) | One window for each hop. Receiver credit was faster, and we kept only the reason why. |
 | [rival-policies](rival-policies.md) | Rotation was losing to our windows, not to our weights. Tuning it cut a claimed gain from 23% to 5%. |
+| [earlier-findings](earlier-findings.md) | What plain switches cost, and the figures for drawn worlds and slow cables under earlier designs. |
 | [finding-silent-faults](finding-silent-faults.md) | Guilt is decided on the shortest loop; long ones would condemn 63 innocent links. |
 | [failure-from-hosts-alone](failure-from-hosts-alone.md) | The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host. |
 | [what-probes-cost](what-probes-cost.md) | One host's probes hold up every host. Lost data now says how much a link loses, and probes only where. |

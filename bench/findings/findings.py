@@ -76,16 +76,18 @@ def main():
     from tables import Results, fill_tables
 
     results, document = ROOT / "docs/data/findings", ROOT / "docs/findings.md"
+    index = results / "README.md"
     if arguments.quick:
         results = ROOT / "build/findings"
         results.mkdir(parents=True, exist_ok=True)
-        document = Path(shutil.copy(document, results))
+        document, index = (Path(shutil.copy(page, results)) for page in (document, index))
     rows = list(run(arguments)) if arguments.merge is None else read_rows(arguments.merge)
     if errors := [row for row in rows if "error" in row]:
         sys.exit(f"{len(errors)} cases gave no result, among them {errors[0]}")
     keep(rows, results, Studies(arguments.quick, arguments.seeds))
     kept = Results(read_rows(sorted(results.glob("*.jsonl"))))
-    document.write_text(fill_tables(document.read_text(), kept))
+    for page in document, index:
+        page.write_text(fill_tables(page.read_text(), kept))
     draw_pictures(kept, document.parent / "findings")
     print(f"Wrote {document}")
     if any(row["wrong"] for row in kept.rows):

@@ -1,4 +1,4 @@
-"""The tables of docs/findings.md. Each goes between `<!-- NAME -->` and `<!-- end -->`."""
+"""The tables of docs/findings.md and of its data. Each goes between `<!-- NAME -->` and `<!-- end -->`."""
 import json
 import math
 import re
