@@ -3,7 +3,7 @@
 **The problem.** A relieved host owned nothing, which suits a cable at half rate. But a host that has lost one port of four can carry 1.5 tensors, and when a leaf dies its rack's uplinks cannot carry one tensor for each
 host. And a new plan started the step again: 1.41 in `sim-slow-cables`, and with lanes no change at all.
 
-Figures are simulated slowdowns on one seed. Lost ports were imitated on one plane, by cables at 75% and a quarter of the rack's uplinks down.
+Figures are simulated slowdowns on one seed. At first, lost ports were imitated on one plane, by cables at 75% and a quarter of the rack's uplinks down.
 
 ## A slow rack
 
@@ -20,6 +20,23 @@ Deeper pipelines, more scratch and fewer slices were wrong guesses (1.18 to 1.39
 A pair has streams with half of the group, so beyond 1,024 hosts the rack joins other rows, and needs uplinks that are not oversubscribed.
 
 A host at 60% that was planned for all of its rate took `sim-slow-cables` to 1.20 in later steps. It now has up to 15% of slack, where that costs the group under 1%: 1.12 to 1.13, and **1.23** in the step of the change.
+
+### On four planes
+
+Pairs suit a small group: `run-planes`, simulated for seven steps, takes 1.11 to 1.14 with the leaf dead, and 1.17 at worst. But `sim-planes-faults`, with its faults moved into three steps, took 1.09, 1.27 and 1.28.
+There a pair's host has 240 peers, and its mate starts with the same small window as each of them. With a leaf dead among 16 racks of 16, and 64 MiB (1.07 when healthy):
+
+| the rack's hosts | step |
+|---|---|
+| in pairs | 1.19 |
+| in other rows, with a slack of 0, 5%, **10%** or 20% | 1.23, 1.13, **1.12**, 1.15 |
+| as guests | 1.25 |
+| in other rows, with 32 or 128 slices; or 2 or 5 slices ahead | 1.28, 1.15; 1.19, 1.26 |
+
+So on several planes a large group spreads the rack. The slow runs are those in which queues drop a thousand packets or more; where they do was not traced.
+
+On real processes `run-planes` missed its limits in three runs on a VM of 32 cores, of which the hypervisor withheld 19, 9 and 12: p75 1.68, 1.35 and 1.22; p99 2.12, 1.76 and 1.44.
+Sums and blame were right, and the quickest steps with the leaf dead took 1.11 to 1.16. It has yet to be timed on a quiet machine.
 
 ## The change of plan
 

@@ -17,6 +17,7 @@ struct Costs {
   uint64_t latency_bytes = 0;  // Of one packet across the fabric, and so of a round.
   SmallCosts quiet;            // For a tensor too small to keep anything busy.
   int spines = 0;
+  int planes = 1;
 
   static Costs of(const Settings& settings) {
     const uint64_t ports = settings.shape.planes;
@@ -28,6 +29,7 @@ struct Costs {
                   .shared_cores = settings.shared_cores,
                   .slot_bytes = settings.slot_bytes()},
         .spines = settings.spines_to_reckon_with(),
+        .planes = settings.shape.planes,
     };
   }
 

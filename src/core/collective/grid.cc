@@ -27,6 +27,11 @@ constexpr double kCostOfUplinks = 0.03;
 // up.
 constexpr double kCostOfPeer = 1e-4;
 
+// A host of a short row gets most bytes from few of its many peers, which all start with equal
+// windows. Each plane has its own, smaller ones, so each further plane costs it this much for a
+// peer.
+constexpr double kCostOfPeerToShortRow = 4e-4;
+
 // More slices would gain under 1%, and wide rows pay most for each. A slow host needs many, since
 // it must receive while it sends.
 constexpr int kBlocksInTensor = 512;
@@ -49,6 +54,9 @@ constexpr double kLeastToOwn = 1.1;
 constexpr double kSlackOfSlowHost = 0.15;
 constexpr double kSlackOfGroup = 0.01;
 
+// All that such a host carries for another row crosses uplinks that have lost as much as it has.
+constexpr double kSlackWithoutALeaf = 0.1;
+
 // The greatest of a set of shares, before they are cancelled.
 constexpr int kWholeShare = 256;
 
@@ -57,6 +65,12 @@ struct SlowHost {
   int rack = 0;
   double rate = 0;
   bool owns = false;
+  double slack_abroad = 0;  // That it needs if it joins another rack's row.
+
+  void leave_slack(double slack, double time) {
+    rate *= 1 - slack;
+    owns = rate * time >= kLeastToOwn;
+  }
 };
 
 struct Rack {
@@ -76,7 +90,7 @@ double least_time(const HostRates& rates) {
          std::accumulate(rates.begin(), rates.end(), 0);
 }
 
-std::vector<Rack> racks_of(const Roster& roster, const HostRates& rates) {
+std::vector<Rack> racks_of(const Roster& roster, const HostRates& rates, int planes) {
   const double time = least_time(rates);
   const auto slow = std::ranges::count_if(rates, [](uint8_t rate) { return rate < kFullRate; });
   const double slack = std::min(kSlackOfSlowHost, kSlackOfGroup * roster.members() /
@@ -100,10 +114,11 @@ std::vector<Rack> racks_of(const Roster& roster, const HostRates& rates) {
       if (rack.sound.empty()) {
         rack.uplinks = std::max(0.5, std::ranges::max(rack.slow, {}, &SlowHost::rate).rate);
       }
-      if (rack.can_form_own_rows()) continue;  // Whose loads are fixed.
+      // The loads in a rack's own rows are fixed.
+      const bool can_form_own_rows = rack.can_form_own_rows();
       for (SlowHost& host : rack.slow) {
-        host.rate *= 1 - slack;
-        host.owns = host.rate * time >= kLeastToOwn;
+        if (!can_form_own_rows) host.leave_slack(slack, time);
+        if (can_form_own_rows && planes > 1) host.slack_abroad = kSlackWithoutALeaf;
       }
     }
   }
@@ -204,7 +219,7 @@ struct Seating {
   int slow_row = 0;
 };
 
-std::vector<Outline> outline(std::span<const Rack> racks, Seating seating, int sound) {
+std::vector<Outline> outline(std::span<const Rack> racks, Seating seating, int sound, double time) {
   std::vector<Outline> rows(1);
   std::vector<Outline> slow_rows;
   std::vector<SlowHost> left_over;
@@ -227,7 +242,9 @@ std::vector<Outline> outline(std::span<const Rack> racks, Seating seating, int s
       slow_rows.push_back({.slow = {std::exchange(next, end), end}});
     }
     std::vector<SlowHost>& rest = has_own_rows ? left_over : rows.back().slow;
-    rest.insert(rest.end(), next, rack.slow.end());
+    for (; next != rack.slow.end(); ++next) {
+      rest.emplace_back(*next).leave_slack(next->slack_abroad, time);
+    }
   }
   share_out_slow_hosts(rows, std::move(left_over), sound);
   std::ranges::move(slow_rows, std::back_inserter(rows));
@@ -321,9 +338,11 @@ Candidate assess(std::vector<Outline> rows, double on_uplinks, Load load, const 
             .on_uplinks = tensor * on_uplinks,
             .idle = slices_idle * tensor / static_cast<double>(slices) + latency};
   const int peers = widest + owners / narrowest;
+  const double cost_of_peer =
+      kCostOfPeer + (narrowest < narrowest_sound ? kCostOfPeerToShortRow * (costs.planes - 1) : 0);
   const double cost = std::max(grid.on_hosts, grid.on_uplinks) + grid.idle +
                       kCostOfUplinks * grid.on_uplinks +
-                      peers * (costs.quiet.slot_bytes + kCostOfPeer * tensor);
+                      peers * (costs.quiet.slot_bytes + cost_of_peer * tensor);
   const bool has_too_many_streams = widest + std::ssize(rows) > kMostOperands ||
                                     (narrowest < narrowest_sound && 2 * peers > kMostOperands);
   return {std::move(rows), std::move(grid), has_too_many_streams, cost};
@@ -364,13 +383,14 @@ std::vector<int> slow_rows_to_try(std::span<const Rack> racks, const HostRates& 
 
 Grid Grid::best(const Roster& roster, const HostRates& rates, Load load, const Costs& costs) {
   const auto sound = static_cast<int>(std::ranges::count(rates, kFullRate));
-  const std::vector<Rack> racks = racks_of(roster, rates);
+  const std::vector<Rack> racks = racks_of(roster, rates, costs.planes);
+  const double time = least_time(rates);
   const int fewest = load.widening > 0 ? kFewestOwnersIfWide : 2;
   std::optional<Candidate> best;
   for (const int slow_row : slow_rows_to_try(racks, rates)) {
     if (slow_row > 0 && (slow_row < fewest || sound < fewest)) continue;
     for (int least = std::min(fewest, sound); least <= sound; least += std::max(1, least / 4)) {
-      std::vector<Outline> rows = outline(racks, {least, slow_row}, sound);
+      std::vector<Outline> rows = outline(racks, {least, slow_row}, sound, time);
       const double on_uplinks =
           roster.by_leaf().size() > 1 ? load_on_uplinks(racks, rows) / costs.spines : 0;
       Candidate next = assess(std::move(rows), on_uplinks, load, costs);
