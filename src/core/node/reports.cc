@@ -166,12 +166,12 @@ std::vector<Report> longest_idle(std::vector<Report> reports) {
 
 // What stands for the status of all its paths, if a plane is out of use for a whole rack.
 std::optional<PathStatus> status_of_cables(PathTable& table, const Shape& shape, int rack) {
-  Reach best = Reach::kNone;
+  Grade best = Grade::kNone;
   for (int position = 0; position < shape.hosts_per_leaf; ++position) {
-    best = std::min(best, table.reach(shape.host_at(rack, position)));
+    best = std::min(best, table.grade(shape.host_at(rack, position)));
   }
-  if (best < Reach::kDrained) return std::nullopt;
-  return best == Reach::kDrained ? PathStatus::kDrained : PathStatus::kFailed;
+  if (best < Grade::kDrained) return std::nullopt;
+  return best == Grade::kDrained ? PathStatus::kDrained : PathStatus::kFailed;
 }
 
 void trace_plane(const PathTable& table, LeafId leaf, std::optional<PathStatus> of_cables,

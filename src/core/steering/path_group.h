@@ -8,10 +8,10 @@
 
 #include "core/base/random.h"
 #include "core/health/link_table.h"
+#include "core/steering/grade.h"
 #include "core/steering/path_policy.h"
 #include "core/steering/path_report.h"
 #include "core/steering/path_room.h"
-#include "core/steering/reach.h"
 #include "core/steering/sample_line.h"
 #include "core/topology/path.h"
 #include "core/wire/segment_list.h"
@@ -50,7 +50,7 @@ class PathGroup {
 
   // Whether any path is neither failed nor drained.
   bool has_path_in_service() const;
-  Reach reach() const;  // That of its best path.
+  Grade grade() const;  // That of its best path.
   bool uses_failed_paths() const { return is_reachable() && is_failed(in_use_.front()); }
 
   // A path check has shown that these paths deliver. That outranks their labels while no sound path

@@ -118,17 +118,17 @@ void PathTable::prove(HostId peer, uint32_t check, std::span<const PathId> paths
   to_host(peer)->prove(check, paths);
 }
 
-Reach PathTable::reach_over(Link cable) const {
+Grade PathTable::grade_over(Link cable) const {
   const auto known = host_cables_.find(cable);
-  return reach_of(known == host_cables_.end() ? Condition::kHealthy : known->second.condition,
+  return grade_of(known == host_cables_.end() ? Condition::kHealthy : known->second.condition,
                   std::ranges::binary_search(paths_.drained, cable));
 }
 
-Reach PathTable::reach(HostId destination) {
-  if (!is_cabled(self_) || !is_cabled(destination)) return Reach::kNone;
+Grade PathTable::grade(HostId destination) {
+  if (!is_cabled(self_) || !is_cabled(destination)) return Grade::kNone;
   const PathGroup* group = to_host(destination);
-  return std::max({reach_over(cable_of(self_)), group != nullptr ? group->reach() : Reach::kSound,
-                   reach_over(cable_of(destination).reversed())});
+  return std::max({grade_over(cable_of(self_)), group != nullptr ? group->grade() : Grade::kSound,
+                   grade_over(cable_of(destination).reversed())});
 }
 
 double PathTable::cable_share(HostId host) const {

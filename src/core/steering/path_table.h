@@ -61,7 +61,7 @@ class PathTable {
   void address_control(Packet& packet, HostId destination);
 
   // Counts both hosts' cables. It changes only together with revision().
-  Reach reach(HostId destination);
+  Grade grade(HostId destination);
   uint32_t revision() const { return revision_; }
 
   // The part of its nominal rate at which the cable into that host is held to run.
@@ -82,7 +82,7 @@ class PathTable {
   Link cable_of(HostId host) const {
     return {NodeId::host(host), NodeId::leaf(paths_.leaf_of[host])};
   }
-  Reach reach_over(Link cable) const;
+  Grade grade_over(Link cable) const;
 
   const Settings& settings_;
   const Timing& timing_;

@@ -20,13 +20,13 @@ Planes::Ranking Planes::rank(HostId peer) {
   Peer& known = peers_[peer];
   if (std::exchange(known.revision, revision) != revision) {
     known.best = known.cabled = 0;
-    Reach best = Reach::kNone;
+    Grade best = Grade::kNone;
     for (int plane = 0; plane < size(); ++plane) {
-      const Reach reach = paths(plane).reach(peer);
-      if (reach == Reach::kNone) continue;
-      if (reach < best) known.best = 0;
-      best = std::min(best, reach);
-      if (reach == best) known.best |= 1 << plane;
+      const Grade grade = paths(plane).grade(peer);
+      if (grade == Grade::kNone) continue;
+      if (grade < best) known.best = 0;
+      best = std::min(best, grade);
+      if (grade == best) known.best |= 1 << plane;
       known.cabled |= 1 << plane;
     }
   }
@@ -86,7 +86,7 @@ bool Planes::holds_for_all_cables(HostId host, bool (LaneSteering::*holds)(HostI
 std::string Planes::explain_cut(HostId peer, bool own_cable_works) const {
   if (size() == 1 || peer >= shape_.hosts()) return in(0).explain_cut(peer, own_cable_works);
   // That some port works speaks against a verdict only if all are held to have failed.
-  for (PathTable* table : tables_) own_cable_works &= table->reach(self_) > Reach::kDrained;
+  for (PathTable* table : tables_) own_cable_works &= table->grade(self_) > Grade::kDrained;
   std::vector<std::string> cuts;
   for (int plane = 0; plane < size(); ++plane) {
     const HostId uncabled = paths(plane).is_cabled(self_) ? peer : self_;
