@@ -7,17 +7,58 @@ import os
 import shutil
 import tempfile
 import time
+from collections.abc import Callable
 
 import numpy as np
 
 NAMES = "OK PENDING INVALID REFUSED MISMATCH TIMED_OUT PEER_LOST ABORTED UNAVAILABLE STORAGE".split()
 # uint16 stands for bfloat16.
 TYPES = {"float32": 0, "float64": 1, "uint16": 2, "float16": 3, "int32": 4, "int64": 5, "uint8": 6}
-SUM, AVERAGE, PRODUCT, MIN, MAX = range(5)
+TYPES |= {"int8": 7, "int16": 8, "uint32": 10, "uint64": 11}
+KINDS = "allreduce reduce_scatter allgather broadcast alltoall barrier send receive gather scatter reduce".split()
+SUM, AVERAGE, PRODUCT, MIN, MAX, AND, OR, XOR = range(8)
 AUTO, RING, HALVING, FIXED = range(4)
 Pointer, Size, Int, Double, Text = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_double, ctypes.c_char_p
 LIBRARY = None
 now = time.time
+Done = ctypes.CFUNCTYPE(None, Pointer, Int, Text)
+
+
+class Axis(ctypes.Structure):
+    _fields_ = [("count", Size), ("stride", ctypes.c_ssize_t)]
+
+
+class Buffer(ctypes.Structure):
+    _fields_ = [("data", Pointer), ("count", Size), ("axes", ctypes.POINTER(Axis)), ("num_axes", Size)]
+
+
+class Call(ctypes.Structure):
+    _fields_ = [
+        ("kind", Int),
+        ("type", Int),
+        ("inputs", ctypes.POINTER(Buffer)),
+        ("num_inputs", Size),
+        ("outputs", ctypes.POINTER(Buffer)),
+        ("num_outputs", Size),
+        ("input_counts", ctypes.POINTER(Size)),
+        ("output_counts", ctypes.POINTER(Size)),
+        ("reduction", Int),
+        ("algorithm", Int),
+        ("factor", Double),
+        ("rank", Int),
+        ("tag", Int),
+        ("label", Text),
+        ("timeout_seconds", Double),
+    ]
+
+
+def array_of(element: type, values: list | None) -> ctypes.Array | None:
+    return (element * len(values))(*values) if values else None
+
+
+def buffer_of(rows: np.ndarray) -> Buffer:
+    axes = [Axis(len(rows), rows.strides[0])] * (len(rows) > 1)
+    return Buffer(rows.ctypes.data, rows.shape[1], array_of(Axis, axes), len(axes))
 
 
 def load(checkout):
@@ -53,6 +94,8 @@ def bind(path):
         allgather=[Pointer, Pointer, Pointer, Size, Int, Pointer],
         broadcast=[Pointer, Pointer, Size, Int, Int, Pointer],
         alltoall=[Pointer, Pointer, Pointer, Size, Int, Pointer],
+        start=[Pointer, Pointer, Pointer],
+        notify=[Pointer, Done, Pointer],
         barrier=[Pointer, Pointer],
         send=[Pointer, Pointer, Size, Int, Int, Pointer],
         receive=[Pointer, Pointer, Size, Int, Int, Pointer],
@@ -98,6 +141,10 @@ class Request:
         if self.status == "PENDING":
             self.note(self.library.weft_wait(self.handle, seconds))
         return self.status
+
+    def notify(self, done: Callable[[str], None]) -> None:
+        self.done = Done(lambda _context, code, _message: done(NAMES[code]))
+        raise_unless_ok(self.library, self.library.weft_notify(self.handle, self.done, None))
 
     def __repr__(self):
         return f"{self.status} {self.msg}".strip()
@@ -205,6 +252,22 @@ class Group:
             peer,
             keep=source,
         )
+
+    def start(
+        self,
+        kind: str,
+        dtype: np.dtype,
+        inputs: list[np.ndarray],
+        outputs: list[np.ndarray],
+        input_counts: list[int] | None,
+        output_counts: list[int] | None,
+        **fields: int,
+    ) -> Request:
+        """Each buffer has two dimensions, and whole rows."""
+        call = Call(KINDS.index(kind), TYPES[dtype.name], num_inputs=len(inputs), num_outputs=len(outputs), **fields)
+        call.inputs, call.outputs = (array_of(Buffer, [*map(buffer_of, side)]) for side in (inputs, outputs))
+        call.input_counts, call.output_counts = array_of(Size, input_counts), array_of(Size, output_counts)
+        return Request(self.library, self.library.weft_start, self.handle, ctypes.byref(call), keep=(inputs, outputs))
 
     def allreduce(self, source, target, red=SUM, alg=AUTO):
         return self.between(self.library.weft_allreduce, source, target, source.size, red, alg)

@@ -28,7 +28,7 @@ for module in sorted(Path(__file__).parent.glob("*_episodes.py")):
     importlib.import_module(module.stem)  # Its episodes register themselves.
 
 ROOT = Path(__file__).resolve().parents[2]
-PROMISES = range(1, 94)
+PROMISES = range(1, 109)
 # Each storm's description, and its arguments for run_storm.
 STORMS = {
     "storm": ("Overlapping faults of every kind, under jobs and files.", lambda rng: dict(lanes=1)),
@@ -40,13 +40,21 @@ STORMS = {
     ),
     "storm_restarts": (
         "Several restarts in each second.",
-        lambda rng: dict(lanes=rng.choice([1, 3]), only_restarts=True),
+        lambda rng: dict(lanes=rng.choice([1, 3]), only_restarts=True, has_chains=True),
+    ),
+    "storm_planes": (
+        "A storm in which ports, leaves and planes fail too, with chains of calls.",
+        lambda rng: dict(lanes=rng.choice([1, 2, 3]), planes=rng.choice([2, 3, 4]), has_chains=True),
+    ),
+    "storm_planes_shipped": (
+        "The same on what ships, with jumbo packets.",
+        lambda rng: dict(lanes=None, is_kernel=True, is_shipped=True, planes=rng.choice([2, 3]), has_chains=True),
     ),
 }
 PARTS = {name: text for name, (text, _) in STORMS.items()} | {
     name: " ".join(each.__doc__.split()) for name, each in episode.ALL.items()
 }
-FOR_ROOT = episode.FOR_ROOT | {"storm_kernel", "storm_shipped"}
+FOR_ROOT = episode.FOR_ROOT | {"storm_kernel", "storm_shipped", "storm_planes_shipped"}
 
 
 def play_storm(name, options, rng, tally):

@@ -26,7 +26,7 @@ class Fabric:
 
     is_kernel = False  # Only there does each lane have a thread.
 
-    def __init__(self, checkout, leaves=3, spines=3, per_leaf=2, rate="50Mbps", lanes=1, extra=()):
+    def __init__(self, checkout, leaves=3, spines=3, per_leaf=2, rate="50Mbps", lanes=1, extra=(), planes: int = 1):
         self.weft, self.leaves, self.spines, self.per_leaf = (
             os.path.join(checkout, "build/weft"),
             leaves,
@@ -36,7 +36,7 @@ class Fabric:
         self.hosts, self.clients = leaves * per_leaf, []
         if Fabric.is_kernel:
             lanes, extra = max(lanes, 2), [*extra, "--switches", "kernel"]
-        self.lanes = lanes
+        self.lanes, self.planes = lanes, planes
         self.root = tempfile.mkdtemp(prefix="weftp")
         self.dir = self.root + "/f"
         self.arguments = [
@@ -52,6 +52,7 @@ class Fabric:
             lanes,
             "--cores",
             min(6, len(os.sched_getaffinity(0))),
+            *["--planes", planes] * (planes > 1),
             *extra,
         ]
 
@@ -93,8 +94,31 @@ class Fabric:
     def received(self, host, name=""):
         return f"{self.dir}/host{host}/state/received/{name}"
 
-    def leaf(self, host):
-        return f"leaf{host // self.per_leaf}"
+    def leaf(self, host: int, plane: int = 0) -> str:
+        return f"leaf{plane * self.leaves + host // self.per_leaf}"
+
+    def port(self, host: int, plane: int) -> str:
+        return f"host{host}-{self.leaf(host, plane)}"
+
+    def leaves_of(self, plane: int) -> list[str]:
+        return [f"leaf{plane * self.leaves + n}" for n in range(self.leaves)]
+
+    def spines_of(self, plane: int) -> list[str]:
+        return [f"spine{plane * self.spines + n}" for n in range(self.spines)]
+
+    def nodes_of(self, target: str) -> list[str]:
+        """The switches of a plane, or else the target alone."""
+        plane = re.fullmatch(r"plane(\d)", target)
+        return self.leaves_of(int(plane[1])) + self.spines_of(int(plane[1])) if plane else [target]
+
+    def cables(self) -> list[tuple[str, str]]:
+        planes = range(self.planes)
+        return [(self.leaf(host, plane), f"host{host}") for plane in planes for host in range(self.hosts)] + [
+            (leaf, spine) for plane in planes for leaf in self.leaves_of(plane) for spine in self.spines_of(plane)
+        ]
+
+    def count_in_logs(self, text: str) -> int:
+        return sum(open(log, errors="replace").read().count(text) for log in glob.glob(self.dir + "/*/log"))
 
     def striped(self):
         return [l * self.per_leaf + i for i in range(self.per_leaf) for l in range(self.leaves)]

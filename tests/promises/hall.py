@@ -51,8 +51,20 @@ class Hall(Fabric):
 
     is_kernel = True
 
-    def __init__(self, checkout, leaves=2, spines=3, per_leaf=2, rate="25Gbps", controllers=1, etcd=0, has_plan=True):
-        self.has_plan = has_plan
+    def __init__(
+        self,
+        checkout,
+        leaves=2,
+        spines=3,
+        per_leaf=2,
+        rate="25Gbps",
+        controllers=1,
+        etcd=0,
+        has_plan=True,
+        planes: int = 1,
+        is_jumbo: bool = False,
+    ):
+        self.has_plan, self.planes = has_plan, planes
         self.build, self.weft, self.rate = checkout + "/build", checkout + "/build/weft", rate
         self.leaves, self.spines, self.per_leaf, self.hosts, self.clients = (
             leaves,
@@ -66,12 +78,12 @@ class Hall(Fabric):
         self.daemons = [f"host{n}" for n in range(self.hosts)]
         self.controllers = ["controller"] + [f"controller{n}" for n in range(1, controllers)]
         self.members = [f"etcd{n}" for n in range(etcd)]
-        self.switches = [f"leaf{n}" for n in range(leaves)] + [f"spine{n}" for n in range(spines)]
+        self.switches = [node for plane in range(planes) for node in self.nodes_of(f"plane{plane}")]
         self.address = {
             node: f"10.0.0.{n}"
             for n, node in enumerate(self.daemons + self.controllers + self.members + ["operator"], 1)
         }
-        self.shape = ["--leaves", leaves, "--spines", spines, "--hosts-per-leaf", per_leaf]
+        self.shape = ["--leaves", leaves, "--spines", spines, "--hosts-per-leaf", per_leaf, "--planes", planes]
         self.arguments = [
             "--switches",
             "external",
@@ -82,6 +94,7 @@ class Hall(Fabric):
             8,
             "--controllers",
             controllers,
+            *["--mtu", 9000] * is_jumbo,
         ]
         if etcd:
             self.arguments[:0] = ["--etcd", ",".join(self.url(each) for each in self.members)]
@@ -181,8 +194,7 @@ class Hall(Fabric):
 
     def write_plan(self):
         lines = [f'"{node}" [mgmt_ip="{self.address[node]}"]' for node in self.daemons]
-        lines += [f'"{self.leaf(host)}" -- "host{host}"' for host in range(self.hosts)]
-        lines += [f'"leaf{leaf}" -- "spine{spine}"' for leaf in range(self.leaves) for spine in range(self.spines)]
+        lines += [f'"{a}" -- "{b}"' for a, b in self.cables()]
         pathlib.Path(self.root, "hall.dot").write_text("graph hall {\n" + "\n".join(lines) + "\n}\n")
         return self.root + "/hall.dot"
 
@@ -202,9 +214,8 @@ class Hall(Fabric):
             os.mkdir(f"{self.machine(node)}/{node}", 0o700)
             os.symlink(f"{self.machine(node)}/{node}", f"{self.dir}/{node}")
         for n, node in enumerate(self.daemons):
-            run_command(
-                *self.inside(node), self.weft, "setup", "--fabric", self.machine(node), "--interface", self.leaf(n)
-            )
+            ports = ",".join(self.leaf(n, plane) for plane in range(self.planes))
+            run_command(*self.inside(node), self.weft, "setup", "--fabric", self.machine(node), "--interface", ports)
 
     def start(self, node):
         if node in self.members:
@@ -313,11 +324,9 @@ class Hall(Fabric):
     def suffering(self, kind, target, options):
         if target in self.running:
             return self.paused(target) if kind == "pause" else self.killed(target, options.get("--disk"))
-        if target in self.switches:
-            others = [each for each in self.switches if each[0] != target[0]] + [
-                f"host{n}" for n in range(self.hosts) if self.leaf(n) == target
-            ]
-            return self.filtered([(other, target) for other in others], dropping())
+        if dead := set(self.nodes_of(target)) & set(self.switches):
+            links = [link for cable in self.cables() for link in (cable, cable[::-1])]
+            return self.filtered([link for link in links if link[1] in dead], dropping())
         ends = tuple(re.split("[>-]", target))
         links = [ends] if ">" in target else [ends, ends[::-1]]
         if kind == "degrade":

@@ -9,11 +9,14 @@ import functools
 import json
 import re
 import sys
+from collections.abc import Callable
 
 import numpy as np
 
 from api import AUTO, AVERAGE, RING, digest
 from careless_sender import Record, judge_careless
+from chain_client import has_succeeded, judge_chain
+from chains import Chain
 from fabric import FAILED
 from inexact import FLOATS, LEAST_ELEMENTS_FOR_RMS, Inexact
 from tally import Tally
@@ -102,6 +105,7 @@ def judge(history, tally):
             )
             for fault in during(began, end)
         }
+        promises |= {95} if promises and setup["planes"] > 1 else set()
         return promises | {
             {"key": 67, "recable": 68}.get(o["what"], 60) for o in by["operator"] if o["began"] < end and began < o["t"]
         }
@@ -118,6 +122,8 @@ def judge(history, tally):
         lost_disk = has_suffered("--disk", faults, each["to"], each["began"], 1e99)
         lost_power = has_suffered("--application", faults, each["to"], each["began"], each["t"])
         judge_careless(each, tally, lost_disk, lost_power)
+    for each in by["chain"]:
+        judge_chain(each, tally, survival(each["began"], each["t"]))
     for each in by["worker"]:
         tally.hold(26, each["code"] == 0, f"a worker did not end well: {each}")
     tally.hold(26, not by["hung"], lambda: f"{by['hung'][0]['nodes']} no longer answered, with no fault on them")
@@ -134,7 +140,7 @@ def judge(history, tally):
                 fault
                 for fault in during(each["t"] - 10, each["t"])
                 if (set(re.split("[>-]", fault["target"])) == ends and fault["kind"] not in ("duplicate", "background"))
-                or (fault["target"] in ends and not fault["target"].startswith("host"))
+                or (ends & set(fault.get("nodes", [fault["target"]])) and not fault["target"].startswith("host"))
             ]
             tally.hold(
                 56,
@@ -181,7 +187,7 @@ def judge_group(group, events, tally, during, brief, survival, setup):
         if not errors:
             tally.hold(survival(began, end), True)
         else:
-            tally.hold([25], False, text)
+            tally.hold([25] + [95] * (setup["planes"] > 1), False, text)
     elif errors:
         first = errors[0]
         t = first.get("ended", first["t"])
@@ -407,7 +413,26 @@ def mutations(history):
     def kind(name):
         return lambda event: event["e"] == name
 
+    def chain(is_in_place: bool, test: Callable[[Record], bool] = has_succeeded) -> Callable[[Record], bool]:
+        return lambda event: event["e"] == "chain" and event["chain"][3] == is_in_place and test(event)
+
+    def calls(name: str) -> Callable[[Record], bool]:
+        return lambda event: has_succeeded(event) and any(each.kind == name for each in Chain(*event["chain"]).calls(0))
+
+    def first_rank(spoil: Callable[[Record], None]) -> Callable[[Record], None]:
+        return lambda event: spoil(event["ranks"][0])
+
+    def fails(rank: Record) -> None:
+        rank["st"][-1] = "TIMED_OUT"
+
     return [
+        (95 if history[0]["planes"] > 1 else 4, chain(False, calls("allreduce")), first_rank(fails)),
+        (101, chain(False, calls("gather")), first_rank(sets(memory="x"))),
+        (102, chain(False, calls("receive")), first_rank(sets(memory="x"))),
+        (103, chain(False), first_rank(sets(memory="x"))),
+        (104, chain(False, calls("allreduce")), first_rank(lambda rank: rank["told"].append(rank["told"][-1]))),
+        (104, chain(False), first_rank(sets(has_ended=False))),
+        (105, chain(True, lambda event: "ABORTED" in event["ranks"][0]["st"]), first_rank(sets(memory="x"))),
         (1, done(lambda o: o["kind"] == "allreduce" and not o["inexact"]), sets(got="x")),
         (14, done(lambda o: o["kind"] == "allreduce" and o["inexact"]), sets(got="x")),
         (18, done(lambda o: o["kind"] == "alltoall"), sets(got="x")),
@@ -454,7 +479,7 @@ def mutate(history, tally):
             event
             for event in history
             if event is not victim
-            and (event.get("g") == victim.get("g", 0) or ("g" not in event and event["e"] not in ("file", "careless")))
+            and (event.get("g") == victim.get("g", 0) or ("g" not in event and event["e"] not in ("file", "careless", "chain")))
         ]
         before, after, spoilt = Tally(), Tally(), copy.deepcopy(victim)
         spoils(spoilt)
@@ -471,7 +496,7 @@ def summary(history):
     done = [event for event in history if event["e"] == "done"]
     return (
         f"{history[0]['fabric']}: {count['fault'] + count['rank fault']} faults, {count['operator']} operators' commands, {count['group']} groups, {len(done)} calls "
-        f"({sum(set(e['st']) != {'OK'} for e in done)} failed), {sum(event['bytes'] for event in done if event['got']) >> 20} MiB of results, {count['file'] + count['careless']} files"
+        f"({sum(set(e['st']) != {'OK'} for e in done)} failed), {sum(event['bytes'] for event in done if event['got']) >> 20} MiB of results, {count['file'] + count['careless']} files, {count['chain']} chains"
     )
 
 

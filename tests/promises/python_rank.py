@@ -25,7 +25,29 @@ else:
     weft.torch_backend.register()
     dist.init_process_group("weft", init_method=meeting, rank=rank, world_size=len(hosts))
 
+    def check_chain(count: int) -> None:
+        """Each call reads what the one before it has yet to write."""
+        n, values = len(hosts), torch.arange(count)
+        parts = [len(each) for each in values.tensor_split([count // 7, count // 3][: n - 1])]
+        total, routed = values * (rank + 1), torch.empty(n * parts[rank], dtype=torch.int64)
+        first, second = torch.empty_like(values), torch.empty_like(values)
+        works = [
+            dist.all_reduce(total, async_op=True),
+            dist.all_to_all_single(routed, total, [parts[rank]] * n, parts, async_op=True),
+            dist.all_reduce(total, async_op=True),
+            dist.isend(total, (rank + 1) % n, tag=1),
+            dist.isend(values, (rank + 1) % n, tag=2),
+            dist.irecv(second, (rank - 1) % n, tag=2),
+            dist.irecv(first, (rank - 1) % n, tag=1),
+        ]
+        for work in reversed(works):
+            work.wait()
+        right = values * sum(range(n + 1))
+        assert torch.equal(routed, right.split(parts)[rank].repeat(n)), "a wrong all-to-all"
+        assert torch.equal(first, right * n) and torch.equal(second, values), "a wrong message"
+
     def add(array):
+        check_chain(4 * len(array))
         subgroup = dist.new_group() if len(array) % 20 == 0 else None
         dist.all_reduce(torch.from_numpy(array), group=subgroup)
         if subgroup:

@@ -15,6 +15,7 @@ import time
 from api import now
 from fabric import Fabric, look, until
 from hall import Hall
+from plane_faults import draw_plane_fault
 
 
 class Nemesis:
@@ -32,6 +33,8 @@ class Nemesis:
             range(fabric.hosts), max(1, fabric.hosts // 3)
         )
         self.hung, self.unsafe = [], [f"spine{each}" for each in range(fabric.spines) if each != self.safe]
+        self.plane_rng = random.Random(f"{seed} planes")
+        self.safe_plane = self.plane_rng.randrange(fabric.planes)
 
     def note(self, kind, target, began, until, **more):
         self.records.append(dict(more, e="fault", kind=kind, target=target, t=began, until=until))
@@ -53,6 +56,7 @@ class Nemesis:
             target,
             began,
             now() + after + length,
+            nodes=self.fabric.nodes_of(target),
             options=list(map(str, options)),
             refused=result.stderr if result.returncode else None,
         )
@@ -168,6 +172,14 @@ class Nemesis:
                 self.inject("pause", f"host{host_number}", rng.uniform(0.01, 0.2))
             time.sleep(rng.choice([rng.uniform(0, 0.05), rng.uniform(0, 0.5)]))
 
+    def plane_faults(self, length: float) -> None:
+        """Long ones keep off one plane."""
+        fabric, rng = self.fabric, self.plane_rng
+        for _ in range(rng.randint(1, 3)):
+            plane = rng.randrange(fabric.planes)
+            kind, target, *options = draw_plane_fault(fabric, rng, plane)
+            self.inject(kind, target, length if plane == self.safe_plane else rng.uniform(0.1, 12), *options)
+
     def play(self):
         fabric, rng = self.fabric, self.rng
         operator = threading.Thread(target=self.operator)
@@ -208,6 +220,8 @@ class Nemesis:
                 threads.append(threading.Thread(target=function, args=arguments))
                 threads[-1].start()
 
+            if fabric.planes > 1:
+                self.plane_faults(length)
             for _ in range(rng.randint(1, 6)):
                 kind = rng.choice(
                     ["link"] * 3
@@ -263,7 +277,17 @@ class Nemesis:
         operator.join()
 
 
-def run_storm(checkout, seed, seconds, lanes, is_kernel=False, only_restarts=False, is_shipped=False):
+def run_storm(
+    checkout,
+    seed,
+    seconds,
+    lanes,
+    is_kernel=False,
+    only_restarts=False,
+    is_shipped=False,
+    planes: int = 1,
+    has_chains: bool = False,
+):
     """Gives the history."""
     rng = random.Random(seed)
     leaves, per_leaf = rng.choice([(2, 3), (3, 2), (3, 3), (4, 2), (2, 4), (5, 1)])
@@ -274,10 +298,11 @@ def run_storm(checkout, seed, seconds, lanes, is_kernel=False, only_restarts=Fal
         "--paths",
         rng.choice([min(2, spines), spines, spines]),
         "--payload",
-        rng.choice(["1360B", "4096B", "4096B"]),
+        rng.choice(["1360B", "4096B", "8896B"]),
     ] + ["--switches", "kernel"] * is_kernel
     if is_shipped:
-        fabric = Hall(checkout, rng.choice([2, 3]), spines, 2, rng.choice(["25Gbps", "100Gbps", "400Gbps"]))
+        leaves, rate = rng.choice([2, 3]), rng.choice(["25Gbps", "100Gbps", "400Gbps"])
+        fabric = Hall(checkout, leaves, spines, 2, rate, planes=planes, is_jumbo=planes > 1)
     else:
         fabric = Fabric(
             checkout,
@@ -287,6 +312,7 @@ def run_storm(checkout, seed, seconds, lanes, is_kernel=False, only_restarts=Fal
             "200Mbps" if only_restarts else rng.choice(["40Mbps", "60Mbps"]),
             lanes,
             extra,
+            planes,
         )
     with fabric:
         common = dict(
@@ -308,6 +334,7 @@ def run_storm(checkout, seed, seconds, lanes, is_kernel=False, only_restarts=Fal
             dict(role="files", styles=["overwrite"]),
         ]
         roles = [dict(role, seed=rng.getrandbits(32)) for role in roles] + [dict(role="careless", seed=seed)]
+        roles += [dict(role="chains", seed=seed + n) for n in range(2 * has_chains)]
         workers = [
             subprocess.Popen(
                 [
@@ -329,6 +356,7 @@ def run_storm(checkout, seed, seconds, lanes, is_kernel=False, only_restarts=Fal
                     fabric=" ".join(map(str, fabric.arguments)),
                     per_leaf=fabric.per_leaf,
                     lanes=fabric.lanes,
+                    planes=planes,
                 )
             ] + nemesis.records
             if nemesis.hung:

@@ -18,6 +18,7 @@ import numpy as np
 
 from api import AUTO, AVERAGE, Client, FIXED, HALVING, MAX, MIN, PRODUCT, RING, SUM, WeftError, digest, load, now
 from careless_sender import careless_main
+from chain_client import chains_main
 from fabric import look
 from inexact import TYPES, Inexact
 
@@ -433,4 +434,9 @@ def files_main(job):
 if __name__ == "__main__":
     job = json.loads(sys.argv[1])
     load(job["checkout"])
-    dict(job=job_main, files=files_main, careless=lambda job: careless_main(job, PATIENT))[job["role"]](job)
+    dict(
+        job=job_main,
+        files=files_main,
+        careless=lambda job: careless_main(job, PATIENT),
+        chains=lambda job: chains_main(job, PATIENT),
+    )[job["role"]](job)
