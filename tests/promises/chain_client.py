@@ -96,7 +96,8 @@ def judge_chain(record: Record, tally: Tally, survival: set[int]) -> None:
     chain, expected, is_in_place = Chain(*record["chain"]), states(*record["chain"]), record["chain"][3]
     for rank, outcome in enumerate(record["ranks"]):
         calls, statuses = chain.calls(rank), outcome["st"]
-        text = f"Chain{tuple(record['chain'])} on {record['hosts']} until {record['t'] % 1000:.1f}, rank {rank}: {outcome}"
+        text = f"Chain{tuple(record['chain'])} on {record['hosts']} until {record['t'] % 1000:.1f}, rank {rank}: "
+        text += f"{statuses.count('OK')} of {len(calls)} calls succeeded. {outcome['msg']}"
         tally.hold([26, 104], outcome["has_ended"], text)
         if not outcome["has_ended"]:
             continue
@@ -104,7 +105,7 @@ def judge_chain(record: Record, tally: Tally, survival: set[int]) -> None:
         told = [tuple(each) for each in outcome["told"]]
         collectives = [number for number, _ in told if not is_message[number]]
         is_told_once = sorted(told) == [(number, statuses[number]) for number in outcome["started"]]
-        tally.hold(104, is_told_once and collectives == sorted(collectives), text)
+        tally.hold(104, is_told_once and collectives == sorted(collectives), f"{text} Told of {told}")
         if not record["is_spoilt"]:
             tally.hold({4} | survival, set(statuses) <= {"OK"}, text)
         if set(statuses) <= {"OK"}:

@@ -545,7 +545,8 @@ def python_ranks(checkout, rng, tally):
                 assert [each.stdout.readline() for each in ranks] == ["joined\n"] * 3
                 with repeating(harm):
                     said = [each.stdout.readline().strip() for each in ranks]
-                if not tally.hold(84, said == ["right"] * 3, f"{library} under faults: {said}"):
+                promises = [84] + [108] * (library == "torch")
+                if not tally.hold(promises, said == ["right"] * 3, f"{library} under faults: {said}"):
                     continue
                 until(lambda: None not in [each.poll() for each in ranks], 15)
             finally:
