@@ -34,8 +34,8 @@ class Piece:
     stride: int = 0
 
     def view(self, heaps: list[np.ndarray]) -> np.ndarray:
-        rest = heaps[self.heap][self.start :]
-        return np.lib.stride_tricks.as_strided(rest, (self.rows, self.count), (self.stride * rest.itemsize, rest.itemsize))
+        heap, size = heaps[self.heap], heaps[self.heap].itemsize
+        return np.ndarray((self.rows, self.count), heap.dtype, heap, self.start * size, (self.stride * size, size))
 
 
 @dataclass
@@ -104,8 +104,8 @@ class Chain:
     def collective(self) -> Step:
         rng, n, total = self.rng, self.ranks, self.count()
         kind, root, reduction = rng.choice(COLLECTIVES), rng.randrange(n), rng.choice([SUM, XOR] * 4 + [*REDUCTIONS])
-        table = [self.split(total, n) for _ in range(n)]
-        parts, step = table[0], []
+        table = [self.split(total // n, n) for _ in range(n)]
+        parts, step = self.split(total, n), []
         for rank in range(n):
             is_root = rank == root
             # Each side is a count, a count for each rank, or absent.

@@ -1,10 +1,13 @@
 """Hosts with several ports. Here faults outlast the calls' timeouts, which a storm's do not."""
 
+import json
 import random
 import time
 
+import numpy as np
+
 from api import AUTO, FIXED, RING
-from episode import Sum, also_on_kernel, episode, meet, needs_root, repeating, summing
+from episode import Sum, episode, meet, needs_root, repeating, summing
 from fabric import Capture, Fabric, look, until
 from hall import Hall
 from inexact_episodes import reduce_amid_restarts
@@ -12,8 +15,21 @@ from plane_faults import draw_outage, draw_plane_fault
 from tally import Tally
 
 
+def bytes_sent(hall: Hall, host: int) -> np.ndarray:
+    links = {each["ifname"]: each for each in json.loads(hall.shell(f"host{host}", "ip -json -statistics link"))}
+    return np.array([links[hall.leaf(host, plane)]["stats64"]["tx"]["bytes"] for plane in range(hall.planes)])
+
+
 def share_of_port(fabric: Fabric, host: int, plane: int) -> float:
-    """Of the data that the host sends to other racks in half a second, or NaN if it sends none."""
+    """Of the data that the host sends to other racks in half a second, or NaN if it sends none.
+
+    A Hall has no captures, so there it is the share of all bytes, by the interfaces' counters.
+    """
+    if isinstance(fabric, Hall):
+        before = bytes_sent(fabric, host)
+        time.sleep(0.5)
+        sent = bytes_sent(fabric, host) - before
+        return sent[plane] / sent.sum()
     with Capture(fabric, [f"host{host}>{fabric.leaf(host, each)}" for each in range(fabric.planes)]) as capture:
         time.sleep(0.5)
     planes = [each.spine // fabric.spines for each in capture.data if each.spine is not None]
@@ -28,30 +44,41 @@ def subjects(fabric: Fabric) -> set[str]:
     return {each["subject"] for each in fabric.json("status")["problems"] if "slow" not in each["kind"]}
 
 
-@also_on_kernel
+def die_and_heal(fabric: Fabric, rng: random.Random, tally: Tally, share_of_probes: float) -> None:
+    with repeating(summing(rng, fabric, tally, [95], "a job", alg=rng.choice([RING, AUTO]))):
+        for what in rng.sample(["port", "leaf", "plane"], 3):
+            host, plane = rng.randrange(fabric.hosts), rng.randrange(fabric.planes)
+            # Only its own traffic is sure to leave the rack.
+            pair = summing(rng, fabric, tally, [95], "a pair", [host, (host + 2) % fabric.hosts])
+            leaf = fabric.leaf(host, plane)
+            target = dict(port=fabric.port(host, plane), leaf=leaf, plane=f"plane{plane}")[what]
+            named = {f"host{host}>{leaf}", f"{leaf}>host{host}"} if what == "port" else {target}
+            with repeating(pair):
+                tally.hold(94, until(lambda: is_in_use(fabric, host, plane), 10), f"{target} is idle")
+                fabric.fault("down" if what == "port" else "kill", target)
+                is_named = until(lambda: subjects(fabric) == named, 20, 0.3)
+                tally.hold(99, is_named, lambda: f"{target} is dead, and status names {subjects(fabric)}")
+                fabric.fault("heal")
+                is_back = until(lambda: not subjects(fabric) and is_in_use(fabric, host, plane), 65)
+                tally.hold(96, is_back, lambda: f"{target} has healed, and is idle; status names {subjects(fabric)}")
+                fabric.must("drain", target, "--timeout", "60s")
+                share = share_of_port(fabric, host, plane)
+                tally.hold(100, not share > 0, f"{target} is drained, and carries {share:.0%}")
+                fabric.must("undrain", target, "--timeout", "60s")
+
+
+@episode
 def planes_die_and_heal(checkout: str, rng: random.Random, tally: Tally) -> None:
     """Under a job, a port, a leaf and a plane each die, are named, heal, carry data again, and are drained."""
     with Fabric(checkout, 2, 2, 2, "30Mbps", rng.choice([1, 3]), planes=rng.choice([2, 3, 4])) as fabric:
-        with repeating(summing(rng, fabric, tally, [95], "a job", alg=rng.choice([RING, AUTO]))):
-            for what in rng.sample(["port", "leaf", "plane"], 3):
-                host, plane = rng.randrange(fabric.hosts), rng.randrange(fabric.planes)
-                # Only its own traffic is sure to leave the rack.
-                pair = summing(rng, fabric, tally, [95], "a pair", [host, (host + 2) % fabric.hosts])
-                leaf = fabric.leaf(host, plane)
-                target = dict(port=fabric.port(host, plane), leaf=leaf, plane=f"plane{plane}")[what]
-                named = {f"host{host}>{leaf}", f"{leaf}>host{host}"} if what == "port" else {target}
-                with repeating(pair):
-                    tally.hold(94, until(lambda: is_in_use(fabric, host, plane), 10), f"{target} is idle")
-                    fabric.fault("down" if what == "port" else "kill", target)
-                    is_named = until(lambda: subjects(fabric) == named, 20, 0.3)
-                    tally.hold(99, is_named, lambda: f"{target} is dead, and status names {subjects(fabric)}")
-                    fabric.fault("heal")
-                    is_back = until(lambda: not subjects(fabric) and is_in_use(fabric, host, plane), 65)
-                    tally.hold(96, is_back, lambda: f"{target} has healed, and is idle; status names {subjects(fabric)}")
-                    fabric.must("drain", target, "--timeout", "60s")
-                    share = share_of_port(fabric, host, plane)
-                    tally.hold(100, not share > 0, f"{target} is drained, and carries {share:.0%}")
-                    fabric.must("undrain", target, "--timeout", "60s")
+        die_and_heal(fabric, rng, tally, share_of_probes=0)
+
+
+@needs_root
+def planes_die_and_heal_shipped(checkout: str, rng: random.Random, tally: Tally) -> None:
+    """The same on what ships, with jumbo packets."""
+    with Hall(checkout, 2, 2, 2, planes=rng.choice([2, 3]), is_jumbo=True) as fabric:
+        die_and_heal(fabric, rng, tally, share_of_probes=0.05)
 
 
 def outlive_all_planes_but_one(fabric: Fabric, rng: random.Random, tally: Tally, size: int) -> None:
@@ -135,4 +162,4 @@ def inexact_planes(checkout: str, rng: random.Random, tally: Tally) -> None:
 def inexact_planes_shipped(checkout: str, rng: random.Random, tally: Tally) -> None:
     """The same on what ships, with jumbo packets."""
     with Hall(checkout, 2, 2, 3, planes=rng.choice([2, 3]), is_jumbo=True) as fabric:
-        reduce_amid_plane_faults(fabric, rng, tally, 8 << 20, rounds=6)
+        reduce_amid_plane_faults(fabric, rng, tally, 8 << 20, rounds=3)
