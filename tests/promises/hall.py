@@ -99,6 +99,7 @@ class Hall(Fabric):
         if etcd:
             self.arguments[:0] = ["--etcd", ",".join(self.url(each) for each in self.members)]
         self.namespaces, self.running, self.crashed, self.failures = {}, {}, [], []
+        self.lasting = contextlib.ExitStack()
         self.held_down, self.priorities = collections.Counter(), itertools.count(1)
         self.lock, self.ending, self.threads = threading.RLock(), threading.Event(), []
 
@@ -301,8 +302,12 @@ class Hall(Fabric):
         self.threads.append(threading.Thread(target=guarded))
         self.threads[-1].start()
 
-    def fault(self, kind, target, *words):
-        """As `weft fault`, but `--for` is needed. A power cut is a kill, since nothing here can undo unsynced writes."""
+    def fault(self, kind, target=None, *words):
+        """As `weft fault`, but `heal` ends just the faults with no options. A power cut is a kill, since nothing here can undo unsynced writes."""
+        if kind == "heal":
+            return self.lasting.close()
+        if not words:
+            return self.lasting.enter_context(self.suffering(kind, target, {}))
         words = [str(word) for word in words if word != "--application"]
         options = dict(zip(words[::2], words[1::2]))
         after, begun = seconds_of(options.get("--after", "0s")), threading.Event()

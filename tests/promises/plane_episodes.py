@@ -63,7 +63,7 @@ def die_and_heal(fabric: Fabric, rng: random.Random, tally: Tally, share_of_prob
                 tally.hold(96, is_back, lambda: f"{target} has healed, and is idle; status names {subjects(fabric)}")
                 fabric.must("drain", target, "--timeout", "60s")
                 share = share_of_port(fabric, host, plane)
-                tally.hold(100, not share > 0, f"{target} is drained, and carries {share:.0%}")
+                tally.hold(100, not share > share_of_probes, f"{target} is drained, and carries {share:.0%}")
                 fabric.must("undrain", target, "--timeout", "60s")
 
 

@@ -17,11 +17,11 @@ else
   ((status == 0))
 fi
 
-# The audit's fabrics are the testbed's. These two parts of `./dev promises` run what ships.
+# The audit's fabrics are the testbed's. These parts of `./dev promises` run what ships.
 if (($# == 0)); then
   if unshare --net true 2>/dev/null; then
     need test
-    check_promises 1 --seconds 30 --only storm_shipped,outage_shipped
+    check_promises 1 --seconds 30 --only storm_shipped,outage_shipped,last_plane_shipped
   else
     say "Not auditing the programs that ship: network namespaces need root"
   fi
