@@ -4,6 +4,8 @@ import collections
 import random
 import time
 
+import numpy as np
+
 from api import Group, now
 from chain_client import abort_within, has_succeeded, judge_chain, run_any_chain, run_chain
 from episode import episode, needs_root, repeating
@@ -61,3 +63,20 @@ def failures_in_place(checkout: str, rng: random.Random, tally: Tally) -> None:
             failed[how] += not has_succeeded(record)
     assert failed.total(), "every call ended before its fault"
     tally.note(f"failed chains: {dict(failed)}")
+
+
+@episode
+def half_a_swap(checkout: str, rng: random.Random, tally: Tally) -> None:
+    """A rank sends a buffer and receives into it. Its peer only sends, and then the group is aborted."""
+    with Fabric(checkout, 2, 2, 1, "400Mbps") as fabric:
+        for is_shared in False, True:
+            rank, peer = fabric.group([0, 1], 30)
+            ones = np.ones(rng.choice([4, 1 << 19]), np.int32)
+            buffer = rank.client.share(ones) if is_shared else ones.copy()
+            send, receive = rank.send(buffer, 1), rank.receive(buffer, 1)
+            peers_send = peer.send(2 * ones, 0)
+            peers_send.wait(2)
+            peer.abort("on purpose")
+            text = f"shared: {is_shared}; the send: {send.wait()}; the receive: {receive.wait()}"
+            is_held = receive.status == "OK" and (buffer == 2).all()
+            tally.hold(22, peers_send.wait() != "OK" or is_held, f"the peer's send succeeded; {text}")
