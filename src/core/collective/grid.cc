@@ -291,8 +291,11 @@ double load_on_uplinks(std::span<const Rack> racks, const std::vector<Outline>& 
 }
 
 uint64_t slices_for(Load load, int widest, bool has_slow_hosts, const Costs& costs) {
+  // A slow host receives nothing until it has sent the first slice of every lane.
+  const uint64_t slots =
+      std::max<uint64_t>(1, kFewestSlotsInBlock / (has_slow_hosts ? load.lanes : 1));
   const uint64_t smallest =
-      std::max(costs.latency_bytes / 2, kFewestSlotsInBlock * widest * costs.quiet.slot_bytes);
+      std::max(costs.latency_bytes / 2, slots * widest * costs.quiet.slot_bytes);
   const int for_speed =
       std::max(has_slow_hosts ? kMostSlicesWanted * load.lanes
                               : std::min(kBlocksInTensor / widest, kMostSlicesWanted),

@@ -209,6 +209,21 @@ TEST(RelievedAllReduce, GivesHostsAndAWholeRackSharesThatFitTheirRates) {
   }
 }
 
+TEST(RelievedAllReduce, LetsASlowHostReceiveSoonOnSeveralLanesWithJumboPackets) {
+  Settings settings = full_size();
+  settings.shape = {4, 4, 2};
+  settings.payload_bytes = 8896;
+  Costs costs = Costs::of(settings);
+  costs.latency_bytes = 0;
+  HostRates rates(8, kFullRate);
+  rates[3] /= 2;
+  for (const int lanes : {1, 2, 3, 4}) {
+    const Load load{.bytes = 4 << 20, .lanes = lanes};
+    const Grid grid = Grid::best(roster_of(first_hosts(8), settings), rates, load, costs);
+    EXPECT_LT(lanes * grid.slice_bytes, load.bytes / 10) << lanes;
+  }
+}
+
 class ChooseRelief : public testing::Test {
  protected:
   void set_cable(HostId host, int percent, int plane = 0) {
