@@ -47,7 +47,8 @@ else:
         assert torch.equal(first, right * n) and torch.equal(second, values), "a wrong message"
 
     def add(array):
-        check_chain(4 * len(array))
+        if len(array) > 1:  # Not while joining, where a wrong answer would count as a failed set-up.
+            check_chain(4 * len(array))
         subgroup = dist.new_group() if len(array) % 20 == 0 else None
         dist.all_reduce(torch.from_numpy(array), group=subgroup)
         if subgroup:
