@@ -33,7 +33,8 @@ There a pair's host has 240 peers, and its mate starts with the same small windo
 | as guests | 1.25 |
 | in other rows, with 32 or 128 slices; or 2 or 5 slices ahead | 1.28, 1.15; 1.19, 1.26 |
 
-So on several planes a large group spreads the rack. The slow runs are those in which queues drop a thousand packets or more; where they do was not traced.
+So on several planes a large group spreads the rack, and those three steps take 1.11, 1.17 and 1.13. A step with the leaf long dead takes 1.10, with an overload of 1.9 ms, of 2 allowed.
+The slow runs are those in which queues drop a thousand packets or more; where they do was not traced.
 
 On real processes `run-planes` missed its limits in three runs on a VM of 32 cores, of which the hypervisor withheld 19, 9 and 12: p75 1.68, 1.35 and 1.22; p99 2.12, 1.76 and 1.44.
 Sums and blame were right, and the quickest steps with the leaf dead took 1.11 to 1.16. It has yet to be timed on a quiet machine.
