@@ -47,3 +47,4 @@ The last also saves a round trip of two. Putting the call's fingerprint into the
 An announced call has ids of its own, or with its open lost it would pass for a repeated one. The soak did not find that as a planted bug in 100 s, so `announced_calls_test.cc` has it.
 
 `run-fast.toml` gains little from any of this. In a small copy of it, the top of the profile is the kernel's copies for the switch processes, the check of the results, and tags.
+On a VM with 32 AMD cores, in turn with 0.3, it took 263 to 269 s of processor time against 265 to 290, and no less wall time. One run of each gave a worst step of 3.07 against 3.04, where the limit is 1.3.
