@@ -8,6 +8,8 @@ namespace {
 
 constexpr uint64_t kBurstStream = 0xb0257;
 
+}  // namespace
+
 SimulatedDriver draw_driver(const Settings& settings, Random& random) {
   // A socket's message holds 64 KiB. Shaped kernel switches take runs of four, and bypass needs
   // none.
@@ -19,8 +21,6 @@ SimulatedDriver draw_driver(const Settings& settings, Random& random) {
           .receive_cost = scaled(settings.packet_time(), one_of(random, {0.2, 0.5, 0.9, 1.5, 3.0})),
           .receive_ring = one_of(random, {128, 512, 2048})};
 }
-
-}  // namespace
 
 Plan draw_plan_with_bursts(uint64_t seed, int lanes) {
   Random random(mix(seed, kBurstStream));

@@ -67,6 +67,11 @@ Plan draw_plan_with_planes(uint64_t seed) {
   Random random(mix(seed, kPlanesStream));
   const int lanes = one_of(random, {1, 1, 2, 3});
   Plan plan = random.chance(0.1) ? draw_plan_with_bursts(seed, lanes) : draw_plan(seed, lanes);
+  add_planes(plan, random);
+  return plan;
+}
+
+void add_planes(Plan& plan, Random& random) {
   const int planes = plan.scenario.settings.shape.planes = one_of(random, {2, 2, 2, 3, 3, 4, 5, 8});
   plan.recablings.clear();  // Those are cablings of one plane.
   spread_faults(plan, random);
@@ -81,7 +86,6 @@ Plan draw_plan_with_planes(uint64_t seed) {
       plan.scenario.faults.push_back(fault);
     }
   }
-  return plan;
 }
 
 }  // namespace weft::soak

@@ -147,6 +147,13 @@ Plan draw_plan_with_bursts(uint64_t seed, int lanes = 1);
 // Hosts with several ports, and with any lanes and bursts, that lose ports, leaves and planes.
 Plan draw_plan_with_planes(uint64_t seed);
 
+// Where the families meet: disputed, inexact, staged, uneven or repeated calls, with bursts, with
+// planes, or with both.
+Plan draw_combined_plan(uint64_t seed);
+
+SimulatedDriver draw_driver(const Settings& settings, Random& random);
+void add_planes(Plan& plan, Random& random);
+
 // What draw_plan() adds to a well-behaved plan.
 Plan with_troubles(Plan plan);
 

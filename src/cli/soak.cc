@@ -42,6 +42,7 @@ struct SoakOptions {
   bool lossy = false;
   bool bursts = false;
   bool planes = false;
+  bool combined = false;
 
   auto runner() const { return clients ? soak::run_clients : soak::run_plan; }
 
@@ -53,6 +54,7 @@ struct SoakOptions {
     if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
     if (bursts) return soak::draw_plan_with_bursts(seed, lanes);
     if (planes) return soak::draw_plan_with_planes(seed);
+    if (combined) return soak::draw_combined_plan(seed);
     if (clients) return soak::draw_plan_for_clients(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (inexact) return soak::draw_inexact_plan(seed);
@@ -92,11 +94,11 @@ class Soak {
       const uint64_t seed = options_.first + index;
       crash_note = fmt::format("seed {} broke \"no crash\"\n", seed);
       const soak::Plan plan = options_.draw(seed);
-      note(plan, options_.runner()(plan, {}));
+      note(seed, plan, options_.runner()(plan, {}));
     }
   }
 
-  void note(const soak::Plan& plan, const soak::Outcome& outcome) {
+  void note(uint64_t seed, const soak::Plan& plan, const soak::Outcome& outcome) {
     const std::lock_guard lock(mutex_);
     ++seeds_run_;
     for (const std::string& kind : soak::kinds_of_faults(plan)) ++faults_[kind];
@@ -107,7 +109,7 @@ class Soak {
     totals_.replays += outcome.replays;
     if (outcome.violation) {
       ++failures_;
-      fmt::print("seed {} broke \"{}\": {}\n", plan.scenario.seed, outcome.violation->promise,
+      fmt::print("seed {} broke \"{}\": {}\n", seed, outcome.violation->promise,
                  outcome.violation->what);
       std::fflush(stdout);
     }
@@ -173,6 +175,7 @@ Action declare(CLI::App& command) {
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
   command.add_flag("--planes", options->planes, "Draw several planes, their faults, and lanes");
+  command.add_flag("--combined", options->combined, "Add bursts and planes to the other modes");
   command.add_flag("--small", options->small,
                    "Draw what packets and round trips cost a small all-reduce");
   command.add_flag("--inexact", options->inexact,
