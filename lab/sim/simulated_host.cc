@@ -73,7 +73,9 @@ void SimulatedHost::offer(Port port) {
   const Instant now = own_now();
   may_have_packet_[port] = host_->transmit(port, now, now, burst);
   if (may_have_packet_[port]) {
-    if (ring_.is_used() && burst.first().kind != PacketKind::kData) ring_.note_control_sent(now_);
+    if (ring_.is_used() && burst.first().kind != PacketKind::kData) {
+      ring_.note_control_sent(port, now_);
+    }
     burst.give_each_packet([&](Packet&& packet) {
       send(port, std::move(packet), std::max(now_, links_.port(port).free_at()));
     });
@@ -89,7 +91,9 @@ void SimulatedHost::work() {
   }
   if (deadline_ <= now_) expire(*host_);
   may_have_packet_.set();
-  for (Port port = 0; port < context_.settings.shape.planes; ++port) {
+  const int ports = context_.settings.shape.planes;
+  for (int first = ring_.next_turn(), turn = first; turn < first + ports; ++turn) {
+    const auto port = static_cast<Port>(turn % ports);
     if (next_send(port) <= now_) offer(port);
   }
   while (const auto completion = tell_others_of_death_ ? std::nullopt : host_->take_completion()) {

@@ -64,8 +64,7 @@ class SimulatedHost final : public SimulatedNode {
   void wait_for_daemon();
 
   JitterQueue unhandled_;
-  ReceiveRing ring_{context_.delays.driver, context_.settings.slot_bytes(),
-                    context_.settings.shape.planes};
+  ReceiveRing ring_{context_.delays.driver, context_.settings.slot_bytes()};
   MemoryDisk disk_;
   MemoryDisk::Snapshot old_disk_;
   uint64_t disks_replaced_ = 0;
