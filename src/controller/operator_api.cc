@@ -191,7 +191,10 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to, 
 
 Result<json> OperatorApi::drain(const DrainRequest& request) {
   // Names may come to mean other numbers whenever the controller's lock is free.
-  const auto parse = [&] { return Drain::parse(request.target, settings().shape); };
+  const auto parse = [&] {
+    return (request.drained ? Drain::parse : Drain::parse_in_any_plane)(request.target,
+                                                                        settings().shape);
+  };
   if (const Result<std::vector<Drain>> drains = parse(); !drains) return drains.error();
   // Which paths remain depends on what has failed.
   if (request.drained && !request.force) refresh();
@@ -201,6 +204,12 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   const Status ordered = with_term([&](LeaderTerm& term, Instant now) -> Status {
     const Result<std::vector<Drain>> drains = parse();
     if (!drains) return drains.error();
+    const auto is_known = [&](Drain one) {
+      return one.fits(settings().shape) || term.config().drains.contains(one);
+    };
+    if (std::ranges::none_of(*drains, is_known)) {
+      return Drain::parse(request.target, settings().shape).error();
+    }
     // This process still knows the names of switches that have left the plan.
     for (const NodeId node : {drains->front().from, drains->front().to}) {
       if (!request.drained || node.is_none() || node.is_plane() || term.topology().contains(node)) {

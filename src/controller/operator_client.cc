@@ -240,7 +240,8 @@ Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const 
 
 Result<json> send_drain(const Cluster& cluster, const DrainRequest& request) {
   // This machine's cabling may not be the one in force, so a controller has the last word on names.
-  const Result<std::vector<Drain>> drains = Drain::parse(request.target, cluster.settings().shape);
+  const auto parse = request.drained ? Drain::parse : Drain::parse_in_any_plane;
+  const Result<std::vector<Drain>> drains = parse(request.target, cluster.settings().shape);
   if (!drains && !(cluster.plan().cabling.is_planned() && find_leader(cluster))) {
     return drains.error();
   }

@@ -38,6 +38,13 @@ Result<std::vector<Drain>> Drain::parse(std::string_view name, const Shape& shap
   return drains;
 }
 
+Result<std::vector<Drain>> Drain::parse_in_any_plane(std::string_view name, const Shape& shape) {
+  for (Shape wider = shape; wider.planes <= Shape::kMostPlanes; ++wider.planes) {
+    if (Result<std::vector<Drain>> drains = parse(name, wider)) return drains;
+  }
+  return parse(name, shape);
+}
+
 std::string Drain::name() const {
   return to.is_none() ? from.name() : Link{from, to}.name();
 }

@@ -24,6 +24,9 @@ struct Drain {
 
   // Reads "spine7", "plane1", "leaf3>spine7" or, for both directions, "leaf3-spine7".
   static Result<std::vector<Drain>> parse(std::string_view name, const Shape& shape);
+  // The same, but also in planes that the fabric lacks. Drains there are kept, for a node that has
+  // yet to be given a new plane, so they must be liftable.
+  static Result<std::vector<Drain>> parse_in_any_plane(std::string_view name, const Shape& shape);
   std::string name() const;
 
   static Drain from_bits(uint32_t bits) {
