@@ -13,6 +13,7 @@ from c_api import Library, check_sum
 from fabrics import PATIENCE, Fabric, wait_for
 from namespaces import namespace_of, needs_root
 from operating import Job, page_of, request, status_of, wait_for_status
+from scenarios import TRAIN, outcomes, run_scenario, write_scenario
 from test_api_faults import restart
 from test_seeing import browser  # noqa: F401
 
@@ -110,6 +111,28 @@ def test_what_is_drained_carries_no_data(fabric: Fabric, target: str) -> None:
         assert "host0 with only drained cables" in fabric.run("drain", "leaf4", "--force", status=1).stderr
         fabric.run("undrain", target, "--timeout", "100s")
         assert carries_data(fabric, job, "leaf2>host0")
+
+
+def test_drains_in_a_plane_that_was_removed_can_be_lifted(make_fabric: MakeFabric) -> None:
+    fabric = make_fabric("--planes", 2, *RATE)
+    targets = ["plane1", "leaf2", "host2-leaf3"]
+    for target in targets:
+        fabric.run("drain", target, "--timeout", "100s")
+    fabric.run("down")
+    settings = fabric.directory / "cluster.toml"
+    settings.write_text(settings.read_text().replace("planes = 2", "planes = 1")
+                        .replace("leaf0-3 spine0-3", "leaf0-1 spine0-1"))
+    fabric.up()
+    left = [fabric.json("undrain", target, "--timeout", "100s")["drains"] for target in targets]
+    assert [len(drains) for drains in left] == [3, 2, 0]
+    fabric.run("undrain", "plane1", status=2)
+
+
+def test_a_change_of_plan_is_not_counted_as_resending(program: Path, tmp_path: Path) -> None:
+    job = TRAIN | {"algorithm": "auto", "size": "8MiB", "steps": 1}
+    fault = {"kind": "down", "link": "host0-leaf0", "at": "100ms"}
+    result = run_scenario(program, write_scenario(tmp_path, [job], [fault], planes=2, hosts_per_leaf=3))
+    assert (outcomes(result), result["resent_acked_bytes"]) == (["ok"], 0)
 
 
 @needs_root

@@ -241,7 +241,9 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
           },
       .keep_lost_peer =
           [this](HostId peer) { note_progress({.at = last_progress_.at, .lost_peer = peer}); },
-      .has_restarted_again = has_restarted_again_};
+      .has_restarted_again = has_restarted_again_,
+      // Another plan's streams carry other bytes, and must not be seen to repeat this one's.
+      .known_as = OperationId{mix(id.group, plan_->fingerprint), id.sequence}};
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
