@@ -40,7 +40,10 @@ int Planes::choose_for_control(HostId peer) {
   PlaneSet choices = ranking.best;
   if (const PlaneSet tried = std::exchange(peers_[peer].unanswered, 0); tried.any()) {
     choices &= ~tried;
-    if (choices.none() || draw % kRepeatsPerLongShot == 0) choices = ranking.cabled & ~tried;
+    // Even the last good plane is left only by chance. This packet may be no repeat, but the answer
+    // to one of the peer's, and two hosts would otherwise lose all their answers in step.
+    const uint64_t odds = choices.none() ? 2 : kRepeatsPerLongShot;
+    if (draw % odds == 0) choices = ranking.cabled & ~tried;
     if (choices.none()) choices = ranking.best;
   }
   if (choices.none()) return 0;
