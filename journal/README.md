@@ -96,6 +96,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [virtual-time](virtual-time.md), [ticks](ticks.md) | Shaping links exactly with processes that wake late, and seldom. |
 | [one-watermark](one-watermark.md) | One rule keeps late processes from making bursts. On slow links it costs more than it gives. |
 | [nic-interface](nic-interface.md) | The daemon's NIC, and how the lab wraps the product from outside. |
+| [planes](planes.md) | How data, control packets and verdicts choose among a host's planes. |
 | [one-seam](one-seam.md) | The calls that ports and bursts share, changed first and with the same results bit for bit. |
 | [planes-on-real-hosts](planes-on-real-hosts.md) | How a daemon finds its ports, and how plans, drains and the diagnosis treat planes |
 | [native-checksum](native-checksum.md) | The daemon sends to the segment list itself, and a filter with no table corrects the UDP checksum. |

@@ -542,3 +542,5 @@ Since requests come through shared memory, `DyingDaemon` keeps that from the rea
 - `test_a_limit_on_the_size_of_files_gives_advice` expected a call to fail if the limit was lowered after connecting. No call writes to the file now, so it must succeed with the right result. The check of connecting is unchanged.
 - `test_so_they_do_if_the_limit_comes_after_them` took a buffer's offset from the lowest mapping of the file. It now takes it from the mapping that holds the buffer. Its checks are the same.
 - `ArenaTest.ABadPointerIsAnError` tested `Arena::copy_in`, which is gone. `Buffers.RefuseMemoryThatCannotBeUsed` checks the same of reads, and of writes too.
+
+The soak's checkers of freshness, healing and detection now allow for several planes, and are unchanged for one: see [planes](planes.md).

@@ -27,6 +27,7 @@ class Detection final : public Checker {
 
   bool packet_sent(Link link, const Packet& packet, const Passage& passage, Instant) override {
     if (!state_.is_recovery_phase || !packet.carries_application_bytes()) return true;
+    if (is_beyond_probes(link, packet)) return true;
     const bool is_lost = passage.copies == 0 || passage.flipped_bit;
     if (is_lost && loses_steadily(link) && !is_explained(link, packet)) ++losses_[link];
     if (!link.from.is_host() || is_within_rack(packet.path)) return true;
@@ -60,6 +61,18 @@ class Detection final : public Checker {
 
   static constexpr double kPromisedLoss = 0.02;
   static constexpr int kLossesToFind = 20;
+
+  // Nobody can test a path through a leaf that is dead for good, and data leaves it all the same.
+  bool is_beyond_probes(Link link, const Packet& packet) const {
+    const Shape& shape = state_.plan.shape();
+    if (shape.planes == 1) return false;
+    const auto takes_a_leaf = [&](const Fault& fault) {
+      return fault.until == kForever &&
+             (fault.node == shape.neighbour(packet.source, shape.plane_of(link)) ||
+              fault.node == shape.neighbour(packet.destination, shape.plane_of(link)));
+    };
+    return std::ranges::any_of(state_.plan.scenario.faults, takes_a_leaf);
+  }
 
   bool loses_steadily(Link link) const {
     if (link.touches_host()) return false;

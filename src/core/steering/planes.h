@@ -40,6 +40,12 @@ class Planes {
   // Gives a control packet a plane, and a path in it.
   void address_control(Packet& packet, HostId peer);
 
+  // The same, but by the plane of `heard_on` if that ranks among the best.
+  void address_answer(Packet& packet, HostId peer, PathId heard_on) {
+    if (size() > 1 && !rank(peer).best[plane_of(heard_on)]) return address_control(packet, peer);
+    paths(plane_of(heard_on)).address_control(packet, peer);
+  }
+
   // As in LaneSteering. The next control packet to that peer takes another plane.
   void report_unanswered(HostId peer, PathId path, Instant now);
 

@@ -248,7 +248,10 @@ Packet Receiver::make_ack(Instant now) {
       .receipts = receipts_};
   Packet packet = ack.to_packet();
   packet.stream_id = sender_id_;
-  context_.steering.address_control(packet, peer());
+  // No later acknowledgement makes up for the last, so that takes a plane which has just delivered.
+  const bool is_last = received_ == map_.slots() && !receipts_.empty();
+  is_last ? context_.steering.address_answer(packet, peer(), receipts_.back().path)
+          : context_.steering.address_control(packet, peer());
   ack_path_ = packet.path;
   receipts_.clear();
   unacknowledged_ = 0;

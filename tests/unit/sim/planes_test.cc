@@ -45,6 +45,15 @@ TEST(Planes, DataLeavesASilentPlaneBeforeAnyVerdict) {
   EXPECT_THAT(result["blamed"], ElementsAre("plane1"));
 }
 
+// The step takes 0.5 ms, and the port dies as it begins. Headers take 4% of any rate.
+TEST(Planes, NineTenthsOfTheRemainingRateFlowInTheFirstHalfMillisecond) {
+  const ScenarioResult result =
+      simulate(fabric_of(4) +
+               "job = [{kind = 'incast', hosts = '0,2', size = '17MB'}]\n"
+               "fault = [{kind = 'blackhole', link = 'host0-leaf3', at = '30us'}]");
+  EXPECT_LT(slowdown_of(result), 1.04 / 0.9);
+}
+
 TEST(Planes, AHealedPlaneIsUsedAgain) {
   const ScenarioResult result = simulate(fabric_of(2) + ring_job(12) +
                                          "fault = [{kind = 'kill', node = 'controller'}, {kind = "
