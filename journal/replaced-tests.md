@@ -544,3 +544,4 @@ Since requests come through shared memory, `DyingDaemon` keeps that from the rea
 - `ArenaTest.ABadPointerIsAnError` tested `Arena::copy_in`, which is gone. `Buffers.RefuseMemoryThatCannotBeUsed` checks the same of reads, and of writes too.
 
 The soak's checkers of freshness, healing and detection now allow for several planes, and are unchanged for one: see [planes](planes.md).
+That of participation took a host with no relief and one with an empty relief to run different plans. Both run the usual one.

@@ -28,7 +28,7 @@ Fabric::Fabric(const Context& context, int threads) : context_(context) {
       std::make_unique<SimulatedController>(context, NodeId::controller(), others_.groups.back());
   nodes_.push_back(controller_.get());
 
-  const int groups = static_cast<int>(others_.groups.size());
+  const int groups = static_cast<int>(std::max(leaves_.groups.size(), others_.groups.size()));
   if (threads > 1) {
     pool_ = std::make_unique<ThreadPool>(std::min(threads, groups - 1), groups,
                                          [this](int group) { running_->run_group(group); });

@@ -60,7 +60,10 @@ class Participation final : public Checker {
     };
     const auto& [first, relief] =
         first_success_.try_emplace(id, ending.host, part.relief).first->second;
-    if (part.relief != relief) object(first, "succeeded by another plan");
+    // No relief and an empty one both mean the usual plan.
+    if (part.relief.value_or(Relief()) != relief.value_or(Relief())) {
+      object(first, "succeeded by another plan");
+    }
     for (const HostId peer : part.peers) {
       const Part& other = parts_[{id, peer}];
       if (other.calls > 0 && other.call != part.call) object(peer, "called " + other.call);

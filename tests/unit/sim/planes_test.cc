@@ -19,6 +19,11 @@ TEST(Planes, EveryPortCarriesItsShare) {
   }
 }
 
+TEST(Planes, ThreadsChangeNothingThoughLeavesOutnumberAllElse) {
+  const std::string scenario = fabric_of(8) + ring_job();
+  EXPECT_EQ(simulate(scenario, {.threads = 2}), simulate(scenario, {.threads = 1}));
+}
+
 class PlaneFault : public testing::TestWithParam<Case> {};
 
 TEST_P(PlaneFault, CostsOnlyItsRateWithTheControllerDown) {
