@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 #include "core/base/cache.h"
@@ -16,11 +17,14 @@ uintptr_t address_of(const std::byte* pointer) {
   return reinterpret_cast<uintptr_t>(pointer);
 }
 
+uint64_t page_bytes() {
+  return static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+}
+
 // A bad pointer must be an error, and not a crash. To ask the kernel for the pages costs a tenth of
 // the copy, while copying through the kernel would cost twice as much.
 bool is_usable(std::byte* data, uint64_t bytes, bool for_writing) {
-  const auto page_bytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
-  const uint64_t before = address_of(data) % page_bytes;
+  const uint64_t before = address_of(data) % page_bytes();
   const int advice = for_writing ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
   // Before Linux 5.14 even an empty range is refused, and the pointer has to be believed.
   return madvise(data - before, before + bytes, advice) == 0 || madvise(nullptr, 0, advice) != 0;
@@ -109,15 +113,28 @@ bool Buffers::overlap(const Buffers& other) const {
 }
 
 bool Buffers::share_bytes_with(const Buffers& other) const {
-  if (!overlap(other)) return false;
+  if (!overlap(other) || interleave_with(other)) return false;
   return regions_.front().data == other.regions_.front().data || any_overlap(rows(), other.rows());
+}
+
+// As columns of one matrix do. To list their rows would take many times their own memory.
+bool Buffers::interleave_with(const Buffers& other) const {
+  if (regions_.size() != 1 || other.regions_.size() != 1) return false;
+  const auto [lower, upper] =
+      std::ranges::minmax(regions_.front(), other.regions_.front(), {}, &Region::data);
+  uint64_t period = 0;
+  for (const Region* region : {&lower, &upper}) {
+    for (const Axis& axis : region->axes) period = std::gcd(period, axis.distance());
+  }
+  if (period == 0) return false;
+  const uint64_t shift = (address_of(upper.data) - address_of(lower.data)) % period;
+  return shift >= lower.row_bytes && shift + upper.row_bytes <= period;
 }
 
 std::vector<std::span<std::byte>> Buffers::rows() const {
   std::vector<std::span<std::byte>> rows;
   for (const Region& region : regions_) {
-    uint64_t count = 1;
-    for (const Axis& axis : region.axes) count *= axis.count;
+    const uint64_t count = region.count_rows();
     for (uint64_t row = 0; row < count; ++row) rows.emplace_back(region.row(row), region.row_bytes);
   }
   return rows;
@@ -155,6 +172,36 @@ std::byte* Buffers::Region::row(uint64_t number) const {
   return start;
 }
 
+// The gaps between rows need not be usable. But one of less than a page lies in the rows' own
+// pages, so the kernel is asked about such rows together.
+bool Buffers::Region::has_usable_rows(bool for_writing) const {
+  bool& is_known = for_writing ? is_known_writable : is_known_readable;
+  if (is_known) return true;
+  std::vector<Axis> sorted = axes;
+  std::ranges::sort(sorted, {}, &Axis::distance);
+  Region joined{.data = data, .row_bytes = row_bytes};
+  for (const Axis& axis : sorted) {
+    if (axis.distance() >= joined.row_bytes + page_bytes()) {
+      joined.axes.push_back(axis);
+      continue;
+    }
+    const uint64_t reach = axis.distance() * (axis.count - 1);
+    if (axis.stride < 0) joined.data -= reach;
+    joined.row_bytes += reach;
+  }
+  for (uint64_t row = joined.count_rows(); row-- > 0;) {
+    if (!is_usable(joined.row(row), joined.row_bytes, for_writing)) return false;
+  }
+  is_known = true;
+  return true;
+}
+
+uint64_t Buffers::Region::count_rows() const {
+  uint64_t count = 1;
+  for (const Axis& axis : axes) count *= axis.count;
+  return count;
+}
+
 template <Buffers::Access kAccess>
 bool Buffers::copy(uint64_t offset, std::span<std::byte> flat) const {
   for (auto next = std::ranges::upper_bound(regions_, offset, {}, &Region::offset); !flat.empty();
@@ -177,9 +224,8 @@ bool Buffers::copy(const Region& region, uint64_t offset, std::span<std::byte> f
     std::memcpy(kWrites ? theirs : ours, kWrites ? ours : theirs, bytes);
   };
   const uint64_t row_bytes = region.row_bytes;
-  // The gaps between rows need not be usable, and to ask about every row would take too long.
-  const uint64_t in_first_row = std::min(flat.size(), row_bytes - offset % row_bytes);
-  if (!is_usable(region.row(offset / row_bytes) + offset % row_bytes, in_first_row, kWrites)) {
+  if (region.axes.empty() ? !is_usable(region.data + offset, flat.size(), kWrites)
+                          : !region.has_usable_rows(kWrites)) {
     return false;
   }
 

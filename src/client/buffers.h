@@ -34,7 +34,8 @@ class Buffers {
 
   bool have_readable_ends() const;
 
-  // These return false if the memory cannot be read, or cannot be written.
+  // These return false if the memory cannot be read, or cannot be written. Only one thread may use
+  // them at a time.
   [[nodiscard]] bool read(uint64_t offset, std::span<std::byte> to) const;
   [[nodiscard]] bool write(uint64_t offset, std::span<const std::byte> from) const;
 
@@ -43,18 +44,27 @@ class Buffers {
     uint64_t count = 0;
     int64_t stride = 0;
     bool operator==(const Axis&) const = default;
+
+    uint64_t distance() const { return stride < 0 ? -static_cast<uint64_t>(stride) : stride; }
   };
   struct Region {
     uint64_t offset = 0;
     std::byte* data = nullptr;
     uint64_t row_bytes = 0;
     std::vector<Axis> axes;  // The innermost first.
-    bool operator==(const Region&) const = default;
+    mutable bool is_known_readable = false;
+    mutable bool is_known_writable = false;
 
+    bool operator==(const Region& other) const {
+      return data == other.data && row_bytes == other.row_bytes && axes == other.axes;
+    }
     std::byte* row(uint64_t number) const;
+    uint64_t count_rows() const;
+    bool has_usable_rows(bool for_writing) const;
   };
   enum class Access : uint8_t { kRead, kWrite };
 
+  bool interleave_with(const Buffers& other) const;
   std::vector<std::span<std::byte>> rows() const;
   template <Access kAccess>
   bool copy(uint64_t offset, std::span<std::byte> flat) const;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <array>
 #include <numeric>
@@ -86,6 +87,38 @@ TEST(Buffers, RefuseMemoryThatCannotBeUsed) {
   mprotect(static_cast<char*>(pages) + kSize / 2, kSize / 2, PROT_NONE);
   EXPECT_FALSE(buffers.read(0, flat));
   munmap(pages, kSize);
+}
+
+TEST(Buffers, RefuseAHoleUnderAnyRowButNotOneBetweenRows) {
+  const ptrdiff_t page = sysconf(_SC_PAGESIZE);
+  auto* const pages = static_cast<std::byte*>(
+      mmap(nullptr, 5 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  mprotect(pages + 3 * page, page, PROT_NONE);
+  for (const ptrdiff_t stride : {ptrdiff_t{8}, page, 2 * page, 3 * page, -page, -2 * page}) {
+    const weft_axis axis{static_cast<size_t>(4 * page / std::abs(stride) + 1), stride};
+    Buffers buffers;
+    buffers.append(pages + (stride < 0 ? 4 * page : 0), 4, {&axis, 1});
+    Bytes flat(buffers.bytes());
+    EXPECT_EQ(buffers.read(0, flat), std::abs(stride) == 2 * page) << stride;
+    EXPECT_EQ(buffers.write(0, flat), std::abs(stride) == 2 * page) << stride;
+  }
+  munmap(pages, 5 * page);
+}
+
+TEST(Buffers, ColumnsOfAnyLengthAreToldApart) {
+  std::array<std::byte, 64> memory{};
+  const auto column = [&](int start, size_t rows) {
+    const weft_axis axis{rows, 12};
+    Buffers buffers;
+    buffers.append(&memory[start], 4, {&axis, 1});
+    return buffers;
+  };
+  for (int start = 0; start < 24; ++start) {
+    const bool shares = start % 12 < 4 || start % 12 > 8;
+    const size_t rows = shares ? 3 : size_t{1} << 24;
+    EXPECT_EQ(column(0, rows).share_bytes_with(column(start, rows)), shares) << start;
+    EXPECT_EQ(column(start, rows).share_bytes_with(column(0, rows)), shares) << start;
+  }
 }
 
 }  // namespace
