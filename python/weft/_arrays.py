@@ -111,11 +111,37 @@ def _assign(target: Array, source: Array) -> None:
         _assign(target[name], source[name])
 
 
+class StandIn(numpy.ndarray):
+    """A contiguous copy with zeros in any holes, which the library sees in place of `original`."""
+
+    original: Array
+
+    def refresh(self) -> None:
+        _assign(self, self.original)
+
+
 def _copy_of(array: Array) -> Array:
-    """Contiguous, with zeros in any holes."""
-    copy = numpy.zeros(array.shape, array.dtype)
-    _assign(copy, array)
+    copy = numpy.zeros(array.shape, array.dtype).view(StandIn)
+    copy.original = array
+    copy.refresh()
     return copy
+
+
+def _share_bytes(one: Array, other: Array) -> bool:
+    """Holes do not count."""
+    if not numpy.may_share_memory(one, other):
+        return False
+    for records, rest in (one, other), (other, one):
+        if _has_holes(records.dtype):
+            return any(_share_bytes(records[name], rest) for name in records.dtype.names or ())
+    return numpy.shares_memory(one, other)
+
+
+def conflict_unseen(one: Array | None, other: Array | None) -> bool:
+    """Whether they stand for some of the same bytes, and a stand-in hides that from the library."""
+    if one is None or other is None or not (isinstance(one, StandIn) or isinstance(other, StandIn)):
+        return False
+    return _share_bytes(*(each.original if isinstance(each, StandIn) else each for each in (one, other)))
 
 
 def address_of(array: Array) -> int:

@@ -5,11 +5,11 @@ import math
 import threading
 import time
 from ctypes import byref, c_int, c_void_p
-from typing import TYPE_CHECKING, Callable, Iterator, Literal, Sequence, get_args
+from typing import TYPE_CHECKING, Callable, Iterator, Literal, NamedTuple, Sequence, get_args
 
 import numpy
 
-from ._arrays import Array, NamedType, Output, as_input, elements_of
+from ._arrays import Array, NamedType, Output, StandIn, as_input, conflict_unseen, elements_of
 from ._calls import Call, Counts, Kind, checked_counts
 from ._errors import OK, PENDING, InvalidError
 from ._library import MOST_REQUESTS, call, create, last_error, library, number, numbers
@@ -51,6 +51,19 @@ def _output_for(array: Array, source: Array, out: Array | None, shape: tuple[int
     return output
 
 
+class _Use(NamedTuple):
+    """What an unfinished call keeps alive."""
+
+    source: Array | None
+    target: Array | None
+    owners: object
+
+    def conflicts_unseen(self, other: "_Use") -> bool:
+        unread = None if isinstance(other.source, StandIn) else other.source
+        pairs = (self.source, other.target), (self.target, unread), (self.target, other.target)
+        return any(conflict_unseen(*pair) for pair in pairs)
+
+
 class Group:
     """Ranks that work together. Made by Client.join() or Group.subset().
 
@@ -69,6 +82,9 @@ class Group:
         self._undestroyed = [handle]
         self._callers: dict[object, int] = {}  # The thread of each call that uses the handle.
         self._unfinished: set[Request] = set()
+        self._with_stand_ins: set[Request] = set()
+        # Keeps a call's arrays alive if a signal handler raises before it has its Request.
+        self._starting: dict[int, list[Array]] = {}
         self._sweep_at = MOST_REQUESTS
         self.rank: int = library().weft_group_rank(handle)
         self.size: int = library().weft_group_size(handle)
@@ -293,6 +309,7 @@ class Group:
         except IndexError:  # Another caller has come first.
             return
         library().weft_group_destroy(handle)
+        self._starting.clear()
         self._connection = None
         self._client._groups.discard(self)
 
@@ -329,8 +346,29 @@ class Group:
                 for request in list(self._unfinished):  # Some may have been dropped unwaited.
                     request.done()
                 self._sweep_at = max(MOST_REQUESTS, 2 * len(self._unfinished))
-            started = create("weft_start", handle, byref(described))
-            return Request(started, finish, (self, self._connection, arrays), self._unfinished)
+            use = _Use(source, target, (self, self._connection))
+            has_stand_in = StandIn in map(type, arrays)
+            if has_stand_in or self._with_stand_ins:
+                self._await_conflicts(use, has_stand_in)
+            self._starting[id(arrays)] = arrays
+            status = library().weft_start(handle, byref(described), byref(started := c_void_p()))
+            if status != OK:
+                del self._starting[id(arrays)]
+                raise last_error(status)
+            request = Request(started, finish, use, self._unfinished)
+            del self._starting[id(arrays)]
+            if has_stand_in:
+                self._with_stand_ins.add(request)
+            return request
+
+    def _await_conflicts(self, use: _Use, has_stand_in: bool) -> None:
+        """The library orders calls by the bytes that it is given, so it cannot order these."""
+        self._with_stand_ins &= self._unfinished
+        for request in list(self._unfinished if has_stand_in else self._with_stand_ins):
+            if isinstance(earlier := request._in_use, _Use) and use.conflicts_unseen(earlier):
+                request.done(timeout=None)
+        if isinstance(use.source, StandIn):
+            use.source.refresh()
 
     def _type_of(self, array: Array) -> int:
         _, known = elements_of(array)

@@ -5,6 +5,7 @@ import signal
 import sys
 import threading
 import time
+import weakref
 
 import numpy as np
 import pytest
@@ -294,3 +295,28 @@ def test_equal_records_agree_however_they_were_made(groups):
     aligned = np.dtype("u1, i4", align=True)
     spelled = np.dtype({"names": ["f0", "f1"], "formats": ["u1", "i4"], "offsets": [0, 4]})
     on_all(groups, lambda group: group.allgather(np.zeros(3, aligned if group.rank else spelled)))
+
+
+def test_records_with_padding_are_forwarded_only_once_they_have_come(groups: list[weft.Group]) -> None:
+    sent, relayed, received = np.zeros((3, 5), np.dtype([("flag", "u1"), ("value", "f8")], align=True))
+    sent["value"] = 0.1
+    requests = [groups[0].send(sent, 1), groups[2].receive(received, 1),
+                groups[1].receive(relayed, 0), groups[1].send(relayed, 2),
+                groups[2].send(received["value"], 3), groups[3].receive(values := np.zeros(5), 2)]
+    for request in reversed(requests):
+        request.wait()
+    assert (values == 0.1).all()
+
+
+def test_a_call_that_is_interrupted_as_it_starts_keeps_its_arrays(
+        groups: list[weft.Group], monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(weft.Request, "__init__", lambda *_: signal.default_int_handler(signal.SIGINT, None))
+    array = np.zeros(5)
+    with pytest.raises(KeyboardInterrupt):
+        groups[0].receive(array, 1)
+    reference = weakref.ref(array)
+    del array
+    gc.collect()
+    assert reference() is not None
+    groups[0].close()
+    assert reference() is None
