@@ -31,7 +31,8 @@ bool has_quick_copy(const Operation& call) {
 Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membership, Call call,
                                      Instant now) {
   // A rank's sends to itself and its receives from itself are counted apart.
-  uint64_t& started = membership->operations_started[sequence_of(call.collective, call.receives)];
+  const Sequence queue = sequence_of(call.collective, call.receives);
+  const uint64_t started = membership->operations_started.of(queue);
   if (started == most_operations(call.collective)) {
     return Error{ErrorCode::kInvalid, "these two ranks have made 2^31 sends: form a new group"};
   }
@@ -56,8 +57,8 @@ Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membersh
   }
   enqueue(operation, number++);
   if (operation.room != Operation::Room::kLent) pass_on_timeouts(operation);
+  membership->operations_started.set(queue, number);
   withdraw.cancel();
-  started = number;
   advance(now);
   return &operation;
 }
@@ -133,7 +134,9 @@ void CallEngine::check_timeouts(Instant now) {
 }
 
 void CallEngine::begin(Operation& call, Instant now) {
-  if (call.membership->failure) return drop_waiting(*call.membership);
+  if (const std::optional<Error>& failure = call.membership->failure) {
+    return is_behind_a_collective(call) ? queues_.put_off(call) : end(call, *failure);
+  }
   copies_.reserve(std::bit_ceil(copies_.size() + 1));
   Status status = lend(call);
   call.needs_room_by = status ? kNever : now + call.timeout;
@@ -288,23 +291,39 @@ void CallEngine::conclude(Operation& call) {
 }
 
 void CallEngine::drop_waiting(const Membership& membership) {
-  for (Operation* call : queues_.waiting_in(membership)) end(*call, *membership.failure);
+  for (Operation* call : queues_.waiting_in(membership)) {
+    if (!is_behind_a_collective(*call)) end(*call, *membership.failure);
+  }
+}
+
+// Even failures keep their order: whoever has waited for the last may free the buffers of all.
+bool CallEngine::is_behind_a_collective(const Operation& call) const {
+  const auto queue = queues_.under_way_with(call);
+  return is_collective(call) && !queue.empty() && queue.front() != &call;
 }
 
 void CallEngine::end(Operation& call, Status outcome) {
+  Operation* next = nullptr;
   if (is_collective(call)) {
     uint64_t& first_failed = call.membership->first_failed_collective;
     if (!outcome) first_failed = std::min(first_failed, call.number);
-    const auto queue = queues_.under_way_with(call);
-    if (queue.size() > 1 && queue[1]->stage == kSubmitted &&
-        requests_.slot_of(*queue[1]).is_concluded()) {
-      arena_.table().announce(queue[1]->slot);
+    if (is_behind_a_collective(call)) {
+      call.outcome = std::move(outcome);
+      call.stage = kFailed;
+      std::erase(copies_, &call);
+      return;
     }
+    if (const auto queue = queues_.under_way_with(call); queue.size() > 1) next = queue[1];
   }
   publish(call, std::move(outcome));
   requests_.free_slot(call);
   // No application waits for it. One that has failed has failed its group.
   if (call.call.collective.kind == CollectiveKind::kRollCall) requests_.release(call);
+  if (next == nullptr) return;
+  if (next->stage == kFailed) return end(*next, std::move(next->outcome));
+  if (next->stage == kSubmitted && requests_.slot_of(*next).is_concluded()) {
+    arena_.table().announce(next->slot);
+  }
 }
 
 void CallEngine::publish(Operation& call, Status outcome) {
@@ -348,11 +367,31 @@ bool CallEngine::has_unfinished(const Membership& membership) const {
          std::ranges::any_of(requests_.with_slots(), is_unfinished);
 }
 
+void CallEngine::stop_copying_slices(const Membership& membership) {
+  for (Operation* call : queues_.under_way_in(membership)) {
+    if (call->stage == kSubmitted) review(*call);
+    if (call->stage != kSubmitted || !membership.failure) continue;
+    if (call->outcome) call->outcome = *membership.failure;
+    review(*call);
+  }
+}
+
+Operation* CallEngine::find_copy(const Membership& membership) const {
+  const auto found = std::ranges::find(
+      copies_, &membership, [](const Operation* call) { return call->membership.get(); });
+  return found != copies_.end() ? *found : nullptr;
+}
+
+void CallEngine::restore_inputs(const Membership& membership) {
+  for (const Operation* call : queues_.under_way_in(membership)) {
+    if (call->loan.must_restore_input()) std::ignore = call->loan.restore_input();
+  }
+}
+
 void CallEngine::abandon(const Error& error) {
-  for (Operation* call : requests_.with_slots()) {
-    if (!call->sequence || call->stage == kEnded) continue;
+  while (Operation* const call = queues_.earliest()) {
     // No peer must hear that it has arrived.
-    requests_.slot_of(*call).take_back();
+    if (call->slot != kNoSlot) requests_.slot_of(*call).take_back();
     publish(*call, error);
   }
 }

@@ -58,9 +58,19 @@ class CallEngine {
   // Tells whoever is to see to the call's next step.
   void nudge(const Operation& call) const;
 
-  // Ends the calls of a group that has failed, unless they have begun.
+  // Ends the calls of a group that has failed, unless they have begun or must end after one that
+  // has.
   void drop_waiting(const Membership& membership);
   bool has_unfinished(const Membership& membership) const;
+  std::set<int> senders_awaited(const Membership& membership, uint32_t tag) const {
+    return queues_.senders_awaited(membership, tag);
+  }
+
+  // For a rank that leaves, in this order. Once the driver has made all the copies that the second
+  // finds, and has called the third, the group's calls touch no ordinary memory again.
+  void stop_copying_slices(const Membership& membership);
+  Operation* find_copy(const Membership& membership) const;
+  void restore_inputs(const Membership& membership);
 
   // Ends every call, and touches no buffer again. Loans stay, as the daemon may still read them.
   void abandon(const Error& error);
@@ -78,6 +88,7 @@ class CallEngine {
   void release_input_if_copied(Operation& call);
   void review(Operation& call);
   void conclude(Operation& call);
+  bool is_behind_a_collective(const Operation& call) const;
   void end(Operation& call, Status outcome);
   void publish(Operation& call, Status outcome);
   void watch(Operation& call);

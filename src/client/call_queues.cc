@@ -160,11 +160,36 @@ void CallQueues::release_input(const Operation& call) {
 
 std::vector<Operation*> CallQueues::waiting_in(const Membership& membership) const {
   std::vector<Operation*> calls;
-  for (auto queue = queues_.lower_bound({membership.number, 0});
-       waiting_ > 0 && queue != queues_.end() && queue->first.first == membership.number; ++queue) {
-    for (const auto& [place, call] : queue->second->waiting) calls.push_back(call);
+  if (waiting_ == 0) return calls;
+  for (const auto& [key, queue] : queues_of(membership)) {
+    for (const auto& [place, call] : queue->waiting) calls.push_back(call);
   }
   return calls;
+}
+
+std::vector<Operation*> CallQueues::under_way_in(const Membership& membership) const {
+  std::vector<Operation*> calls;
+  for (const auto& [key, queue] : queues_of(membership)) {
+    calls.insert(calls.end(), queue->under_way.begin(), queue->under_way.end());
+  }
+  return calls;
+}
+
+std::set<int> CallQueues::senders_awaited(const Membership& membership, uint32_t tag) const {
+  std::set<int> senders;
+  if (waiting_ == 0) return senders;
+  for (const auto& [key, queue] : queues_of(membership)) {
+    if (queue->waiting.empty() || tag_of(key.second) != tag) continue;
+    const Call& call = queue->waiting.begin()->second->call;
+    if (call.receives) senders.insert(call.collective.root);
+  }
+  return senders;
+}
+
+Operation* CallQueues::earliest() const {
+  if (keys_.empty()) return nullptr;
+  const Queue& queue = *queues_.at(keys_.begin()->second);
+  return queue.under_way.empty() ? queue.waiting.begin()->second : queue.under_way.front();
 }
 
 std::span<Operation* const> CallQueues::under_way_with(const Operation& call) const {

@@ -2,6 +2,8 @@
 
 #include <list>
 #include <map>
+#include <ranges>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -50,6 +52,11 @@ class CallQueues {
   bool has_waiting() const { return waiting_ > 0; }
   size_t under_way() const { return under_way_; }
   std::vector<Operation*> waiting_in(const Membership& membership) const;
+  std::vector<Operation*> under_way_in(const Membership& membership) const;
+  Operation* earliest() const;  // Or null.
+
+  // The ranks from which a receive with this tag waits for its turn.
+  std::set<int> senders_awaited(const Membership& membership, uint32_t tag) const;
 
   // A call keeps its own timeout while it waits, which those under way before it must enforce.
   std::span<Operation* const> under_way_with(const Operation& call) const;
@@ -82,6 +89,10 @@ class CallQueues {
 
   static Key key_of(const Operation& call);
   Position find(const Operation& call) const { return queues_.at(key_of(call)); }
+  std::ranges::subrange<std::map<Key, Position>::const_iterator> queues_of(
+      const Membership& group) const {
+    return {queues_.lower_bound({group.number, 0}), queues_.lower_bound({group.number + 1, 0})};
+  }
   static void move(Position queue, std::list<Queue>& to);
   void retry_stalled();
   void hurry_send_at(uint64_t place);

@@ -235,8 +235,8 @@ void Client::fail(Membership& membership, const Error& error) {
 }
 
 void Client::leave(Membership& membership) {
-  const std::lock_guard lock(mutex_);
-  depart(membership);
+  std::unique_lock lock(mutex_);
+  depart(membership, lock);
 }
 
 void Client::abort_if_unfinished(Membership& membership) {
@@ -246,8 +246,10 @@ void Client::abort_if_unfinished(Membership& membership) {
                                          membership.rank, name_)});
 }
 
-void Client::depart(Membership& membership) {
+void Client::depart(Membership& membership, std::unique_lock<std::mutex>& lock) {
   abort_if_unfinished(membership);
+  release_buffers(membership, lock);
+  if (membership.has_left) return;  // A notification may destroy a group as its client disconnects.
   for (const Operation* operation : requests_.with_slots()) {
     if (operation->membership.get() != &membership || !slot_of(*operation).is_concluded()) continue;
     requests_.settle(*operation);
@@ -309,8 +311,17 @@ Result<int> Client::find_host(std::string_view name, Duration timeout) {
                            name_, name, to_seconds(timeout))};
 }
 
+// The daemon knows nothing of receives that wait for their turn. It names each sender in turn.
 Result<int> Client::find_sender(const Membership& membership, uint32_t tag) {
-  return ask(FindSender{.member = membership.number, .tag = tag}, timeout_of(membership));
+  std::unique_lock lock(mutex_);
+  const std::set<int> awaited = calls_.senders_awaited(membership, tag);
+  lock.unlock();
+  for (std::set<int> named;;) {
+    Result<int> sender =
+        ask(FindSender{.member = membership.number, .tag = tag}, timeout_of(membership));
+    if (!sender || !awaited.contains(*sender)) return sender;
+    if (!named.insert(*sender).second) return -1;
+  }
 }
 
 Result<bool> Client::has_left(const Membership& membership, int rank) {
@@ -325,7 +336,7 @@ Result<bool> Client::offer_send(Membership& membership, int receiver, bool annou
   std::unique_lock lock(mutex_);
   if (membership.failure) return *membership.failure;
   const OfferSend offer{.member = membership.number,
-                        .number = membership.operations_started[sequence_of(send, 0)],
+                        .number = membership.operations_started.of(sequence_of(send, 0)),
                         .receiver = receiver,
                         .announces = announces};
   lock.unlock();

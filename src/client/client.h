@@ -131,13 +131,14 @@ class Client final : private CallEngine::Driver {
   void watch_more_often(Duration timeout);
   void fail(Membership& membership, const Error& error);
   void abort_if_unfinished(Membership& membership);
-  void depart(Membership& membership);
+  void depart(Membership& membership, std::unique_lock<std::mutex>& lock);
   void forget(Membership& membership);
 
   // Driving calls.
   void abort_for(Operation& call, std::string_view what_failed, const Error& cause) override;
   void tell(std::list<Notification>& notifications) override;
   bool make_copy(Operation* only, std::unique_lock<std::mutex>& lock);
+  void release_buffers(const Membership& membership, std::unique_lock<std::mutex>& lock);
   bool has_ended(const Operation& operation) const;
   void run_progress();
 

@@ -130,6 +130,7 @@ Status Loan::deliver_output() const {
 }
 
 Status Loan::restore_input() const {
+  slices_->note_input_restored();
   return input_.buffers.write(0, input_.copy) ? Status() : status_of(Fault::kOutput);
 }
 

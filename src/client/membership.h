@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "client/call_counts.h"
 #include "client_protocol/protocol.h"
 #include "core/base/sequence_set.h"
 #include "core/collective/roster.h"
@@ -29,8 +30,8 @@ struct Membership {
   Duration timeout{};
   bool is_admitted = false;
   bool has_left = false;
-  size_t requests = 0;                              // That have not been released.
-  std::map<Sequence, uint64_t> operations_started;  // By the first sequence of each space.
+  size_t requests = 0;  // That have not been released.
+  CallCounts operations_started;
   Weight weight = kDefaultWeight;
   Successes succeeded;
   std::optional<Error> failure;

@@ -28,6 +28,7 @@ struct Operation {
     kStaging,     // Its input is to be copied.
     kSubmitted,   // The daemon has it, or the next one will.
     kDelivering,  // It has succeeded, and its output is to be copied.
+    kFailed,      // A collective, which ends when those before it have.
     kEnded,       // It has its outcome, and no slot or loan any more.
   };
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kLongestSleep = 1h;
 constexpr Duration kPauseWithoutMemory = 10ms;
+constexpr Duration kPauseForCopy = 200us;
 
 }  // namespace
 
@@ -57,6 +58,22 @@ bool Client::make_copy(Operation* only, std::unique_lock<std::mutex>& lock) {
   lock.lock();
   calls_.finish_copy(*call, status);
   return true;
+}
+
+// A rank that leaves may never wait for its requests. No daemon is needed for this.
+void Client::release_buffers(const Membership& membership, std::unique_lock<std::mutex>& lock) {
+  while (true) {
+    calls_.stop_copying_slices(membership);
+    Operation* const call = calls_.find_copy(membership);
+    if (call == nullptr) break;
+    if (!make_copy(call, lock) && call->is_being_copied) {
+      lock.unlock();
+      std::this_thread::sleep_for(kPauseForCopy);
+      lock.lock();
+    }
+    calls_.advance(surroundings_.now());
+  }
+  calls_.restore_inputs(membership);
 }
 
 bool Client::has_ended(const Operation& operation) const {

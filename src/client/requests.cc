@@ -11,6 +11,9 @@ namespace {
 // Each thread of the application can be in a join or a question, however many calls it has made.
 constexpr uint32_t kSlotsKeptForQuestions = 1024;
 
+// A restarted daemon keeps no more than this for a group.
+constexpr size_t kMostRunsRecalled = 1 << 16;
+
 }  // namespace
 
 Operation& Requests::make(Duration timeout, std::shared_ptr<Membership> membership) {
@@ -120,7 +123,7 @@ void Requests::settle(const Operation& operation) const {
 
 void Requests::record_success(const Operation& operation) const {
   SequenceSet& sequences = operation.membership->succeeded[slot_of(operation).incarnation];
-  sequences.add(*operation.sequence, *operation.sequence);
+  sequences.add_and_forget_old(*operation.sequence, *operation.sequence, kMostRunsRecalled);
 }
 
 }  // namespace weft::clients

@@ -29,6 +29,7 @@ class SlicedCopies {
   bool takes_output() const { return !output_.shared.empty(); }
   bool has_staged_all() const { return never_staged_ == 0; }
   bool has_written_output() const { return has_written_output_; }
+  void note_input_restored() { has_written_output_ = false; }
 
   bool is_due() const { return next_to_stage() || next_to_free() || next_to_deliver(); }
 

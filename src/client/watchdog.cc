@@ -86,7 +86,7 @@ Client::Client(Arena arena, const std::filesystem::path& socket, Surroundings su
 Client::~Client() {
   std::unique_lock lock(mutex_);
   is_closing_ = is_exiting_ = true;
-  while (!memberships_.empty()) depart(*memberships_.begin()->second);
+  while (!memberships_.empty()) depart(*std::shared_ptr(memberships_.begin()->second), lock);
   lock.unlock();
   arena_.table().doorbell.wake_all();
   if (progress_.joinable()) progress_.join();
@@ -108,10 +108,12 @@ Client::~Client() {
 
 // No Leave is sent for the groups that remain, since other threads may yet ask about them.
 void Client::prepare_exit() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   is_exiting_ = true;
   for (const auto& [number, membership] : memberships_) abort_if_unfinished(*membership);
   declare_all_left();
+  for (const auto& [number, membership] : std::map(memberships_))
+    release_buffers(*membership, lock);
 }
 
 // If even the ring has had no room for an abort, the ranks count as dead, which also fails the

@@ -44,6 +44,28 @@ def test_a_failure_restores_an_input_that_was_partly_overwritten(slow_fabric: An
     np.testing.assert_array_equal(arrays[0], VALUES)
 
 
+@pytest.mark.parametrize("is_frozen", [False, True], ids=["running", "frozen"])
+@pytest.mark.parametrize("parting", ["disconnect", "group_destroy", "prepare_exit"])
+def test_a_rank_that_leaves_has_its_input_back_at_once(slow_fabric: Any, library: Library, parting: str,
+                                                       is_frozen: bool) -> None:
+    ranks = library.form(slow_fabric, [0, 2])
+    arrays = [VALUES.copy() for _ in ranks]
+    requests = [each.allreduce(array, array) for each, array in zip(ranks, arrays)]
+    daemon, client = slow_fabric.pid("host0"), ranks[0].client
+    await_first_output(arrays[0], requests[0])
+    os.kill(daemon, signal.SIGSTOP if is_frozen else signal.SIGCONT)
+    try:
+        {"disconnect": client.close, "group_destroy": ranks[0].leave,
+         "prepare_exit": lambda: library.call("prepare_exit", client.handle)}[parting]()
+        assert np.array_equal(arrays[0], VALUES)
+        arrays[0][:] = 0
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    for request in requests[parting == "disconnect":]:
+        assert failure_of(request.wait).status == ABORTED
+    assert not arrays[0].any()
+
+
 def test_restarted_daemons_resume_over_a_partly_overwritten_input(slow_fabric: Any, library: Library) -> None:
     ranks = library.form(slow_fabric, [0, 2, 0])
     arrays = [VALUES.copy() for _ in ranks]

@@ -1,10 +1,13 @@
 """weft_start's lists of buffers and labels, and the rooted collectives of the C API."""
 import ctypes
+import subprocess
+from pathlib import Path
 from typing import Any, Sequence
 
 import numpy as np
 
 from c_api import INT32, INVALID, MISMATCH, SUM, Library, Rank, Request, failure_of, wait_all
+from fabrics import PATIENCE
 from weft._calls import Call, Kind
 
 
@@ -69,3 +72,15 @@ def test_wrong_calls_are_refused(library: Library, fabric: Any) -> None:
                   lambda: rank.start("start", ctypes.byref(Call(num_inputs=1))),
                   lambda: rank.start("gather", three, three, 1 << 63, INT32, 0)):
         assert failure_of(wrong).status == INVALID
+
+
+def test_the_cpp_wrappers_rooted_and_uneven_calls_and_tags(fabric: Any, program: Path, tmp_path: Path) -> None:
+    here, binary = Path(__file__).parent, tmp_path / "wrapped_calls"
+    subprocess.run(["c++", "-std=c++17", "-Wall", "-Wextra", "-Werror", here / "wrapped_calls.cc", "-o", binary,
+                    f"-I{here.parents[1]}/include", program.with_name("libweft.so"), f"-Wl,-rpath,{program.parent}"],
+                   check=True)
+    output = subprocess.check_output([binary, fabric.socket(0), fabric.socket(2)], text=True, timeout=PATIENCE)
+    assert output.splitlines() == [
+        "reduce | 0 0 0 0 | 5 12 21 32", "gather | 0 0 0 0 | 1 2 5 6", "scatter | 5 6 0 0 | 7 8 0 0",
+        "alltoallv | 1 5 6 7 | 2 3 8 0", "allgatherv | 1 5 6 7 | 1 5 6 7", "reduce_scatterv | 5 0 0 0 | 12 21 32 0",
+        "gatherv | 0 0 0 0 | 1 5 6 7", "scatterv | 5 0 0 0 | 6 7 8 0", "tags | 7 8 5 6 | 3 4 1 2"]

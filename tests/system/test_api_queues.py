@@ -2,15 +2,20 @@
 import ctypes
 import queue
 import random
+import socket
+import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Callable
 
 import numpy as np
 import pytest
 
+import local_protocol as protocol
 from c_api import (ABORTED, AUTO, INT32, INVALID, MISMATCH, OK, PENDING, SUM, TIMED_OUT, Library,
                    Rank, Request, check_sum, failure_of, wait_all)
-from fabrics import PATIENCE, Fabric
+from fabrics import PATIENCE, Fabric, wait_for
 
 pytestmark = pytest.mark.sanitized
 
@@ -139,7 +144,7 @@ def test_calls_that_wait_end_with_their_group(fabric: Fabric, library: Library,
     listener = Listener()
     listener.follow([rank.barrier() for _ in range(40)])
     (rank.client.close if disconnects else rank.leave)()
-    assert sorted(each[:2] for each in listener.take(40)) == [(number, ABORTED) for number in range(40)]
+    assert [each[:2] for each in listener.take(40)] == [(number, ABORTED) for number in range(40)]
     library.close()
     assert listener.heard.empty()
 
@@ -182,3 +187,64 @@ def test_a_large_input_that_is_not_mapped_harms_no_group(fabric: Fabric, library
     failure = failure_of(lambda: ranks[0].start("allreduce", 4096, output, output.size, INT32, SUM, AUTO))
     assert failure.status == INVALID
     check_sum(ranks)
+
+
+def test_no_sender_is_found_whose_receive_waits_for_its_turn(fabric: Fabric, library: Library) -> None:
+    ranks, array = library.form(fabric, [0, 1, 2, 3]), numbers(1)
+
+    def find_sender() -> int:
+        library.call("find_sender", ranks[0].handle, found := numbers(1))
+        return int(found[0])
+
+    ranks[2].send(numbers(1), 0)
+    wait_for(lambda: find_sender() == 2)
+    for sender in 1, 2:
+        ranks[0].receive(array, sender)
+    assert find_sender() == -1
+    ranks[3].send(numbers(1), 0)
+    wait_for(lambda: find_sender() != -1)
+    assert [find_sender() for _ in range(3)] == [3] * 3
+
+
+def test_a_notification_may_wait_and_leave_while_its_client_disconnects(make_fabric: Callable[..., Fabric],
+                                                                        library: Library) -> None:
+    sender, receiver = library.form(make_fabric(), [0, 0])
+    array, outcomes = numbers(16 << 20), []
+    first, second = receiver.receive(numbers(1), 0), receiver.receive(array, 0)
+
+    def finish(*_: object) -> None:
+        outcomes.append(library.raw.weft_wait(second.handle, -1.0))
+        receiver.leave()
+
+    library.call("notify", first.handle, done := DONE(finish), None)
+    sender.send(numbers(1), 1)
+    sender.send(numbers(array.size, 1), 1)
+    deadline = time.monotonic() + PATIENCE
+    while array[0] == 0:
+        assert time.monotonic() < deadline
+    receiver.client.close()
+    assert done and (outcomes == [ABORTED] or outcomes == [OK] and array.all())
+
+
+def test_the_daemon_is_given_few_of_many_calls_in_many_groups(library: Library, tmp_path: Path) -> None:
+    """Or eight ranks on a host would take more than a tenant has. The test plays the daemon."""
+    def play_rank() -> None:
+        client = library.connect(tmp_path / "s")
+        for rank in list(pool.map(lambda _: client.join(client.draw_id(), 0, [0]), range(20))):
+            for _ in range(75):
+                rank.barrier()
+
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener, ThreadPoolExecutor(21) as pool:
+        listener.bind(str(tmp_path / "s"))
+        listener.listen()
+        outcome = pool.submit(play_rank)
+        with listener.accept()[0] as connection:
+            memory = protocol.Memory(socket.recv_fds(connection, 1024, 1)[1][0])
+            connection.send(protocol.welcome())
+            for _ in range(20):
+                while (header := struct.unpack_from("II", wait_for(memory.take_message)))[0] != protocol.JOIN:
+                    continue
+                memory.conclude(header[1])
+            outcome.result(PATIENCE)
+            kinds = [struct.unpack_from("I", each)[0] for each in iter(memory.take_message, b"")]
+    assert 20 <= kinds.count(protocol.SUBMIT) <= 128 + 20

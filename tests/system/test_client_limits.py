@@ -63,7 +63,7 @@ report(lambda: library.connect(socket))
 rank.allreduce(np.ones(1 << 20), total := np.zeros(1 << 20)).wait()
 print(total.all())
 """)
-    assert lines[0].startswith(f"{UNAVAILABLE} ") and "ulimit -f" in lines[0] and lines[1] == "True"
+    assert lines[0].startswith(f"{UNAVAILABLE} ") and "ulimit -f" in lines[0] and lines[1:] == ["True"]
 
 
 def test_clients_need_few_more_addresses_than_they_use(application: Callable[[str], list[str]]) -> None:

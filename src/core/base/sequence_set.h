@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <vector>
 
 #include "core/base/sequence.h"
 
@@ -29,15 +30,24 @@ class SequenceSet {
     return next != runs_.begin() && std::prev(next)->second >= sequence;
   }
 
-  // Drops the lowest run that has a tag, or else the lowest of all, but never that of `spared`. A
-  // program may use each tag only once, and mostly counts them upwards.
-  void drop_a_run(Sequence spared) {
-    const auto kept = std::prev(runs_.upper_bound(spared));
-    for (auto run : {runs_.lower_bound(with_tag(0, 1)), runs_.begin()}) {
-      if (run == kept) ++run;
-      if (run == runs_.end()) continue;
-      runs_.erase(run);
-      return;
+  // The same, but it keeps to about `most_runs`, since a program may use each tag only once. The
+  // latest messages with tags are spared, whatever their tags: a peer may yet ask after those.
+  void add_and_forget_old(Sequence first, Sequence last, size_t most_runs) {
+    if (tag_of(last) != 0 && !contains(last)) {
+      if (latest_.size() < most_runs / 2) latest_.emplace_back();
+      latest_[tagged_++ % (most_runs / 2)] = last;
+    }
+    add(first, last);
+    if (runs_.size() <= most_runs) return;
+    std::vector<Sequence> spared = latest_;
+    std::ranges::sort(spared);
+    std::erase_if(runs_, [&](const auto& run) {
+      const auto found = std::ranges::lower_bound(spared, run.first);
+      return tag_of(run.first) != 0 && (found == spared.end() || *found > run.second);
+    });
+    // Enough go for this to be rare, even if none has a tag.
+    for (auto run = runs_.begin(); runs_.size() > most_runs - most_runs / 16;) {
+      run = run->first <= last && last <= run->second ? std::next(run) : runs_.erase(run);
     }
   }
 
@@ -48,6 +58,8 @@ class SequenceSet {
   static bool reaches(Sequence last, Sequence first) { return last >= first || last + 1 == first; }
 
   std::map<Sequence, Sequence> runs_;
+  std::vector<Sequence> latest_;  // A ring of those with tags.
+  size_t tagged_ = 0;
 };
 
 }  // namespace weft

@@ -34,9 +34,7 @@ void Outcomes::record_success(GroupId group, Incarnation incarnation, Sequence f
   if (by_incarnation.size() == kMostIncarnationsPerGroup && !by_incarnation.contains(incarnation)) {
     return;
   }
-  SequenceSet& succeeded = by_incarnation[incarnation];
-  succeeded.add(first, last);
-  if (succeeded.runs().size() > kMostRunsPerGroup) succeeded.drop_a_run(first);
+  by_incarnation[incarnation].add_and_forget_old(first, last, kMostRunsPerGroup);
 }
 
 void Outcomes::record_failure(GroupId group, const Error& error, UserId user) {

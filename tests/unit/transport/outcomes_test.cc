@@ -38,5 +38,16 @@ TEST(Outcomes, ForgetsOldTagsBeforeAnyCollective) {
   EXPECT_FALSE(outcomes.succeeded_for({1, with_tag(kFirstSendSequence, 1)}));
 }
 
+TEST(Outcomes, KeepsTheLatestMessagesThoughTheirTagsFall) {
+  Outcomes outcomes;
+  for (uint32_t tag = 70'000; tag > 0; --tag) {
+    const Sequence send = with_tag(kFirstSendSequence, tag);
+    outcomes.record_success(1, 9, send, send);
+  }
+  for (uint32_t tag = 1; tag < 30'000; ++tag) {
+    ASSERT_TRUE(outcomes.succeeded_for({1, with_tag(kFirstSendSequence, tag)})) << tag;
+  }
+}
+
 }  // namespace
 }  // namespace weft
