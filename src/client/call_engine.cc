@@ -96,7 +96,8 @@ Status CallEngine::lend(Operation& call) {
   };
   if (call.room == Room::kRefused) keep_only_pins();  // An exception has cut the last try short.
   call.room = Room::kRefused;
-  Status status = call.loan.arrange(arena_, call.call, *call.membership, fabric_);
+  Status status = call.loan.arrange(arena_, call.call, *call.membership, fabric_,
+                                    queues_.is_output_yet_to_be_read(call));
   if (status && has_quick_copy(call)) status = call.loan.stage_input();
   if (status) {
     call.room = Room::kLent;
@@ -138,6 +139,11 @@ void CallEngine::begin(Operation& call, Instant now) {
     return is_behind_a_collective(call) ? queues_.put_off(call) : end(call, *failure);
   }
   copies_.reserve(std::bit_ceil(copies_.size() + 1));
+  if (call.has_arrived) {
+    queues_.begin(call);
+    queues_.note_submitted(call);
+    return await_copy(call, kDelivering);
+  }
   Status status = lend(call);
   call.needs_room_by = status ? kNever : now + call.timeout;
   if (status) status = requests_.take_slot(call, Requests::Kind::kCall, now);
@@ -278,6 +284,15 @@ void CallEngine::conclude(Operation& call) {
   if (outcome && is_collective(call)) {
     if (queues_.under_way_with(call).front() != &call) return;
     if (call.number > call.membership->first_failed_collective) outcome = *call.membership->failure;
+  }
+  if (outcome && queues_.is_output_yet_to_be_read(call)) {
+    queues_.wait_again(call);
+    call.stage = kWaiting;
+    call.has_arrived = true;
+    return;
+  }
+  if (outcome && call.loan.defers_output() && call.membership->failure) {
+    outcome = *call.membership->failure;  // The reader may have failed, and must keep its input.
   }
   if (outcome) return await_copy(call, kDelivering);
   const std::shared_ptr<Membership> membership = call.membership;

@@ -38,7 +38,25 @@ uint64_t CallQueues::find_dependency(const Operation& call, uint64_t place) cons
   const auto& [inputs, outputs] = group->second;
   uint64_t found = outputs.find_before(call.call.inputs, place);
   if (found == 0) found = outputs.find_before(call.call.outputs, place);
-  return found != 0 ? found : inputs.find_before(call.call.outputs, place);
+  if (found != 0 || (call.call.receives && !call.has_arrived)) return found;
+  return inputs.find_before(call.call.outputs, place);
+}
+
+bool CallQueues::is_output_yet_to_be_read(const Operation& call) const {
+  const auto group = groups_.find(call.membership->number);
+  const uint64_t place = call.place != 0 ? call.place : last_place_ + 1;
+  return call.call.receives && group != groups_.end() &&
+         group->second.inputs.find_before(call.call.outputs, place) != 0;
+}
+
+void CallQueues::wait_again(Operation& call) {
+  const auto queue = find(call);
+  set_held(call, call.is_held);
+  queue->waiting.emplace(call.place, &call);
+  ++waiting_;
+  under_way_ -= std::erase(queue->under_way, &call);
+  queue->urgent_until = std::max(queue->urgent_until, call.place);
+  move(queue, ready_);
 }
 
 bool CallQueues::would_begin(const Operation& call) const {
@@ -180,8 +198,8 @@ std::set<int> CallQueues::senders_awaited(const Membership& membership, uint32_t
   if (waiting_ == 0) return senders;
   for (const auto& [key, queue] : queues_of(membership)) {
     if (queue->waiting.empty() || tag_of(key.second) != tag) continue;
-    const Call& call = queue->waiting.begin()->second->call;
-    if (call.receives) senders.insert(call.collective.root);
+    const Operation& last = *queue->waiting.rbegin()->second;
+    if (last.call.receives && !last.has_arrived) senders.insert(last.call.collective.root);
   }
   return senders;
 }

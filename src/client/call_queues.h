@@ -21,7 +21,8 @@ namespace weft::clients {
 // to end. That is why limits may hold back any call but the first of a queue, and never deadlock.
 //
 // A call also waits for the earlier ones of its whole group that write what it reads or writes, or
-// that have yet to read what it writes.
+// that have yet to read what it writes. But a receive waits for such readers only once its bytes
+// have arrived in a copy: a reader may be a send that ends only when the peer's has.
 class CallQueues {
  public:
   // A call behind the first begins only while less than this is under way. Enough to hide a round
@@ -41,6 +42,9 @@ class CallQueues {
   Operation* next();
   void begin(Operation& call);
   void put_off(Operation& call);  // Until another has been removed.
+
+  bool is_output_yet_to_be_read(const Operation& call) const;
+  void wait_again(Operation& call);
 
   // Gives a last try to the calls that have been put off for memory for their whole timeout.
   void retry_overdue(Instant now);

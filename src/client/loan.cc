@@ -41,7 +41,8 @@ Status Loan::pin(Arena& arena, const Call& call) {
 }
 
 Status Loan::arrange(Arena& arena, const Call& call, const Membership& membership,
-                     const Welcome& fabric) {
+                     const Welcome& fabric, bool defers_output) {
+  defers_output_ = defers_output;
   if (call.collective.kind == CollectiveKind::kSend ||
       membership.roster.local_index_of(membership.rank) == 0) {
     const Result<Extent> workspace =
@@ -54,7 +55,7 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   // A restarted daemon reads inputs again, so it never gets an output that overlaps one.
   overlaps_ = is_in_place(call);
   Status status = input_.place(arena, call.sizes.input_bytes, false);
-  if (status) status = output_.place(arena, call.sizes.output_bytes, overlaps_);
+  if (status) status = output_.place(arena, call.sizes.output_bytes, overlaps_ || defers_output);
   if (status) status = counts_.place(arena, counts.size() * sizeof(uint64_t), true);
   if (status) status = arrange_slices(arena);
   for (const Piece* piece : {&input_, &output_, &workspace_}) {
@@ -78,7 +79,7 @@ Status Loan::arrange_slices(Arena& arena) {
       is_covered && !input.shared.empty() && arena.is_for_one_use(input_.extent);
   const bool can_restore = is_covered && !input_.copy.empty() && !frees_input;
   SlicedCopies::Tensor output =
-      !overlaps_ || can_restore ? sliced(output_) : SlicedCopies::Tensor();
+      (!overlaps_ || can_restore) && !defers_output_ ? sliced(output_) : SlicedCopies::Tensor();
   if (input.shared.empty() && output.shared.empty()) return {};
   if (Status placed = board_.place(arena, sizeof(StagingBoard), true); !placed) return placed;
   slices_ =

@@ -18,7 +18,8 @@ class Loan {
   // When its turn has come. Uses the application's buffers where they lie in the arena, and borrows
   // room for the rest.
   Status arrange(Arena& arena, const Call& call, const Membership& membership,
-                 const Welcome& fabric);
+                 const Welcome& fabric, bool defers_output);
+  bool defers_output() const { return defers_output_; }  // Only deliver_output() writes it.
   void return_to(Arena& arena);
 
   // For an operation that is taken back from a daemon which may yet wake and use them.
@@ -77,6 +78,7 @@ class Loan {
   Piece counts_;
   Piece board_;
   bool overlaps_ = false;  // The output, with the input.
+  bool defers_output_ = false;
   std::unique_ptr<SlicedCopies> slices_;
 };
 

@@ -24,7 +24,7 @@ struct Notification {
 // else a join, a question or a file. Only a call has any stage but kSubmitted.
 struct Operation {
   enum class Stage {
-    kWaiting,     // For its turn. It has no slot.
+    kWaiting,     // For its turn. It has no slot, unless it has arrived.
     kStaging,     // Its input is to be copied.
     kSubmitted,   // The daemon has it, or the next one will.
     kDelivering,  // It has succeeded, and its output is to be copied.
@@ -57,6 +57,7 @@ struct Operation {
   bool is_last_try = false;
   bool is_held = false;
   bool is_input_released = false;
+  bool has_arrived = false;  // A receive that waits again, until its output may be written.
   bool is_being_copied = false;
   bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.
   int waiters = 0;

@@ -64,14 +64,14 @@ bool Client::make_copy(Operation* only, std::unique_lock<std::mutex>& lock) {
 void Client::release_buffers(const Membership& membership, std::unique_lock<std::mutex>& lock) {
   while (true) {
     calls_.stop_copying_slices(membership);
+    calls_.advance(surroundings_.now());
     Operation* const call = calls_.find_copy(membership);
     if (call == nullptr) break;
-    if (!make_copy(call, lock) && call->is_being_copied) {
+    if (!make_copy(call, lock)) {
       lock.unlock();
       std::this_thread::sleep_for(kPauseForCopy);
       lock.lock();
     }
-    calls_.advance(surroundings_.now());
   }
   calls_.restore_inputs(membership);
 }

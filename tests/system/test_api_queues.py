@@ -68,6 +68,25 @@ def test_ranks_swap_a_buffer_in_place(fabric: Fabric, library: Library, count: i
     assert (arrays[0] == 2).all() and (arrays[1] == 1).all()
 
 
+@pytest.mark.parametrize("shape", [(40, 4), (2, 1 << 19)])
+def test_so_they_do_in_shared_memory(fabric: Fabric, library: Library, shape: tuple[int, int]) -> None:
+    ranks, values = library.form(fabric, [0, 2], 20), np.random.default_rng(1).random((2, *shape))
+    arrays = [rank.client.share(values[rank.rank]) for rank in ranks]
+    wait_all([start(row, 1 - rank.rank) for rank in ranks for start in (rank.send, rank.receive)
+              for row in arrays[rank.rank]])
+    assert np.array_equal(arrays, values[::-1])
+
+
+def test_a_swap_whose_send_is_never_met_times_out_and_keeps_its_input(fabric: Fabric, library: Library) -> None:
+    rank, peer = library.form(fabric, [0, 2], 1800)
+    array = rank.client.share(numbers(4, 1))
+    peer.send(numbers(4, 2), 0)
+    library.call("hold_timeout", rank.send(array, 1).handle, 1)
+    library.call("group_set_timeout", rank.handle, 1)
+    assert failure_of(lambda: rank.receive(array, 1).wait(PATIENCE)).status == TIMED_OUT
+    assert (array == 1).all()
+
+
 def test_so_they_do_if_its_send_is_far_back_in_its_queue(fabric: Fabric, library: Library) -> None:
     ranks, rows = library.form(fabric, [0, 2], 20), np.arange(80, dtype=np.int32).reshape(2, 40, 1)
     for rank in ranks:
