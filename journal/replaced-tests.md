@@ -545,3 +545,14 @@ Since requests come through shared memory, `DyingDaemon` keeps that from the rea
 
 The soak's checkers of freshness, healing and detection now allow for several planes, and are unchanged for one: see [planes](planes.md).
 That of participation took a host with no relief and one with an empty relief to run different plans. Both run the usual one.
+## A second reading of the above, from "Stamps and tags" on
+
+All are due. They are as strict, but for these.
+
+| test | what it had lost | now |
+|---|---|---|
+| `many_calls_in_many_groups` | the bound on what one client gives its daemon | `test_the_daemon_is_given_few_of_many_calls_in_many_groups` demands it |
+| `test_a_limit_on_the_size_of_files_gives_advice` | that nothing else is printed | restored |
+| `gather_that_one_rank_never_calls` | a rank that is not the root may succeed, where all had to fail | left: a gather no longer ends on all ranks together |
+
+`test_calls_that_wait_end_with_their_group` sorted what it heard, which hid that failed collectives ended out of order. It no longer does.
