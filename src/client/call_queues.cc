@@ -176,10 +176,18 @@ void CallQueues::release_input(const Operation& call) {
   retry_stalled();
 }
 
+std::vector<CallQueues::Position> CallQueues::queues_of(const Membership& membership) const {
+  std::vector<Position> found;
+  std::transform(queues_.lower_bound({membership.number, 0}),
+                 queues_.lower_bound({membership.number + 1, 0}), std::back_inserter(found),
+                 [](const auto& entry) { return entry.second; });
+  return found;
+}
+
 std::vector<Operation*> CallQueues::waiting_in(const Membership& membership) const {
   std::vector<Operation*> calls;
   if (waiting_ == 0) return calls;
-  for (const auto& [key, queue] : queues_of(membership)) {
+  for (const auto& queue : queues_of(membership)) {
     for (const auto& [place, call] : queue->waiting) calls.push_back(call);
   }
   return calls;
@@ -187,7 +195,7 @@ std::vector<Operation*> CallQueues::waiting_in(const Membership& membership) con
 
 std::vector<Operation*> CallQueues::under_way_in(const Membership& membership) const {
   std::vector<Operation*> calls;
-  for (const auto& [key, queue] : queues_of(membership)) {
+  for (const auto& queue : queues_of(membership)) {
     calls.insert(calls.end(), queue->under_way.begin(), queue->under_way.end());
   }
   return calls;
@@ -196,10 +204,11 @@ std::vector<Operation*> CallQueues::under_way_in(const Membership& membership) c
 std::set<int> CallQueues::senders_awaited(const Membership& membership, uint32_t tag) const {
   std::set<int> senders;
   if (waiting_ == 0) return senders;
-  for (const auto& [key, queue] : queues_of(membership)) {
-    if (queue->waiting.empty() || tag_of(key.second) != tag) continue;
+  for (const auto& queue : queues_of(membership)) {
+    if (queue->waiting.empty()) continue;
     const Operation& last = *queue->waiting.rbegin()->second;
-    if (last.call.receives && !last.has_arrived) senders.insert(last.call.collective.root);
+    if (!last.call.receives || last.has_arrived || tag_of(*last.sequence) != tag) continue;
+    senders.insert(last.call.collective.root);
   }
   return senders;
 }

@@ -2,7 +2,6 @@
 
 #include <list>
 #include <map>
-#include <ranges>
 #include <set>
 #include <span>
 #include <utility>
@@ -93,10 +92,7 @@ class CallQueues {
 
   static Key key_of(const Operation& call);
   Position find(const Operation& call) const { return queues_.at(key_of(call)); }
-  std::ranges::subrange<std::map<Key, Position>::const_iterator> queues_of(
-      const Membership& group) const {
-    return {queues_.lower_bound({group.number, 0}), queues_.lower_bound({group.number + 1, 0})};
-  }
+  std::vector<Position> queues_of(const Membership& membership) const;
   static void move(Position queue, std::list<Queue>& to);
   void retry_stalled();
   void hurry_send_at(uint64_t place);

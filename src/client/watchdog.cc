@@ -112,8 +112,9 @@ void Client::prepare_exit() {
   is_exiting_ = true;
   for (const auto& [number, membership] : memberships_) abort_if_unfinished(*membership);
   declare_all_left();
-  for (const auto& [number, membership] : std::map(memberships_))
+  for (const auto& [number, membership] : std::map(memberships_)) {
     release_buffers(*membership, lock);
+  }
 }
 
 // If even the ring has had no room for an abort, the ranks count as dead, which also fails the
