@@ -135,7 +135,8 @@ void CallEngine::check_timeouts(Instant now) {
 }
 
 void CallEngine::begin(Operation& call, Instant now) {
-  if (const std::optional<Error>& failure = call.membership->failure) {
+  if (const std::optional<Error>& failure = call.membership->failure;
+      failure && !call.has_arrived) {
     return is_behind_a_collective(call) ? queues_.put_off(call) : end(call, *failure);
   }
   copies_.reserve(std::bit_ceil(copies_.size() + 1));
@@ -208,8 +209,11 @@ void CallEngine::review(Operation& call) {
   if (call.is_being_copied) return;
   std::erase(copies_, &call);
   release_input_if_copied(call);
+  if (call.is_orphan && !call.is_asked_for && call.waiters == 0 && call.notifications.empty()) {
+    return;
+  }
   if (requests_.slot_of(call).is_concluded()) return conclude(call);
-  if (call.outcome && call.loan.has_slices_due()) await_copy(call, kSubmitted);
+  if (call.outcome && !call.is_orphan && call.loan.has_slices_due()) await_copy(call, kSubmitted);
 }
 
 // If this throws, the copy is still listed, and is made again.
@@ -291,9 +295,6 @@ void CallEngine::conclude(Operation& call) {
     call.has_arrived = true;
     return;
   }
-  if (outcome && call.loan.defers_output() && call.membership->failure) {
-    outcome = *call.membership->failure;  // The reader may have failed, and must keep its input.
-  }
   if (outcome) return await_copy(call, kDelivering);
   const std::shared_ptr<Membership> membership = call.membership;
   if (call.loan.must_restore_input()) {
@@ -307,7 +308,8 @@ void CallEngine::conclude(Operation& call) {
 
 void CallEngine::drop_waiting(const Membership& membership) {
   for (Operation* call : queues_.waiting_in(membership)) {
-    if (!is_behind_a_collective(*call)) end(*call, *membership.failure);
+    // The sender of what has arrived may have been told of its success.
+    if (!call->has_arrived && !is_behind_a_collective(*call)) end(*call, *membership.failure);
   }
 }
 
@@ -352,6 +354,13 @@ void CallEngine::publish(Operation& call, Status outcome) {
   nudge(call);
 }
 
+void CallEngine::ask_for(const Operation& call) {
+  if (call.is_orphan && call.stage == kSubmitted && !call.is_asked_for) {
+    requests_.in_slot(call.slot)->is_asked_for = true;
+    arena_.table().announce(call.slot);
+  }
+}
+
 void CallEngine::watch(Operation& call) {
   if (!std::exchange(call.is_watched, true)) ++watched_;
 }
@@ -361,6 +370,7 @@ void CallEngine::notify(Operation& call, Notification notification, Instant now)
   call.notifications.push_back(std::move(notification));
   if (call.stage == kEnded) return driver_.tell(call.notifications);
   watch(call);
+  ask_for(call);
   advance(now);
 }
 
@@ -386,14 +396,17 @@ void CallEngine::stop_copying_slices(const Membership& membership) {
   for (Operation* call : queues_.under_way_in(membership)) {
     if (call->stage == kSubmitted) review(*call);
     if (call->stage != kSubmitted || !membership.failure) continue;
-    if (call->outcome) call->outcome = *membership.failure;
+    // Only the daemon may fail a receive, since it also decides what the sender hears.
+    call->is_orphan = call->call.receives;
+    if (call->outcome && !call->is_orphan) call->outcome = *membership.failure;
     review(*call);
   }
 }
 
-Operation* CallEngine::find_copy(const Membership& membership) const {
-  const auto found = std::ranges::find(
-      copies_, &membership, [](const Operation* call) { return call->membership.get(); });
+Operation* CallEngine::find_copy(const Membership* only) const {
+  const auto found = std::ranges::find_if(copies_, [only](const Operation* call) {
+    return only == nullptr || call->membership.get() == only;
+  });
   return found != copies_.end() ? *found : nullptr;
 }
 

@@ -67,10 +67,12 @@ class CallEngine {
   }
 
   // For a rank that leaves, in this order. Once the driver has made all the copies that the second
-  // finds, and has called the third, the group's calls touch no ordinary memory again.
+  // finds, and has called the third, the group's calls touch no ordinary memory again. But a
+  // receive may yet succeed, and is then delivered if the application asks for its outcome.
   void stop_copying_slices(const Membership& membership);
-  Operation* find_copy(const Membership& membership) const;
+  Operation* find_copy(const Membership* only) const;
   void restore_inputs(const Membership& membership);
+  void ask_for(const Operation& call);
 
   // Ends every call, and touches no buffer again. Loans stay, as the daemon may still read them.
   void abandon(const Error& error);

@@ -139,6 +139,7 @@ class Client final : private CallEngine::Driver {
   void tell(std::list<Notification>& notifications) override;
   bool make_copy(Operation* only, std::unique_lock<std::mutex>& lock);
   void release_buffers(const Membership& membership, std::unique_lock<std::mutex>& lock);
+  bool help_to_copy(const Membership* only, std::unique_lock<std::mutex>& lock);
   bool has_ended(const Operation& operation) const;
   void run_progress();
 

@@ -16,10 +16,9 @@ class Loan {
   Status pin(Arena& arena, const Call& call);
 
   // When its turn has come. Uses the application's buffers where they lie in the arena, and borrows
-  // room for the rest.
+  // room for the rest. Only deliver_output() writes an output that is deferred.
   Status arrange(Arena& arena, const Call& call, const Membership& membership,
                  const Welcome& fabric, bool defers_output);
-  bool defers_output() const { return defers_output_; }  // Only deliver_output() writes it.
   void return_to(Arena& arena);
 
   // For an operation that is taken back from a daemon which may yet wake and use them.

@@ -57,7 +57,9 @@ struct Operation {
   bool is_last_try = false;
   bool is_held = false;
   bool is_input_released = false;
-  bool has_arrived = false;  // A receive that waits again, until its output may be written.
+  bool has_arrived = false;   // A receive that waits again, until its output may be written.
+  bool is_orphan = false;     // A receive whose rank has left.
+  bool is_asked_for = false;  // Since then.
   bool is_being_copied = false;
   bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.
   int waiters = 0;

@@ -62,18 +62,22 @@ bool Client::make_copy(Operation* only, std::unique_lock<std::mutex>& lock) {
 
 // A rank that leaves may never wait for its requests. No daemon is needed for this.
 void Client::release_buffers(const Membership& membership, std::unique_lock<std::mutex>& lock) {
-  while (true) {
+  do {
     calls_.stop_copying_slices(membership);
-    calls_.advance(surroundings_.now());
-    Operation* const call = calls_.find_copy(membership);
-    if (call == nullptr) break;
-    if (!make_copy(call, lock)) {
-      lock.unlock();
-      std::this_thread::sleep_for(kPauseForCopy);
-      lock.lock();
-    }
-  }
+  } while (help_to_copy(&membership, lock));
   calls_.restore_inputs(membership);
+}
+
+// Makes one copy, or waits a little for the thread that does. Returns false if none is due.
+bool Client::help_to_copy(const Membership* only, std::unique_lock<std::mutex>& lock) {
+  calls_.advance(surroundings_.now());
+  Operation* const call = calls_.find_copy(only);
+  if (call != nullptr && !make_copy(call, lock)) {
+    lock.unlock();
+    std::this_thread::sleep_for(kPauseForCopy);
+    lock.lock();
+  }
+  return call != nullptr;
 }
 
 bool Client::has_ended(const Operation& operation) const {
@@ -88,6 +92,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
     operation.awaited_until = std::max({operation.awaited_until, deadline, surroundings_.now()});
     if (broken_) requests_.take_back(operation, *broken_);  // give_up() has left it to the daemon.
   }
+  calls_.ask_for(operation);
   ++operation.waiters;
   const Undo stop_waiting([&] {
     --operation.waiters;
@@ -119,6 +124,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
 
 bool Client::peek(const Operation& operation) {
   const std::lock_guard lock(mutex_);
+  calls_.ask_for(operation);
   calls_.advance(surroundings_.now());
   return has_ended(operation);
 }

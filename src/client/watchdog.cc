@@ -91,6 +91,8 @@ Client::~Client() {
   arena_.table().doorbell.wake_all();
   if (progress_.joinable()) progress_.join();
   lock.lock();
+  while (help_to_copy(nullptr, lock)) {
+  }
   // Files are left, since they go on without us.
   calls_.abandon({ErrorCode::kAborted, "the client has disconnected"});
   lock.unlock();

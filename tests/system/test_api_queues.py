@@ -77,14 +77,15 @@ def test_so_they_do_in_shared_memory(fabric: Fabric, library: Library, shape: tu
     assert np.array_equal(arrays, values[::-1])
 
 
-def test_a_swap_whose_send_is_never_met_times_out_and_keeps_its_input(fabric: Fabric, library: Library) -> None:
+def test_a_swap_whose_send_is_never_met_times_out_and_loses_no_message(fabric: Fabric, library: Library) -> None:
     rank, peer = library.form(fabric, [0, 2], 1800)
     array = rank.client.share(numbers(4, 1))
-    peer.send(numbers(4, 2), 0)
-    library.call("hold_timeout", rank.send(array, 1).handle, 1)
-    library.call("group_set_timeout", rank.handle, 1)
-    assert failure_of(lambda: rank.receive(array, 1).wait(PATIENCE)).status == TIMED_OUT
-    assert (array == 1).all()
+    library.call("hold_timeout", (send := rank.send(array, 1)).handle, 1)
+    library.call("group_set_timeout", rank.handle, 3)
+    arriving, receive = peer.send(numbers(4, 2), 0), rank.receive(array, 1)
+    assert failure_of(lambda: send.wait(PATIENCE)).status == TIMED_OUT
+    wait_all([arriving, receive])
+    assert (array == 2).all()
 
 
 def test_so_they_do_if_its_send_is_far_back_in_its_queue(fabric: Fabric, library: Library) -> None:
@@ -267,3 +268,16 @@ def test_the_daemon_is_given_few_of_many_calls_in_many_groups(library: Library, 
             outcome.result(PATIENCE)
             kinds = [struct.unpack_from("I", each)[0] for each in iter(memory.take_message, b"")]
     assert 20 <= kinds.count(protocol.SUBMIT) <= 128 + 20
+
+
+def test_a_receive_that_succeeds_after_its_rank_has_left_is_delivered_when_asked_for(fabric: Fabric,
+                                                                                     library: Library) -> None:
+    [rank], array = library.form(fabric, [0]), numbers(1)
+    fabric.run("fault", "pause", "host0")
+    send, receive = rank.send(numbers(1, 7), 0), rank.receive(array, 0)
+    rank.leave()
+    fabric.run("fault", "heal")
+    if library.raw.weft_wait(send.handle, -1.0) == OK:
+        assert receive.wait() == OK and array == 7
+    else:
+        assert library.raw.weft_wait(receive.handle, -1.0) == (OK if array == 7 else ABORTED)
