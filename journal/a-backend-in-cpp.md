@@ -12,15 +12,20 @@ The GIL is still taken by the caller in three places: `getFuture`, `shutdown`, a
 | when to compile | in the wheel; at install; at first use | PyTorch's C++ ABI changes with each release, and pip's isolated build sees no PyTorch. First use costs 46 s on one core, as one translation unit; parsing alone takes 14 s, nearly all in PyTorch's headers. `python -m weft.torch_backend` serves images without a compiler |
 | strided tensors | a contiguous copy in the backend; axes in `weft_buffer` | only the queue knows when an input may be read. A copy at the call is W38 again |
 | several types in one coalesced reduction | a call each; a call each into scratch, and a last one that copies out | with the first, a failure of the second call leaves the first input overwritten |
-| shapes (W39) | only under `DETAIL`; always | they ride in the call's label at no cost, so all-reduce and reduce always compare them. `DETAIL` was skipped because we give PyTorch a whole group, for the sake of its name; we now add its wrapper ourselves |
-| connections | one a group, up to 8; one a process; one for each timeout | sharing pools memory and lets an allocated tensor serve all groups. But a client gives a frozen daemon up for all its groups, so torchft's 5 s must not end a group that has 30 minutes |
-| `irecv` | started when a send is seen, by polling; started at once, with its timeout held | no polling, and it takes its place in the queue. The cost: one that is never matched delays leaving by 10 s and then aborts the group. A way to withdraw a receive would mend that |
+| shapes (W39) | only under `DETAIL`; always | always was tried, and refused `[6]` against `[2, 3]`, which 0.3 and Gloo sum rightly. `DETAIL` was skipped because we give PyTorch a whole group, for the sake of its name; we now add its wrapper ourselves |
+| connections | one a group, up to 8; one a process; one for each timeout | one for each timeout was tried, to pool memory. But a client gives a frozen daemon up for all its groups, and `set_timeout` or one call's timeout can be short: a pause of 1 s ended a group that had 30 minutes. So one a group, as in 0.3 |
+| `irecv` | started when a send is seen, by polling; started at once, with its timeout held | at once was tried: one that was never matched delayed leaving by 10 s and then aborted the group. So it starts when a send is seen, the script asks, or a later call may share its memory. One that was asked for still aborts (F40); a way to withdraw a receive would mend that, and end the polling |
 
 **Hooks.** The rule of [w4](w4-the-order-of-callbacks.md) stays. Three ways round it were thought through, and fail: a second group for callbacks' collectives (a callback on a finished future runs inline, and nothing tells the backend),
 completing futures only at fixed points (a hook may wait for its future, and nothing tells of that either), and learning that a hook starts nothing (PowerSGD starts to at a later step).
 So all buckets are in flight only when the Python stack shows nothing but `backward()` and PyTorch's `default_hooks`.
 
 **Signals.** While a call waits for its turn it is between the flight recorder's two hooks, and `destroy_process_group` in a handler would wait for it for ever. Only the default Ctrl-C is served there.
+
+**Daemon threads.** Python ends one that wants the GIL during finalization by unwinding it, and pybind's destructors turn that into SIGABRT. So once the exit has begun, a wait on such a thread pauses for 2 s, and for ever if Python is finalizing by then.
+Pausing for ever at once would hang an exit handler that joins the thread. What remains is a thread that is elsewhere in PyTorch at that moment.
+
+**Columns.** A receive from any rank blocked every call whose first and last bytes enclosed some of its own, so an exchange of two columns deadlocked. The rows themselves are now compared.
 
 **A wrong guess.** The test of `torch.compile` failed on the new backend, and on Gloo too. The graphs that it had counted were of the Python backend's own code.
 

@@ -527,6 +527,11 @@ These reached into its modules, which are gone.
 | `bad_calls` expected `BXOR` of integers to be refused, and `disagreement` a roll call's name | bitwise reductions are compared with Gloo's, and refused for floats; the error must name the gather |
 | `compiled` in `training_tools.py` counted graphs, but they were of the Python backend's own code: over Gloo it failed | its model has a `forward` of its own, which is really compiled |
 | `more_than_fit_in_memory` and `memory_that_never_comes_free` filled the arena with calls on one tensor | each call has its own, since calls on one now wait for one another and fill nothing |
+| `different_shapes` expected a refusal without `DETAIL` too | that broke scripts of 0.3. It checks the sums there, and the refusals under `DETAIL` |
+
+A second reader (a model) checked the first ten. `gather_that_one_rank_never_calls` was weaker, since only the root had to fail: now every rank must, with the cause.
+The four threads do not force an overtaking, but none can now happen: tasks are numbered and started under one lock. The last of the ten hid a change for users, which the CHANGELOG now gives:
+two receives into one tensor time out if their blocking sends come in the other order.
 
 Since requests come through shared memory, `DyingDaemon` keeps that from the real daemon, and the daemon that `test_a_rank_that_was_not_told_needs_nobody_else` plays reads the ring. Their checks are unchanged.
 

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from fabrics import wait_for
+from fabrics import Fabric, wait_for
 from jobs import Job, free_port
 
 CASES = Path(__file__).parent / "ranks/cases.py"
@@ -72,6 +72,10 @@ def succeed(job):
     ("departed_rank", [0, 0]),
     ("departed_rank_among_others", [0, 1, 2]),
     ("receives_that_nobody_is_left_for", [0, 2]),
+    ("receive_that_is_never_matched", [0, 1, 2]),
+    ("receives_that_nobody_asks_for", [0, 0, 2]),
+    ("columns_from_any_rank", [0, 2]),
+    ("daemon_threads_that_call_during_the_exit", [0, 2]),
     ("others_go_on_after_a_rank_has_left", [0, 1, 2]),
 ], ids=lambda value: value if isinstance(value, str) else len(value))
 def test_case(fabric, tmp_path, case, hosts):
@@ -117,4 +121,12 @@ def test_a_group_is_formed_while_a_daemon_restarts(fabric, tmp_path):
     wait_for(lambda: len(list(tmp_path.glob("ready *"))) == 2, "both ranks")
     fabric.run("fault", "kill", "host2", "--for", "2s")
     (tmp_path / "killed").touch()
+    succeed(job)
+
+
+def test_a_group_outlasts_a_freeze_that_another_does_not(fabric: Fabric, tmp_path: Path) -> None:
+    job = start(fabric, tmp_path, "one_group_gives_a_frozen_daemon_up", [0, 2])
+    wait_for(lambda: len(list(tmp_path.glob("ready *"))) == 2, "both ranks")
+    fabric.run("fault", "pause", "host2", "--for", "6s")
+    (tmp_path / "frozen").touch()
     succeed(job)

@@ -1,6 +1,8 @@
 """One rank of four, in a job that relies on what NCCL does and Gloo does not."""
+import re
 import sys
 from datetime import timedelta
+from functools import partial
 from typing import Callable
 
 import pytest
@@ -64,14 +66,17 @@ def coalesced_types() -> None:
 
 
 def different_shapes() -> None:
-    for call in dist.all_reduce, lambda tensor, group: dist.reduce(tensor, 0, group=group):
-        group = dist.new_group()
-        with pytest.raises(RuntimeError if IS_CHECKED else weft.MismatchError, match=r"\[2, 3\]"):
-            call(torch.ones(2, 3) if RANK else torch.ones(3, 2), group=group)
-            dist.all_reduce(torch.ones(1), group=group)  # A reduce may end before the root has come.
-    if IS_CHECKED:
-        with pytest.raises(RuntimeError, match="mismatch"):
-            dist.broadcast(torch.ones(2, 3) if RANK else torch.ones(3, 2), 0, dist.new_group())
+    """As under Gloo and NCCL, only the counts must agree unless PyTorch's checks are on."""
+    for call, times in [(dist.all_reduce, SIZE), (partial(dist.reduce, dst=0), 1 if RANK else SIZE),
+                        (partial(dist.broadcast, src=0), 1)]:
+        flat = torch.arange(6.0)
+        tensor = flat.view([[3, 2], [2, 3], [6], [2, 3]][RANK])
+        if IS_CHECKED:
+            with pytest.raises(RuntimeError, match="mismatch.*" + re.escape(str(list(tensor.shape)))):
+                call(tensor, group=dist.new_group())
+        else:
+            call(tensor)
+            assert flat.equal(times * torch.arange(6.0))
 
 
 def divide_factor() -> None:

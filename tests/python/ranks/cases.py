@@ -17,6 +17,7 @@ import weakref
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
+from typing import Callable
 
 import pytest
 import torch
@@ -519,6 +520,9 @@ def gather_that_one_rank_never_calls() -> None:
         with pytest.raises(weft.TimedOutError, match="host2"):
             dist.gather(ones(), parts(), 1, group)
     dist.barrier()
+    with pytest.raises(weft.TimedOutError, match="gather.*host2"):
+        dist.barrier(group, timeout=LONG)
+    dist.barrier()
 
 
 def exchanges_after_a_long_broadcast():
@@ -741,6 +745,18 @@ def group_formed_during_a_restart():
     dist.barrier(dist.new_group())
 
 
+def one_group_gives_a_frozen_daemon_up() -> None:
+    group = group_with(SHORT)
+    dist.barrier()
+    tell(f"ready {RANK}")
+    hear("frozen")
+    work = dist.all_reduce(total := ones(), async_op=True)
+    with pytest.raises((weft.TimedOutError, weft.UnavailableError)):
+        dist.barrier(group)
+    work.wait()
+    assert total.equal(SIZE * ones())
+
+
 def last_work(ending):
     """Only rank 0 waits for it, and rank 1 is by then on its way out."""
     total, message = torch.ones(1), torch.full([1], RANK)
@@ -933,6 +949,58 @@ def receives_that_nobody_is_left_for():
     for call in [*(work.wait for work in works), dist.barrier]:
         with pytest.raises(weft.PeerLostError, match="rank 1"):
             call()
+
+
+def receive_that_is_never_matched() -> None:
+    """It neither holds its rank back nor fails the others."""
+    if RANK == 2:
+        dist.irecv(ones(), 0)
+        dist.irecv(ones(), 1, tag=7)
+    began = time.monotonic()
+    others_go_on_after_a_rank_has_left()
+    assert RANK < 2 or time.monotonic() - began < 10, "it has waited for its messages"
+
+
+def receives_that_nobody_asks_for() -> None:
+    """Blocking sends end, in another order than the receives', and each reaches its own."""
+    if RANK > 0:
+        hear("sent 2") if RANK == 1 else None
+        for number in range(2):
+            dist.send(torch.tensor([10 * RANK + number]), 0)
+        return tell(f"sent {RANK}")
+    received = torch.zeros(4, 1, dtype=torch.int64)
+    works = [dist.irecv(row, sender) for row, sender in zip(received, [1, 2, None, 1])]
+    hear("sent 1")
+    for work in works:
+        work.wait()
+    assert received.flatten().tolist() == [10, 20, 21, 11]
+
+
+def columns_from_any_rank() -> None:
+    """The send shares no memory with the receive, although they interleave."""
+    grid, group = torch.full([4, 4], RANK), group_with(20 * SHORT)
+    for work in [dist.irecv(grid[:, 0], group=group), dist.isend(grid[:, 1], 1 - RANK, group)]:
+        work.wait()
+    assert grid.tolist() == 4 * [[1 - RANK, RANK, RANK, RANK]]
+
+
+def daemon_threads_that_call_during_the_exit() -> None:
+    class SlowToFree:
+        def __del__(self, sleep: Callable[[float], None] = time.sleep) -> None:
+            sleep(2.5)  # So that the threads run while Python finalizes.
+
+    def keep_calling(group: dist.ProcessGroup, has_called: threading.Event) -> None:
+        tensor = ones()
+        while True:
+            with contextlib.suppress(weft.Error):
+                dist.all_reduce(tensor, group=group)
+            has_called.set()
+
+    for group in [dist.new_group() for _ in range(2)]:
+        has_called = threading.Event()
+        threading.Thread(target=keep_calling, args=(group, has_called), daemon=True).start()
+        has_called.wait()
+    vars(sys)["slow_to_free"] = SlowToFree()
 
 
 def others_go_on_after_a_rank_has_left():

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "callbacks.h"
+#include "exit.h"
 #include "interpreter.h"
 #include "monitored_barrier.h"
 
@@ -97,7 +98,7 @@ WorkPtr Backend::reduce_together(const Shown& shown, weft_kind kind, const c10d:
     call->outputs.push_back(shown.results[each]);
   }
   for (TensorCall& call : calls) {
-    if (kind == WEFT_ALLREDUCE || call.outputs.size() > 1) call.label = shapes_of(call.outputs);
+    if (call.outputs.size() > 1) call.label = types_and_counts_of(call.outputs);
     if (kind == WEFT_REDUCE_SCATTER) call.inputs = parts_by_rank(call.inputs, size_);
   }
   if (calls.empty()) calls.push_back({.kind = kind, .timeout = timeout});
@@ -136,7 +137,6 @@ WorkPtr Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options) {
                                                                    .outputs = tensors,
                                                                    .op = &options.reduceOp,
                                                                    .rank = options.rootRank,
-                                                                   .label = shapes_of(tensors),
                                                                    .timeout = options.timeout});
 }
 
@@ -295,6 +295,7 @@ WorkPtr Backend::barrier(const c10d::BarrierOptions& options) {
 }
 
 void Backend::monitoredBarrier(const c10d::BarrierOptions& options, bool names_all) {
+  const auto pause = c10::make_scope_exit(pause_if_exiting);
   const bool is_given = options.timeout.count() >= 0;
   monitored_barrier(*group_, is_given ? Seconds(options.timeout) : group_->timeout(), names_all);
 }

@@ -19,7 +19,13 @@ struct Buffers {
   std::vector<weft_buffer> list;
   std::vector<std::shared_ptr<const std::vector<weft_axis>>> axes;  // To which `list` points.
   std::vector<std::span<const std::byte>> hulls;  // From each tensor's first byte to its last.
+  std::vector<size_t> row_bytes;                  // Of each in `list`.
 };
+
+// Quick, but also true of tensors that only interleave, such as two columns of a matrix.
+bool may_overlap(const Buffers& first, const Buffers& second);
+
+bool overlap(const Buffers& first, const Buffers& second);
 
 // A weft_call that owns its lists.
 struct Call {

@@ -18,20 +18,23 @@ constexpr size_t kMostConnections = 8;
 
 class Connections {
  public:
-  Connection find(const std::string& socket, Seconds timeout) {
+  // The one that was opened for the most similar timeout, and whether another may be opened.
+  std::pair<Connection, bool> find(const std::string& socket, Seconds timeout) {
     const std::lock_guard lock(mutex_);
     const auto daemon = by_socket_.find(socket);
-    if (daemon == by_socket_.end()) return nullptr;
+    if (daemon == by_socket_.end()) return {nullptr, true};
     ByTimeout& open = daemon->second;
     std::erase_if(open, [](const auto& each) { return each.second.expired(); });
-    if (open.contains(timeout)) return open[timeout].lock();
-    if (open.size() < kMostConnections) return nullptr;
-    return open.lower_bound(std::min(timeout, open.rbegin()->first))->second.lock();
+    if (open.empty()) return {nullptr, true};
+    return {open.lower_bound(std::min(timeout, open.rbegin()->first))->second.lock(),
+            open.size() < kMostConnections};
   }
 
-  void add(const std::string& socket, Seconds timeout, const Connection& connection) {
+  Connection add(const std::string& socket, Seconds timeout, weft_client* client) {
+    Connection connection(client, weft_disconnect);
     const std::lock_guard lock(mutex_);
-    by_socket_[socket][timeout] = connection;
+    by_socket_[socket].emplace(timeout, connection);
+    return connection;
   }
 
   Seconds patience_with(const std::string& socket, Seconds timeout) {
@@ -50,7 +53,7 @@ class Connections {
   }
 
  private:
-  using ByTimeout = std::map<Seconds, Connection::weak_type>;
+  using ByTimeout = std::multimap<Seconds, Connection::weak_type>;
 
   std::mutex mutex_;
   std::map<std::string, ByTimeout> by_socket_;  // Every daemon that has been reached.
@@ -72,19 +75,21 @@ bool can_join_groups(weft_client* client, Seconds timeout) {
 Connection connect(const std::string& socket, Seconds timeout) {
   Connections& connections = of_this_process<Connections>();
   const Instant deadline = now() + connections.patience_with(socket, timeout);
-  Connection connection = connections.find(socket, timeout);
-  if (connection && can_join_groups(connection.get(), timeout)) return connection;
-
   weft_client* client = nullptr;
+  if (const auto [shared, has_room] = connections.find(socket, timeout); shared) {
+    if (has_room && weft_connect(socket.c_str(), &client) == WEFT_OK) {
+      return connections.add(socket, timeout, client);
+    }
+    if (can_join_groups(shared.get(), timeout)) return shared;
+  }
+
   weft_status status;
   while ((status = weft_connect(socket.c_str(), &client)) == WEFT_UNAVAILABLE && now() < deadline) {
     std::this_thread::sleep_for(kSlice);
     interpreter::run_signal_handlers();
   }
   check(status);
-  connection.reset(client, weft_disconnect);
-  connections.add(socket, timeout, connection);
-  return connection;
+  return connections.add(socket, timeout, client);
 }
 
 void prepare_connections_for_exit() {

@@ -3,6 +3,7 @@
 #include <thread>
 #include <utility>
 
+#include "exit.h"
 #include "interpreter.h"
 
 namespace weft::pytorch {
@@ -14,6 +15,8 @@ constexpr Seconds kShortestTimeoutOfMessages{1};
 constexpr Seconds kLongestWaitForMessages{10};
 constexpr Seconds kLongestWaitForLastCallbacks{10};
 constexpr Seconds kGlance{0.001};
+
+constexpr const char* kDestroyed = "the process group has been destroyed";
 
 class Registry {
  public:
@@ -79,9 +82,10 @@ std::shared_ptr<Group> Group::twin(const weft_group_id& id) {
 
 std::shared_ptr<Task> Group::start(Call call) {
   require_own_process();
+  note_calling_thread();
   // Held throughout, so that tasks are numbered in the order in which the library has them.
   std::unique_lock lock(mutex_);
-  while (const std::shared_ptr<Task> receive = inbox_.find_in_the_way_of(call)) {
+  while (const std::shared_ptr<Task> receive = inbox_.clear_the_way_for(call)) {
     lock.unlock();
     receive->hold_timeout(false);
     receive->advance(kSlice);
@@ -90,9 +94,22 @@ std::shared_ptr<Task> Group::start(Call call) {
     lock.lock();
   }
   std::shared_ptr<Task> task = make_task(call);
-  inbox_.must_hold(call) ? inbox_.hold(std::move(call), task) : task->launch(call);
+  if (!handles_ && is_exiting()) {
+    // Not thrown, so that a daemon thread goes on to its wait, and pauses there.
+    task->finish(Error(WEFT_ABORTED, kDestroyed));
+  } else if (call.kind == WEFT_RECEIVE) {
+    handles();  // It may have been closed.
+    inbox_.hold(std::move(call), task);
+  } else {
+    task->launch(call);
+  }
   if (!task->has_ended()) unfinished_[task->place()] = task;
   return task;
+}
+
+void Group::ask_for(const Task& receive) {
+  const std::lock_guard lock(mutex_);
+  inbox_.ask_for(receive);
 }
 
 std::shared_ptr<Task> Group::promise(Call call) {
@@ -148,6 +165,7 @@ void Group::close() {
 void Group::close_all(const std::optional<std::string>& error, Seconds patience) {
   const Instant began = now();
   const std::vector<std::shared_ptr<Group>> groups = of_this_process<Registry>().list();
+  begin_exit();
   for (const std::shared_ptr<Group>& group : groups) {
     error ? group->abort(*error) : group->drain(began, began + patience);
     group->close();
@@ -156,6 +174,7 @@ void Group::close_all(const std::optional<std::string>& error, Seconds patience)
   // A thread that is inside PyTorch when the interpreter ends takes the process down.
   const Instant deadline = now() + kLongestWaitForLastCallbacks;
   for (const std::shared_ptr<Group>& group : groups) group->await_end_of_work(deadline);
+  await_other_threads();
   await_jobs(deadline);
 }
 
@@ -171,7 +190,7 @@ void Group::await_end_of_work(Instant deadline) {
 std::shared_ptr<Group::Handles> Group::handles() {
   require_own_process();
   const std::lock_guard lock(mutex_);
-  if (!handles_) throw Error(WEFT_ABORTED, "the process group has been destroyed");
+  if (!handles_) throw Error(WEFT_ABORTED, kDestroyed);
   return handles_;
 }
 

@@ -25,6 +25,8 @@ class Group : public std::enable_shared_from_this<Group> {
   // Throws only if nothing has been started. Any other failure is the task's.
   std::shared_ptr<Task> start(Call call);
 
+  void ask_for(const Task& receive);
+
   // A task that its maker will finish.
   std::shared_ptr<Task> promise(Call call);
 

@@ -2,42 +2,54 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "task.h"
 
 namespace weft::pytorch {
 
-// Receives from any rank. They are matched in the order of their posting, as in MPI.
+// Receives that the library has not been given yet. They are matched in the order of their posting,
+// as in MPI.
 //
-// Weft receives only from a named rank, so each waits here until the daemon knows of a send. Later
-// receives with its tag wait behind it, or they could take that send away. They lose nothing by
-// that: any send that would have ended one of them ends the first instead.
+// Weft receives only from a named rank, and cannot take a receive back: leaving with one aborts the
+// group. So each waits here until the daemon knows of a send, or, if it names its rank, until the
+// script asks for it. None passes one from any rank with its tag, whose send it could take away. It
+// loses nothing by that: any send that would have ended it ends the first instead.
 //
 // The group's mutex guards it.
 class Inbox {
  public:
   Inbox(Group& group, std::recursive_mutex& mutex) : group_(group), mutex_(mutex) {}
 
-  bool must_hold(const Call& call) const;
   void hold(Call call, std::shared_ptr<Task> task);
+  void ask_for(const Task& receive);
 
-  // A receive that `call` must follow, as they share memory. The library does not know of it yet.
-  std::shared_ptr<Task> find_in_the_way_of(const Call& call) const;
+  // Launches the receives that `call` must follow, as they share memory. Returns one that cannot
+  // be.
+  std::shared_ptr<Task> clear_the_way_for(const Call& call);
 
  private:
   struct Receive {
     Call call;
     std::shared_ptr<Task> task;
+    bool is_asked_for = false;
   };
 
   void match_until_empty();
   bool match(int tag);
-  void launch_first(std::list<Receive>& receives, int sender);
+  bool launch_first(std::list<Receive>& receives, int sender);
+  void launch_those_asked_for(std::list<Receive>& receives);
+  void launch(const Receive& receive);
   void withdraw_overdue(std::list<Receive>& receives);
 
   Group& group_;
   std::recursive_mutex& mutex_;
   std::map<int, std::list<Receive>> by_tag_;
+  // Tags and senders whose receives the daemon may not have heard of when it answers the present
+  // question. It would offer their sends again.
+  std::set<std::pair<int, int>> taken_;
+  std::condition_variable_any posted_;
+  Seconds pause_{};
   bool is_matching_ = false;
 };
 

@@ -76,6 +76,10 @@ bool is_giving_up() {
   return is_finalizing() || ask("is_giving_up");
 }
 
+bool is_secondary_thread() {
+  return gettid() != getpid() && PyGILState_GetThisThreadState() != nullptr;
+}
+
 bool is_finalizing() {
   return Py_IsInitialized() == 0;
 }

@@ -28,6 +28,9 @@ bool callbacks_may_start_collectives();
 // Whether this thread is in a signal handler, or an error is unwinding it.
 bool is_giving_up();
 
+// Whether this is one of Python's threads, and not the main one.
+bool is_secondary_thread();
+
 // From then on, a thread that asks for the GIL takes the process down.
 bool is_finalizing();
 

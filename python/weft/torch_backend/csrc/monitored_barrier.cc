@@ -18,6 +18,7 @@ std::shared_ptr<Task> pass_flag(Group& group, weft_kind kind, int peer,
                                             .rank = peer,
                                             .tag = kTagOfMonitoredBarriers,
                                             .timeout = timeout + group.timeout()});
+  if (kind == WEFT_RECEIVE) group.ask_for(*task);
   task->keep_until_end(flag);
   task->abandon();  // Until it is awaited.
   return task;

@@ -113,6 +113,7 @@ bool Task::advance(Seconds time) {
 }
 
 void Task::hold_timeout(bool is_held) {
+  if (place_.first.kind == WEFT_RECEIVE && !is_launched()) group_->ask_for(*this);
   if (!is_message() || !set_held(is_held) || is_held) return;
   for (const std::shared_ptr<Task>& earlier : group_->tasks_between({place_.first, 0}, place_)) {
     earlier->set_held(false);

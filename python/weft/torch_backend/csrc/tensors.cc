@@ -98,6 +98,7 @@ void append(Buffers& buffers, const at::Tensor& tensor, size_t units_in_element)
     buffers.axes.push_back(axes);
   }
   buffers.list.push_back(buffer);
+  buffers.row_bytes.push_back(run * tensor.element_size());
 }
 
 at::ScalarType common_type_of(const TensorCall& call) {
@@ -138,18 +139,6 @@ Call translate(const TensorCall& given, const char* name, Group& group) {
   for (size_t& count : call.input_counts) count *= units;
   for (size_t& count : call.output_counts) count *= units;
   return call;
-}
-
-// Axes of one element change no element's place, so ranks may differ in them.
-std::string shapes_of(const Tensors& tensors) {
-  std::string text;
-  for (const at::Tensor& tensor : tensors) {
-    at::DimVector shape;
-    std::ranges::copy_if(tensor.sizes(), std::back_inserter(shape),
-                         [](int64_t n) { return n != 1; });
-    if (tensors.size() > 1 || shape.size() > 1) text += c10::str(at::IntArrayRef(shape));
-  }
-  return text;
 }
 
 std::string types_and_counts_of(const Tensors& tensors) {

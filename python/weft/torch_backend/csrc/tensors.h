@@ -28,10 +28,7 @@ struct TensorCall {
 // Throws if Weft cannot take the tensors.
 Call translate(const TensorCall& call, const char* name, Group& group);
 
-// For ranks to compare: "[2, 3]". Empty for one flat tensor, whose count says it all.
-std::string shapes_of(const Tensors& tensors);
-
-// Likewise: "Float[6]Int[2]".
+// For ranks to compare: "Float[6]Int[2]".
 std::string types_and_counts_of(const Tensors& tensors);
 
 // The elements in each tensor.

@@ -1,6 +1,9 @@
 #include "work.h"
 
+#include <c10/util/ScopeExit.h>
+
 #include "callbacks.h"
+#include "exit.h"
 #include "interpreter.h"
 
 namespace weft::pytorch {
@@ -25,6 +28,7 @@ void Work::follow(std::shared_ptr<Task> task, Tensors used) {
 }
 
 bool Work::wait(std::chrono::milliseconds timeout) {
+  const auto pause = c10::make_scope_exit(pause_if_exiting);
   interpreter::without_gil([&] { task_->await(timeout); });
   if (recordFunctionEndCallback_) recordFunctionEndCallback_();
   synchronize();
@@ -33,6 +37,7 @@ bool Work::wait(std::chrono::milliseconds timeout) {
 
 // Throws if it has failed, since a script that polls might ask nothing else.
 bool Work::isCompleted() {
+  pause_if_exiting();
   if (!task_->has_ended()) {
     task_->group().require_own_process();
     task_->hold_timeout(false);
