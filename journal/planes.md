@@ -25,10 +25,13 @@ Of worlds 0 to 23 of `worlds.py --planes`, all kept every limit; the worst step 
 ## What failed
 
 - **The last acknowledgement** took a random plane, and so a dead one as often as any. That cost 48 us, and a transfer of 443 us took 1.19 times its ideal. It now goes by the plane of the last data.
-- **Slow receivers.** Each plane's prober had a whole link's budget, and one processor reads all their returns. Sharing one budget after an overflow mended `soak --planes` seed 220, together with a larger ring, but not 1, 51 or 93.
+- **Slow receivers.** Each plane's prober had a whole link's budget, and one processor reads all their returns. Sharing one budget after an overflow mended `soak --planes` seed 220, together with a larger ring, but not 1, 51 or 93. Those pass since each simulated port has a ring of its own.
 - **Three checkers took a host to have one port.** Freshness named a packet by its instant of sending, which several ports may share. Healing asked a host to follow a plane that it had lost for good.
   Detection asked for a verdict on a link behind a dead leaf. With one plane each is as it was.
 
 ## What is left
 
 A plane that heals is announced by every host to every host. That is quadratic, and has not been measured at 2,048 hosts. The soak draws no change of cabling and no drain with planes.
+
+Seeds 1073 and 1142 of `soak --planes` end in a needless timeout. In both, a whole plane is dead and has no verdict, so control packets keep taking it. In 1073 that lasts 2,000 round trips.
+A likely cause, not tested: an unanswered control packet casts suspicion on the host's own cable only one time in 16.
