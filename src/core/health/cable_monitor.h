@@ -39,6 +39,9 @@ class CableMonitor {
   bool has_cleared(Link link, Instant time) const;
   bool is_control_troubled() const;
 
+  // No probe returns, and the verdict only waits for late ones.
+  bool is_silent() const;
+
   ProbeRate rate(Instant now) const;
 
   // Even at the fast rate, full-size probes need no more than one part in so many of the link.

@@ -148,6 +148,11 @@ std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant no
   return std::nullopt;
 }
 
+bool CableMonitor::is_silent() const {
+  return is_in(LinkPhase::kConfirming) &&
+         detectors_[kSmall].evidence(Loops::kCable).lost_in_a_row() >= kLossesInABlackhole;
+}
+
 bool CableMonitor::has_measured_in_probation(Direction direction) const {
   const OneWay& link = links_[direction];
   return link.phase == LinkPhase::kProbation && measured_at_ >= link.since;

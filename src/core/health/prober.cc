@@ -114,6 +114,12 @@ void Prober::probe_returned(const Packet& probe, Instant arrived_at, Instant now
   for (auto& [up, monitor] : monitors_) monitor.probe_returned(probe, arrived_at, now);
 }
 
+bool Prober::is_own_cable_silent() const {
+  return std::ranges::any_of(monitors_, [](const auto& each) {
+    return each.first.touches_host() && each.second.is_silent();
+  });
+}
+
 void Prober::distrust_probes(Instant now) {
   fell_behind_at_ = now;
   for (auto& [up, monitor] : monitors_) {

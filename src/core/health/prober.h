@@ -45,6 +45,8 @@ class Prober {
   // Acts on all that has happened, and returns this host's new verdicts.
   std::vector<LinkState> advance(Instant now);
 
+  bool is_own_cable_silent() const;
+
   // For a host that was kept from running: its probes may have been lost at its own door.
   void distrust_probes(Instant now);
 

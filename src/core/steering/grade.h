@@ -7,7 +7,16 @@
 namespace weft {
 
 // What verdicts and drains say of the way to a host through one plane, from best to worst.
-enum class Grade : uint8_t { kSound, kInDoubt, kDrained, kTooSlow, kLossy, kBlackholed, kNone };
+enum class Grade : uint8_t {
+  kSound,
+  kInDoubt,
+  kDrained,
+  kTooSlow,
+  kLossy,
+  kSilent,
+  kBlackholed,
+  kNone
+};
 
 constexpr Grade grade_of(Condition condition, bool is_drained, bool is_in_doubt = false) {
   if (condition == Condition::kBlackholed) return Grade::kBlackholed;

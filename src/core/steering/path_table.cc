@@ -101,6 +101,12 @@ void PathTable::follow(std::span<const LinkState> changes) {
   }
 }
 
+void PathTable::set_silent(bool is_silent) {
+  if (std::exchange(is_silent_, is_silent) == is_silent) return;
+  if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.set_silent(is_silent); });
+  ++revision_;
+}
+
 void PathTable::learn(FabricLoads&& loads) {
   last_copied_.reset();
   if (copy_to_lanes_) copy_to_lanes_([&](PathTable& table) { table.learn(FabricLoads(loads)); });

@@ -64,6 +64,11 @@ class PathTable {
   Grade grade(HostId destination);
   uint32_t revision() const { return revision_; }
 
+  // The verdict on a dead port waits out Timing::host_stall. Meanwhile its plane must not outrank
+  // one that is only slow or lossy.
+  void set_silent(bool is_silent);
+  bool is_silent() const { return is_silent_; }
+
   // The part of its nominal rate at which the cable into that host is held to run.
   double cable_share(HostId host) const;
 
@@ -89,6 +94,7 @@ class PathTable {
   HostId self_;
   int plane_;
   uint32_t revision_ = 1;
+  bool is_silent_ = false;
   LeafId own_leaf_ = 0;  // Means nothing until there is a path set.
   const LinkTable& links_;
   Random& random_;

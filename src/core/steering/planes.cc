@@ -22,7 +22,8 @@ Planes::Ranking Planes::rank(HostId peer) {
     known.best = known.cabled = 0;
     Grade best = Grade::kNone;
     for (int plane = 0; plane < size(); ++plane) {
-      const Grade grade = paths(plane).grade(peer);
+      Grade grade = paths(plane).grade(peer);
+      if (paths(plane).is_silent()) grade = std::max(grade, Grade::kSilent);
       if (grade == Grade::kNone) continue;
       if (grade < best) known.best = 0;
       best = std::min(best, grade);

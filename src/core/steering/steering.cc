@@ -232,6 +232,7 @@ void Steering::expire(Instant now) {
   announce(prober_.advance(now), now);
   announce(own_cable_.advance(now), now);
   follow_changes(now);
+  if (planes_.size() > 1) paths_.set_silent(prober_.is_own_cable_silent());
   if (now >= reminder_at_) announce_own_cable_elsewhere(now);
   may_have_packet_ = true;
   deadline_ =
