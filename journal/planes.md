@@ -33,5 +33,15 @@ Of worlds 0 to 23 of `worlds.py --planes`, all kept every limit; the worst step 
 
 A plane that heals is announced by every host to every host. That is quadratic, and has not been measured at 2,048 hosts. The soak draws no change of cabling and no drain with planes.
 
-Seeds 1073 and 1142 of `soak --planes` end in a needless timeout. In both, a whole plane is dead and has no verdict, so control packets keep taking it. In 1073 that lasts 2,000 round trips.
-A likely cause, not tested: an unanswered control packet casts suspicion on the host's own cable only one time in 16.
+## A dead plane without a verdict
+
+Seeds 1073 and 1142 of `soak --planes` timed out needlessly. The verdict on a silent port waits out `host_stall`, which is thousands of round trips there. Meanwhile the dead plane outranked
+the only working one, which still bore the label of a fault that had healed.
+
+| change, each on top of those that were kept | failures of 1,600 |
+|---|---|
+| none | 2 |
+| a control packet takes the plane by which the peer was last heard. Dropped: that plane ranked too low to be chosen | 3 |
+| a port whose probes have all gone missing ranks below a lossy one, before any verdict | 1 |
+| a plane that has passed a path check takes data at once. Dropped: 1142's window was too small for its dead plane ever to count as silent | 1142 still failed |
+| a plane is also silent once it has only lost for a sixteenth of the timeout | 0 |

@@ -90,7 +90,7 @@ WEFT_API weft_status weft_alloc(weft_client* client, size_t bytes, void** buffer
  * last seconds are used again, with no system call and no page fault. */
 WEFT_API weft_status weft_alloc_uninitialized(weft_client* client, size_t bytes, void** buffer);
 
-/* Fails, and frees nothing, if a request that has not been released uses the buffer. */
+/* Fails, and frees nothing, if an operation that has not ended uses the buffer. */
 WEFT_API weft_status weft_free(weft_client* client, void* buffer);
 
 /* ---- Groups -------------------------------------------------------------------------------- */

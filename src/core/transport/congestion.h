@@ -41,6 +41,7 @@ struct Destination {
 
   // With several planes: one that has stopped delivering carries only scouts, until one arrives.
   int lost_in_a_row = 0;
+  Instant losing_since{};
   Instant silent_since = kNever;
   Instant scouted_at = Instant::min();
 

@@ -390,8 +390,13 @@ Duration Way::allowance_on(PathId path) const {
 
 void Way::count_towards_silence(int packets, Instant now) {
   if (destination_.silent_since != kNever) return;
+  if (destination_.lost_in_a_row == 0) destination_.losing_since = now;
   destination_.lost_in_a_row += packets;
-  if (destination_.lost_in_a_row < kLossesForSilence * context_.driver.run_length) return;
+  // A small window could take a whole timeout to lose that many.
+  const bool has_lasted = now - destination_.losing_since > request_.timeout / kWaitsPerTimeout;
+  if (!has_lasted && destination_.lost_in_a_row < kLossesForSilence * context_.driver.run_length) {
+    return;
+  }
   destination_.silent_since = now;
   destination_.scouted_at = Instant::min();
   // The packets may only be queued for a slow cable, which as many again would swamp again.
