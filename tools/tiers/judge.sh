@@ -26,7 +26,8 @@ cases() {
 # A simulation's threads wait for each other, so few each waste least. The judge has no such option.
 cat >build/weft-on-few-threads <<'END'
 #!/bin/sh
-exec "$(dirname "$0")/weft" "$@" --threads 4
+case "$*" in *sim-planes-faults*) threads=16 ;; *) threads=4 ;; esac # That one is a quarter of all the work.
+exec "$(dirname "$0")/weft" "$@" --threads $threads
 END
 chmod +x build/weft-on-few-threads
 cases | xargs --max-lines=1 --max-procs=$(((CORES + 3) / 4)) python3 tools/judge.py build/weft-on-few-threads
