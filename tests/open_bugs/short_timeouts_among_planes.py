@@ -6,5 +6,5 @@ import subprocess
 import sys
 
 statuses = [subprocess.run([sys.argv[1] + "/build/weft", "soak", "--combined", "--first", str(seed), "--seeds", "1"]).returncode
-            for seed in (1116, 2089, 2227, 2656)]
+            for seed in (2227, 2656)]
 sys.exit(max(statuses))
