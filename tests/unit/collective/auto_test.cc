@@ -267,6 +267,7 @@ TEST_F(ChooseRelief, LeavesAChangeInMidStepToOneHostWhichKeepsWhatIsDone) {
             1 << 27);
   EXPECT_EQ(view_.revised(changed, half), changed);
   EXPECT_TRUE(view_.revised({}, UINT64_MAX).empty()) << "it is too late";
+  EXPECT_TRUE(view_.revised({}, 2 * half - 4096).empty()) << "too little is left";
 
   settings_.shape.planes = 4;
   set_cable(40, 0, 1);

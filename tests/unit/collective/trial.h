@@ -46,7 +46,11 @@ inline Relief draw_change(const Relief& relief, const Roster& roster, Random& ra
       rates.push_back(rack == slow_rack ? of_rack : random.chance(0.15) ? draw_rate() : kFullRate);
     }
   }
-  rates[0] = kFullRate;
+  // Every plan has a host that has never been slow.
+  const HostRates before = relief.rates(roster.members());
+  size_t sound = random.below(rates.size());
+  while (before[sound] != kFullRate) sound = random.below(rates.size());
+  rates[sound] = kFullRate;
   const size_t epochs = std::clamp<size_t>(relief.epochs.size(), 1, Relief::kMostEpochs - 1);
   return relief.changed_at(random.chance(0.7) ? epochs - 1 : random.below(epochs),
                            static_cast<int>(random.below(6)), rates);
