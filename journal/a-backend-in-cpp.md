@@ -45,4 +45,5 @@ An asynchronous all-reduce of 128 MiB now returns in 0.2 to 0.3 ms, from 39. One
 | DDP's memory | 2.2 | 1.95 to 1.99 |
 
 At `f54ed3ff`, with bursts, jumbo packets and copies beside the transfer, there is only one run, on a machine with a load of 50 to 95. Its geometric mean is 0.75, and its worst row 3.1 (a ring of 64 KiB messages; four rows of 96 exceed 2).
-DDP's step is 1.24 and 1.34, FSDP2's 0.63 and 0.82, and the experts' 0.85 and 1.21. DDP's memory is 1.15 and 1.18. Measure it again on quiet cores, and then profile DDP's step, which nobody has yet.
+DDP's step is 1.24 and 1.34, FSDP2's 0.63 and 0.82, and the experts' 0.85 and 1.21. DDP's memory is 1.15 and 1.18. [The quiet figures](../docs/performance.md#pytorch) are from `7551530b`, before an `irecv` went back to polling. DDP's step has not been profiled.
+Rows over 1.2 there are all-to-alls, broadcasts and messages of 4 MiB, and small messages.

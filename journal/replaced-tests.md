@@ -561,3 +561,13 @@ All are due. They are as strict, but for these.
 | `gather_that_one_rank_never_calls` | a rank that is not the root may succeed, where all had to fail | left: a gather no longer ends on all ranks together |
 
 `test_calls_that_wait_end_with_their_group` sorted what it heard, which hid that failed collectives ended out of order. It no longer does.
+
+## A second reading of the tests of planes, shares and bursts
+
+| test | what it had lost | now |
+|---|---|---|
+| `ChooseRelief` | "too late" returned before any cost was compared | a nearly finished call is tried too |
+| `RelievedAllReduce` | the first host was never slow | any host may be the one that keeps its rate |
+| the simulator's receive rings | a poll was charged once for all ports, though the daemon reads each NIC by itself | left. With a charge for each port, seeds 1, 51 and 93 still pass, but seed 1390 of `--planes` times out needlessly. That is still to be traced, and the charge then added |
+| the checker of reaction | a slow receiver is allowed its ring's time, which can exceed 5 ms | left, and among the known issues |
+| the checker of healing | with several planes, any lasting loss on a host's cable excuses that plane for the host | left |
