@@ -22,7 +22,8 @@ class Codes {
 
   explicit Codes(int binades)
       : scaling_(static_cast<Bits>(binades * kBinade)),
-        first_large_(static_cast<Bits>(kInfinity - scaling_ + kBinade)) {}
+        first_large_(static_cast<Bits>(
+            std::min<uint64_t>(static_cast<uint64_t>(kInfinity - scaling_) + kBinade, kNan))) {}
 
   static Bits magnitude_of(Bits bits) { return bits & kNan; }
   bool is_large(Bits bits) const { return magnitude_of(bits) >= first_large_; }
