@@ -571,3 +571,4 @@ All are due. They are as strict, but for these.
 | the simulator's receive rings | a poll was charged once for all ports, though the daemon reads each NIC by itself | left. With a charge for each port, seeds 1, 51 and 93 still pass, but seed 1390 of `--planes` times out needlessly. That is still to be traced, and the charge then added |
 | the checker of reaction | a slow receiver is allowed its ring's time, which can exceed 5 ms | left, and among the known issues |
 | the checker of healing | with several planes, any lasting loss on a host's cable excuses that plane for the host | left |
+| the fuzzer of words | nothing: a plane of the fabric is now a node that can be named | it accepts those too |

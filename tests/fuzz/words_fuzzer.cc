@@ -19,7 +19,7 @@ void fuzz(Input input) {
   if (const auto key = FabricKey::parse(text)) WEFT_CHECK(FabricKey::parse(key->to_text()) == key);
   if (const auto keys = KeyRing::parse(text)) WEFT_CHECK(KeyRing::parse(keys->to_text()) == keys);
   if (const auto node = parse_node(text, shape)) {
-    WEFT_CHECK(shape.contains(*node) || node->is_controller());
+    WEFT_CHECK(shape.contains(*node) || shape.has_plane(*node) || node->is_controller());
   }
   if (const auto links = parse_link(text, shape)) {
     for (Link link : *links) WEFT_CHECK(shape.contains(link));
