@@ -11,8 +11,9 @@ void ReactionMeter::set_faults(const InjectedFaults& faults) {
     faults_.push_back(injected);
     is_suspect_.resize(UINT16_MAX + 1);
     if (fault.node.is_switch()) is_suspect_[fault.node.bits()] = true;
-    if (fault.node.is_plane())
+    if (fault.node.is_plane()) {
       is_suspect_[shape_.neighbour(self_, fault.node.index()).bits()] = true;
+    }
     for (const Link link : fault.links) {
       if (link.from.is_host() && link.from != self_) continue;
       is_suspect_[(link.from.is_spine() ? link.from : link.to).bits()] = true;

@@ -19,8 +19,9 @@ Relief draw_relief(Random& random, Random& details, const sim::Task& task) {
   random.shuffle(slow);
   slow.resize(between(random, 0, members / 2));
   HostRates rates(members, kFullRate);
-  for (const int position : slow)
+  for (const int position : slow) {
     rates[position] = static_cast<uint8_t>(one_of(details, {25, 50, 75, 75}));
+  }
   if (task.opinions.empty() || details.chance(0.3)) return Relief::of(rates);
 
   const Relief& earlier = task.opinions[details.below(task.opinions.size())];

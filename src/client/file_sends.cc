@@ -124,8 +124,9 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, So
       found != keys_of_hosts_found_.end()) {
     slot_of(**taken).set_receiver_key(found->second);
   }
-  for (Operation* each : requests_.with_slots())
+  for (Operation* each : requests_.with_slots()) {
     each->is_overridden |= overrides(order, name, *each);
+  }
   if (source.file != nullptr) {
     slot_of(**taken).found = kPlaceWanted;
     arena_.table().sends[order.slot].offset_in_log = 0;

@@ -113,8 +113,9 @@ std::optional<Message> get_progress(const Packet& packet, ByteReader& reader) {
   const auto ticks = static_cast<int64_t>(reader.get<uint64_t>());
   // Room is left to add a timeout.
   const bool is_sane = ticks > INT64_MIN / 2 && ticks < INT64_MAX / 2;
-  if (!reader.ok() || !is_sane || static_cast<uint32_t>(packet.stream_id) > UINT8_MAX)
+  if (!reader.ok() || !is_sane || static_cast<uint32_t>(packet.stream_id) > UINT8_MAX) {
     return std::nullopt;
+  }
   Message message{group, sequence, Instant(Duration(ticks))};
   message.high_rank_bits = static_cast<HighRankBits>(packet.stream_id);
   return message;
