@@ -22,6 +22,8 @@ All in simulation. Four ports of 100 Gb/s, one transfer, and a port that dies in
 
 Of worlds 0 to 23 of `worlds.py --planes`, all kept every limit; the worst step was 1.065 at the median and 1.12 at most.
 
+On their own seeds, the worst step of `sim-planes-ring` is 1.078 and that of `sim-planes-faults` 1.171, with a p75 of 1.109. The latter overloads a link for 2.0 ms, which is exactly its limit.
+
 ## What failed
 
 - **The last acknowledgement** took a random plane, and so a dead one as often as any. That cost 48 us, and a transfer of 443 us took 1.19 times its ideal. It now goes by the plane of the last data.
