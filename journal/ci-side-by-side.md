@@ -73,6 +73,8 @@ On a quiet machine the same commit took 2,852 s.
 | huge pages for the idle tiers' heaps | 9% on 100 seeds of the soak, in one pair of runs |
 | the audit beside the idle tiers | its 13 minutes use about three cores |
 
+With these, a whole run at `b4b64d53` took 2,206 s and about 55,000 core-seconds, beside other work and with part of the compiler cache warm. It left out six short modes of the soak, which take 110 s.
+
 Clang showed that a seed drew other plans than under GCC: nine calls made two draws among their arguments. They now draw in GCC's order, so seeds keep their plans.
 
 ## Smaller changes

@@ -64,3 +64,8 @@ Small calls have a sponsor only under a relief, so their usual plan and its tick
 On 256 hosts a packet of `auto` took 3.1 us to simulate. A fifth of that was searching the provenance map and finding a write's stream, and 4% asking local work whether it could go on.
 Cursors that outlive insertions, a search by address, and noting which stream blocks the work brought it to 2.7, where the ring takes 1.8 (single runs on a crowded VM).
 No function now has over 4%. What is left looks like cache misses on turning to another stream every four packets.
+
+## Small packets keep their larger blocks
+
+With blocks of one 512-byte packet, `soak --inexact` seed 1256 called a host's cable blackholed that ran at a quarter of its rate (at `b4b64d53`). Control packets probably held back its probes; that was not traced.
+Smaller blocks beside a slow host were meant for large packets, and now apply only from 4,096 bytes. That removes the load, and leaves the rule for the verdict as it was.

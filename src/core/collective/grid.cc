@@ -57,6 +57,8 @@ constexpr double kSlackOfGroup = 0.01;
 // All that such a host carries for another row crosses uplinks that have lost as much as it has.
 constexpr double kSlackWithoutALeaf = 0.1;
 
+constexpr int kLargeSlot = 4096;
+
 // The greatest of a set of shares, before they are cancelled.
 constexpr int kWholeShare = 256;
 
@@ -291,9 +293,10 @@ double load_on_uplinks(std::span<const Rack> racks, const std::vector<Outline>& 
 }
 
 uint64_t slices_for(Load load, int widest, bool has_slow_hosts, const Costs& costs) {
-  // A slow host receives nothing until it has sent the first slice of every lane.
-  const uint64_t slots =
-      std::max<uint64_t>(1, kFewestSlotsInBlock / (has_slow_hosts ? load.lanes : 1));
+  // A slow host receives nothing until it has sent the first slice of every lane. Blocks of one
+  // small packet would fill its cable with acknowledgements, though.
+  const bool hurries = has_slow_hosts && costs.quiet.slot_bytes >= kLargeSlot;
+  const uint64_t slots = std::max<uint64_t>(1, kFewestSlotsInBlock / (hurries ? load.lanes : 1));
   const uint64_t smallest =
       std::max(costs.latency_bytes / 2, slots * widest * costs.quiet.slot_bytes);
   const int for_speed =
