@@ -43,3 +43,8 @@ The send's journal is removed only once that record is synced.
 | a receiver that loses its disk delivers again, and forgets the order | the first file went with that disk |
 | a stop at the rename leaves the outcome in doubt; a failure may hide a delivery | both are explicit errors that say so |
 | a restart costs a user a client or a timeout; eight tenants delay another's sends | an explicit error, or only time |
+
+## Descriptors
+
+With 1,100 sends waiting and a limit of 2,200 descriptors, sends failed now and then with "Too many open files". The receiver's return had 1,024 journals written at once, and each stayed open until
+it was synced: the bound of 256 files only moved them into a batch that had none. Now the directory's thread waits while batches hold 256, and the syncing thread closes them itself.

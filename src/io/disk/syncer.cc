@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMostFiles = 256;
+constexpr size_t kMostFiles = 128;  // Under three times as many are open in all.
 constexpr size_t kMostFolders = 128;
 constexpr size_t kMostEntriesSearched = 1 << 16;
 
@@ -40,6 +40,8 @@ void Syncer::Folders::add(ino_t inode, const std::shared_ptr<Descriptor>& folder
 // A file is kept open until it is synced, and work that fails half way asks for no sync.
 void Syncer::note_file(const std::shared_ptr<Descriptor>& file) {
   if (files_.size() >= kMostFiles) start(std::make_shared<std::promise<Status>>());
+  std::unique_lock lock(mutex_);
+  has_synced_.wait(lock, [this] { return files_in_batches_ < 2 * kMostFiles; });
   files_.try_emplace(file->get(), file);
 }
 
@@ -66,7 +68,7 @@ void Syncer::start(std::shared_ptr<std::promise<Status>> outcome) {
   std::unique_lock lock(mutex_);
   const bool is_new = !next_;
   if (is_new) next_ = std::make_unique<Batch>();
-  next_->files.insert(files_.begin(), files_.end());
+  for (const auto& file : files_) files_in_batches_ += next_->files.insert(file).second;
   next_->folders.are_too_many |= folders_.are_too_many;
   for (const auto& [inode, folder] : folders_.open) next_->folders.add(inode, folder);
   if (next_->bytes == 0) next_->first_write = first_write_;
@@ -91,7 +93,12 @@ void Syncer::run_next() {
   longest_step_ = {};
   if (health_) health_ = sync(*batch);
   note_step();
+  // Left to other threads, these would still be open while further files took their places.
+  for (const auto& [number, file] : batch->files) {
+    if (file.use_count() == 1) *file = Descriptor();
+  }
   lock.lock();
+  files_in_batches_ -= batch->files.size();
   bytes_in_batches_ -= batch->bytes;
   fit_window(*batch);
   lock.unlock();

@@ -33,7 +33,8 @@ class Syncer {
  public:
   explicit Syncer(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // A file that was written to, or a folder whose entries changed.
+  // A file that was written to, or a folder whose entries changed. The first may wait for the
+  // disk, so that files which await a sync do not use up the process's descriptors.
   void note_file(const std::shared_ptr<Descriptor>& file);
   void note_folder(const std::shared_ptr<Descriptor>& folder);
 
@@ -87,6 +88,7 @@ class Syncer {
   std::mutex mutex_;
   std::unique_ptr<Batch> next_;
   std::condition_variable has_synced_;
+  size_t files_in_batches_ = 0;
   uint64_t bytes_in_batches_ = 0;
   uint64_t window_ = kLeastWindow;  // While the batches hold this much, writes wait.
 

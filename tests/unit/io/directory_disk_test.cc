@@ -71,6 +71,24 @@ TEST_F(DirectoryDiskTest, SourcesThatHangHoldUpNeitherOtherSourcesNorTheDirector
   release.set_value();
 }
 
+// Files are made far faster than they are synced, and each is kept open until then.
+TEST_F(DirectoryDiskTest, FilesThatAwaitASyncTakeFewDescriptors) {
+  const auto count_open = [] { return std::distance(fs::directory_iterator("/proc/self/fd"), {}); };
+  const ptrdiff_t before = count_open();
+  const Result<ptrdiff_t> most = run([&](Directory& directory) -> Result<ptrdiff_t> {
+    ptrdiff_t seen = 0;
+    for (int file = 0; file < 1500; ++file) {
+      const Result<std::unique_ptr<File>> made = directory.open(std::to_string(file));
+      if (!made) return made.error();
+      EXPECT_TRUE((*made)->write(0, std::as_bytes(std::span("text"))));
+      if (file % 100 == 99) seen = std::max(seen, count_open());
+    }
+    return seen;
+  });
+  ASSERT_TRUE(most);
+  EXPECT_LE(*most - before, 400);
+}
+
 TEST_F(DirectoryDiskTest, OnlyAReadableDescriptorProvesASource) {
   const fs::path path = outside_ / "source";
   std::ofstream(path) << "text";
