@@ -572,3 +572,9 @@ All are due. They are as strict, but for these.
 | the checker of reaction | a slow receiver is allowed its ring's time, which can exceed 5 ms | left, and among the known issues |
 | the checker of healing | with several planes, any lasting loss on a host's cable excuses that plane for the host | left |
 | the fuzzer of words | nothing: a plane of the fabric is now a node that can be named | it accepts those too |
+
+## Batches across kernel switches
+
+`test_batches_cross_whole_unless_a_link_is_faulty_and_have_right_checksums` took it for granted that a daemon sends batches in its first all-reduce. Since copies run beside the transfer, that daemon
+waits for its client's page faults, has time to spare, and by design sends packets singly: 3,815 to 4,168 messages for 4,096 packets, then about 2,000, 1,200 and 800 in the next calls. The test is about the
+switches, so it now sets `run_length = 8` (640 to 760 messages). Its limits are the same.
