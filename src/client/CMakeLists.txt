@@ -2,7 +2,8 @@ weft_layer(client weft_client_protocol)
 target_include_directories(weft_client PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 # libweft.so. It takes only what it calls from the layers below, and exports only the C API.
-add_library(weft_shared SHARED api.cc)
+file(GLOB api_sources CONFIGURE_DEPENDS api/*.cc)
+add_library(weft_shared SHARED ${api_sources})
 target_link_libraries(weft_shared PRIVATE weft_client)
 target_include_directories(weft_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                  $<INSTALL_INTERFACE:include>)

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "client/client.h"
+#include "client/status.h"
+#include "core/base/invalid.h"
+#include "weft/weft.h"
+
+// What the files of the C API share. They check its arguments, and turn errors and exceptions into
+// statuses.
+
+struct weft_group {
+ public:
+  using Membership = weft::clients::Membership;
+
+  weft_group(weft_client& owner, std::shared_ptr<Membership> membership)
+      : owner_(owner), membership_(std::move(membership)) {}
+
+  weft_client& owner() const { return owner_; }
+  std::shared_ptr<Membership> membership() const { return membership_; }
+
+ private:
+  weft_client& owner_;
+  std::shared_ptr<Membership> membership_;
+};
+
+struct weft_client {
+  std::mutex mutex;
+  std::map<weft_group*, std::unique_ptr<weft_group>> groups;
+  // Goes first: its last notifications may still name a group.
+  std::unique_ptr<weft::clients::Client> client;
+};
+
+namespace weft::clients {
+
+inline thread_local std::string last_error;
+
+template <typename Work>
+weft_status guard(Work work) noexcept {
+  try {
+    const Status status = work();
+    if (status) return WEFT_OK;
+    last_error = status.error().message;
+    return to_public(status.error().code);
+  } catch (const std::exception& exception) {
+    last_error = exception.what();
+    return WEFT_UNAVAILABLE;
+  }
+}
+
+template <typename Work>
+weft_status with_client(Client* client, Work work) noexcept {
+  return guard([&]() -> Status {
+    if (client == nullptr) return invalid("a null client, group or request was given");
+    if (client->is_inherited()) return invalid("handles do not survive fork(): connect again");
+    return work(*client);
+  });
+}
+
+template <typename Search>
+weft_status find(Client* owner, int* found, Search search) {
+  const weft_status status = with_client(owner, [&](Client& client) -> Status {
+    if (found == nullptr) return invalid("a null pointer was given for the answer");
+    const Result<int> answer = search(client);
+    if (!answer) return answer.error();
+    *found = *answer;
+    return {};
+  });
+  return status == WEFT_OK && *found < 0 ? WEFT_PENDING : status;
+}
+
+Client* client_of(const weft_client* client);
+Client* client_of(const weft_group* group);
+
+Instant deadline_after(double seconds);
+Result<Duration> to_timeout(double seconds);
+Result<HostId> to_host(int host, const Client& client);
+
+// Gives the operation to the application, or waits for its outcome if `request` is null.
+Status hand_over(Client& client, const Result<Operation*>& operation, weft_request** request);
+
+Status adopt(weft_client& owner, const Result<std::shared_ptr<Membership>>& membership,
+             weft_group** group);
+
+}  // namespace weft::clients

@@ -1,0 +1,82 @@
+// The C API's requests.
+
+#include "client/api/handles.h"
+
+using namespace weft;
+using namespace weft::clients;
+
+namespace {
+
+template <typename Work>
+weft_status with_request(weft_request* request, Work work) noexcept {
+  Operation* const operation = reinterpret_cast<Operation*>(request);
+  Client* const owner = operation != nullptr ? operation->client : nullptr;
+  return with_client(owner, [&](Client& client) -> Status {
+    if (!operation->is_active) return invalid("this request has already been released");
+    return work(client, *operation);
+  });
+}
+
+weft_status await_outcome(weft_request* request, double seconds, Client::Outcome outcome) {
+  bool has_ended = true;
+  const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
+    has_ended = client.wait(operation, deadline_after(seconds));
+    return has_ended ? client.release(operation, outcome) : Status();
+  });
+  return has_ended ? status : WEFT_PENDING;
+}
+
+}  // namespace
+
+weft_status weft_wait(weft_request* request, double seconds) {
+  return await_outcome(request, seconds, Client::Outcome::kSeen);
+}
+
+weft_status weft_reap(weft_request* request, double seconds) {
+  return await_outcome(request, seconds, Client::Outcome::kUnseen);
+}
+
+weft_status weft_test(weft_request* request) {
+  return weft_wait(request, 0);
+}
+
+void weft_discard(weft_request* request) {
+  with_request(request, [](Client& client, Operation& operation) {
+    client.wait(operation, kNever);
+    client.discard(operation);
+    return Status();
+  });
+}
+
+weft_status weft_peek(weft_request* request) {
+  bool has_ended = true;
+  const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
+    has_ended = client.peek(operation);
+    return Status();
+  });
+  return has_ended ? status : WEFT_PENDING;
+}
+
+weft_status weft_notify(weft_request* request, void (*done)(void*, weft_status, const char*),
+                        void* context) {
+  return with_request(request, [&](Client& client, Operation& operation) -> Status {
+    if (done == nullptr || !operation.sequence) {
+      return invalid("weft_notify needs a function, and the request of a collective or a message");
+    }
+    client.notify(operation, [done, context](const Status& outcome) {
+      if (outcome) return done(context, WEFT_OK, "");
+      done(context, to_public(outcome.error().code), outcome.error().message.c_str());
+    });
+    return {};
+  });
+}
+
+weft_status weft_hold_timeout(weft_request* request, int is_held) {
+  return with_request(request, [&](Client& client, Operation& operation) -> Status {
+    if (operation.sequence.value_or(0) < kFirstSendSequence) {
+      return invalid("only the timeout of a send or a receive can be held");
+    }
+    client.hold_timeout(operation, is_held != 0);
+    return {};
+  });
+}
