@@ -26,3 +26,25 @@ with `-z nodelete`.
 
 Only versions 8 and 10 of the interface are provided. NCCL 2.28.9 and 2.32.3 both look for every version
 from 6 up, and the later ones add nothing that a host-memory plugin needs.
+
+## Batches, tags and CollNet
+
+Once a client had cheap tags and any number of requests, the second group and the pool of clients went. Three findings shaped the rest.
+
+**Lanes gave nothing.** NCCL's pieces have 128 to 256 KiB, and so small an operation stays on the first lane. Each also cost two operations. Now messages that are posted
+while a header is under way share the next header and one body, up to four: NCCL has eight in flight, and a batch of all eight would stop and wait.
+By `bench/nccl`, on two connections over kernel switches, one run each on a busy machine, in Gb/s:
+
+| message | one lane, before | after | four lanes, before | after |
+|---|---|---|---|---|
+| 32 KiB | 3.3 | 6.6 | 3.1 | 8.7 |
+| 128 KiB | 11.0 | 12.5 | 8.3 | 12.3 |
+| 256 KiB | 12.5 | 16.1 | 11.5 | 17.0 |
+| 1 MiB | 15.9 | 14.4 | 17.1 | 21.5 |
+
+A stream of 64-byte messages went from 51 us for each to 16, and a lone one stayed at 70. Not tried: calling a send done once it is copied, as sockets do. Closing would then have to drain.
+
+**NCCL shares connections only if receives can be grouped.** Several local ranks then send on one connection, each under its own tag. One stream for all tags would have to buffer
+whatever one rank sent ahead of the others, without bound, so each tag has its own. Opening 2,048 connections one by one took 7.8 s here, most of it in `connect`; that was not profiled.
+
+**CollNet** is a group of the handles' hosts. It offers no all-gather or reduce-scatter: NCCL's header does not say where a rank's bytes lie in a window, and with no GPU a wrong guess would be a wrong answer.

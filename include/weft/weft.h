@@ -80,6 +80,12 @@ WEFT_API weft_status weft_find_host(weft_client* client, const char* name, doubl
 /* Of all the host's ports together, in bits per second. */
 WEFT_API double weft_link_rate(const weft_client* client);
 
+/* How long a packet takes to another rack, in seconds, as far as the daemon knew at connecting. */
+WEFT_API double weft_link_latency(const weft_client* client);
+
+/* The folder under /sys/devices of the first port's adapter, or NULL if it is no device. */
+WEFT_API const char* weft_link_device(const weft_client* client);
+
 /* ---- Memory -------------------------------------------------------------------------------- */
 
 /* Zeroed, page-aligned memory that the daemon shares, so that operations on any part of it copy

@@ -17,7 +17,6 @@ enum Outcome : int {
 
 inline constexpr size_t kHandleBytes = 128;
 inline constexpr int kHostMemory = 1;
-inline constexpr int kRequestsPerConnection = 32;
 
 inline constexpr int kLogWarning = 2;
 inline constexpr int kLogInformation = 3;
@@ -106,6 +105,27 @@ struct InterfaceV10 {
   Outcome (*receive)(void* connection, int count, void** data, size_t* bytes, int* tags,
                      void** tokens, void** profiles, void** request);
   Conclusion conclusion;
+  void* merge_devices;
+};
+
+// NCCL does by itself the collectives that are null here.
+struct CollectivesV10 {
+  const char* name;
+  Outcome (*initialize)(Logger logger);
+  Outcome (*count_devices)(int* count);
+  Outcome (*describe)(int device, PropertiesV10* properties);
+  Outcome (*listen)(int device, void* handle, void** listener);
+  Outcome (*connect)(void** handles, int ranks, int rank, void* listener, void** communicator);
+  Outcome (*supports)(int type, int reduction, int* is_supported);
+  Registration registration;
+  Outcome (*all_reduce)(void* communicator, void* input, void* output, size_t count, int type,
+                        int reduction, void* input_token, void* output_token, void** request);
+  void* all_gather;
+  void* reduce_scatter;
+  Outcome (*flush)(void* communicator, void* data, int bytes, void* token, void** request);
+  Outcome (*test)(void* request, int* is_done, int* bytes);
+  Outcome (*close)(void* communicator);
+  Outcome (*close_listener)(void* listener);
   void* merge_devices;
 };
 

@@ -5,7 +5,7 @@
 
 One GPU is enough: each rank gets an NCCL_HOSTID of its own, so NCCL takes them for separate
 machines and sends everything through the network. In mid-run a link is blackholed and a daemon is
-killed and restarted.
+killed and restarted. With NCCL_COLLNET_ENABLE=1, NCCL may hand its all-reduces to Weft.
 """
 import argparse
 import os

@@ -5,6 +5,8 @@
 #include <memory>
 #include <thread>
 
+#include "device.h"
+
 namespace weft::nccl {
 
 // Work that waits for the daemon, on a thread of its own. NCCL serves all its connections from one
@@ -34,5 +36,13 @@ class Errand {
  private:
   std::future<Outcome> outcome_;
 };
+
+// It leaves before this returns, since the process may end next, and would then count as dead.
+template <typename Member>
+Outcome close_in_background(void* opaque) {
+  std::unique_ptr<Member> member(static_cast<Member*>(opaque));
+  member->leave();
+  return guard([&] { Errand<void>([member = std::move(member)]() mutable { member.reset(); }); });
+}
 
 }  // namespace weft::nccl

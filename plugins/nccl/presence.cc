@@ -1,6 +1,6 @@
 #include "presence.h"
 
-#include "channel.h"
+#include "device.h"
 
 namespace weft::nccl {
 namespace {
@@ -17,18 +17,17 @@ weft_group_id presence_id(weft_group_id connection) {
 
 // The watcher's host is not known yet. It matters only if it is this one, since no operation of the
 // group ever starts here.
-Presence::Presence(std::shared_ptr<Client> client, const weft_group_id& connection)
-    : client_(std::move(client)),
-      group_(client_->join(presence_id(connection), kListener, {client_->host(), client_->host()},
+Presence::Presence(const weft_group_id& connection)
+    : group_(client().join(presence_id(connection), kListener, {client().host(), client().host()},
                            kTimeoutSeconds)) {}
 
 void Presence::accept() {
   group_.abort("the connection has been accepted");
 }
 
-ListenerWatch::ListenerWatch(Client& client, const weft_group_id& connection, int listeners_host)
-    : group_(client.join(presence_id(connection), kWatcher, {listeners_host, client.host()},
-                         kTimeoutSeconds)),
+ListenerWatch::ListenerWatch(const weft_group_id& connection, int listeners_host)
+    : group_(client().join(presence_id(connection), kWatcher, {listeners_host, client().host()},
+                           kTimeoutSeconds)),
       request_(group_->receive(&unused_, 1, kListener)) {}
 
 void ListenerWatch::check() {

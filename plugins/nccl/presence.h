@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <weft/weft.hpp>
 
@@ -14,20 +13,19 @@ namespace weft::nccl {
 // The listener's side.
 class Presence {
  public:
-  Presence(std::shared_ptr<Client> client, const weft_group_id& connection);
+  explicit Presence(const weft_group_id& connection);
 
   // From now on the connection's own group tells whether this end is there.
   void accept();
 
  private:
-  std::shared_ptr<Client> client_;
   Group group_;
 };
 
 // The sender's side.
 class ListenerWatch {
  public:
-  ListenerWatch(Client& client, const weft_group_id& connection, int listeners_host);
+  ListenerWatch(const weft_group_id& connection, int listeners_host);
   ~ListenerWatch() { stop(); }
 
   // Throws if the listener has gone.

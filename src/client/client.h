@@ -46,6 +46,11 @@ class Client final : private CallEngine::Driver {
   const std::string& name() const { return name_; }  // That host's.
   Shape shape() const { return welcome_.shape_of_plane(); }
   double link_rate() const { return welcome_.link_rate.bits_per_second(); }
+  double link_latency() const {
+    const double nominal = 8.0 * static_cast<double>(welcome_.round_trip_bytes) / link_rate();
+    return std::max(nominal, to_seconds(round_trip_)) / 2;
+  }
+  const std::string& device() const { return device_; }
 
   Duration round_trip() const { return round_trip_; }  // For new groups, as of connecting.
 
@@ -171,6 +176,7 @@ class Client final : private CallEngine::Driver {
   DaemonLink link_;
   Welcome welcome_;
   Duration round_trip_{};
+  std::string device_;  // Never changed, since callers keep pointers into it.
   std::string name_;
   int fork_depth_ = DaemonLink::fork_depth();
   std::optional<Error> broken_;

@@ -143,6 +143,8 @@ Status Client::meet_daemon() {
     if (!welcome) return welcome.error();
     if (*welcome) {
       accept(**welcome);
+      const auto& device = arena_.table().device;
+      device_.assign(device.begin(), std::ranges::find(device, '\0'));
       return {};
     }
   }

@@ -216,6 +216,7 @@ struct SlotTable {
   alignas(64) Doorbell doorbell;
   std::array<std::atomic<uint64_t>, kSlots / 64> announced;  // A bit for each slot.
   std::array<SendNotes, kFileSlots> sends;
+  std::array<char, 256> device;  // See weft_link_device. Written with host_name.
   alignas(4096) std::array<Slot, kSlots> slots;
   MessageRing messages;
 };

@@ -98,8 +98,9 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
     salt = *secret;
   }
   auto presences = watch_presences(directory);  // Before any client can connect.
-  auto server = clients::ClientServer::start(loop, {host, cluster.settings(), self},
-                                             cluster.client_socket(self), salt);
+  auto server = clients::ClientServer::start(
+      loop, {host, cluster.settings(), self, daemon->devices_.nics.front()->device()},
+      cluster.client_socket(self), salt);
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
   daemon->clients_->keep_ranks_in(

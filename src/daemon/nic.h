@@ -69,6 +69,9 @@ class Nic {
   // Whether the last flush() found that the port has no carrier.
   virtual bool is_dark() const { return false; }
 
+  // The adapter's folder under /sys/devices, or nothing.
+  virtual std::string device() const { return {}; }
+
   // How many full packets for one path it can send for about the cost of one.
   virtual int packets_per_message() const { return 1; }
 

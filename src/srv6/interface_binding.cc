@@ -99,6 +99,15 @@ bool InterfaceBinding::has_carrier(const Descriptor& socket) const {
          ioctl(socket.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
+std::string InterfaceBinding::device(const Descriptor& socket) const {
+  ifreq request{};
+  request.ifr_ifindex = interface_;
+  if (ioctl(socket.get(), SIOCGIFNAME, &request) != 0) return {};
+  std::error_code missing;
+  return std::filesystem::canonical(fmt::format("/sys/class/net/{}/device", request.ifr_name),
+                                    missing);
+}
+
 // Only root may move a bound socket. But to disconnect one unbinds it from its interface, and
 // leaves it its address and port, unless the kernel chose those by itself.
 bool InterfaceBinding::move_to(const Descriptor& socket, int interface) {

@@ -26,6 +26,9 @@ class InterfaceBinding {
   // Whether the interface is there, and sees the other end of its cable.
   bool has_carrier(const Descriptor& socket) const;
 
+  // Its folder under /sys/devices. A virtual interface has none.
+  std::string device(const Descriptor& socket) const;
+
  private:
   // No interface has this index. A socket that was bound to none would send by any port.
   static constexpr int kMissing = INT32_MAX;

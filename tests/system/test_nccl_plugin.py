@@ -1,10 +1,7 @@
-"""Loads the NCCL plugin and drives it as NCCL's proxy thread does, with no GPU.
-
-The tables are described here afresh, from NCCL's documentation, as a check on the plugin's own.
-"""
+"""The NCCL plugin's connections and messages."""
 import ctypes
-import shutil
 import struct
+import threading
 import time
 from ctypes import byref, c_int, c_size_t, c_void_p
 from pathlib import Path
@@ -12,77 +9,16 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fabrics import PATIENCE, wait_for
+from fabrics import Fabric, wait_for
+from nccl_driver import INVALID_USAGE, REMOTE_ERROR, SYSTEM_ERROR, Loader, NcclError, loader, spin
 
-FUNCTIONS = ("init devices getProperties listen connect accept regMr regMrDmaBuf deregMr isend irecv "
-             "iflush test closeSend closeRecv closeListen").split()
-SYSTEM_ERROR, INVALID_USAGE, REMOTE_ERROR = 2, 5, 6
 HOST_MEMORY = 1
 ROOM = 600_000
 
 
-class NcclError(Exception):
-    pass
-
-
-def spin(attempt):
-    deadline = time.monotonic() + PATIENCE
-    while (result := attempt()) is None:
-        assert time.monotonic() < deadline
-        time.sleep(0.0002)
-    return result
-
-
-class Plugin:
-    def __init__(self, path, version):
-        self.is_new = version >= 10
-        self.size = c_size_t if self.is_new else c_int
-        self.profile = [None] if self.is_new else []
-        table = (c_void_p * 17).in_dll(ctypes.CDLL(str(path)), f"ncclNetPlugin_v{version}")
-        self.name = ctypes.string_at(table[0]).decode()
-        self.functions = dict(zip(FUNCTIONS, table[1:]))
-
-    def call(self, name, *arguments):
-        outcome = ctypes.CFUNCTYPE(c_int)(self.functions[name])(*arguments)
-        if outcome != 0:
-            raise NcclError(outcome)
-
-    def obtain(self, name, *arguments, after=()):
-        """For a function that gives an object, or null to be called again."""
-        made = c_void_p()
-        self.call(name, *arguments, byref(made), *after)
-        return made if made else None
-
-    def isend(self, connection, array):
-        return self.obtain("isend", connection, c_void_p(array.ctypes.data), self.size(array.size),
-                           0, None, *self.profile)
-
-    def irecv(self, connection, array):
-        return self.obtain("irecv", connection, 1, byref(c_void_p(array.ctypes.data)),
-                           byref(self.size(array.size)), byref(c_int(0)), byref(c_void_p()),
-                           *self.profile)
-
-    def test(self, request):
-        done, size = c_int(), c_int(-1)
-        self.call("test", request, byref(done), byref(size))
-        return size.value if done else None
-
-
 @pytest.fixture(params=[8, 10], ids=["version 8", "version 10"])
 def load(request, program, tmp_path, monkeypatch):
-    """Loads the plugin on a host. Each is a copy, so that one process can stand for several."""
-    ctypes.CDLL(str(program.with_name("libweft.so")))
-    copies = []
-
-    def load_on(socket):
-        copies.append(shutil.copy(program.with_name("libnccl-net-weft.so"),
-                                  tmp_path / f"plugin{len(copies)}.so"))
-        monkeypatch.setenv("WEFT_SOCKET", str(socket))
-        plugin = Plugin(copies[-1], request.param)
-        plugin.call("init", None, *plugin.profile)
-        return plugin
-
-    return load_on
+    return loader(f"ncclNetPlugin_v{request.param}", program, tmp_path, monkeypatch)
 
 
 def connect(sender, receiver):
@@ -128,9 +64,10 @@ def test_it_describes_one_device_for_host_memory(fabric, load):
     plugin.call("devices", byref(count))
     plugin.call("getProperties", 0, properties)
     layout = "PPQii" + ("4x" if plugin.is_new else "") + "iifii"
-    name, _, _, kinds, _, speed, _, _, connections, grouped = struct.unpack_from(layout, properties)
+    name, _, _, kinds, _, speed, _, latency, connections, grouped = struct.unpack_from(layout, properties)
     assert (plugin.name, count.value, ctypes.string_at(name)) == ("Weft", 1, b"weft0")
-    assert (kinds, speed, grouped) == (HOST_MEMORY, 100, 1) and connections > 100
+    assert (kinds, speed, grouped) == (HOST_MEMORY, 100, 8) and connections > 100
+    assert 1 < latency < 1e6
     if plugin.is_new:
         assert struct.unpack_from("NN", properties, 88) == (2**31 - 1,) * 2
 
@@ -233,7 +170,7 @@ def test_no_call_waits_for_a_daemon_that_is_down(fabric, load):
         exchange(sender, sending, receiver, receiving, [5000])
 
 
-def test_a_further_client_waits_for_a_restart(fabric, load):
+def test_further_connections_wait_for_a_restart(fabric, load):
     sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
     for _ in range(52):
         connect(sender, receiver)
@@ -277,3 +214,50 @@ def test_a_message_that_has_arrived_is_delivered_though_the_next_never_comes(fab
     assert spin(lambda: receiver.test(first)) == 8 and places[0].all()
     with pytest.raises(NcclError, match=str(REMOTE_ERROR)):
         spin(lambda: receiver.test(second))
+
+
+def test_grouped_receives_meet_the_sends_of_their_tags(fabric: Fabric, load: Loader) -> None:
+    """Ranks that share a connection send in any order among themselves, and one may be far ahead."""
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    sending, receiving = connect(sender, receiver)
+    random = np.random.default_rng(1)
+    tags, rounds = [0, 1, 2, 3, 8, 9, 70, 131_071], 11
+    messages = {tag: [random.integers(0, 256, size, dtype=np.uint8)
+                      for size in random.choice([0, 7, 600, 2040, 30_000], rounds)] for tag in tags}
+    sends = [(sender.isend(sending, message, tag), message.size) for tag in tags for message in messages[tag]]
+    for step in range(rounds):
+        order = random.permutation(tags).tolist()
+        for group in order[:step % 8], order[step % 8:]:
+            places = np.zeros((len(group), 30_000), np.uint8)
+            request = receiver.irecv(receiving, *places, tags=group) if group else None
+
+            def progress() -> list[int] | None:
+                if sends and (size := sender.test(sends[0][0])) is not None:
+                    assert size == sends.pop(0)[1]
+                return receiver.test_group(request, len(group)) if group else []
+
+            for tag, place, size in zip(group, places, spin(progress), strict=True):
+                assert np.array_equal(place[:size], messages[tag][step]) and not place[size:].any()
+    assert all(spin(lambda: sender.test(send)) == size for send, size in sends)
+
+
+def test_an_error_names_the_senders_rank_in_nccl(fabric: Fabric, load: Loader) -> None:
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    sending, receiving = connect(sender, receiver)
+    place = np.zeros(8, np.uint8)
+    request = receiver.irecv(receiving, place, tags=[37])
+    sender.call("closeSend", sending)
+    with pytest.raises(NcclError, match=str(REMOTE_ERROR)):
+        spin(lambda: receiver.test(request))
+    assert "from NCCL's rank 37 on host0 to host2" in receiver.warnings[0]
+
+
+def test_the_first_communicator_waits_for_a_restart(fabric: Fabric, load: Loader) -> None:
+    fabric.run("fault", "kill", "host0")
+    wait_for(lambda: fabric.pid("host0") is None)
+    healer = threading.Timer(0.3, fabric.run, ["fault", "heal"])
+    healer.start()
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    healer.join()
+    sending, receiving = connect(sender, receiver)
+    exchange(sender, sending, receiver, receiving, [5000])

@@ -95,6 +95,15 @@ double weft_link_rate(const weft_client* client) {
   return client != nullptr ? client->client->link_rate() : 0;
 }
 
+double weft_link_latency(const weft_client* client) {
+  return client != nullptr ? client->client->link_latency() : 0;
+}
+
+const char* weft_link_device(const weft_client* client) {
+  if (client == nullptr || client->client->device().empty()) return nullptr;
+  return client->client->device().c_str();
+}
+
 weft_status weft_alloc(weft_client* owner, size_t bytes, void** buffer) {
   return allocate(owner, bytes, Arena::Contents::kZeros, buffer);
 }

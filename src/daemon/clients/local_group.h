@@ -19,6 +19,7 @@ struct Daemon {
   Host& host;
   const Settings& settings;
   HostId self = 0;
+  std::string device{};  // See Nic::device().
 
   std::string name() const { return NodeId::host(self).name(); }
 };

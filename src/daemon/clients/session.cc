@@ -164,6 +164,8 @@ bool Session::greet(const Received& received) {
   owner_ = {process_of_peer(socket()), take<Presence>(message).value_or(Presence{})};
   auto& host_name = account_->memory->table().host_name;
   services_.daemon.name().copy(host_name.data(), host_name.size());
+  auto& device = account_->memory->table().device;
+  services_.daemon.device.copy(device.data(), device.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
   account_->memory->table().must_allocate_loans = user_.is_tenant() ? 1 : 0;
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);

@@ -39,6 +39,7 @@ class NativeNic final : public Nic {
   bool is_backed_up() const override { return is_blocked_; }
   bool is_dark() const override { return is_dark_; }
   int packets_per_message() const override { return packets_per_message_; }
+  std::string device() const override { return binding_.device(socket_); }
   int fixed_run_length() const override { return fixed_run_length_; }
   int receive_capacity() const override { return receive_capacity_; }
   Discards discards() const override;
