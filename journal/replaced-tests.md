@@ -578,3 +578,7 @@ All are due. They are as strict, but for these.
 `test_batches_cross_whole_unless_a_link_is_faulty_and_have_right_checksums` took it for granted that a daemon sends batches in its first all-reduce. Since copies run beside the transfer, that daemon
 waits for its client's page faults, has time to spare, and by design sends packets singly: 3,815 to 4,168 messages for 4,096 packets, then about 2,000, 1,200 and 800 in the next calls. The test is about the
 switches, so it now sets `run_length = 8` (640 to 760 messages). Its limits are the same.
+
+## Flushing waits for the journal
+
+`test_but_not_if_its_journal_was_written_just_in_time` took its copy of the log after a flush, when the record is now already erased. It takes it while the flush is pending.

@@ -28,7 +28,10 @@ The send's journal is removed only once that record is synced.
 
 **Cost.** Flushing a send that is not yet journaled takes four system calls on a file beside the socket, so it waits if that file system hangs. If a daemon restarts in one of the first two cases and the client is still there, its log has a `send_failed` line for a send that then goes on. The record goes with the repeated order.
 
-**Left.** A send goes unrecorded if its host loses power before it is journaled, since the log of aborts is not synced. Beyond 4,096 records, only the daemon's log has the oldest.
+**Power cuts.** The log of aborts is not synced, so a flushed send could still vanish with its host's power. Flushing and closing now wait for the journal: one round trip and one sync
+as a rule, and half a second if the receiver is away. Syncing the log would not do, since a service keeps it in `/run`.
+
+**Left.** A send that was left to a frozen daemon goes unrecorded if its host then loses power. Beyond 4,096 records, only the daemon's log has the oldest.
 
 ## The other caveats on files
 

@@ -440,10 +440,11 @@ WEFT_API weft_status weft_send_file_while(weft_client* client, const char* ident
                                           double timeout_seconds, int (*go_on)(void* context),
                                           void* context, weft_request** request);
 
-/* Sleeps until each of the client's sends of files has ended or been given to the daemon, or
- * returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their timeouts apply. If any have
- * failed by then, and nobody has waited for their requests, this returns the status of one, and
- * weft_last_error has a line for each. To know that a file is saved, wait for its request. */
+/* Sleeps until each of the client's sends of files has ended, been journaled by the daemon, or been
+ * left to a frozen one. Returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their
+ * timeouts apply. If any have failed by then, and nobody has waited for their requests, this
+ * returns the status of one, and weft_last_error has a line for each. To know that a file is saved,
+ * wait for its request. */
 WEFT_API weft_status weft_flush_files(weft_client* client, double seconds);
 
 typedef enum weft_file_state {

@@ -137,7 +137,7 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, So
   return taken;
 }
 
-// A send goes on without us once the daemon has a place for it. An order in a frozen daemon's
+// A send goes on without us once the daemon has journaled it. An order in a frozen daemon's
 // socket is rather bequeathed to that daemon than waited for until the watchdog takes it back.
 bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
   if (!link_.is_up()) return true;
@@ -146,8 +146,11 @@ bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
     if (place == kPlaceAwaited || place == kPlaceOffered || !may_bequeath) return true;
     if (!slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed)) return true;
   }
-  log_unless_settled(operation, arena_.table().sends[operation.slot], link_.abort_log());
-  return false;
+  SendNotes& notes = arena_.table().sends[operation.slot];
+  log_unless_settled(operation, notes, link_.abort_log());
+  // The log is not synced, so only the daemon's journal outlasts a power cut.
+  return place == kPlaceTaken && notes.offset_in_log != SendNotes::kSettled && !may_bequeath &&
+         !operation.is_left_to_daemon;
 }
 
 // Gives again the orders for which the daemon now has places.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from c_api import FILE_CANCELLED, Client, Library, failure_of
+from c_api import FILE_CANCELLED, PENDING, Client, Library, failure_of
 from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED, RawClient, file_order
 
@@ -149,13 +149,18 @@ def test_one_that_its_own_client_has_overtaken_is_no_failure(fabric: Fabric, lib
     assert "failed: " not in ask(fabric).stdout
 
 
-def test_one_whose_daemon_is_killed_right_after_the_flush_is_recorded(fabric: Fabric, library: Library, source: Path) -> None:
+@pytest.mark.parametrize("loses_power", [False, True])
+def test_one_whose_daemon_is_killed_right_after_the_flush_is_recorded(fabric: Fabric, library: Library, source: Path,
+                                                                      loses_power: bool) -> None:
     fabric.run("fault", "pause", "host3")
     client, daemon = library.connect(fabric.socket(0)), fabric.pid("host0")
     client.send_file("step9", 3, source, "step9")
     library.call("flush_files", client.handle, -1.0)
     os.kill(daemon, signal.SIGSTOP)  # So that it never sees the client go.
     client.close()
+    if loses_power:
+        for unsynced in (fabric.directory / "host0/aborts").iterdir():
+            unsynced.unlink()
     os.kill(daemon, signal.SIGKILL)
     fabric.run("fault", "heal")
     wait_for(lambda: is_listed(fabric, "step9"), "the status to show it")
@@ -166,8 +171,8 @@ def test_but_not_if_its_journal_was_written_just_in_time(fabric: Fabric, library
     fabric.run("fault", "pause", "host3")
     client, daemon = library.connect(fabric.socket(0)), fabric.pid("host0")
     client.send_file("step9", 3, source, "step9")
-    library.call("flush_files", client.handle, -1.0)
     (log,) = (fabric.directory / "host0/aborts").iterdir()
+    wait_for(lambda: library.call("flush_files", client.handle, 0.0) != PENDING or b"step9" in log.read_bytes())
     unerased = log.read_bytes()
     client.close()
     fabric.run("fault", "heal")
