@@ -13,11 +13,9 @@
 #include "core/files/offer_exchange.h"
 #include "core/files/read_ahead.h"
 #include "core/files/receivers_work.h"
+#include "core/files/sender_journal.h"
 
 namespace weft {
-
-inline constexpr char kSendingFolder[] = "transfers/sending";
-std::string journal_name(TransferId id);  // Of a DurableValue.
 
 // The sender's end of a transfer. It gets a turn while it hashes the source, journals both, and
 // from then on does as the receiver's latest answer says. It keeps no offset: the receiver's is the
