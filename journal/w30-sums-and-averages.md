@@ -120,7 +120,9 @@ Rows then have 11 owners or more, which keeps the cost under 5% of the bytes. Ha
 A slot is summed as before, and then scanned for large numbers while it is in the cache. Of a pair, only one addend and the sum need the scan; single ranks' inputs to an owner need none.
 A slot with a large number, an infinity or a NaN is summed again through the wide form.
 
-## Still open: a float32 sum by `ring`
+## A float32 sum by `ring`
+
+This estimate was [later corrected and built](guard-bits.md).
 
 The hop that carries i of N hosts adds i/N of one rounding's variance, and each extra bit divides that by four. A balanced tree allows log₂ N in all. Giving each next bit to the hop where it gains most:
 

@@ -115,8 +115,8 @@ Payload CheckingStorage::read(const Range& range, uint64_t at, int length) {
     return Payload::stand_in(Provenance().word());
   }
   if (range.from.is_none()) return {};
-  const Place from = range.from + range.in_tensor(at);
-  const uint64_t bytes = range.in_tensor(length);
+  const Place from = range.from + range.in_tensor(at, slot_bytes_);
+  const uint64_t bytes = range.in_tensor(length, slot_bytes_);
   const Piece piece = first_piece(from, bytes, from_cursor_);
   if (piece.length == bytes) {
     const bool is_wide_input = from.buffer == Buffer::kInput && range.widening > 0;
@@ -129,12 +129,12 @@ Payload CheckingStorage::read(const Range& range, uint64_t at, int length) {
 
 // Each slot of a term has landed in one packet, from one place.
 Payload CheckingStorage::combine(const Range& range, const Terms& terms, uint64_t at, int length) {
-  const uint64_t bytes = range.in_tensor(length);
+  const uint64_t bytes = range.in_tensor(length, slot_bytes_);
   std::optional<Provenance> sum;
   for (const Term& term : terms) {
     ProvenanceMap::Cursor& cursor =
         term.gate.is_open() ? with_cursor_ : incoming_[term.gate.stream].read_cursor;
-    const Piece piece = first_piece(term.place + range.in_tensor(at), bytes, cursor);
+    const Piece piece = first_piece(term.place + range.in_tensor(at, slot_bytes_), bytes, cursor);
     if (piece.length != bytes) complain("a term has bytes of several origins", term.place.offset);
     sum = sum ? sum->reduced_with(piece.provenance) : piece.provenance;
   }
@@ -175,11 +175,11 @@ void CheckingStorage::write(const Range& range, uint64_t at, int length, const P
   }
   Slot* slot = claim_slot(range, at);
   if (slot == nullptr) return;
-  const uint64_t bytes = range.in_tensor(length);
-  const Place with = range.with + range.in_tensor(at);
+  const uint64_t bytes = range.in_tensor(length, slot_bytes_);
+  const Place with = range.with + range.in_tensor(at, slot_bytes_);
   const bool rounds = range.to.widening == 0;
-  *slot = {address_of(range.to + range.in_tensor(at)), Provenance::from_word(payload.word()),
-           static_cast<uint32_t>(bytes)};
+  *slot = {address_of(range.to + range.in_tensor(at, slot_bytes_)),
+           Provenance::from_word(payload.word()), static_cast<uint32_t>(bytes)};
   if (range.to.is_none()) slot->ranks = 0;
   if (range.to.buffer == Buffer::kOutput && range.to.rank == Place::kEveryRank) {
     slot->ranks = static_cast<uint16_t>(local_ranks_.size());

@@ -146,13 +146,8 @@ Result<Call> outline_of(const weft_call& given, const NamedType& type, int rank)
   }
   if (collective.kind == kAllReduce) collective.algorithm = narrow<Algorithm>(given.algorithm);
   if (!reduces(collective.kind)) return call;
-  if (given.reduction != WEFT_PREMUL_SUM) {
-    collective.reduction = narrow<Reduction>(given.reduction);
-  } else if (is_float(collective.element)) {
-    call.factor = given.factor;
-  } else {
-    return invalid("a premultiplied sum takes only floats");
-  }
+  collective.reduction = narrow<Reduction>(given.reduction);
+  if (given.reduction == WEFT_PREMUL_SUM) call.factor = given.factor;
   return call;
 }
 

@@ -30,7 +30,9 @@ class CallCounts {
  private:
   using Key = __uint128_t;
 
-  static Key key_of(Sequence queue) { return Key{without_tag(queue)} << 64 | tag_of(queue); }
+  static Key key_of(Sequence queue) {
+    return (Key{high_rank_bits_of(queue)} << 64 | without_tag(queue)) << 33 | tag_of(queue);
+  }
 
   uint64_t at(Key key) const {
     const auto next = counts_.upper_bound(key);

@@ -24,7 +24,7 @@
 namespace weft::clients {
 
 inline constexpr uint32_t kProtocolVersion = 5;
-inline constexpr int kMostRanks = 1 << kRankBits;
+inline constexpr int kMostRanks = 8 * NodeId::kMostHosts;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;
 inline constexpr size_t kLongestReason = 500;   // Of an abort. The rest is cut off.
@@ -255,8 +255,7 @@ constexpr uint64_t most_operations(const Collective& collective) {
 
 constexpr Sequence sequence_of(const Collective& collective, uint64_t number) {
   if (collective.kind != CollectiveKind::kSend) return number;
-  const uint64_t pair = static_cast<uint64_t>(collective.root) * kMostRanks + collective.peer;
-  return with_tag(kFirstSendSequence | pair << kSendNumberBits | number, collective.tag);
+  return send_sequence(collective.root, collective.peer, collective.tag, number);
 }
 
 // The rank that sends in the operation with this sequence, if it is a send to `receiver` with

@@ -1,7 +1,7 @@
 weft_layer(collective weft_transport)
 
 # Lets the compiler vectorise the marked loops. Neither option changes a result.
-set_source_files_properties(headroom.cc reduction.cc summation.cc PROPERTIES COMPILE_OPTIONS
+set_source_files_properties(headroom.cc reduction.cc summation.cc guard_bits.cc PROPERTIES COMPILE_OPTIONS
                             "-fopenmp-simd;-fno-trapping-math")
 
 # Boost's assertions print, and the core does no I/O.

@@ -1,9 +1,11 @@
 #include "core/collective/builder.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "core/base/invalid.h"
 #include "core/base/rounding.h"
+#include "core/collective/guard_bits.h"
 
 namespace weft {
 
@@ -23,14 +25,30 @@ Place Builder::allocate_scratch(uint64_t bytes, unsigned widening) {
   return place;
 }
 
+void Builder::allocate_guard_bytes(uint64_t elements) {
+  WEFT_CHECK(schedule_.scratch_bytes == 0);
+  allocate_scratch(elements);
+  has_guard_bits_ = true;
+}
+
 Result<Schedule> Builder::finish() && {
   if (stripes_.lanes > 1) {
     const Status sliced = slice_among_lanes(schedule_, origins_, stripes_, self_, slot_bytes_);
     if (!sliced) return sliced.error();
   }
-  if (schedule_.incoming.size() > Gate::kOpen) {
-    return invalid("this operation needs too many streams on {}; use a smaller group",
-                   host_name(self_));
+  if (has_guard_bits_) make_room_for_guard_bits(schedule_, slot_bytes_);
+  const auto is_too_long = [&](const Stream& stream) {
+    return stream.length(slot_bytes_) >> Gate::kOffsetBits != 0;
+  };
+  if (schedule_.scratch_bytes >> Place::kOffsetBits != 0 ||
+      std::ranges::any_of(schedule_.incoming, is_too_long)) {
+    return invalid("this operation is too large for its algorithm; split it into pieces");
+  }
+  const size_t streams = std::max(schedule_.incoming.size(), schedule_.outgoing.size());
+  if (streams > (schedule_.sponsor ? Schedule::kMostStreamsWithSponsor : Gate::kOpen)) {
+    return invalid(
+        "this operation needs too many streams on {}; use a smaller group, or fewer lanes",
+        host_name(self_));
   }
   for (auto* each_way : {&schedule_.outgoing, &schedule_.incoming}) {
     for (Stream& stream : *each_way) {

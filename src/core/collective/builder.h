@@ -87,6 +87,9 @@ class Builder {
   // For so many bytes of the tensor. No two calls give the same memory.
   Place allocate_scratch(uint64_t bytes, unsigned widening = 0);
 
+  // Where MemoryStorage expects them, and so before any other scratch.
+  void allocate_guard_bytes(uint64_t elements);
+
   Result<Schedule> finish() &&;
 
  private:
@@ -113,6 +116,7 @@ class Builder {
   StreamIndex incoming_index_;
   uint16_t turn_ = 0;
   uint8_t epoch_ = 0;
+  bool has_guard_bits_ = false;
 };
 
 }  // namespace weft

@@ -138,6 +138,10 @@ Status validate(const Collective& collective, const Roster& roster) {
     return invalid("the bitwise {} takes integers, not {}", name_of(collective.reduction),
                    name_of(collective.element));
   }
+  if (traits.reduces && collective.reduction == Reduction::kPremultipliedSum &&
+      !is_float(collective.element)) {
+    return invalid("a premultiplied sum takes only floats");
+  }
   // Its queue could have the number of the collectives'.
   if (collective.tag == INT32_MIN) return invalid("a tag must be above {}", collective.tag);
   if (traits.has_root()) {
@@ -216,12 +220,12 @@ BufferSizes buffer_sizes(const Collective& collective, const Roster& roster, int
 }
 
 // A ring adds one host after another, so its error grows with their number unless its partials are
-// wide. Only its sums of float32 are left so, because networks are measured by them. The other
+// wide. For sums of float32, by which networks are measured, guard bits are cheaper. The other
 // patterns are balanced trees, which only `auto` must improve on.
 unsigned widening_for_rounds(const Collective& collective) {
   const unsigned wide = widening_of(collective.element);
   if (collective.reduction == Reduction::kAverage) return wide;
-  if (collective.reduction != Reduction::kSum || !is_float(collective.element)) return 0;
+  if (!is_total(collective.reduction) || !is_float(collective.element)) return 0;
   if (collective.element == Element::kFloat16) return wide;
   if (collective.kind == CollectiveKind::kAllReduce) {
     if (collective.algorithm == Algorithm::kHalvingDoubling) return 0;
@@ -242,21 +246,27 @@ unsigned widening_for_rows(const Collective& collective) {
 
 // An epoch has two streams from each peer, two of local work for each lane, and a few more.
 size_t most_streams_with_relief(int members, int lanes) {
-  return std::min<size_t>(Gate::kOpen, Relief::kMostEpochs * lanes * 2 * (members + lanes + 2));
+  return std::min<size_t>(Schedule::kMostStreamsWithSponsor,
+                          Relief::kMostEpochs * lanes * 2 * (members + lanes + 2));
 }
 
-int most_ranks_in_narrow_sum(const Collective& collective, const Roster& roster) {
-  if (!traits_of(collective).reduces || collective.reduction != Reduction::kSum ||
-      !is_float(collective.element) || roster.members() == 1) {
-    return 1;
+int binades_of_headroom(const Collective& collective, const Roster& roster) {
+  const Element element = collective.element;
+  if (!traits_of(collective).reduces || !is_total(collective.reduction) || !is_float(element) ||
+      roster.members() == 1 || least_widening(element, collective.reduction) > 0) {
+    return 0;
   }
-  if (roster.ranks() == 2) return 1;  // Their only sum is the total.
-  if (widening_for_rows(collective) == 0) return roster.ranks();
+  const auto for_ranks = [](size_t ranks) { return static_cast<int>(std::bit_width(ranks - 1)); };
+  if (collective.reduction == Reduction::kPremultipliedSum) {
+    return binades_for_products(element) + for_ranks(roster.ranks());
+  }
+  if (roster.ranks() == 2) return 0;  // Their only sum is the total.
+  if (widening_for_rows(collective) == 0) return for_ranks(roster.ranks());
   size_t most = 1;
   for (int member = 0; member < roster.members(); ++member) {
     most = std::max(most, roster.ranks_of(member).size());
   }
-  return static_cast<int>(most);
+  return for_ranks(most);
 }
 
 }  // namespace weft

@@ -120,8 +120,8 @@ Load load_of(const Collective& collective, const Roster& roster, const Settings&
 // No schedule with a sponsor has more streams each way, whatever its relief.
 size_t most_streams_with_relief(int members, int lanes);
 
-// The most ranks in a narrow partial that needs Headroom, or 1 if there is none such.
-int most_ranks_in_narrow_sum(const Collective& collective, const Roster& roster);
+// Of the Headroom that its narrow partials need, if any.
+int binades_of_headroom(const Collective& collective, const Roster& roster);
 
 // However long a round trip is, no larger input is widened unless its algorithm was named.
 inline constexpr uint64_t kMostBytesWidened = 8 << 20;

@@ -60,7 +60,7 @@ void Dataflow::receive_and_reduce(Inlet& inlet, const Extents& extents, Outcome 
     for (const Piece& own : pieces_of(extent)) {
       const Place to = place_for(own, outcome);
       if (own.gate.is_open() || bytes > options_.landing.bytes_) {
-        reduce(inlet, Piece{.extent = own.extent}, own, to);
+        reduce(inlet, Piece{own.extent, arriving_}, own, to);
       } else {
         reduce(local_work_for(inlet), land(inlet, own.extent), own, to);
       }
@@ -137,7 +137,9 @@ Inlet& Dataflow::local_work_for(const Inlet& inlet) {
 Place Dataflow::place_for(const Piece& own, Outcome outcome) {
   if (outcome == Outcome::kResult) return output_at(own.extent.offset);
   if (options_.partials_in_output && options_.widening == 0 && own.place.buffer == Buffer::kInput) {
-    return as_partial(output_at(own.extent.offset, 0));
+    Place place = as_partial(output_at(own.extent.offset, 0));
+    place.guard_bits = guard_bits_kept_;
+    return place;
   }
   return scratch_for(own.extent);
 }

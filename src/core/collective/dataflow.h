@@ -44,6 +44,13 @@ class Dataflow {
   void receive_result(Inlet& inlet, const Extents& extents);
   void receive_and_reduce(Inlet& inlet, const Extents& extents, Outcome outcome);
 
+  // Of the partials that are received from here on, and of their sums (guard_bits.h). Those must be
+  // reduced as they arrive, with the input, and wait in the output.
+  void set_guard_bits(unsigned received, unsigned kept) {
+    arriving_.guard_bits = received;
+    guard_bits_kept_ = kept;
+  }
+
   // For two hosts that each reduce what the other sends, and must get the same bits: the operands
   // keep one order. Neither learns what the other has saved, so call set_aside() before sending.
   void receive_and_reduce_alike(Inlet& inlet, Extent extent, bool own_first, Outcome outcome);
@@ -74,6 +81,8 @@ class Dataflow {
 
   Builder& builder_;
   Options options_;
+  Place arriving_;
+  unsigned guard_bits_kept_ = 0;
   std::map<uint64_t, Piece> pieces_;                         // By offset. They never overlap.
   std::map<std::pair<HostId, uint16_t>, Inlet> local_work_;  // By the inlet that feeds it.
 };

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
+#include <cmath>
 #include <limits>
 #include <vector>
 
@@ -111,16 +111,14 @@ std::byte* bytes_of(std::vector<Bits>& numbers) {
   return std::as_writable_bytes(std::span(numbers)).data();
 }
 
-// An average weighs each operand by its ranks and divides by all of them, with no overflow on the
-// way. That serves here to scale the large numbers up, and their sum down.
+// The wide form has the range to scale the large numbers up, and their sum down again.
 template <typename Coding>
-void add_large(const Coding& codes, Element element, int scale, std::span<const Partial> operands,
-               std::span<std::byte> to, Headroom::Form form) {
+void add_large(const Coding& codes, Element element, Reduction reduction, double scale,
+               std::span<const Partial> operands, std::span<std::byte> to, Headroom::Form form) {
   using Bits = typename Coding::Bits;
   const size_t count = to.size() / sizeof(Bits);
-  const auto average = [&](std::span<const Partial> terms, std::byte* result,
-                           bool is_wide = false) {
-    combine(element, Reduction::kAverage, terms, result, is_wide, to.size());
+  const auto add = [&](std::span<const Partial> terms, std::byte* result, bool is_wide = false) {
+    combine(element, reduction, terms, result, is_wide, to.size());
   };
 
   std::vector<std::vector<Bits>> parts;
@@ -138,20 +136,20 @@ void add_large(const Coding& codes, Element element, int scale, std::span<const 
           is_large ? codes.scaled_from(code) : code;
     }
     terms.push_back({bytes_of(small_then_large)});
-    terms.push_back({bytes_of(small_then_large) + to.size(), scale});
+    terms.push_back({bytes_of(small_then_large) + to.size(), 1, false, scale});
   }
-  if (form == Headroom::Form::kWide) return average(terms, to.data(), true);
+  if (form == Headroom::Form::kWide) return add(terms, to.data(), true);
 
   std::vector<Bits> wide(2 * count);
-  average(terms, bytes_of(wide), true);
-  average(std::array{Partial{bytes_of(wide), 1, true}}, to.data());
+  add(terms, bytes_of(wide), true);
+  add(std::array{Partial{bytes_of(wide), 1, true}}, to.data());
   if (form == Headroom::Form::kElement) return;
 
   std::vector<Bits> scaled(count);
   std::vector<Bits> rest(count);
-  average(std::array{Partial{bytes_of(wide), scale, true}}, bytes_of(scaled));
-  average(std::array{Partial{bytes_of(wide), scale + 1, true}, Partial{bytes_of(scaled), -scale}},
-          bytes_of(rest));
+  add(std::array{Partial{bytes_of(wide), 1, true, 1 / scale}}, bytes_of(scaled));
+  add(std::array{Partial{bytes_of(wide), 1, true}, Partial{bytes_of(scaled), 1, false, -scale}},
+      bytes_of(rest));
   for (size_t index = 0; index < count; ++index) {
     std::byte* sum = &to[index * sizeof(Bits)];
     if (!codes.is_large(load<Native<Bits>>(sum))) continue;
@@ -160,9 +158,6 @@ void add_large(const Coding& codes, Element element, int scale, std::span<const 
 }
 
 }  // namespace
-
-Headroom::Headroom(Element element, int most_ranks)
-    : element_(element), binades_(static_cast<int>(std::bit_width(most_ranks - 1U))) {}
 
 bool Headroom::are_ordinary(const std::byte* numbers, size_t bytes) const {
   return with_codes(element_, binades_, [&]<typename Coding>(const Coding& codes) {
@@ -176,7 +171,7 @@ bool Headroom::are_ordinary(const std::byte* numbers, size_t bytes) const {
 void Headroom::add(std::span<const Partial> operands, std::byte* to, Form form,
                    size_t bytes) const {
   // The sum comes first, since it brings the operands into the cache at no further cost.
-  combine(element_, Reduction::kSum, operands, to, form == Form::kWide, bytes);
+  combine(element_, reduction_, operands, to, form == Form::kWide, bytes);
   const auto was_read_rightly = [&](const Partial& operand) {
     return !is_partial(operand) || are_ordinary(operand.bytes, bytes);
   };
@@ -185,7 +180,7 @@ void Headroom::add(std::span<const Partial> operands, std::byte* to, Form form,
     return;
   }
   with_codes(element_, binades_, [&](const auto& codes) {
-    add_large(codes, element_, 1 << binades_, operands, {to, bytes}, form);
+    add_large(codes, element_, reduction_, std::ldexp(1.0, binades_), operands, {to, bytes}, form);
   });
 }
 

@@ -16,8 +16,9 @@ class Headroom {
  public:
   enum class Form : uint8_t { kElement, kPartial, kWide };
 
-  // No narrow partial has more than `most_ranks` in it. With 1, this changes nothing.
-  Headroom(Element element, int most_ranks);
+  // For a sum, premultiplied or not. With no binades, this changes nothing.
+  Headroom(Element element, Reduction reduction, int binades)
+      : element_(element), reduction_(reduction), binades_(binades) {}
 
   explicit operator bool() const { return binades_ > 0; }
   int binades() const { return binades_; }
@@ -31,6 +32,7 @@ class Headroom {
 
  private:
   Element element_;
+  Reduction reduction_;
   int binades_;
 };
 

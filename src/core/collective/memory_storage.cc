@@ -5,8 +5,10 @@
 #include <array>
 #include <atomic>
 #include <boost/container/small_vector.hpp>
+#include <cstring>
 #include <utility>
 
+#include "core/collective/guard_bits.h"
 #include "core/collective/quick_sum.h"
 
 namespace weft {
@@ -93,10 +95,10 @@ Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& col
     saved.push_back(offset);
   }
   std::unique_ptr<MemoryStorage> made(
-      new MemoryStorage(collective, roster, std::move(memory), std::move(saved)));
+      new MemoryStorage(collective, roster, self, slot_bytes, std::move(memory), std::move(saved)));
   const auto stages = [](const RankMemory& rank) { return !rank.staging.empty(); };
   if (std::ranges::any_of(made->memory_.ranks, stages)) {
-    made->staging_.emplace(schedule, made->memory_.ranks);
+    made->staging_.emplace(schedule, slot_bytes, made->memory_.ranks);
     for (int stream = 0; stream < std::ssize(made->saved_); ++stream) {
       made->staging_->note_saved(stream, made->saved_[stream]);
     }
@@ -104,20 +106,25 @@ Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& col
   return made;
 }
 
-MemoryStorage::MemoryStorage(const Collective& collective, const Roster& roster,
-                             OperationMemory memory, std::vector<uint64_t> saved)
+MemoryStorage::MemoryStorage(const Collective& collective, const Roster& roster, HostId self,
+                             int slot_bytes, OperationMemory memory, std::vector<uint64_t> saved)
     : element_(collective.element),
       reduction_(collective.reduction),
       ranks_(roster.ranks()),
-      headroom_(collective.element, most_ranks_in_narrow_sum(collective, roster)),
+      member_(roster.member_at(self)),
+      slot_bytes_(slot_bytes),
+      headroom_(element_, reduction_, binades_of_headroom(collective, roster)),
+      is_input_partial_(memory.ranks.size() > 1 || reduction_ == Reduction::kPremultipliedSum),
       output_stores_(stores_for_outputs(memory)),
       memory_(std::move(memory)),
       saved_(std::move(saved)) {}
 
 Payload MemoryStorage::read(const Range& range, uint64_t at, int length) {
   if (range.from.is_none()) return {};
-  Payload payload =
-      operand_at(range.from + range.in_tensor(at), range.in_tensor(length), range.widening);
+  const Place from = range.from + range.in_tensor(at, slot_bytes_);
+  const uint64_t bytes = range.in_tensor(length, slot_bytes_);
+  if (range.guard_bits > 0) return read_guarded(from, bytes, length);
+  Payload payload = operand_at(from, bytes, range.widening);
   return range.widening == 0 ? as_partial(std::move(payload), range.from, length) : payload;
 }
 
@@ -125,27 +132,34 @@ Payload MemoryStorage::read(const Range& range, uint64_t at, int length) {
 // bits do not depend on which host has the work. The result goes straight to where write() would
 // put it.
 Payload MemoryStorage::combine(const Range& range, const Terms& terms, uint64_t at, int length) {
-  const uint64_t bytes = range.in_tensor(length);
+  const uint64_t bytes = range.in_tensor(length, slot_bytes_);
+  const uint64_t skipped = range.in_tensor(at, slot_bytes_);
+  // One rank's product needs headroom, and so counts as a partial of several.
+  const int least_weight = reduction_ == Reduction::kPremultipliedSum ? 2 : 1;
+  int ranks = 0;
   Payload input;
   Partials partials;
   for (const Term& term : terms) {
-    const Place place = term.place + range.in_tensor(at);
+    const Place place = term.place + skipped;
+    const int weight = std::max(term.ranks, least_weight);
+    ranks += term.ranks;
     if (place.buffer == Buffer::kInput) {
       const unsigned widening = least_widening(element_, reduction_);
       input = operand_at(place, bytes, widening);
-      partials.push_back({input.data(), term.ranks, widening > 0});
+      partials.push_back({input.data(), weight, widening > 0});
     } else {
-      partials.push_back({source(place), term.ranks, place.widening > 0});
+      partials.push_back({source(place), weight, place.widening > 0});
     }
   }
-  std::byte* const to = destination(range.to + range.in_tensor(at));
-  reduce_all({partials.data(), partials.size()}, to, bytes, range.widening);
+  std::byte* const to = destination(range.to + skipped);
+  reduce_all({partials.data(), partials.size()}, to, bytes, range.widening,
+             std::max(ranks, least_weight) > 1 && ranks < ranks_);
   return Payload::borrow(to);
 }
 
 void MemoryStorage::write(const Range& range, uint64_t at, int length, const Payload& payload) {
   if (range.to.is_none()) return;
-  const Place to = range.to + range.in_tensor(at);
+  const Place to = range.to + range.in_tensor(at, slot_bytes_);
   std::byte* const first = destination(to);
   const Stores stores = to.buffer == Buffer::kOutput ? output_stores_ : Stores::kCached;
   const bool is_copy =
@@ -159,7 +173,7 @@ void MemoryStorage::write(const Range& range, uint64_t at, int length, const Pay
     result = Payload::allocate(length, cached);
     compute(range, at, length, payload, cached, Stores::kCached);
   }
-  const uint64_t bytes = range.in_tensor(length) << to.widening;
+  const uint64_t bytes = range.in_tensor(length, slot_bytes_) << to.widening;
   if (result.data() != first) copy_slot(first, result.data(), bytes, stores);
   if (!is_for_many) return;
   for (const RankMemory& rank : std::span(memory_.ranks).subspan(1)) {
@@ -170,17 +184,21 @@ void MemoryStorage::write(const Range& range, uint64_t at, int length, const Pay
 // Reduces a slot with the range's other operand, or brings it into another form.
 void MemoryStorage::compute(const Range& range, uint64_t at, int length, const Payload& payload,
                             std::byte* to, Stores stores) const {
-  const uint64_t size = range.in_tensor(length);
+  const uint64_t size = range.in_tensor(length, slot_bytes_);
+  const uint64_t skipped = range.in_tensor(at, slot_bytes_);
+  if (range.guard_bits > 0 || range.to.guard_bits > 0) {
+    return add_guarded(range, skipped, size, payload, to);
+  }
   const bool is_pair = !range.with.is_none();
   const bool is_wide = range.widening > 0;
   const Payload other =
-      is_pair ? operand_at(range.with + range.in_tensor(at), size, range.widening) : Payload();
+      is_pair ? operand_at(range.with + skipped, size, range.widening) : Payload();
   // Wide sums need no weights, and are narrowed only when all ranks are in them.
   const std::array<Partial, 2> both = {
       {{payload.data(), ranks_, is_wide}, {other.data(), 0, is_wide}}};
   const std::span operands = std::span(both).first(is_pair ? 2 : 1);
   const QuickSum quick_sum{element_, reduction_, headroom_.binades()};
-  if (reduction_ == Reduction::kSum && quick_sum(operands, to, size, stores)) return;
+  if (is_total(reduction_) && quick_sum(operands, to, size, stores)) return;
 
   fetch_lines(to + length, 0, length);
   if (is_wide) {
@@ -190,6 +208,39 @@ void MemoryStorage::compute(const Range& range, uint64_t at, int length, const P
   } else {
     reduce(element_, reduction_, to, payload.data(), other.data(), length);
   }
+}
+
+Payload MemoryStorage::read_guarded(Place from, uint64_t bytes, int length) const {
+  std::byte* slot = nullptr;
+  Payload payload = Payload::allocate(length, slot);
+  std::memcpy(slot, source(from), bytes);
+  pack_guard_bits({guards_of(from), bytes / sizeof(float)}, from.guard_bits, slot + bytes);
+  // A slot may end in a few bytes that hold no element.
+  std::fill(slot + bytes + divide_up(bytes / sizeof(float) * from.guard_bits, 8), slot + length,
+            std::byte{0});
+  return payload;
+}
+
+void MemoryStorage::add_guarded(const Range& range, uint64_t skipped, uint64_t bytes,
+                                const Payload& payload, std::byte* to) const {
+  boost::container::small_vector<std::byte, 4096> room(bytes / sizeof(float),
+                                                       boost::container::default_init);
+  const std::span guards(room.data(), room.size());
+  unpack_guard_bits(payload.data() + bytes, range.guard_bits, guards);
+  const Payload own = operand_at(range.with + skipped, bytes, is_input_partial_ ? 1 : 0);
+  const GuardedSum sum{.partial = payload.data(),
+                       .guards = guards,
+                       .bits = static_cast<unsigned>(range.guard_bits),
+                       .own = {.bytes = own.data(), .is_wide = is_input_partial_},
+                       .to = to,
+                       .to_guards = guards_of(range.to + skipped),
+                       .to_bits = static_cast<unsigned>(range.to.guard_bits),
+                       .position_in_ring = member_};
+  sum.run(headroom_);
+}
+
+std::byte* MemoryStorage::guards_of(Place place) const {
+  return memory_.scratch.data() + place.offset / sizeof(float);
 }
 
 void MemoryStorage::finish_writes() {
@@ -223,19 +274,17 @@ Payload MemoryStorage::operand_at(Place place, uint64_t bytes, unsigned widening
   }
   std::byte* to = nullptr;
   Payload payload = Payload::allocate(bytes << widening, to);
-  reduce_all({inputs.data(), inputs.size()}, to, bytes, widening);
+  reduce_all({inputs.data(), inputs.size()}, to, bytes, widening, is_input_partial_);
   return payload;
 }
 
 void MemoryStorage::reduce_all(std::span<const Partial> partials, std::byte* to, uint64_t bytes,
-                               unsigned widening) const {
+                               unsigned widening, bool is_partial) const {
   const QuickSum quick_sum{element_, reduction_, headroom_.binades()};
   if (widening == 0 && quick_sum(partials, to, bytes, Stores::kCached)) return;
   if (headroom_) {
     using enum Headroom::Form;
-    int ranks = 0;
-    for (const Partial& partial : partials) ranks += partial.ranks;
-    const Headroom::Form narrow = ranks > 1 && ranks < ranks_ ? kPartial : kElement;
+    const Headroom::Form narrow = is_partial ? kPartial : kElement;
     headroom_.add(partials, to, widening > 0 ? kWide : narrow, bytes);
   } else {
     weft::combine(element_, reduction_, partials, to, widening > 0, bytes);
@@ -245,8 +294,8 @@ void MemoryStorage::reduce_all(std::span<const Partial> partials, std::byte* to,
 // In pairs, a receiver does not know how many ranks are in an operand, so even one rank's input is
 // given the form of a partial.
 Payload MemoryStorage::as_partial(Payload operand, Place place, uint64_t bytes) const {
-  if (!headroom_ || !place.is_partial || place.buffer != Buffer::kInput ||
-      memory_.ranks.size() > 1 || headroom_.are_ordinary(operand.data(), bytes)) {
+  if (!headroom_ || !place.is_partial || place.buffer != Buffer::kInput || is_input_partial_ ||
+      headroom_.are_ordinary(operand.data(), bytes)) {
     return operand;
   }
   std::byte* to = nullptr;

@@ -18,7 +18,7 @@ namespace weft {
 struct RankMemory {
   std::span<const std::byte> input;
   std::span<std::byte> output;
-  double factor = 1;  // In a sum of floats, the input is multiplied by it as it is read.
+  double factor = 1;  // In a premultiplied sum, the input is multiplied by it as it is read.
 
   std::vector<Staging> staging;  // A rank that sends to itself may have one for each end.
 };
@@ -60,12 +60,16 @@ class MemoryStorage final : public Storage {
   uint64_t input_present(Place place, uint64_t bytes) const override;
 
  private:
-  MemoryStorage(const Collective& collective, const Roster& roster, OperationMemory memory,
-                std::vector<uint64_t> saved);
+  MemoryStorage(const Collective& collective, const Roster& roster, HostId self, int slot_bytes,
+                OperationMemory memory, std::vector<uint64_t> saved);
 
   Payload operand_at(Place place, uint64_t bytes, unsigned widening) const;
   void reduce_all(std::span<const Partial> partials, std::byte* to, uint64_t bytes,
-                  unsigned widening) const;
+                  unsigned widening, bool is_partial) const;
+  Payload read_guarded(Place from, uint64_t bytes, int length) const;
+  void add_guarded(const Range& range, uint64_t skipped, uint64_t bytes, const Payload& payload,
+                   std::byte* to) const;
+  std::byte* guards_of(Place place) const;
   void compute(const Range& range, uint64_t at, int length, const Payload& payload, std::byte* to,
                Stores stores) const;
   bool has_partials(const Range& range) const;
@@ -79,7 +83,10 @@ class MemoryStorage final : public Storage {
   Element element_;
   Reduction reduction_;
   int ranks_;
+  int member_;
+  int slot_bytes_;
   Headroom headroom_;
+  bool is_input_partial_;  // Whether the reduction of this host's ranks needs the headroom.
   Stores output_stores_;
   OperationMemory memory_;
   std::optional<StagingTracker> staging_;

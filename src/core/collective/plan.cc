@@ -35,13 +35,8 @@ uint64_t mean_bytes(const Collective& collective) {
 // Each lane gets an equal part of every block, so that all are busy in every round. A small
 // operation stays on one lane, since waking the others would cost more than they save.
 Stripes stripes_for(const Collective& collective, const Roster& roster, const Settings& settings) {
-  // A Gate can name twice this many streams, and some plans have one from each host.
-  constexpr int kMostPeersInAllLanes = 1 << 15;
   const CollectiveKind kind = collective.kind;
-  if (kind == CollectiveKind::kBarrier || kind == CollectiveKind::kRollCall ||
-      roster.members() * settings.lanes > kMostPeersInAllLanes) {
-    return {};
-  }
+  if (kind == CollectiveKind::kBarrier || kind == CollectiveKind::kRollCall) return {};
   const uint64_t bytes = mean_bytes(collective);
   const bool has_part_for_each =
       kind == CollectiveKind::kAllGather || kind == CollectiveKind::kReduceScatter;

@@ -86,8 +86,8 @@ std::string_view name_of(Element element) {
 }
 
 std::string_view name_of(Reduction reduction) {
-  static constexpr std::array kNames = {"sum", "average", "product", "min",
-                                        "max", "and",     "or",      "xor"};
+  static constexpr std::array kNames = {"sum", "average", "product",          "min", "max", "and",
+                                        "or",  "xor",     "premultiplied sum"};
   const auto index = static_cast<size_t>(reduction);
   return index < kNames.size() ? kNames[index] : "";
 }
@@ -98,6 +98,7 @@ void reduce(Element element, Reduction reduction, std::byte* to, const std::byte
     switch (reduction) {
       case Reduction::kSum:
       case Reduction::kAverage:
+      case Reduction::kPremultipliedSum:
         return reduce_as<Format, Reduction::kSum>(to, first, second, bytes);
       case Reduction::kProduct:
         return reduce_as<Format, Reduction::kProduct>(to, first, second, bytes);

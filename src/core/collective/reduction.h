@@ -27,11 +27,27 @@ constexpr bool is_float(Element element) {
 }
 
 // Sums and products of integers wrap around, and bytes are unsigned. The average of integers is the
-// exact one, rounded towards zero. A NaN wins in kMin and kMax. The last three are bitwise.
-enum class Reduction : uint8_t { kSum, kAverage, kProduct, kMin, kMax, kAnd, kOr, kXor };
+// exact one, rounded towards zero. A NaN wins in kMin and kMax. In a premultiplied sum, each rank
+// has a factor of its own.
+enum class Reduction : uint8_t {
+  kSum,
+  kAverage,
+  kProduct,
+  kMin,
+  kMax,
+  kAnd,
+  kOr,
+  kXor,
+  kPremultipliedSum
+};
 
 constexpr bool is_bitwise(Reduction reduction) {
-  return reduction >= Reduction::kAnd;
+  return reduction >= Reduction::kAnd && reduction <= Reduction::kXor;
+}
+
+// A sum that is not divided at the end.
+constexpr bool is_total(Reduction reduction) {
+  return reduction == Reduction::kSum || reduction == Reduction::kPremultipliedSum;
 }
 
 // These may be given any bits that a client sent: an unknown value has size 0, or an empty name.

@@ -49,9 +49,9 @@ class Slicer {
     for (size_t index = 0; index < stream.ranges.size(); ++index) {
       const Range& range = stream.ranges[index];
       for (uint64_t at = 0; at < range.length; at += cuts.back().length) {
-        const uint64_t origin = origins[index] + range.in_tensor(at);
+        const uint64_t origin = origins[index] + range.in_tensor(at, slot_bytes_);
         const uint64_t length =
-            stripes_.first_cut(origin, range.in_tensor(range.length - at), slot_bytes_)
+            stripes_.first_cut(origin, range.in_tensor(range.length - at, slot_bytes_), slot_bytes_)
             << range.widening;
         const int lane = stripes_.lane_of(origin);
         cuts.push_back({index, at, length, origin, lane, range.start + at, filled[lane]});
@@ -94,9 +94,10 @@ class Slicer {
       if (cut.lane != lane) continue;
       Range range = stream.ranges[cut.range];
       range.length = cut.length;
-      const uint64_t skipped = range.in_tensor(cut.at);
+      const uint64_t skipped = range.in_tensor(cut.at, slot_bytes_);
       const auto move_to_lane = [&](Gate& gate) {
-        if (!gate.is_open()) gate = in_lane(lane, gate + skipped, range.in_tensor(cut.length));
+        if (!gate.is_open())
+          gate = in_lane(lane, gate + skipped, range.in_tensor(cut.length, slot_bytes_));
       };
       for (Place* place : {&range.from, &range.with, &range.to}) {
         if (!place->is_none()) *place = *place + skipped;

@@ -20,6 +20,11 @@ inline Marks marks_of(std::span<const int> shares) {
   return marks;
 }
 
+// Fractions of 2^32, of which those of any consecutive numbers are evenly spread.
+constexpr uint32_t golden_fraction(uint64_t number) {
+  return static_cast<uint32_t>(number * 0x9e3779b9);
+}
+
 // Cuts an extent into parts of whole slots, in proportion to their shares. Which parts get the odd
 // slots depends on the `phase`, a fraction of 2^32, so that they even out over many extents.
 class Split {

@@ -6,7 +6,9 @@ namespace weft {
 
 using enum StagingBoard::Input;
 
-StagingTracker::StagingTracker(const Schedule& schedule, std::span<const RankMemory> ranks) {
+StagingTracker::StagingTracker(const Schedule& schedule, int slot_bytes,
+                               std::span<const RankMemory> ranks)
+    : slot_bytes_(slot_bytes) {
   for (uint64_t index = 0; index < ranks.size(); ++index) {
     for (const Staging& staging : ranks[index].staging) track(ranks[index], index, staging);
   }
@@ -80,7 +82,7 @@ template <typename Visit>
 void StagingTracker::for_each_slice(const Use& use, uint64_t from, uint64_t to, Visit visit) {
   const auto in_tensor = [&](uint64_t offset) {
     return use.place.offset +
-           ((std::clamp(offset, use.start, use.end) - use.start) >> use.widening);
+           use.width.in_tensor(std::clamp(offset, use.start, use.end) - use.start, slot_bytes_);
   };
   for (Tensor& tensor : tensors_) {
     if (!tensor.holds(use.place)) continue;
@@ -100,7 +102,7 @@ StagingTracker::Uses StagingTracker::count_uses(const Stream& stream) {
     const Range& range = stream.ranges[index];
     const auto add = [&](Place place) {
       uses.list.push_back(
-          {range.start, range.start + range.length, static_cast<unsigned>(range.widening), place});
+          {range.start, range.start + range.length, {range.widening, range.guard_bits}, place});
     };
     for_each_input(range, stream.terms.empty() ? nullptr : &stream.terms[index], add);
     if (range.to.buffer == Buffer::kOutput) add(range.to);

@@ -23,7 +23,7 @@ struct Staging {
 class StagingTracker {
  public:
   // Keeps no reference to its arguments but the boards.
-  StagingTracker(const Schedule& schedule, std::span<const RankMemory> ranks);
+  StagingTracker(const Schedule& schedule, int slot_bytes, std::span<const RankMemory> ranks);
 
   // As in Storage.
   bool awaits_input() const;
@@ -54,7 +54,7 @@ class StagingTracker {
   struct Use {
     uint64_t start = 0;
     uint64_t end = 0;
-    unsigned widening = 0;
+    Width width;
     Place place;
   };
   struct Uses {
@@ -69,6 +69,7 @@ class StagingTracker {
   template <typename Visit>
   void for_each_slice(const Use& use, uint64_t from, uint64_t to, Visit visit);
 
+  int slot_bytes_;
   std::vector<Tensor> tensors_;
   std::vector<Uses> incoming_;
   std::vector<Uses> outgoing_;

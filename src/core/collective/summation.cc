@@ -40,7 +40,9 @@ class PlainTotals {
   void add(size_t index, const std::byte* narrow, auto weight) {
     totals_[index] += static_cast<Total>(load<As>(narrow)) * static_cast<Total>(weight);
   }
-  void add_wide(size_t index, const std::byte* wide) { totals_[index] += load<Wide>(wide); }
+  void add_wide(size_t index, const std::byte* wide, auto factor) {
+    add<Wide>(index, wide, factor);
+  }
 
   template <typename As>
   void put(size_t index, std::byte* to, int divisor) const {
@@ -55,6 +57,7 @@ class PlainTotals {
 
 // The same for float64, which has no wider type. A total is high * kScale + low: `high` is scaled
 // down so that it cannot overflow, and `low` collects all that scaling and rounding take from it.
+template <int kBinades>
 class CompensatedTotals {
  public:
   static constexpr size_t kSize = 8;
@@ -75,12 +78,16 @@ class CompensatedTotals {
 
   template <typename As>
   void add(size_t index, const std::byte* narrow, double factor) {
-    const double product = load<As>(narrow) * factor;
-    add<As>(index, reinterpret_cast<const std::byte*>(&product), 1);
+    const double value = load<As>(narrow);
+    const double product = value * factor;
+    const bool overflows = std::isinf(product) && std::isfinite(factor);
+    const double high = overflows ? value / kScale * factor : product / kScale;
+    accumulate(index, high, overflows ? 0 : product - high * kScale);
   }
 
-  void add_wide(size_t index, const std::byte* wide) {
-    accumulate(index, load<Double>(wide), load<Double>(wide + kSize));
+  // The factor is a power of two.
+  void add_wide(size_t index, const std::byte* wide, auto factor) {
+    accumulate(index, load<Double>(wide) * factor, load<Double>(wide + kSize) * factor);
   }
 
   template <typename As>
@@ -103,7 +110,7 @@ class CompensatedTotals {
 
  private:
   using Double = Native<double>;
-  static constexpr double kScale = 0x1p24;
+  static constexpr double kScale = std::bit_cast<double>(uint64_t{1023 + kBinades} << 52);
 
   // The first 26 bits. Both they and the others can be multiplied by a number of ranks exactly.
   static double head_of(double value) {
@@ -164,10 +171,12 @@ void put_narrow(const Totals& totals, std::byte* to, size_t count, int divisor) 
 
 struct Sum {
   std::span<const Partial> partials;
-  bool is_average;
+  Reduction reduction;
   std::byte* to;
   bool to_wide;
   size_t elements;
+
+  bool is_average() const { return reduction == Reduction::kAverage; }
 };
 
 template <typename Format, typename Totals>
@@ -179,8 +188,8 @@ void add_batch(const Sum& sum, size_t first, size_t count) {
     ranks += partial.ranks;
     if (partial.is_wide) {
       const std::byte* from = partial.bytes + first * Totals::kWideSize;
-      for_each_element(count, [&totals, from](size_t index) {
-        totals.add_wide(index, from + index * Totals::kWideSize);
+      for_each_element(count, partial.factor, [&totals, from](size_t index, auto factor) {
+        totals.add_wide(index, from + index * Totals::kWideSize, factor);
       });
     } else if (partial.factor != 1) {
       if constexpr (std::is_floating_point_v<decltype(load<Format>(nullptr))>) {
@@ -188,7 +197,7 @@ void add_batch(const Sum& sum, size_t first, size_t count) {
       }
     } else {
       add_narrow<Format>(totals, partial.bytes + first * Totals::kSize, count,
-                         sum.is_average ? partial.ranks : 1);
+                         sum.is_average() ? partial.ranks : 1);
     }
   }
   if (sum.to_wide) {
@@ -197,7 +206,7 @@ void add_batch(const Sum& sum, size_t first, size_t count) {
       totals.put_wide(index, to + index * Totals::kWideSize);
     });
   } else {
-    put_narrow<Format>(totals, sum.to + first * Totals::kSize, count, sum.is_average ? ranks : 1);
+    put_narrow<Format>(totals, sum.to + first * Totals::kSize, count, sum.is_average() ? ranks : 1);
   }
 }
 
@@ -214,12 +223,21 @@ void add_plainly(const Sum& sum) {
   add_all<Format, PlainTotals<Format, Wide, Total>>(sum);
 }
 
+void add_compensated(const Sum& sum) {
+  constexpr int kForRanks = 24;
+  constexpr int kForProducts = kForRanks + binades_for_products(Element::kFloat64);
+  if (sum.reduction == Reduction::kPremultipliedSum) {
+    return add_all<Native<double>, CompensatedTotals<kForProducts>>(sum);
+  }
+  add_all<Native<double>, CompensatedTotals<kForRanks>>(sum);
+}
+
 void add(Element element, const Sum& sum) {
   switch (element) {
     case Element::kFloat32:
       return add_plainly<Native<float>, Native<double>>(sum);
     case Element::kFloat64:
-      return add_all<Native<double>, CompensatedTotals>(sum);
+      return add_compensated(sum);
     case Element::kBfloat16:
       return add_plainly<Bfloat16, HalfDouble, double>(sum);
     case Element::kFloat16:
@@ -257,7 +275,7 @@ void combine(Element element, Reduction reduction, std::span<const Partial> part
   const bool is_average = reduction == Reduction::kAverage;
   const bool would_round_again = is_sum(reduction) && is_float(element) && partials.size() > 2;
   if (!are_plain || is_average || would_round_again) {
-    return add(element, {partials, is_average, to, to_wide, bytes / size_of(element)});
+    return add(element, {partials, reduction, to, to_wide, bytes / size_of(element)});
   }
   const std::byte* so_far = partials.front().bytes;
   for (const Partial& partial : partials.subspan(1)) {

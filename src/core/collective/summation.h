@@ -22,7 +22,7 @@ inline constexpr size_t kWidestElementBytes = 16;
 
 // Only these have a wide form.
 constexpr bool is_sum(Reduction reduction) {
-  return reduction == Reduction::kSum || reduction == Reduction::kAverage;
+  return is_total(reduction) || reduction == Reduction::kAverage;
 }
 
 // The wide form takes 2 to this power times the bytes.
@@ -33,16 +33,26 @@ constexpr unsigned widening_of(Element element) {
   return is_short ? 2 : 1;
 }
 
-// What every plan must use: means of integers would drop their remainders.
+// A premultiplied sum has room for products that exceed their type by so many binades. The rounding
+// error of a larger one would overflow by itself.
+constexpr int binades_for_products(Element element) {
+  return element == Element::kFloat64 ? 64 : 32;
+}
+
+// What every plan must use. Means of integers would drop their remainders, and a float16 has no
+// codes to spare for products.
 constexpr unsigned least_widening(Element element, Reduction reduction) {
-  return reduction == Reduction::kAverage && !is_float(element) ? widening_of(element) : 0;
+  const bool must_be_wide = reduction == Reduction::kPremultipliedSum
+                                ? element == Element::kFloat16
+                                : reduction == Reduction::kAverage && !is_float(element);
+  return must_be_wide ? widening_of(element) : 0;
 }
 
 struct Partial {
   const std::byte* bytes = nullptr;
   int ranks = 1;  // Whose inputs are in it.
   bool is_wide = false;
-  double factor = 1;  // For a narrow operand of a sum of floats, which is first multiplied by it.
+  double factor = 1;  // For an operand of a sum of floats, which is first multiplied by it.
 };
 
 // to = the reduction of `partials`, in their order. `bytes` is the size of the narrow form.

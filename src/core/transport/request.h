@@ -39,22 +39,25 @@ struct OperationId {
 inline constexpr int kSendNumberBits = 31;
 inline constexpr uint64_t kFirstSendSequence = uint64_t{1} << 63;
 
-constexpr uint64_t queue_of(Sequence sequence) {
-  if (sequence < kFirstSendSequence) return 0;
-  // The tag's top bit does not fit, and flips the bit that marks every send.
-  return static_cast<uint64_t>(sequence >> kSendNumberBits) ^ uint64_t { tag_of(sequence) >> 31 }
-                                                                  << 32;
+constexpr Sequence queue_of(Sequence sequence) {
+  return sequence < kFirstSendSequence ? 0 : sequence >> kSendNumberBits;
 }
 
-// A queue of sends is numbered by its sender and its receiver, each in this many bits.
-inline constexpr int kRankBits = 16;
+// A queue of sends is numbered by its sender and its receiver. Each has 16 bits there, and four
+// among the HighRankBits.
+constexpr Sequence send_sequence(uint32_t sender, uint32_t receiver, uint32_t tag,
+                                 uint64_t number) {
+  const uint64_t pair = sender << 16 | (receiver & 0xffff);
+  return with_tag(kFirstSendSequence | pair << kSendNumberBits | number, tag,
+                  static_cast<HighRankBits>(sender >> 16 << 4 | receiver >> 16));
+}
 
 constexpr int sending_rank(Sequence sequence) {
-  return static_cast<uint16_t>(queue_of(sequence) >> kRankBits);
+  return high_rank_bits_of(sequence) >> 4 << 16 | static_cast<uint16_t>(queue_of(sequence) >> 16);
 }
 
 constexpr int receiving_rank(Sequence sequence) {
-  return static_cast<uint16_t>(queue_of(sequence));
+  return (high_rank_bits_of(sequence) & 0xf) << 16 | static_cast<uint16_t>(queue_of(sequence));
 }
 
 constexpr OperationId start_of_queue(const OperationId& id) {

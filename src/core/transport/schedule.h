@@ -15,16 +15,44 @@ enum class Buffer : uint8_t { kNone, kInput, kOutput, kScratch };
 
 // Partial sums may be wider than the tensor's elements: a `widening` says that they take 2 to that
 // power times the bytes. What is added to a Place or a Gate is in bytes of the tensor.
+//
+// Or each float32 has a few `guard_bits` beyond its own (collective/guard_bits.h). A slot then
+// holds as many whole elements as fit.
+struct Width {
+  uint64_t widening = 0;
+  uint64_t guard_bits = 0;
+
+  // Both count from the start of a slot.
+  uint64_t in_tensor(uint64_t stream_bytes, uint64_t slot_bytes) const {
+    if (guard_bits == 0) return stream_bytes >> widening;
+    return sizeof(float) * (stream_bytes / slot_bytes * elements_in(slot_bytes) +
+                            elements_in(stream_bytes % slot_bytes));
+  }
+  uint64_t in_stream(uint64_t tensor_bytes, uint64_t slot_bytes) const {
+    if (guard_bits == 0) return tensor_bytes << widening;
+    const uint64_t elements = tensor_bytes / sizeof(float);
+    const uint64_t in_slot = elements_in(slot_bytes);
+    return elements / in_slot * slot_bytes + divide_up(elements % in_slot * element_bits(), 8);
+  }
+
+ private:
+  uint32_t element_bits() const { return static_cast<uint32_t>(32 + guard_bits); }
+  uint64_t elements_in(uint64_t bytes) const {
+    return static_cast<uint32_t>(8 * bytes) / element_bits();
+  }
+};
 
 // A position in the memory of an operation's ranks on this host. Only Storage interprets it.
 struct Place {
   // Read from kInput, this is the reduction over all local ranks. Written to kOutput, it is each of
   // them; read from kOutput, any.
-  static constexpr uint64_t kEveryRank = 0xfff;
+  static constexpr uint64_t kEveryRank = 0x7ff;
+  static constexpr int kOffsetBits = 45;
 
-  uint64_t offset : 47 = 0;
-  uint64_t rank : 12 = 0;  // Among this host's ranks, counted from 0.
+  uint64_t offset : kOffsetBits = 0;
+  uint64_t rank : 11 = 0;  // Among this host's ranks, counted from 0.
   uint64_t widening : 2 = 0;
+  uint64_t guard_bits : 3 = 0;  // They lie apart, in a byte of scratch for each element.
   uint64_t is_partial : 1 = 0;  // For reductions in pairs. Terms say so by their ranks.
   Buffer buffer : 2 = Buffer::kNone;
 
@@ -39,11 +67,13 @@ struct Place {
 // Holds a range back, byte for byte, behind one of the same operation's incoming streams: the
 // range's first n bytes of the tensor may be touched once that stream is complete up to gate + n.
 struct Gate {
-  static constexpr uint64_t kOpen = 0xffff;
+  static constexpr uint64_t kOpen = 0x3ffff;
+  static constexpr int kOffsetBits = 41;
 
-  uint64_t offset : 46 = 0;
+  uint64_t offset : kOffsetBits = 0;
   uint64_t widening : 2 = 0;     // Of the bytes that it waits for.
-  uint64_t stream : 16 = kOpen;  // An index into Schedule::incoming.
+  uint64_t guard_bits : 3 = 0;   // Likewise.
+  uint64_t stream : 18 = kOpen;  // An index into Schedule::incoming.
 
   bool is_open() const { return stream == kOpen; }
   Gate operator+(uint64_t bytes) const {
@@ -53,8 +83,8 @@ struct Gate {
   }
 
   // How many bytes of the tensor it lets through when its stream has come so far.
-  uint64_t passed_at(uint64_t saved) const {
-    return saved > offset ? (saved - offset) >> widening : 0;
+  uint64_t passed_at(uint64_t saved, uint64_t slot_bytes) const {
+    return saved > offset ? Width{widening, guard_bits}.in_tensor(saved - offset, slot_bytes) : 0;
   }
 };
 
@@ -70,7 +100,8 @@ using Terms = std::vector<Term>;
 
 // A stretch of a stream.
 //   Outgoing: sends `from`.
-//   Incoming: to = what arrives, reduced with `with` if there is one.
+//   Incoming: to = what arrives, reduced with `with` if there is one. Of `from` it has only the
+//             guard bits.
 //   Local:    to = `from`, reduced with `with` if there is one; or the reduction of its terms.
 //             With no places it only waits, so that one gate can stand for several in a row.
 //
@@ -81,13 +112,19 @@ struct Range {
   uint64_t start = 0;        // In the stream. Set by Stream::append.
   uint64_t length : 46 = 0;  // In the stream too.
   uint64_t widening : 2 = 0;
-  uint64_t turn : 16 = 0;  // Outgoing: of the ranges that could be sent, the lowest goes first.
+  uint64_t guard_bits : 3 = 0;
+  uint64_t turn : 13 = 0;  // Outgoing: of the ranges that could be sent, the lowest goes first.
   Place from;
   Place with;
   Place to;
   std::array<Gate, 2> gates;
 
-  uint64_t in_tensor(uint64_t stream_bytes) const { return stream_bytes >> widening; }
+  uint64_t in_tensor(uint64_t stream_bytes, uint64_t slot_bytes) const {
+    return Width{widening, guard_bits}.in_tensor(stream_bytes, slot_bytes);
+  }
+  uint64_t in_stream(uint64_t tensor_bytes, uint64_t slot_bytes) const {
+    return Width{widening, guard_bits}.in_stream(tensor_bytes, slot_bytes);
+  }
 };
 
 // Calls `visit(place)` for each input that a range reads. `terms` is null if it has none.
@@ -144,6 +181,9 @@ struct Stream {
 
 // One host's part in an operation. A stream without ranges counts as complete.
 struct Schedule {
+  // Each way. A plan that may change has words of progress for all that its successors could need.
+  static constexpr size_t kMostStreamsWithSponsor = 0xffff;
+
   std::vector<Stream> outgoing;  // The earlier goes first when several could send.
   std::vector<Stream> incoming;
   uint64_t scratch_bytes = 0;

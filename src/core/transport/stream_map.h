@@ -97,8 +97,9 @@ class StreamMap {
   }
 
  private:
-  static uint64_t bytes_passed(Gate gate, const Range& range, std::span<const uint64_t> saved) {
-    return gate.is_open() ? range.length : gate.passed_at(saved[gate.stream]) << range.widening;
+  uint64_t bytes_passed(Gate gate, const Range& range, std::span<const uint64_t> saved) const {
+    if (gate.is_open()) return range.length;
+    return range.in_stream(gate.passed_at(saved[gate.stream], slot_bytes_), slot_bytes_);
   }
 
   uint64_t bytes_ready(const Range& range, std::span<const uint64_t> saved) {
@@ -106,11 +107,11 @@ class StreamMap {
     if (staged_ == nullptr) return passed;
     if (std::exchange(staged_range_, &range) != &range) staged_bytes_ = 0;
     if (passed > staged_bytes_) {
-      const uint64_t known = range.in_tensor(staged_bytes_);
-      uint64_t more = range.in_tensor(range.length) - known;
+      const uint64_t known = range.in_tensor(staged_bytes_, slot_bytes_);
+      uint64_t more = range.in_tensor(range.length, slot_bytes_) - known;
       for_each_input(range, terms_of(range),
                      [&](Place place) { more = staged_->input_present(place + known, more); });
-      staged_bytes_ += more << range.widening;
+      staged_bytes_ = range.in_stream(known + more, slot_bytes_);
     }
     return std::min(passed, staged_bytes_);
   }

@@ -15,8 +15,14 @@ uint64_t seal_extent(uint64_t count, uint64_t checksum_of_head) {
   return (mix(checksum_of_head, count) & ~kLongestExtent) | count;
 }
 
-// A head's tag is mixed into the upper half of its checksum. The rest still shows a torn head.
+// The 40 high bits of a head's sequence are mixed into its checksum. The rest shows a torn head.
 constexpr int kTagShift = 32;
+constexpr int kRankShift = 24;
+
+uint64_t high_bits_of(Sequence sequence) {
+  return uint64_t{tag_of(sequence)} << kTagShift |
+         static_cast<uint64_t>(high_rank_bits_of(sequence)) << kRankShift;
+}
 
 }  // namespace
 
@@ -67,9 +73,10 @@ std::vector<SuccessLog::Run> SuccessLog::runs() const {
 
 std::optional<SuccessLog::Run> SuccessLog::read(size_t place) const {
   const std::span<const uint64_t> words = head(place);
-  const uint64_t tag = (words[3] ^ checksum(words)) >> kTagShift;
-  if (words[3] != (checksum(words) ^ tag << kTagShift)) return std::nullopt;
-  const Sequence first = with_tag(words[1], static_cast<uint32_t>(tag));
+  const uint64_t high = words[3] ^ checksum(words);
+  const Sequence first = with_tag(words[1], static_cast<uint32_t>(high >> kTagShift),
+                                  static_cast<HighRankBits>(high >> kRankShift));
+  if (high != high_bits_of(first)) return std::nullopt;
   const uint64_t count = extent(place) & kLongestExtent;
   const bool is_sealed = extent(place) == seal_extent(count, words[3]);
   return Run{words[0], words[2], first, first + (is_sealed ? count : 0)};
@@ -84,7 +91,7 @@ size_t SuccessLog::begin_run(const Start& start) {
   words[0] = start.group;
   words[1] = without_tag(start.sequence);
   words[2] = start.incarnation;
-  words[3] = checksum(words) ^ uint64_t { tag_of(start.sequence) } << kTagShift;
+  words[3] = checksum(words) ^ high_bits_of(start.sequence);
   places_[start] = place;
   return place;
 }

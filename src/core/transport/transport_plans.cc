@@ -32,7 +32,7 @@ std::optional<uint64_t> Operation::first_byte_held_back() const {
       const auto range = std::ranges::upper_bound(stream.ranges, saved, {}, &Range::start) - 1;
       for (const Term& term : stream.terms[range - stream.ranges.begin()]) {
         if (term.place.buffer != Buffer::kInput) continue;
-        note(term.place.offset + range->in_tensor(saved - range->start));
+        note(term.place.offset + range->in_tensor(saved - range->start, context_.slot_bytes));
       }
     }
     // Other local work may read input that is sent away too.

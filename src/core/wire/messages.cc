@@ -109,16 +109,15 @@ template <typename Message>
 std::optional<Message> get_progress(const Packet& packet, ByteReader& reader) {
   const auto group = reader.get<uint64_t>();
   const Sequence sequence =
-      with_tag(reader.get<uint64_t>(), static_cast<uint32_t>(packet.stream_id >> kTagShift));
+      with_tag(reader.get<uint64_t>(), static_cast<uint32_t>(packet.stream_id >> kTagShift),
+               static_cast<HighRankBits>(packet.stream_id));
   const auto ticks = static_cast<int64_t>(reader.get<uint64_t>());
   // Room is left to add a timeout.
   const bool is_sane = ticks > INT64_MIN / 2 && ticks < INT64_MAX / 2;
   if (!reader.ok() || !is_sane || static_cast<uint32_t>(packet.stream_id) > UINT8_MAX) {
     return std::nullopt;
   }
-  Message message{group, sequence, Instant(Duration(ticks))};
-  message.high_rank_bits = static_cast<HighRankBits>(packet.stream_id);
-  return message;
+  return Message{group, sequence, Instant(Duration(ticks))};
 }
 
 }  // namespace
@@ -126,6 +125,7 @@ std::optional<Message> get_progress(const Packet& packet, ByteReader& reader) {
 Packet Open::to_packet() const {
   const auto text = std::string_view(description).substr(0, kLongestDescription);
   Packet packet;
+  const HighRankBits high_rank_bits = high_rank_bits_of(sequence);
   const bool has_high_bits = high_rank_bits != 0;
   const uint32_t tag = tag_of(sequence);
   const size_t bytes = kOpenBytes + (has_high_bits ? sizeof high_rank_bits : 0) +
@@ -158,7 +158,7 @@ std::optional<Open> Open::from(const Packet& packet) {
   open.is_sponsored = (flags & kIsSponsored) != 0;
   open.fingerprint = reader.get<uint64_t>();
   open.incarnation = reader.get<uint64_t>();
-  if ((flags & kHasHighRankBits) != 0) open.high_rank_bits = reader.get<HighRankBits>();
+  if ((flags & kHasHighRankBits) != 0) open.sequence |= with_tag(0, 0, reader.get<HighRankBits>());
   if ((flags & kHasTag) != 0) open.sequence |= with_tag(0, reader.get<uint32_t>());
   std::optional<Relief> relief = Relief::read(reader);
   if (!relief || reader.left() > kLongestDescription) return std::nullopt;
@@ -299,7 +299,7 @@ Packet ProgressQuery::to_packet() const {
   Packet packet;
   ByteWriter writer = start_body(packet, PacketKind::kProgressQuery, kProgressBytes);
   put_progress(writer, group, sequence, sent_at);
-  packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits;
+  packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits_of(sequence);
   return packet;
 }
 
@@ -314,7 +314,7 @@ Packet ProgressReport::to_packet() const {
   ByteWriter writer = start_body(packet, PacketKind::kProgressReport,
                                  kProgressBytes + 9 + (departed_rank ? sizeof(uint16_t) : 0));
   put_progress(writer, group, sequence, advanced_at);
-  packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits;
+  packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits_of(sequence);
   writer.put<uint8_t>((has_succeeded ? kHasSucceeded : 0) | (departed_rank ? kHasDeparture : 0) |
                       departed_rank.value_or(0) >> 16 << kHighRankShift);
   writer.put(static_cast<uint64_t>(asked_at.time_since_epoch().count()));

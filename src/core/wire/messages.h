@@ -19,10 +19,6 @@
 // is more, a full payload. docs/wire-format.md has the layouts.
 namespace weft {
 
-// A send's sequence holds the low 16 bits of its two ranks. These are four more bits of each, the
-// sender's first, so that a group of 2^20 ranks has as many sends for each pair as a small one.
-using HighRankBits = uint8_t;
-
 // Starts a stream, and is sent again whenever the sender has heard nothing for too long.
 // The packet's stream id is the sender's own, for the acknowledgements to carry.
 struct Open {
@@ -38,7 +34,6 @@ struct Open {
   Relief relief;              // Which plan it runs.
   bool is_sponsored = false;  // With a relief: its sponsor has accepted the sender's ranks.
   std::string description;    // Only with a relief, or once the first has gone unanswered.
-  HighRankBits high_rank_bits = 0;
 
   Packet to_packet() const;
   static std::optional<Open> from(const Packet& packet);
@@ -151,7 +146,6 @@ struct ProgressQuery {
   uint64_t group = 0;
   Sequence sequence = 0;
   Instant sent_at;
-  HighRankBits high_rank_bits = 0;
 
   Packet to_packet() const;
   static std::optional<ProgressQuery> from(const Packet& packet);
@@ -166,7 +160,6 @@ struct ProgressReport {
 
   // The operation will never start here, since it needs this rank. Also the answer to an open.
   std::optional<int> departed_rank;
-  HighRankBits high_rank_bits = 0;
 
   Packet to_packet() const;
   static std::optional<ProgressReport> from(const Packet& packet);

@@ -492,7 +492,7 @@ LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry
                                                       const Status& status, Instant now) {
   entry->second.operation->conclude(status);
   entry->second.operation->tell_those_without_room(now);
-  const uint64_t queue = queue_of(entry->first);
+  const Sequence queue = queue_of(entry->first);
   if (entry->second.operation->is_resumed()) resumed_ended_at_[queue] = now;
   const auto next = operations_.erase(entry);
   if (next != operations_.end() && queue_of(next->first) == queue) {
@@ -547,7 +547,7 @@ Instant LocalGroup::review_timeouts(Instant now) {
 Instant LocalGroup::expire(Instant now) {
   hear_of_failure(now);
   Instant next = kNever;
-  std::optional<uint64_t> previous_queue;
+  std::optional<Sequence> previous_queue;
   for (auto each = operations_.begin(); each != operations_.end(); ++each) {
     const auto& [sequence, entry] = *each;
     // A rank that is busy with an earlier operation is not late for this one.

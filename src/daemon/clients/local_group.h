@@ -136,7 +136,7 @@ class LocalGroup {
   Operations operations_;
   // By queue, when the last ended of the operations that an earlier daemon had. After a restart
   // that can be before the next has been read again from its client.
-  std::map<uint64_t, Instant> resumed_ended_at_;
+  std::map<Sequence, Instant> resumed_ended_at_;
   std::map<int, int> last_sender_;     // By receiver.
   int first_remaining_elsewhere_ = 0;  // All other hosts' ranks below it have gone.
   Instant ask_after_it_at_{};

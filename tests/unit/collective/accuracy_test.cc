@@ -156,8 +156,9 @@ struct AverageTrial : Trial {
   }
 
   // The whole result, as the ranks have it between them.
-  Bytes run(const std::vector<Bytes>& inputs) {
+  Bytes run(const std::vector<Bytes>& inputs, const std::vector<double>& factors = {}) {
     Executor executor(collective, roster, settings, inputs, random.next(), relief);
+    if (!factors.empty()) executor.premultiply(factors);
     EXPECT_EQ(executor.run(), "");
     return result_of(executor, collective, roster);
   }
@@ -262,6 +263,37 @@ TEST(Sum, OverflowsOnlyIfTheTotalDoes) {
   }
 }
 
+// The first half of the ranks cancels the second, but for what rank 0 holds back.
+TEST(PremultipliedSum, OverflowsOnlyIfTheTotalDoes) {
+  for (const Element element : kFloats) {
+    for (uint64_t seed = 0; seed < 100; ++seed) {
+      AverageTrial trial(element, seed);
+      trial.collective.reduction = kPremultipliedSum;
+      SCOPED_TRACE(describe(trial.collective, trial.roster) + ", seed " + std::to_string(seed));
+      const int ranks = trial.roster.ranks();
+      const double factor = seed % 3 == 0 ? 0x1p32 : 4;
+      const Exact large = std::ldexp(1.0L, std::ilogb(extremes_of(element)[0]));
+      std::vector<double> factors;
+      std::vector<Bytes> inputs(ranks);
+      std::vector<Exact> sums(buffer_sizes(trial.collective, trial.roster, 0).input_bytes /
+                              size_of(element));
+      for (int rank = 0; rank < ranks; ++rank) {
+        factors.push_back(2 * rank + 1 == ranks ? 0 : 2 * rank < ranks ? factor : -factor);
+        const Exact of_last = rank == ranks - 1 ? large : 0;
+        const std::array<Exact, 4> terms = {large, rank == 0 ? 0.75 * large : of_last, of_last, 1};
+        for (size_t index = 0; index < sums.size(); ++index) {
+          append(element, inputs[rank], terms[index % terms.size()]);
+          sums[index] += factors.back() * terms[index % terms.size()];
+        }
+      }
+      const Bytes result = trial.run(inputs, factors);
+      for (size_t index = 0; index < sums.size(); ++index) {
+        ASSERT_EQ(value_at(element, result, index), rounded(element, sums[index])) << index;
+      }
+    }
+  }
+}
+
 // Planning a ring of this size for every host would take minutes, so this does only its arithmetic.
 TEST(Average, OfEqualValuesIsWithinTheLastPlaceAfterTheLongestRing) {
   constexpr size_t kCount = 64;
@@ -302,11 +334,13 @@ struct Fabric {
   int lanes = 1;
   double factor = 1;  // Of a premultiplied sum.
   uint8_t slow_rate = 25;
+  std::function<Exact(Exact draw, Exact common)> input;  // Of a rank's own draw, and of rank 0's.
 };
 
 struct Errors {
-  double of_call = 0;  // RMS, over that of rounding the exact result once.
-  double of_tree = 0;  // The same for a balanced tree of additions.
+  double of_call = 0;         // RMS, over that of rounding the exact result once.
+  double of_tree = 0;         // The same for a balanced tree of additions.
+  double in_last_places = 0;  // The call's RMS error over the exact result's RMS, times 2^23.
 };
 
 Exact tree_sum(Element element, std::span<const Exact> terms) {
@@ -359,8 +393,18 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
 
   members.resize(size == Size::kLarge ? fabric.slow_hosts : 0);
   const Relief relief = relief_of(members, roster, fabric.slow_rate);
-  Executor executor(call, roster, settings, normal_inputs(call, roster, random), 0, relief);
-  executor.premultiply(fabric.factor);
+  std::vector<Bytes> inputs = normal_inputs(call, roster, random);
+  for (int rank = roster.ranks(); fabric.input && rank-- > 0;) {
+    Bytes shaped;
+    for (size_t index = 0; index < call.count; ++index) {
+      append(call.element, shaped,
+             fabric.input(value_at(call.element, inputs[rank], index),
+                          value_at(call.element, inputs[0], index)));
+    }
+    inputs[rank] = shaped;
+  }
+  Executor executor(call, roster, settings, std::move(inputs), 0, relief);
+  executor.premultiply(std::vector(roster.ranks(), fabric.factor));
   EXPECT_EQ(executor.run(Executor::Manner::kSmoothly), "");
   const Bytes result = AverageTrial::result_of(executor, call, roster);
 
@@ -376,6 +420,7 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
     }
   }
   const int divisor = call.reduction == kAverage ? roster.ranks() : 1;
+  Exact squares = 0;
   Exact once = 0;
   Exact of_call = 0;
   Exact of_tree = 0;
@@ -384,12 +429,14 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
     const auto squared_error = [&](Exact value) {
       return std::pow(rounded(call.element, value) - exact, 2);
     };
+    squares += exact * exact;
     once += squared_error(exact);
     of_call += squared_error(value_at(call.element, result, index));
     if (is_named) of_tree += squared_error(tree_sum(call.element, terms[index]) / divisor);
   }
   return {static_cast<double>(std::sqrt(of_call / once)),
-          static_cast<double>(std::sqrt(of_tree / once))};
+          static_cast<double>(std::sqrt(of_tree / once)),
+          static_cast<double>(std::sqrt(of_call / squares) / FLT_EPSILON)};
 }
 
 TEST(ShortFloatsByAuto, ErrAtMostTwiceAsMuchAsOneRounding) {
@@ -429,7 +476,8 @@ TEST(ShortFloatsByAuto, ErrNoMoreWhenRootedUnevenOrPremultiplied) {
   for (const double factor : {1.0, 0.3}) {
     fabric.factor = factor;
     for (const Size size : {Size::kSmall, Size::kLarge}) {
-      for (const Collective& call : {all, rooted, uneven}) {
+      for (Collective call : {all, rooted, uneven}) {
+        if (factor != 1) call.reduction = kPremultipliedSum;
         EXPECT_LE(errors_of(call, fabric, size, 512).of_call, 1.9) << name_of(call.kind);
       }
     }

@@ -127,7 +127,7 @@ void Executor::attach(int member) {
   Host& host = hosts_[member];
   OperationMemory memory{.scratch = host.scratch, .progress = host.progress};
   for (const int rank : roster_.ranks_of(member)) {
-    memory.ranks.push_back({inputs_[rank], outputs_[rank], factor_});
+    memory.ranks.push_back({inputs_[rank], outputs_[rank], factors_[rank]});
   }
   host.storage = std::move(*MemoryStorage::make(collective_, roster_, roster_.hosts()[member],
                                                 host.schedule, slot_bytes_, std::move(memory)));
@@ -141,9 +141,10 @@ void Executor::restart(int member) {
 }
 
 bool Executor::is_open(int member, const Slot& slot) const {
-  const uint64_t end = slot.range->in_tensor(slot.at + slot.length);
+  const uint64_t end = slot.range->in_tensor(slot.at + slot.length, slot_bytes_);
   const auto has_passed = [&](Gate gate) {
-    return gate.is_open() || hosts_[member].storage->saved(gate.stream) >= (gate + end).offset;
+    return gate.is_open() ||
+           gate.passed_at(hosts_[member].storage->saved(gate.stream), slot_bytes_) >= end;
   };
   return std::ranges::all_of(slot.range->gates, has_passed) &&
          (slot.terms == nullptr || std::ranges::all_of(*slot.terms, has_passed, &Term::gate));

@@ -24,7 +24,7 @@ class Executor {
   // For tests of the executor itself, which spoil a schedule.
   Schedule& schedule_of(int member) { return hosts_[member].schedule; }
 
-  void premultiply(double factor) { factor_ = factor; }
+  void premultiply(std::vector<double> factors) { factors_ = std::move(factors); }
 
   // Smoothly, with no crashes and nothing starved, is quick enough for thousands of hosts.
   enum class Manner : uint8_t { kBadly, kSmoothly };
@@ -79,7 +79,7 @@ class Executor {
   Settings settings_;
   Relief relief_;
   int slot_bytes_;
-  double factor_ = 1;
+  std::vector<double> factors_ = std::vector<double>(roster_.ranks(), 1);
   Random random_;
   std::vector<Bytes> inputs_;
   std::vector<Bytes> outputs_;

@@ -76,7 +76,8 @@ TEST_P(QuickSumTest, GivesTheBitsOfTheGeneralLoopsAndWritesNothingElse) {
 TEST_P(QuickSumTest, LeavesAloneJustWhatHeadroomWouldNotCallOrdinary) {
   constexpr size_t kCount = 41;
   for (const int ranks : {1, 2, 8, 1000}) {
-    const Headroom headroom(layout.element, ranks);
+    const Headroom headroom(layout.element, Reduction::kSum,
+                            static_cast<int>(std::bit_width(ranks - 1U)));
     const QuickSum quick{layout.element, Reduction::kSum, headroom.binades()};
     const uint32_t limit = layout.infinity() - headroom.binades() * layout.binade();
     for (size_t index = 0; index < kCount; ++index) {

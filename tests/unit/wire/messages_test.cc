@@ -108,13 +108,14 @@ TEST(Messages, CarryTheTagOfASend) {
 TEST(Messages, NameAnyOfAMillionRanks) {
   const Relief relief = Relief::of({100, 75, 75, 0}).changed_at(0, 300, {50, 75, 60, 100});
   for (const HighRankBits bits : {0x00, 0x01, 0xf0, 0xff}) {
+    const Sequence sequence = with_tag(5, 6, bits);
     const Open open =
-        sent_and_read(Open{.relief = relief, .description = "send", .high_rank_bits = bits});
-    EXPECT_EQ(open.high_rank_bits, bits);
+        sent_and_read(Open{.sequence = sequence, .relief = relief, .description = "send"});
+    EXPECT_EQ(open.sequence, sequence);
     EXPECT_EQ(open.relief, relief);
     EXPECT_EQ(open.description, "send");
-    EXPECT_EQ(sent_and_read(ProgressQuery{.high_rank_bits = bits}).high_rank_bits, bits);
-    EXPECT_EQ(sent_and_read(ProgressReport{.high_rank_bits = bits}).high_rank_bits, bits);
+    EXPECT_EQ(sent_and_read(ProgressQuery{.sequence = sequence}).sequence, sequence);
+    EXPECT_EQ(sent_and_read(ProgressReport{.sequence = sequence}).sequence, sequence);
   }
   for (const auto rank : std::vector<std::optional<int>>{{}, 0, 65'535, 65'536, (1 << 20) - 1}) {
     const ProgressReport report = sent_and_read(ProgressReport{.departed_rank = rank});

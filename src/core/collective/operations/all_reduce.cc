@@ -10,6 +10,7 @@
 #include <bit>
 #include <vector>
 
+#include "core/collective/guard_bits.h"
 #include "core/collective/operations/operations.h"
 #include "core/collective/patterns/patterns.h"
 
@@ -125,6 +126,13 @@ std::optional<SmallPlan> choose_rounds(const Planning& planning, const Costs& co
   return SmallPlan{choose_for_one_level(costs, hosts, bytes)};
 }
 
+void run_ring(const Planning& planning, Dataflow& flow, const Team& team) {
+  RingPattern ring(flow, team,
+                   in_whole_slots({0, planning.bytes}, team.size(), planning.builder.slot_bytes()));
+  ring.reduce_scatter({});
+  ring.all_gather();
+}
+
 void run_in_rounds(const Planning& planning, const Team& team, const SmallPlan& plan) {
   Dataflow flow(planning.builder,
                 {.landing = planning.chooser.landing_limit(),
@@ -134,6 +142,8 @@ void run_in_rounds(const Planning& planning, const Team& team, const SmallPlan& 
   flow.hold(tensor, input_at(0));
   if (plan.algorithm == Algorithm::kTwoLevel) {
     run_leaf_by_leaf(planning, flow);
+  } else if (plan.algorithm == Algorithm::kRing && team.size() > 1) {
+    run_ring(planning, flow, team);
   } else if (plan.hosts_per_leader > 1) {
     run_through_leaders(flow, team, tensor, plan.hosts_per_leader);
   } else {
@@ -149,10 +159,6 @@ void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Ext
     flow.set_aside(extent);
     Inlet local = flow.builder().local_work();
     flow.deliver(local, extent, output_at(extent.offset));
-  } else if (algorithm == Algorithm::kRing) {
-    RingPattern ring(flow, team, blocks);
-    ring.reduce_scatter(Outcome::kResult);
-    ring.all_gather();
   } else if (algorithm == Algorithm::kHalvingDoubling) {
     halving_doubling(flow, team, extent);
   } else if (algorithm == Algorithm::kRecursiveDoubling) {

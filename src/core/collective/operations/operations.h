@@ -28,11 +28,13 @@ struct Planning {
 
 // The narrowest form in which all hosts can send the reduction of their own ranks' inputs.
 inline unsigned input_widening(const Planning& planning) {
-  if (planning.roster.ranks() == planning.roster.members()) return 0;
-  return least_widening(planning.collective.element, planning.collective.reduction);
+  const Collective& call = planning.collective;
+  const bool are_plain_inputs = planning.roster.ranks() == planning.roster.members() &&
+                                call.reduction != Reduction::kPremultipliedSum;
+  return are_plain_inputs ? 0 : least_widening(call.element, call.reduction);
 }
 
-// An all-reduce of one extent within one team, by a pattern that ignores the topology.
+// An all-reduce of one extent within one team, by a tree that ignores the topology.
 void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Extent extent);
 
 void plan_all_reduce(const Planning& planning);

@@ -33,8 +33,6 @@ constexpr int kSlicesAhead = 3;
 // A host may be this far ahead of the slowest in its row or column.
 constexpr uint64_t kSlicesInScratch = 4;
 
-constexpr uint32_t kGoldenRatio = 0x9e3779b9;
-
 struct Slice {
   Extent extent;
   int lane = 0;
@@ -49,7 +47,7 @@ std::vector<Slice> cut_into_slices(Builder& builder, const EpochPlan& epoch) {
     const Extent extent{start, std::min(epoch.grid.slice_bytes, epoch.end - start)};
     const auto number = static_cast<int>(builder.stripes().ends.size());
     slices.push_back({extent, builder.add_stripe_until(extent.end()), number / builder.lanes(),
-                      number * kGoldenRatio});
+                      golden_fraction(number)});
   }
   return slices;
 }
@@ -222,7 +220,7 @@ class TwoLevels {
     const double of_column = 0x1p32 * static_cast<double>(block - slice.extent.offset) /
                              static_cast<double>(slice.extent.length);
     return static_cast<uint32_t>(of_column) +
-           static_cast<uint32_t>((offset - block) / builder_.slot_bytes()) * kGoldenRatio;
+           golden_fraction((offset - block) / builder_.slot_bytes());
   }
 
   // Rows with different shares cut a slice differently. This is as far as all keep their owners.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "core/collective/dataflow.h"
 #include "core/collective/team.h"
 
@@ -9,12 +11,13 @@
 
 namespace weft {
 
-// 2(N - 1) steps of S/N bytes, all to one neighbour, and no scratch.
+// 2(N - 1) steps of S/N bytes, all to one neighbour.
 class RingPattern {
  public:
   RingPattern(Dataflow& flow, const Team& team, Partition blocks);
 
-  void reduce_scatter(Outcome outcome);
+  // With guard_bits_in_ring(), or with none.
+  void reduce_scatter(std::span<const unsigned> guard_bits);
   void all_gather();
 
  private:
