@@ -112,13 +112,13 @@ Ideal::Ideal(const Scenario& scenario)
   }
 }
 
-Ideal::Loads Ideal::loads(const Workload& workload, int step) const {
+Ideal::Loads Ideal::loads(const Workload& workload, int step, const std::set<HostId>& left) const {
   const Job& job = workload.job();
   const auto size = static_cast<double>(job.size);
   const bool has_fixed_pairs =
       job.algorithm == Algorithm::kRing || job.algorithm == Algorithm::kHalvingDoubling;
   if (job.kind == JobKind::kAllReduce && !has_fixed_pairs) {
-    return loads_of_any_all_reduce(workload);
+    return loads_of_any_all_reduce(workload, left);
   }
   Traffic traffic(shape_);
   for (int group = 0; group < job.groups; ++group) {
@@ -142,7 +142,8 @@ Ideal::Loads Ideal::loads(const Workload& workload, int step) const {
 
 // Whatever the algorithm, each of a group's N hosts sends and receives the tensor once, and all
 // together do so 2(N-1) times. So do the leaves that it spans, whose uplinks all groups share.
-Ideal::Loads Ideal::loads_of_any_all_reduce(const Workload& workload) const {
+Ideal::Loads Ideal::loads_of_any_all_reduce(const Workload& workload,
+                                            const std::set<HostId>& left) const {
   const auto size = static_cast<double>(workload.job().size);
   Loads loads;
   Parties leaves;
@@ -150,9 +151,11 @@ Ideal::Loads Ideal::loads_of_any_all_reduce(const Workload& workload) const {
     std::set<NodeId> own_hosts;
     std::set<NodeId> own_leaves;
     for (const HostId host : workload.group(group)) {
+      if (left.contains(host)) continue;
       own_hosts.insert(NodeId::host(host));
       own_leaves.insert(NodeId::leaf(shape_.rack_of(host)));
     }
+    if (own_hosts.size() < 2) continue;
     Parties hosts;
     hosts.add(own_hosts, size);
     add_loads(loads, hosts);

@@ -23,8 +23,8 @@ class Ideal {
   // Of all cuts with the same profile only the most loaded matters, so only its bytes are kept.
   using Loads = std::map<Profile, double>;
 
-  // The result is the same for every step, except in a `transfers` job.
-  Loads loads(const Workload& workload, int step) const;
+  // The result is the same for every step, except in a `transfers` job, or once hosts have `left`.
+  Loads loads(const Workload& workload, int step, const std::set<HostId>& left = {}) const;
 
   // Infinite if some cut never carries its bytes.
   double seconds(const Loads& loads, Duration start) const;
@@ -45,7 +45,7 @@ class Ideal {
     void add(const std::set<NodeId>& group, double size);
   };
 
-  Loads loads_of_any_all_reduce(const Workload& workload) const;
+  Loads loads_of_any_all_reduce(const Workload& workload, const std::set<HostId>& left) const;
   void add_loads(Loads& loads, const Parties& parties) const;
   Profile profile_of_cut(Link cut) const;
   Capacities between_hosts(Link cut, int plane) const;

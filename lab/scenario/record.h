@@ -22,6 +22,8 @@ struct StepRecord {
 
   // When each of Workload::transfers() ended. Needed only for a `transfers` job.
   std::vector<Duration> transfer_ends;
+
+  std::vector<HostId> left;  // Those that a job with `survive` has lost in it, in rising order.
 };
 
 struct JobRecord {

@@ -83,16 +83,19 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
   Json steps = Json::array();
   std::vector<double> slowdowns(job.steps, kInfinite);
   Ideal::Loads loads;
+  std::set<HostId> left;
   for (int index = 0; index < job.steps; ++index) {
     if (index >= std::ssize(record.steps)) {
       steps.push_back({{"start_s", {}}, {"seconds", {}}, {"ideal_s", {}}, {"outcome", "skipped"}});
       continue;
     }
     const StepRecord& step = record.steps[index];
-    if (index == 0 || is_drawn) loads = ideal.loads(workload, index);
+    left.insert(step.left.begin(), step.left.end());
+    if (index == 0 || is_drawn || !step.left.empty()) loads = ideal.loads(workload, index, left);
     const double ideal_seconds = ideal.seconds(loads, step.start);
     steps.push_back(describe_step(step, ideal_seconds));
     if (is_drawn) steps.back()["transfers"] = describe_transfers(workload.transfers(index), step);
+    if (job.survive) steps.back()["left"] = step.left;
     if (step.status.ok()) slowdowns[index] = steps.back()["seconds"].get<double>() / ideal_seconds;
   }
   Json described = {{"name", job.name},

@@ -74,6 +74,13 @@ void read_all_reduce(TableReader& table, Job& job) {
   job.type = kTypes[type];
   table.integer("ranks_per_host", job.ranks_per_host, 1, kMostRanksPerHost);
   table.integer("regroup_at", job.regroup_at, 1, kMostSteps);
+  table.boolean("survive", job.survive);
+  if (job.survive && job.algorithm != Algorithm::kAuto) {
+    table.fail("survive", "a group that shrinks must choose its algorithm; write \"auto\"");
+  }
+  if (job.survive && job.regroup_at > 0) {
+    table.fail("survive", "its groups form anew only when they lose a host; remove regroup_at");
+  }
   if (job.algorithm == Algorithm::kHalvingDoubling &&
       !std::has_single_bit<unsigned>(job.hosts_per_group())) {
     table.fail("algorithm", fmt::format("halving-doubling needs a power of two of hosts, not {}; "

@@ -30,6 +30,7 @@ struct Job {
   Algorithm algorithm = Algorithm::kAuto;
   Element type = Element::kFloat32;  // Or kBfloat16.
   int ranks_per_host = 1;
+  bool survive = false;  // A group that loses a host ends the step without it, and goes on.
   int regroup_at = 0;  // Simulated only: the step before which its ranks form a new group, if any.
   int64_t size = 0;    // For an all-reduce, a whole number of elements.
   int steps = 1;

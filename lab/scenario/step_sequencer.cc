@@ -1,6 +1,7 @@
 #include "lab/scenario/step_sequencer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace weft {
 
@@ -10,6 +11,11 @@ Duration StepSequencer::release(Duration earliest) {
   current_ = {.start = start, .end = start};
   const Job& job = workload_.job();
   if (job.kind == JobKind::kTransfers) current_.transfer_ends.resize(job.count);
+  for (int group = 0; job.survive && group < job.groups; ++group) {
+    for (const HostId host : workload_.group(group)) {
+      if (!has_left(host)) awaited_[host] = group;
+    }
+  }
   return time;
 }
 
@@ -23,7 +29,39 @@ void StepSequencer::note_transfer_end(int transfer, Duration time) {
   current_.transfer_ends[transfer] = std::max(current_.transfer_ends[transfer], time);
 }
 
+void StepSequencer::note_host_end(const HostEnd& end) {
+  const auto reporter = awaited_.extract(end.host);
+  if (!reporter) return;
+  note_end(end.time, {});
+  if (!end.status) return failures_[reporter.mapped()].push_back(end);
+  const auto first = contributors_.emplace(reporter.mapped(), end.contributors).first;
+  if (first->second != end.contributors) note_wrong_results(1);
+  for (const HostId host : end.lost) {
+    if (has_left(host)) continue;
+    awaited_.erase(host);
+    voted_out_.insert(host);
+  }
+}
+
+void StepSequencer::settle_departures() {
+  std::set<HostId> leaving = std::exchange(voted_out_, {});
+  for (const auto& [group, failures] : std::exchange(failures_, {})) {
+    for (const HostEnd& failure : failures) {
+      if (contributors_.contains(group)) {
+        leaving.insert(failure.host);
+      } else {
+        note_end(failure.time, failure.status);
+      }
+    }
+  }
+  current_.left.assign(leaving.begin(), leaving.end());
+  left_.merge(leaving);
+  contributors_.clear();
+  awaited_.clear();
+}
+
 const StepRecord& StepSequencer::end_step() {
+  settle_departures();
   due_ = current_.end + workload_.job().gap;
   return record_.steps.emplace_back(std::move(current_));
 }

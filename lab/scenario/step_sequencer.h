@@ -1,5 +1,9 @@
 #pragma once
 
+#include <map>
+#include <set>
+#include <vector>
+
 #include "lab/scenario/record.h"
 #include "lab/scenario/workload.h"
 
@@ -35,14 +39,36 @@ class StepSequencer {
   void note_transfer_end(int transfer, Duration time);  // Ignored unless it is a `transfers` job.
   void note_wrong_results(uint64_t count) { record_.wrong += count; }
 
+  // In a job with `survive`, each host reports this in place of note_end(). A group has ended the
+  // step if any of its hosts has, and those that have failed or were voted out then leave the job.
+  struct HostEnd {
+    HostId host = 0;
+    Duration time{};
+    Status status;              // A host that is dead, excluded or in a minority has failed.
+    std::vector<HostId> lost;   // Who is no longer in its group. They need not report.
+    uint64_t contributors = 0;  // Any digest of whose tensors it takes to be in the result.
+  };
+  void note_host_end(const HostEnd& end);
+  bool awaits_hosts() const { return !awaited_.empty(); }
+  bool has_left(HostId host) const { return left_.contains(host); }  // In a step that has ended.
+
   // For when all parts of the step have ended.
   const StepRecord& end_step();
 
  private:
+  void settle_departures();
+
   Workload workload_;
   Duration due_;
   StepRecord current_;
   JobRecord record_;
+
+  std::set<HostId> left_;
+  // These four are of the step that is under way.
+  std::map<HostId, int> awaited_;  // With their groups.
+  std::set<HostId> voted_out_;
+  std::map<int, std::vector<HostEnd>> failures_;  // By group,
+  std::map<int, uint64_t> contributors_;          // and of those that have ended it.
 };
 
 }  // namespace weft

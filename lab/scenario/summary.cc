@@ -55,7 +55,10 @@ std::string summarize_job(const Json& job) {
   const std::vector<size_t> shown = steps_to_show(steps);
   for (size_t index : shown) {
     const Json& step = steps[index];
-    const std::string reason = step.contains("error") ? ": " + text(step["error"]) : "";
+    std::string reason = step.contains("error") ? ": " + text(step["error"]) : "";
+    if (const auto left = step.value("left", std::vector<int>()); !left.empty()) {
+      reason += fmt::format("; host{} left", fmt::join(left, ", host"));
+    }
     lines += fmt::format(kRow, index + 1, time_or_dash(step["start_s"]),
                          time_or_dash(step["seconds"]), time_or_dash(step["ideal_s"]),
                          ratio_or_dash(slowdown_of(step)), text(step["outcome"]) + reason);

@@ -23,19 +23,6 @@ bool recognize_in(uint64_t& word, Incarnation incarnation) {
 constexpr int kDeliveryBits = 8;
 constexpr uint64_t kDeliveryMask = (uint64_t{1} << kDeliveryBits) - 1;
 
-// What the roll call does for a group of several hosts. Once is enough, as for that.
-bool recognize_one_another(const Roster& roster, std::span<const RankRecord> ranks) {
-  for (const RankRecord& record : ranks) {
-    if (std::atomic_ref(record.peers[0]) != 0) continue;
-    for (const RankRecord& other : ranks) {
-      if (!recognize_in(record.peers[roster.members() + other.rank], other.incarnation)) {
-        return false;
-      }
-    }
-  }
-  return true;
-}
-
 class RecordedParticipants final : public Participants {
  public:
   RecordedParticipants(const Roster& roster, Incarnation own, std::span<uint64_t> peers,
@@ -77,6 +64,33 @@ class RecordedParticipants final : public Participants {
 };
 
 }  // namespace
+
+bool recognize_one_another(const Roster& roster, std::span<const RankRecord> ranks) {
+  for (const RankRecord& record : ranks) {
+    if (std::atomic_ref(record.peers[0]) != 0) continue;
+    for (const RankRecord& other : ranks) {
+      if (!recognize_in(record.peers[roster.members() + other.rank], other.incarnation)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+Incarnation incarnation_known_to(const RankRecord& reader, const Roster& roster, int rank) {
+  if (rank == reader.rank) return reader.incarnation;
+  return std::atomic_ref(reader.peers[roster.members() + rank]) & ~kKnowsUs;
+}
+
+uint64_t digest_of_roll(const RankRecord& reader, const Roster& roster) {
+  uint64_t digest = roster.hash();
+  for (uint64_t& word : reader.peers.subspan(roster.members(), roster.ranks())) {
+    const Incarnation known = std::atomic_ref(word) & ~kKnowsUs;
+    if (known == 0) return 0;
+    digest = mix(digest ^ known);
+  }
+  return digest | 1;
+}
 
 Result<std::unique_ptr<Participants>> make_participants(const Collective& collective,
                                                         const Roster& roster,

@@ -35,4 +35,13 @@ Result<std::unique_ptr<Participants>> make_participants(const Collective& collec
 // predecessor of one of them.
 Status read_roll(const Roster& roster, const RankRecord& reader, std::span<const std::byte> roll);
 
+// What the roll call does for a group of several hosts. Once is enough, as for that.
+bool recognize_one_another(const Roster& roster, std::span<const RankRecord> ranks);
+
+// As read_roll() will recognize it, or 0 if the reader knows none.
+Incarnation incarnation_known_to(const RankRecord& reader, const Roster& roster, int rank);
+
+// The same for all ranks that have read one roll, and 0 for one that has read none.
+uint64_t digest_of_roll(const RankRecord& reader, const Roster& roster);
+
 }  // namespace weft

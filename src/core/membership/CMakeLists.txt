@@ -1,1 +1,1 @@
-weft_layer(membership weft_base)
+weft_layer(membership weft_collective)

@@ -19,7 +19,9 @@ void Agreement::go_on(uint64_t held, Instant now) {
   if (ranks_ != Ranks::kAwaited) return;
   ranks_ = Ranks::kGoingOn;
   held_ = held;
-  if (terms_.self == 0 && vote_.promised.proposer == 0) {
+  const Member first = terms_.suspect == 0 && terms_.self > 0 ? 1 : 0;
+  const bool follows = vote_.promised.number > 0 && vote_.promised.proposer != terms_.self;
+  if (terms_.self == first && !follows) {
     wake(now);
   } else {
     wait_for_a_proposer(now);
@@ -81,7 +83,7 @@ std::optional<Message> Agreement::answer(const Message& question) {
     return std::nullopt;
   }
   if (vote_.decided) return Message{.kind = Kind::kDecided, .proposal = vote_.accepted};
-  if (ranks_ == Ranks::kLost) return Message{.kind = Kind::kGone, .ballot = question.ballot};
+  if (ranks_ == Ranks::kLost) return question.reply(Kind::kGone);
   if (question.ballot < vote_.promised) {
     if (question.kind == Kind::kAccept) return std::nullopt;
     return Message{.kind = Kind::kWait, .ballot = question.ballot, .full_size = question.full_size};
@@ -92,11 +94,13 @@ std::optional<Message> Agreement::answer(const Message& question) {
     vote_.accepted = question.proposal;
     return Message{.kind = Kind::kAccepted, .ballot = question.ballot};
   }
-  if (ranks_ == Ranks::kAwaited) return Message{.kind = Kind::kWait, .ballot = question.ballot};
+  if (ranks_ == Ranks::kAwaited) return question.reply(Kind::kWait);
   return Message{.kind = Kind::kPromise,
                  .ballot = question.ballot,
                  .proposal = vote_.accepted,
                  .held = held_,
+                 .suspect = terms_.suspect,
+                 .newcomers = terms_.digest_of_newcomers(),
                  .full_size = question.full_size};
 }
 

@@ -1,19 +1,34 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <vector>
+
+#include "core/transport/participants.h"
 
 namespace weft::membership {
 
 // A host of a group, numbered as in its Roster.
 using Member = uint16_t;
+inline constexpr Member kNobody = UINT16_MAX;
 
-// What the members of a failed group agree on.
+// A rank that joins a group's successor, and must do so with this incarnation.
+struct Newcomer {
+  HostId host = 0;
+  Incarnation incarnation = 0;
+
+  auto operator<=>(const Newcomer&) const = default;
+};
+
+// What the members of a group agree on.
 struct Successor {
   std::vector<Member> lost;  // Rising. All others stay, in their old order.
   uint64_t least_held = 0;   // The least of the numbers that those who stay gave.
+  std::vector<Newcomer> newcomers;
 
+  bool keeps(int member) const { return !std::ranges::binary_search(lost, member); }
   auto operator<=>(const Successor&) const = default;
 };
 
@@ -52,6 +67,8 @@ struct Message {
   Ballot ballot;
   Proposal proposal;
   uint64_t held = 0;
+  Member suspect = kNobody;  // In a promise: as in the member's Terms,
+  uint64_t newcomers = 0;    // and the digest of their newcomers.
 
   // The proposer has lately heard from a majority that may yet vote, so nobody need take over.
   bool has_quorum = false;
@@ -60,12 +77,20 @@ struct Message {
   // a collective, and must not be kept because it can vote.
   bool full_size = false;
 
+  bool is_question() const { return kind == Kind::kPrepare || kind == Kind::kAccept; }
+
+  // An answer that is no vote, if any answer is due.
+  std::optional<Message> reply(Kind answer) const {
+    return is_question() ? std::optional(Message{.kind = answer, .ballot = ballot}) : std::nullopt;
+  }
+
   auto operator<=>(const Message&) const = default;
 };
 
 struct Outgoing {
   Member to = 0;
   Message message;
+  bool is_repeat = false;  // The member has left the last few rounds unanswered.
 };
 
 }  // namespace weft::membership

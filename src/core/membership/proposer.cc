@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <utility>
 
 namespace weft::membership {
@@ -32,7 +33,8 @@ Message Proposer::question_for(Member member) const {
 std::optional<Outgoing> Proposer::transmit() {
   while (next_to_ask_ < terms_.members) {
     const auto member = static_cast<Member>(next_to_ask_++);
-    if (member != terms_.self) return Outgoing{member, question_for(member)};
+    const bool is_repeat = ended_rounds_ - voters_[member].heard_in > 1;
+    if (member != terms_.self) return Outgoing{member, question_for(member), is_repeat};
   }
   return std::nullopt;
 }
@@ -56,6 +58,8 @@ void Proposer::receive(Member from, const Message& answer) {
   if (answer.kind == Kind::kPromise) {
     voter.answer = std::max(voter.answer, Answer::kPromised);
     voter.held = answer.held;
+    voter.suspect = answer.suspect;
+    voter.welcomes = answer.newcomers == terms_.digest_of_newcomers();
     if (answer.proposal.ballot > proposal_.ballot) proposal_ = answer.proposal;
   }
   awaited_ += int{is_awaited(voter)} - int{was_awaited};
@@ -78,6 +82,7 @@ void Proposer::end_round() {
   can_succeed_ = majority([&](const Voter& voter) { return answers(voter) && !is_late(voter); });
   ask_all(question_);
   if (question_ != Kind::kPrepare) return;
+  suspect_ = most_suspected();
   awaited_ = std::ranges::count_if(voters_, [&](const Voter& voter) { return is_awaited(voter); });
   propose_if_ready();
 }
@@ -85,8 +90,9 @@ void Proposer::end_round() {
 // Rounds without a quorum do not count: the proposer may be the one that was cut off, and when that
 // heals it must not leave out whoever answers just after the majority.
 bool Proposer::is_silent(const Voter& voter) const {
+  const bool has_had_its_time = voter.heard_in == 0 && &voter - voters_.data() == suspect_;
   return ended_rounds_ - std::max(voter.heard_in, last_round_without_quorum_) >=
-         terms_.silent_rounds;
+         std::min(terms_.silent_rounds, has_had_its_time ? terms_.suspect_rounds : INT64_MAX);
 }
 
 bool Proposer::is_late(const Voter& voter) const {
@@ -98,23 +104,54 @@ bool Proposer::is_awaited(const Voter& voter) const {
   return voter.answer < Answer::kPromised && !is_silent(voter) && !is_late(voter);
 }
 
+bool Proposer::stays(const Voter& voter) const {
+  return voter.answer == Answer::kPromised && !is_silent(voter);
+}
+
+// Of two that are named equally often the later one, since the first member breaks ties.
+Member Proposer::most_suspected() const {
+  std::map<Member, int> counts;
+  std::pair<int, Member> most{0, kNobody};
+  for (const Voter& voter : voters_) {
+    if (voter.suspect >= terms_.members) continue;
+    most = std::max(most, {++counts[voter.suspect], voter.suspect});
+  }
+  return most.second;
+}
+
+Successor Proposer::choose() const {
+  Successor successor{.least_held = std::numeric_limits<uint64_t>::max()};
+  bool all_welcome = true;
+  for (int member = 0; member < terms_.members; ++member) {
+    if (stays(voters_[member])) {
+      successor.least_held = std::min(successor.least_held, voters_[member].held);
+      all_welcome &= voters_[member].welcomes;
+    } else {
+      successor.lost.push_back(static_cast<Member>(member));
+    }
+  }
+  if (successor.lost.empty() && successor.least_held == terms_.parents_held) {
+    const Member suspect = most_suspected();
+    if (suspect != kNobody && leaves_majority({&suspect, 1}, terms_.members)) {
+      successor.lost = {suspect};
+    }
+  }
+  // Newcomers cannot vote before the roll call, so the others must be a majority without them. Each
+  // lost host may be among them too.
+  const auto lost = static_cast<int>(successor.lost.size());
+  if (all_welcome && terms_.new_hosts + lost <= terms_.members - lost) {
+    successor.newcomers = terms_.newcomers;
+  }
+  return successor;
+}
+
 void Proposer::propose_if_ready() {
-  const auto promised = [](const Voter& voter) { return voter.answer == Answer::kPromised; };
-  const auto stays = [&](const Voter& voter) { return promised(voter) && !is_silent(voter); };
   if (proposal_.exists()) {
     // It may have been decided, so it stands even if it names hosts that have died since.
-    if (!majority(promised)) return;
+    if (!majority([](const Voter& voter) { return voter.answer == Answer::kPromised; })) return;
   } else {
-    if (awaited_ > 0 || !majority(stays)) return;
-    Successor successor{.least_held = std::numeric_limits<uint64_t>::max()};
-    for (int member = 0; member < terms_.members; ++member) {
-      if (stays(voters_[member])) {
-        successor.least_held = std::min(successor.least_held, voters_[member].held);
-      } else {
-        successor.lost.push_back(static_cast<Member>(member));
-      }
-    }
-    proposal_.successor = std::move(successor);
+    if (awaited_ > 0 || !majority([&](const Voter& voter) { return stays(voter); })) return;
+    proposal_.successor = choose();
   }
   proposal_.ballot = ballot_;
   ask_all(Kind::kAccept);

@@ -41,13 +41,18 @@ class Proposer {
     Answer answer = Answer::kNone;  // The furthest so far, since answers can overtake each other.
     int64_t heard_in = 0;           // A round, or 0 for never.
     uint64_t held = 0;
+    Member suspect = kNobody;
+    bool welcomes = false;  // It names the same newcomers as the proposer.
 
     auto operator<=>(const Voter&) const = default;
   };
 
   bool is_silent(const Voter& voter) const;
   bool is_late(const Voter& voter) const;
+  bool stays(const Voter& voter) const;
   bool is_awaited(const Voter& voter) const;
+  Member most_suspected() const;
+  Successor choose() const;
   void propose_if_ready();
   void ask_all(Message::Kind question);
 
@@ -64,6 +69,7 @@ class Proposer {
   int64_t ended_rounds_ = 0;
   int64_t last_round_without_quorum_ = 0;
   bool can_succeed_ = false;  // As of the last round's end.
+  Member suspect_ = kNobody;  // Likewise.
   int next_to_ask_ = 0;
 };
 

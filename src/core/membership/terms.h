@@ -3,7 +3,11 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
 
+#include "core/base/random.h"
 #include "core/base/time.h"
 #include "core/membership/messages.h"
 
@@ -23,6 +27,24 @@ struct Terms {
   int64_t silent_rounds = 1;  // Until a member that does not answer is left out.
   int64_t late_rounds = 1;    // Until one that answers only "wait" is.
 
+  // The member that the group's failure blames here. That is a guess, so it only shortens the wait
+  // for the one that is named most often.
+  Member suspect = kNobody;
+  int64_t suspect_rounds = INT64_MAX;
+
+  // Of the vote that made this group. If the job has come no further since, and all still answer,
+  // then two hosts may have lost only each other, and that suspect is left out.
+  std::optional<uint64_t> parents_held;
+
+  int new_hosts = 0;  // Those of the newcomers that are no members.
+  std::vector<Newcomer> newcomers;
+
+  uint64_t digest_of_newcomers() const {
+    uint64_t digest = 0;
+    for (const auto& [host, incarnation] : newcomers) digest = mix(mix(digest, host), incarnation);
+    return digest;
+  }
+
   int64_t rounds_in(Duration wait) const { return std::max(kRecentRounds, wait / period) + 1; }
 
   auto operator<=>(const Terms&) const = default;
@@ -40,5 +62,12 @@ class Tally {
  private:
   int weight_ = 0;
 };
+
+// Of any set of members and the rest, exactly one is a majority.
+inline bool leaves_majority(std::span<const Member> lost, int members) {
+  Tally tally;
+  for (const Member member : lost) tally.add(member);
+  return !tally.is_majority_of(members);
+}
 
 }  // namespace weft::membership

@@ -1,1 +1,1 @@
-weft_layer(node weft_files weft_control)
+weft_layer(node weft_membership weft_files weft_control)

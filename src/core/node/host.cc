@@ -95,9 +95,21 @@ void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
         files_.receive(packet.source.index(), packet.body(), now);
       }
       return;
+    case PacketKind::kMembership:
+      for (const auto& [time, packet] : arrivals) membership_.receive(packet, now);
+      return;
     default:
       return transport_.receive(port, arrivals, now);
   }
+}
+
+// The transport drops questions for which there is no path, and the rest of a round must not wait.
+bool Host::transmit_from_lanes(Port port, Instant now, Instant start, Burst& burst) {
+  for (bool has_asked = true; has_asked;) {
+    has_asked = membership_.ask(now);
+    if (lanes_.transmit(port, now, start, burst)) return true;
+  }
+  return false;
 }
 
 bool Host::transmit(Port port, Instant now, Instant start, Burst& burst) {
@@ -105,8 +117,8 @@ bool Host::transmit(Port port, Instant now, Instant start, Burst& burst) {
   Egress& egress = ports_[port];
   steering.note_link_free(start);
   if (!egress.arbiter.next([&] { return burst.assign_if_any(steering.transmit(now)); },
-                           [&] { return lanes_.transmit(port, now, start, burst); }, burst, start,
-                           steering.is_timing_own_cable())) {
+                           [&] { return transmit_from_lanes(port, now, start, burst); }, burst,
+                           start, steering.is_timing_own_cable())) {
     egress.packets_in_a_row = 0;
     return false;
   }
@@ -149,7 +161,8 @@ std::optional<ControlMessage> Host::take_control() {
 }
 
 Instant Host::deadline() const {
-  Instant deadline = std::min({lanes_.deadline(), files_.deadline(), control_.deadline()});
+  Instant deadline =
+      std::min({lanes_.deadline(), files_.deadline(), control_.deadline(), membership_.deadline()});
   for (const Steering& plane : steering_) deadline = std::min(deadline, plane.deadline());
   return deadline;
 }
@@ -169,6 +182,7 @@ void Host::expire(Instant now) {
   transport_.start_waiting_operations(now);
   lanes_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
+  membership_.expire(now);
 }
 
 void Host::submit(Request request, Instant now) {

@@ -11,6 +11,7 @@
 #include "core/control/rank_directory.h"
 #include "core/control/traffic.h"
 #include "core/files/file_service.h"
+#include "core/membership/service.h"
 #include "core/node/backlog_meter.h"
 #include "core/node/freshness.h"
 #include "core/node/lane_set.h"
@@ -92,6 +93,9 @@ class Host : private Reporter {
 
   // Durable transfers, which have completions of their own.
   FileService& files() { return files_; }
+
+  // Votes on who goes on after a loss, which have outcomes of their own.
+  membership::Service& membership() { return membership_; }
 
   // Fails a group here and on `hosts`, such as when one of its ranks has died.
   void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,
@@ -185,6 +189,7 @@ class Host : private Reporter {
   std::deque<Steering>& make_steering(uint64_t seed, Calendar calendar);
   void receive_dated(Port port, const Arrival& arrival, Instant now);
   void dispatch(Port port, std::span<const Arrival> arrivals, Instant now);
+  bool transmit_from_lanes(Port port, Instant now, Instant start, Burst& burst);
   void report(pb::Telemetry& telemetry, Instant now) const override;
   void trace(LeafId rack, pb::Trace& trace) const override;
 
@@ -199,6 +204,7 @@ class Host : private Reporter {
   Transport transport_;  // Of the first lane, which also has all files and small operations.
   LaneSet lanes_;
   FileService files_;
+  membership::Service membership_{settings_, timing_, self_, transport_};
   DurableControlClient control_;
   int members_ = 0;
 

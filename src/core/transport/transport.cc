@@ -315,7 +315,12 @@ PathId Transport::send(Packet packet, HostId destination, std::optional<Operatio
 
 void Transport::send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
                              std::optional<OperationId> subject, UserId user, Instant now) {
-  const PathId path = send(message_of(body), destination, subject, user);
+  send_datagram(message_of(body), destination, is_repeat, subject, user, now);
+}
+
+void Transport::send_datagram(Packet packet, HostId destination, bool is_repeat,
+                              std::optional<OperationId> subject, UserId user, Instant now) {
+  const PathId path = send(std::move(packet), destination, subject, user);
   if (is_repeat) context_.steering.report_unanswered(destination, path, now);
 }
 

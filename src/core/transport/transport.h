@@ -136,6 +136,11 @@ class Transport {
   void send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
                     std::optional<OperationId> subject, UserId user, Instant now);
 
+  // The same for a packet of any other service. The user's earlier ones leave first.
+  void send_datagram(Packet packet, HostId destination, bool is_repeat,
+                     std::optional<OperationId> subject, UserId user, Instant now);
+  size_t packets_waiting(UserId user) { return outbox_of(user).packets_waiting(); }
+
   // The same for one that answers another. It leaves before any data, whoever its user is.
   void send_answer(HostId destination, std::span<const std::byte> body, bool is_repeat,
                    const OperationId& subject, UserId user, Instant now);

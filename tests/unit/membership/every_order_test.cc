@@ -183,7 +183,7 @@ int check_every_order(const Bounds& bounds) {
   const Walk walk(bounds);
   EXPECT_FALSE(walk.disagreed());
   for (int number = 0; number < walk.successors().size(); ++number) {
-    const auto& [lost, least_held] = walk.successors()[number];
+    const auto& [lost, least_held, newcomers] = walk.successors()[number];
     int first = 0;
     while (std::ranges::count(lost, first) > 0) ++first;
     const int staying = bounds.members - static_cast<int>(lost.size());

@@ -1,0 +1,224 @@
+#include "core/membership/group_vote.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace weft::membership {
+namespace {
+
+using Kind = Message::Kind;
+using Verdict = Outcome::Verdict;
+
+// Enough for the last of 65,535 members to take over, and to hear its first answers.
+constexpr int64_t kRoundsToTakeOver = 24;
+
+// Each new proposer waits afresh. A majority that comes and goes must not hold a call for ever.
+constexpr int64_t kMostWaits = 8;
+
+Terms idle_terms(const Roster& roster, Member self) {
+  return {.members = roster.members(), .self = self, .period = 1s};
+}
+
+auto progress_of(const Vote& vote) {
+  return std::tie(vote.decided, vote.promised, vote.accepted.ballot);
+}
+
+}  // namespace
+
+GroupVote::GroupVote(Group group, HostId self, Ring<Outcome>& outcomes)
+    : group_(std::move(group)),
+      self_(static_cast<Member>(group_.roster->member_at(self))),
+      outcomes_(outcomes),
+      agreement_(idle_terms(*group_.roster, self_)) {}
+
+bool GroupVote::is_excluded() const {
+  return successor() != nullptr && !successor()->keeps(self_);
+}
+
+void GroupVote::attach(const LocalRank& rank) {
+  Vote highest = agreement_.vote();
+  // Another process has taken its place, so this may be a new job under the old id.
+  if (departed_.erase(rank.record.rank) > 0 && ranks_.empty()) {
+    highest = {};
+    roll_ = 0;
+    deserters_.clear();
+  }
+  Rank& added = ranks_[rank.record.rank] = {rank};
+  const VoteRecord record = record_of(added);
+  added.has_joined_successor = record.has_joined_successor();
+  if (!parent_) parent_ = record.parents();
+  if (const auto own = record.load(); own && progress_of(own->vote) > progress_of(highest)) {
+    highest = own->vote;
+    roll_ = own->heading.roll;
+  }
+  is_voting_ = false;
+  saved_ = {};
+  stand_by(highest);
+}
+
+void GroupVote::detach(int rank) {
+  if (const auto gone = ranks_.extract(rank); gone && !gone.mapped().has_joined_successor) {
+    deserters_.insert(rank);
+  }
+  departed_.insert(rank);
+  agreement_.withdraw();
+  settle();
+}
+
+void GroupVote::note_joined_successor(Incarnation rank) {
+  for (auto& [number, each] : ranks_) {
+    if (each.memory.record.incarnation != rank) continue;
+    each.has_joined_successor = true;
+    record_of(each).note_joined_successor();
+  }
+}
+
+std::optional<int> GroupVote::take_deserter() {
+  if (deserters_.empty() || successor() == nullptr || is_excluded()) return std::nullopt;
+  return deserters_.extract(deserters_.begin()).value();
+}
+
+// A group on one host has no roll call, and needs none: can_vote() shows its ranks to one another.
+bool GroupVote::has_read_roll(int rank) {
+  Rank& reader = ranks_.at(rank);
+  if (reader.roll == 0) reader.roll = digest_of_roll(reader.memory.record, *group_.roster);
+  return reader.roll != 0 || group_.roster->members() == 1;
+}
+
+bool GroupVote::can_vote() {
+  if (is_voting_ || !has_all_ranks()) return is_voting_;
+  if (group_.roster->members() == 1) {
+    std::vector<RankRecord> records;
+    for (const auto& [number, rank] : ranks_) records.push_back(rank.memory.record);
+    if (!recognize_one_another(*group_.roster, records)) return false;
+  }
+  const Rank& first = ranks_.begin()->second;
+  for (const auto& [number, rank] : ranks_) {
+    if (!has_read_roll(number) || rank.roll != first.roll) return false;
+  }
+  roll_ = first.roll;
+  return is_voting_ = true;
+}
+
+// To the others this looks like a restart of the daemon.
+void GroupVote::stand_by(const Vote& vote) {
+  agreement_ = Agreement(idle_terms(*group_.roster, self_), vote);
+  if (!departed_.empty()) agreement_.withdraw();
+}
+
+void GroupVote::call(int rank, uint64_t held, Terms terms, Instant now) {
+  Rank& caller = ranks_.at(rank);
+  if (!has_read_roll(rank)) {
+    end(rank, Verdict::kExcluded,
+        "cannot vote, since the group failed there before its first collective; form a new group, "
+        "or rejoin as a newcomer");
+    departed_.insert(rank);
+    agreement_.withdraw();
+  } else if (!caller.call) {
+    next_round_at_ = std::min(next_round_at_, now + terms.period);
+    caller.call = {record_of(caller).fix_held(held), std::move(terms), rounds_};
+    go_on_if_all_have_called(now);
+  }
+  settle();
+}
+
+void GroupVote::go_on_if_all_have_called(Instant now) {
+  if (!departed_.empty() || successor() != nullptr || !can_vote()) return;
+  std::optional<OpenCall> joint;
+  for (const auto& [number, rank] : ranks_) {
+    if (!rank.call) return;
+    if (!joint) joint = rank.call;
+    joint->held = std::min(joint->held, rank.call->held);
+    if (joint->terms.newcomers != rank.call->terms.newcomers) joint->terms.newcomers.clear();
+  }
+  if (!joint) return;
+  if (parent_) joint->terms.parents_held = parent_->vote.accepted.successor.least_held;
+  agreement_ = Agreement(joint->terms, agreement_.vote());
+  agreement_.go_on(joint->held, now);
+  // The proposer need not wait for its next round.
+  if (const std::optional<Outgoing> question = std::exchange(put_off_, std::nullopt)) {
+    if (const auto answer = agreement_.receive(question->to, question->message, now)) {
+      late_answer_ = {question->to, *answer};
+    }
+  }
+}
+
+std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Message& message,
+                                          Instant now) {
+  const bool knows_answer = can_vote() || !departed_.empty() || successor() != nullptr;
+  if (!knows_answer) return message.reply(Kind::kWait);
+  if (roll != roll_) return message.reply(Kind::kGone);
+  if (message.has_quorum) last_round_with_quorum_ = rounds_;
+  std::optional<Message> answer = agreement_.receive(from, message, now);
+  if (answer && answer->kind == Kind::kWait) put_off_ = {from, message};
+  settle();
+  return answer;
+}
+
+std::optional<Outgoing> GroupVote::transmit() {
+  if (late_answer_) return std::exchange(late_answer_, std::nullopt);
+  std::optional<Outgoing> next = agreement_.transmit();
+  if (next && next->message.has_quorum) last_round_with_quorum_ = rounds_;
+  return next;
+}
+
+bool GroupVote::has_run_out(const OpenCall& call) const {
+  const int64_t patience = call.terms.late_rounds + kRoundsToTakeOver;
+  return rounds_ - std::max(call.made_in, last_round_with_quorum_) > patience ||
+         rounds_ - call.made_in > kMostWaits * (patience + call.terms.silent_rounds);
+}
+
+void GroupVote::expire(Instant now) {
+  if (now >= agreement_.deadline()) agreement_.wake(now);
+  settle();
+  if (now < next_round_at_) return;
+  ++rounds_;
+  next_round_at_ = kNever;
+  for (const auto& [number, rank] : ranks_) {
+    if (!rank.call) continue;
+    if (has_run_out(*rank.call)) {
+      end(number, Verdict::kNoMajority,
+          fmt::format("found no majority of the group's {} hosts whose ranks all want to go on; "
+                      "call again when they are back",
+                      group_.roster->members()));
+      stand_by(agreement_.vote());
+    } else {
+      next_round_at_ = std::min(next_round_at_, now + rank.call->terms.period);
+    }
+  }
+}
+
+void GroupVote::settle() {
+  const auto is_voter = [&](int rank) { return has_read_roll(rank) && ranks_[rank].roll == roll_; };
+  if (agreement_.vote() != saved_) {
+    saved_ = agreement_.vote();
+    for (const auto& [number, rank] : ranks_) {
+      if (is_voter(number)) record_of(rank).save({heading(), saved_});
+    }
+  }
+  if (successor() == nullptr && departed_.empty()) return;
+  for (const auto& [number, rank] : ranks_) {
+    if (!rank.call) continue;
+    if (successor() == nullptr) {
+      end(number, Verdict::kExcluded,
+          fmt::format("has lost rank {}, and a host stays only with all its ranks; rejoin as a "
+                      "newcomer",
+                      *departed_.begin()));
+    } else if (is_excluded() || !is_voter(number)) {
+      end(number, Verdict::kExcluded,
+          "was silent or late, and the group has gone on without it; rejoin as a newcomer");
+    } else {
+      end(number, Verdict::kStays);
+    }
+  }
+}
+
+void GroupVote::end(int rank, Verdict verdict, const std::string& reason) {
+  ranks_.at(rank).call.reset();
+  const std::string host = host_name(group_.roster->hosts()[self_]);
+  outcomes_.push({group_.id, rank, verdict, reason.empty() ? "" : host + " " + reason});
+}
+
+}  // namespace weft::membership

@@ -1,0 +1,262 @@
+#include "core/membership/service.h"
+
+#include <algorithm>
+
+#include "core/base/invalid.h"
+#include "core/membership/succession.h"
+
+namespace weft::membership {
+namespace {
+
+// A round counts as over once its last question is queued, so the queue must be short.
+constexpr size_t kMostPacketsWaiting = 32;
+
+// Rounds are this much slower than the network allows, since a wait may last half an hour.
+constexpr int kRoundsPerTimeout = 128;
+constexpr Duration kLongestRest = 10ms;
+
+// What is left to a host that has been silent for the whole timeout.
+constexpr int kTimeoutsPerLastChance = 16;
+constexpr Duration kLongestLastChance = 250ms;
+
+// To forget a group costs those who still ask about it a wait, and nothing else.
+constexpr size_t kMostDesertedGroups = 1024;
+constexpr int64_t kMostRanksOfDeserted = 1 << 17;
+
+Member suspect_in(const Error* failure, const Roster& roster) {
+  if (failure == nullptr || !failure->culprit) return kNobody;
+  const bool is_absence = failure->code == ErrorCode::kTimedOut ||
+                          failure->code == ErrorCode::kPeerLost ||
+                          failure->code == ErrorCode::kUnavailable;
+  const int member = roster.member_at(*failure->culprit);
+  return is_absence && member != Roster::kNoMember ? static_cast<Member>(member) : kNobody;
+}
+
+}  // namespace
+
+Service::Service(const Settings& settings, const Timing& timing, HostId self, Transport& transport)
+    : settings_(settings),
+      timing_(timing),
+      self_(self),
+      transport_(transport),
+      encoder_(settings.payload_bytes) {}
+
+// It is not among the deserted when this returns.
+Service::Entry& Service::entry_for(const Group& group) {
+  if (const auto found = groups_.find(group.id); found != groups_.end()) {
+    const GroupVote& vote = found->second.vote;
+    if (vote.has_ranks()) return found->second;
+    std::erase(deserted_, group.id);
+    ranks_of_deserted_ -= vote.group().roster->ranks();
+    if (vote.group().roster->hash() == group.roster->hash()) return found->second;
+    forget(group.id);
+  }
+  parent_of_[group.successor] = group.id;
+  Entry& entry = groups_.emplace(group.id, Entry{GroupVote(group, self_, outcomes_)}).first->second;
+  if (const auto parent = parent_of_.find(group.id); parent != parent_of_.end()) {
+    for (const int rank : groups_.at(parent->second).missing_in_successor) entry.vote.detach(rank);
+  }
+  return entry;
+}
+
+void Service::forget(GroupId group) {
+  const Entry& entry = groups_.at(group);
+  timers_.erase({entry.timer_at, group});
+  if (entry.is_asking) std::erase(asking_, group);
+  parent_of_.erase(entry.vote.group().successor);
+  if (const auto& parent = entry.vote.parent()) successor_of_.erase(parent->heading.group);
+  groups_.erase(group);
+}
+
+void Service::attach(const Group& group, const LocalRank& rank) {
+  GroupVote& vote = entry_for(group).vote;
+  vote.attach(rank);
+  if (const auto& parent = vote.parent()) successor_of_.emplace(parent->heading.group, group.id);
+  if (const auto parent = parent_of_.find(group.id); parent != parent_of_.end()) {
+    groups_.at(parent->second).vote.note_joined_successor(rank.record.incarnation);
+  }
+}
+
+void Service::detach(const Group& group, int rank, Instant now) {
+  note_departure(group, rank, now);
+  while (deserted_.size() > kMostDesertedGroups ||
+         (deserted_.size() > 1 && ranks_of_deserted_ > kMostRanksOfDeserted)) {
+    ranks_of_deserted_ -= groups_.at(deserted_.front()).vote.group().roster->ranks();
+    forget(deserted_.front());
+    deserted_.pop_front();
+  }
+}
+
+void Service::note_departure(const Group& group, int rank, Instant now) {
+  Entry& entry = entry_for(group);
+  entry.vote.detach(rank);
+  if (!entry.vote.has_ranks()) {
+    deserted_.push_back(group.id);
+    ranks_of_deserted_ += entry.vote.group().roster->ranks();
+  }
+  follow_up(entry, now);
+}
+
+Status Service::call(GroupId group, int rank, Call call, Instant now) {
+  const auto found = groups_.find(group);
+  if (found == groups_.end() || !found->second.vote.has(rank)) {
+    return invalid("rank {} is not in this group on {}", rank, host_name(self_));
+  }
+  GroupVote& vote = found->second.vote;
+  const Roster& roster = *vote.group().roster;
+  if (Status fits = check_newcomers(call.newcomers, roster, settings_.shape); !fits) return fits;
+  if (call.newcomers.empty()) {
+    const std::string reason = fmt::format(
+        "rank {} on {} has begun to shrink the group; shrink it too", rank, host_name(self_));
+    transport_.abort(group, roster.hosts(), {ErrorCode::kAborted, reason}, now, vote.group().user);
+  } else if (!vote.has_read_roll(rank)) {
+    return invalid("a group takes in newcomers only after its first collective; run a barrier");
+  }
+  const uint64_t held = call.held;
+  vote.call(rank, held, terms_for(vote.group(), std::move(call)), now);
+  follow_up(found->second, now);
+  return {};
+}
+
+Terms Service::terms_for(const Group& group, Call call) const {
+  const Roster& roster = *group.roster;
+  const Duration to_ask_all = roster.members() * timing_.packet / settings_.shape.planes;
+  Terms terms{.members = roster.members(),
+              .self = static_cast<Member>(roster.member_at(self_)),
+              .period = std::max(timing_.fabric_return() + to_ask_all,
+                                 std::min(call.timeout / kRoundsPerTimeout, kLongestRest)),
+              .suspect = suspect_in(transport_.outcomes().failure_of(group.id), roster),
+              .new_hosts = new_hosts_among(call.newcomers, roster),
+              .newcomers = std::move(call.newcomers)};
+  const Duration last_chance = std::min(call.timeout / kTimeoutsPerLastChance, kLongestLastChance);
+  terms.late_rounds = terms.rounds_in(call.timeout);
+  terms.silent_rounds = terms.rounds_in(call.grace.value_or(call.timeout));
+  terms.suspect_rounds = terms.rounds_in(call.grace.value_or(last_chance));
+  return terms;
+}
+
+void Service::receive(const Packet& packet, Instant now) {
+  const std::optional<Piece> piece = Piece::from(packet);
+  if (!piece) return;
+  const HostId from = packet.source.index();
+  const auto found = groups_.find(piece->heading.group);
+  const bool is_decided = found != groups_.end() && found->second.vote.successor() != nullptr;
+  if (!is_decided && answer_for_parent(*piece, from, now)) return;
+  if (found == groups_.end()) return answer_for_successor(*piece, from, now);
+
+  Entry& entry = found->second;
+  const Group& group = entry.vote.group();
+  const int member = group.roster->member_at(from);
+  if (member == Roster::kNoMember) return;
+  const std::optional<Message> message = entry.decoder.add(*piece);
+  if (!message || !can_follow(message->proposal.successor, *group.roster)) return;
+  if (const std::optional<Message> answer =
+          entry.vote.receive(static_cast<Member>(member), piece->heading.roll, *message, now)) {
+    send(piece->heading, *answer, from, group.user, /*checks_path=*/false, now);
+  }
+  follow_up(entry, now);
+}
+
+bool Service::answer_for_parent(const Piece& piece, HostId from, Instant now) {
+  const auto found = successor_of_.find(piece.heading.group);
+  if (found == successor_of_.end() || !piece.message.is_question()) return false;
+  const GroupVote& heir = groups_.at(found->second).vote;
+  const std::optional<SavedVote>& parent = heir.parent();
+  if (!parent || parent->heading != piece.heading) return false;
+  send(piece.heading, {.kind = Message::Kind::kDecided, .proposal = parent->vote.accepted}, from,
+       heir.group().user, /*checks_path=*/false, now);
+  return true;
+}
+
+// The others may be shrinking a group that this host's ranks have yet to join.
+void Service::answer_for_successor(const Piece& piece, HostId from, Instant now) {
+  const auto found = parent_of_.find(piece.heading.group);
+  if (found == parent_of_.end()) return;
+  const Entry& entry = groups_.at(found->second);
+  const GroupVote& parent = entry.vote;
+  const bool may_join =
+      parent.has_ranks() && !parent.is_excluded() && entry.missing_in_successor.empty();
+  // Ranks that have left only the parent may be on their way back to a restarted daemon.
+  if (!may_join && entry.missing_in_successor.empty()) return;
+  const auto kind = may_join ? Message::Kind::kWait : Message::Kind::kGone;
+  if (const std::optional<Message> answer = piece.message.reply(kind)) {
+    send(piece.heading, *answer, from, parent.group().user, /*checks_path=*/false, now);
+  }
+}
+
+bool Service::ask_next(Instant now) {
+  bool has_asked = false;
+  while (!asking_.empty()) {
+    Entry& entry = groups_.at(asking_.front());
+    const Group& group = entry.vote.group();
+    if (transport_.packets_waiting(group.user) >= kMostPacketsWaiting) {
+      asking_.pop_front();
+      asking_.push_back(group.id);
+      break;
+    }
+    if (const std::optional<Outgoing> next = entry.vote.transmit()) {
+      // A check takes every path, and half of the fabric may be silent.
+      const bool checks_path = next->is_repeat && now >= entry.next_path_check_at;
+      if (checks_path) entry.next_path_check_at = now + timing_.probe_return;
+      send(entry.vote.heading(), next->message, group.roster->hosts()[next->to], group.user,
+           checks_path, now);
+      has_asked = true;
+    } else {
+      entry.is_asking = false;
+      asking_.pop_front();
+    }
+  }
+  return has_asked;
+}
+
+void Service::send(const Heading& heading, const Message& message, HostId to, UserId user,
+                   bool checks_path, Instant now) {
+  for (const Packet& packet : encoder_.packets_of(heading, message)) {
+    // A question must not take the place of an answer to the same host.
+    const OperationId subject{heading.group, uint64_t{message.is_question()}};
+    transport_.send_datagram(packet, to, checks_path, subject, user, now);
+  }
+}
+
+void Service::follow_up(Entry& entry, Instant now) {
+  const Group& group = entry.vote.group();
+  if (entry.vote.is_excluded()) {
+    const std::string reason = fmt::format("the group has gone on without {}", host_name(self_));
+    transport_.abort(group.id, {}, {ErrorCode::kAborted, reason, self_}, now, group.user);
+  }
+  while (const std::optional<int> rank = entry.vote.take_deserter()) {
+    fail_successor(entry.vote, *rank, now);
+  }
+  if (!std::exchange(entry.is_asking, true)) asking_.push_back(group.id);
+  if (const Instant at = entry.vote.deadline(); at != entry.timer_at) {
+    timers_.erase({std::exchange(entry.timer_at, at), group.id});
+    if (at != kNever) timers_.emplace(at, group.id);
+  }
+}
+
+// No daemon would miss a rank that never joins, so the others would wait out their timeout.
+void Service::fail_successor(const GroupVote& parent, int departed_rank, Instant now) {
+  const Group& old = parent.group();
+  Result<Roster> roster = Roster::make(hosts_in(*parent.successor(), *old.roster), settings_.shape);
+  const std::optional<int> rank = rank_in(*parent.successor(), *old.roster, departed_rank);
+  if (!roster || !rank) return;
+  const std::string reason =
+      fmt::format("rank {} on {} was lost before it joined the group; shrink the group again",
+                  *rank, host_name(self_));
+  transport_.abort(old.successor, roster->hosts(), {ErrorCode::kPeerLost, reason, self_}, now,
+                   old.user);
+  groups_.at(old.id).missing_in_successor.push_back(*rank);
+  if (const auto heir = groups_.find(old.successor); heir != groups_.end()) {
+    note_departure(heir->second.vote.group(), *rank, now);
+  }
+}
+
+void Service::expire(Instant now) {
+  while (deadline() <= now) {
+    Entry& entry = groups_.at(timers_.begin()->second);
+    entry.vote.expire(now);
+    follow_up(entry, now);
+  }
+}
+
+}  // namespace weft::membership

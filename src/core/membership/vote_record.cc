@@ -1,0 +1,110 @@
+#include "core/membership/vote_record.h"
+
+#include <atomic>
+
+#include "core/membership/succession.h"
+
+namespace weft::membership {
+namespace {
+
+// Three slots follow these words: two for this group's vote, in turn, and one for its parent's.
+enum Word : size_t { kVotesSaved, kHasHeld, kHeld, kHasJoinedSuccessor, kFirstSlot };
+constexpr uint64_t kParentsSlot = 2;
+
+// The encoded successor follows.
+struct SlotHeader {
+  BigEndian<uint64_t> group;
+  BigEndian<uint64_t> roll;
+  EncodedBallot promised;
+  EncodedBallot accepted;
+  BigEndian<uint16_t> is_decided;
+  BigEndian<uint16_t> length;
+};
+
+// At least half of the parent's hosts have stayed.
+size_t words_in_slot(const Roster& roster) {
+  const size_t bytes =
+      sizeof(SlotHeader) + most_encoded_bytes(2 * roster.members(), most_newcomers(roster));
+  return bytes / sizeof(uint64_t) + 1;
+}
+
+void write_slot(const SavedVote& saved, std::span<uint64_t> slot) {
+  const std::string value = encode(saved.vote.accepted.successor);
+  WEFT_CHECK(sizeof(SlotHeader) + value.size() <= slot.size_bytes());
+  std::byte* bytes = std::as_writable_bytes(slot).data();
+  store(SlotHeader{saved.heading.group, saved.heading.roll, EncodedBallot::of(saved.vote.promised),
+                   EncodedBallot::of(saved.vote.accepted.ballot), uint16_t{saved.vote.decided},
+                   static_cast<uint16_t>(value.size())},
+        bytes);
+  ByteWriter(bytes + sizeof(SlotHeader)).put_text(value);
+}
+
+std::optional<SavedVote> read_slot(std::span<const uint64_t> slot) {
+  ByteReader reader(std::as_bytes(slot));
+  const auto header = load<SlotHeader>(reader.get_bytes(sizeof(SlotHeader)).data());
+  std::optional<Successor> successor =
+      decode_successor(reader.get_rest_as_text().substr(0, header.length));
+  if (!successor) return std::nullopt;
+  return SavedVote{{header.group, header.roll},
+                   {header.promised.get(),
+                    {header.accepted.get(), std::move(*successor)},
+                    header.is_decided != 0}};
+}
+
+}  // namespace
+
+size_t VoteRecord::words_for(const Roster& roster) {
+  return kFirstSlot + (kParentsSlot + 1) * words_in_slot(roster);
+}
+
+VoteRecord::VoteRecord(std::span<uint64_t> words, const Roster& roster)
+    : words_(words), roster_(roster) {
+  WEFT_CHECK(words.size() >= words_for(roster));
+}
+
+std::span<uint64_t> VoteRecord::slot(uint64_t index) const {
+  return words_.subspan(kFirstSlot + index * words_in_slot(roster_), words_in_slot(roster_));
+}
+
+void VoteRecord::save(const SavedVote& vote) {
+  const uint64_t next = std::atomic_ref(words_[kVotesSaved]) + 1;
+  write_slot(vote, slot(next % 2));
+  std::atomic_ref(words_[kVotesSaved]).store(next);
+}
+
+std::optional<SavedVote> VoteRecord::load() const {
+  const uint64_t count = std::atomic_ref(words_[kVotesSaved]);
+  std::optional<SavedVote> saved = count > 0 ? read_slot(slot(count % 2)) : std::nullopt;
+  return saved && can_follow(saved->vote.accepted.successor, roster_) ? saved : std::nullopt;
+}
+
+std::optional<Successor> VoteRecord::decision() const {
+  const std::optional<SavedVote> saved = load();
+  if (!saved || !saved->vote.decided) return std::nullopt;
+  return saved->vote.accepted.successor;
+}
+
+void VoteRecord::keep_parents(const SavedVote& vote) {
+  write_slot(vote, slot(kParentsSlot));
+}
+
+std::optional<SavedVote> VoteRecord::parents() const {
+  return read_slot(slot(kParentsSlot));
+}
+
+uint64_t VoteRecord::fix_held(uint64_t held) {
+  if (std::atomic_ref(words_[kHasHeld]) != 0) return words_[kHeld];
+  words_[kHeld] = held;
+  std::atomic_ref(words_[kHasHeld]).store(1);
+  return held;
+}
+
+void VoteRecord::note_joined_successor() {
+  words_[kHasJoinedSuccessor] = 1;
+}
+
+bool VoteRecord::has_joined_successor() const {
+  return words_[kHasJoinedSuccessor] != 0;
+}
+
+}  // namespace weft::membership
