@@ -38,6 +38,10 @@ CheckingStorage::CheckingStorage(const Task& task, HostId host, int slot_bytes)
       slot_bytes_(slot_bytes),
       local_ranks_(task.roster->ranks_of(task.roster->member_at(host))) {
   for (const int rank : local_ranks_) local_signature_ += signature_of(rank);
+  // A barrier reduces a token that nobody has written, since nobody uses its value.
+  if (task.collective.kind == CollectiveKind::kBarrier) {
+    memory_.assign(address_of(Place{.buffer = Buffer::kScratch}), kTokenBytes, {}, with_cursor_);
+  }
 }
 
 Storage& CheckingStorage::attach(const Schedule& schedule, size_t shared_epochs) {

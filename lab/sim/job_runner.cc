@@ -49,6 +49,9 @@ JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instan
                        roster_of(workload_.group(group), workload_.job().ranks_per_host,
                                  scenario.settings.shape)});
   }
+  if (workload_.job().survive) {
+    survivors_.emplace(tasks_of(0), scenario.settings.shape, steps_, fabric, origin);
+  }
   release();
 }
 
@@ -101,6 +104,12 @@ void JobRunner::release() {
   const int step = steps_.step();
   if (step > 0 && step == workload_.job().regroup_at) regroup();
   const Instant release = origin_ + steps_.release(fabric_.now() - origin_);
+  if (survivors_) {
+    for (const HostId id : workload_.ranks()) {
+      survivors_->release(id, release + workload_.lateness(step, rank_of_host_[id]));
+    }
+    return go_on_if_step_is_over();
+  }
   for (const std::shared_ptr<const Task>& task : tasks_of(step)) {
     for (const HostId id : task->roster->hosts()) {
       SimulatedHost& host = fabric_.host(id);
@@ -113,10 +122,19 @@ void JobRunner::release() {
 }
 
 void JobRunner::note(const Ending& ending) {
-  steps_.note_end(ending.time - origin_, ending.status);
-  steps_.note_transfer_end(ending.task->transfer, ending.time - origin_);
   if (ending.flaw) steps_.note_wrong_results(1);
-  if (--endings_left_ > 0) return;
+  if (survivors_) {
+    survivors_->note(ending);
+  } else {
+    steps_.note_end(ending.time - origin_, ending.status);
+    steps_.note_transfer_end(ending.task->transfer, ending.time - origin_);
+    --endings_left_;
+  }
+  go_on_if_step_is_over();
+}
+
+void JobRunner::go_on_if_step_is_over() {
+  if (endings_left_ > 0 || steps_.awaits_hosts()) return;
   steps_.end_step();
   if (!is_over()) release();
 }

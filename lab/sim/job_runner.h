@@ -6,6 +6,7 @@
 
 #include "lab/scenario/step_sequencer.h"
 #include "lab/sim/fabric.h"
+#include "lab/sim/surviving_job.h"
 
 namespace weft::sim {
 
@@ -31,6 +32,7 @@ class JobRunner {
 
   void regroup();
   void release();
+  void go_on_if_step_is_over();
   std::vector<std::shared_ptr<const Task>> tasks_of(int step) const;
   Task task_of(int step, int group) const;
 
@@ -44,6 +46,7 @@ class JobRunner {
   int first_step_of_group_ = 0;
   std::vector<int> rank_of_host_;
   int64_t endings_left_ = 0;
+  std::optional<SurvivingJob> survivors_;
 };
 
 }  // namespace weft::sim

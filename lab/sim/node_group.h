@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/files/file_request.h"
+#include "core/membership/messages.h"
 #include "lab/scenario/record.h"
 #include "lab/sim/inbox.h"
 #include "lab/sim/task.h"
@@ -23,6 +24,7 @@ struct Ending {
   std::optional<std::string> flaw;        // It was reported as good, and is not.
   FilePhase phase = FilePhase::kUnknown;  // What the receiver has said of a file.
   OutputsByRank inexact_outputs;
+  std::optional<membership::Successor> successor;  // See Voters.
 };
 
 // Nodes that one thread runs together: the hosts of one leaf, a switch, or the controller.

@@ -112,6 +112,7 @@ void SimulatedHost::work() {
   while (const auto completion = host_->files().take_completion()) {
     applications_.complete(*completion, now_);
   }
+  if (!tell_others_of_death_) voters_.take_outcomes(*host_, now_);
   send_control_from(*host_);
   deadline_ = std::min({deadline_of(*host_), ring_.next_poll(), next_light_change()});
 }
@@ -147,8 +148,12 @@ void SimulatedHost::receive_control(const ControlMessage& message) {
 
 void SimulatedHost::begin(std::shared_ptr<const Task> task) {
   applications_.add(std::move(task));
+  hand_in();
+}
+
+void SimulatedHost::hand_in() {
   if (is_running()) {
-    applications_.submit_to(*host_, now_);
+    runs_again();
   } else {
     wait_for_daemon();
   }
@@ -156,7 +161,8 @@ void SimulatedHost::begin(std::shared_ptr<const Task> task) {
 
 void SimulatedHost::wait_for_daemon() {
   if (is_running()) return;
-  const Instant again = applications_.give_up(away_since_, now_);
+  const Instant voters_again = voters_.give_up(away_since_, now_);
+  const Instant again = std::min(applications_.give_up(away_since_, now_), voters_again);
   if (again != kNever) at(again, [this] { wait_for_daemon(); });
 }
 
@@ -168,6 +174,7 @@ void SimulatedHost::will_stop_running() {
 }
 
 void SimulatedHost::runs_again() {
+  voters_.submit_to(*host_, now_);
   applications_.submit_to(*host_, now_);
 }
 
@@ -178,6 +185,7 @@ void SimulatedHost::create_machine(uint64_t seed) {
   host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now(),
                                  calendar);
   links_.forget_light();
+  host_->on_failure([this](GroupId group) { voters_.hear_of_failure(group, now_); });
   host_->keep_successes_in(SuccessLog(successes_, self_.index()));
   tell_driver_state();
 }
@@ -192,8 +200,10 @@ void SimulatedHost::destroy_machine(const Fault& fault) {
   host_.reset();
   ring_.clear();
   applications_.daemon_died();
+  voters_.daemon_died();
   if (!fault.application) return;
   applications_.lose_memory(now_);
+  voters_.lose_memory(now_);
   successes_.fill(0);
   Random random(mix(self_.bits(), now_.time_since_epoch().count()));
   disk_.cut_power(random);

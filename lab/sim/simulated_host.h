@@ -9,6 +9,7 @@
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/receive_ring.h"
 #include "lab/sim/simulated_node.h"
+#include "lab/sim/voters.h"
 
 namespace weft::sim {
 
@@ -27,6 +28,8 @@ class SimulatedHost final : public SimulatedNode {
   // Only from one of this host's own actions.
   void begin(std::shared_ptr<const Task> task);
   Applications& applications() { return applications_; }
+  Voters& voters() { return voters_; }
+  void hand_in();  // What either has for the daemon, now or when that is back.
 
   // For a host whose work does not come from applications(). They hear before its machine goes.
   void leave_completions_to_others(Action on_death) { tell_others_of_death_ = std::move(on_death); }
@@ -74,6 +77,7 @@ class SimulatedHost final : public SimulatedNode {
   PlaneSet may_have_packet_;  // By port.
   Instant deadline_ = kNever;
   Applications applications_;
+  Voters voters_{self_.index(), clock_, group_.endings};
   Action tell_others_of_death_;
   Instant away_since_{};
   std::optional<ResendMeter> resends_;

@@ -67,8 +67,8 @@ struct Message {
   Ballot ballot;
   Proposal proposal;
   uint64_t held = 0;
-  Member suspect = kNobody;  // In a promise: as in the member's Terms,
-  uint64_t newcomers = 0;    // and the digest of their newcomers.
+  Member suspect = kNobody;  // In a promise: as in the sender's Terms.
+  uint64_t newcomers = 0;    // In a question too: the digest of those in its Terms.
 
   // The proposer has lately heard from a majority that may yet vote, so nobody need take over.
   bool has_quorum = false;

@@ -26,6 +26,7 @@ Message Proposer::question_for(Member member) const {
   return {.kind = question_,
           .ballot = ballot_,
           .proposal = preparing ? Proposal{} : proposal_,
+          .newcomers = terms_.digest_of_newcomers(),
           .has_quorum = can_succeed_,
           .full_size = preparing && voters_[member].answer < Answer::kPromised};
 }

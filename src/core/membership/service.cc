@@ -32,6 +32,12 @@ Member suspect_in(const Error* failure, const Roster& roster) {
   return is_absence && member != Roster::kNoMember ? static_cast<Member>(member) : kNobody;
 }
 
+Error shrinking_on(HostId host) {
+  return {
+      ErrorCode::kAborted,
+      fmt::format("a rank on {} has begun to shrink the group; shrink it too", host_name(host))};
+}
+
 }  // namespace
 
 Service::Service(const Settings& settings, const Timing& timing, HostId self, Transport& transport)
@@ -106,9 +112,7 @@ Status Service::call(GroupId group, int rank, Call call, Instant now) {
   const Roster& roster = *vote.group().roster;
   if (Status fits = check_newcomers(call.newcomers, roster, settings_.shape); !fits) return fits;
   if (call.newcomers.empty()) {
-    const std::string reason = fmt::format(
-        "rank {} on {} has begun to shrink the group; shrink it too", rank, host_name(self_));
-    transport_.abort(group, roster.hosts(), {ErrorCode::kAborted, reason}, now, vote.group().user);
+    transport_.abort(group, roster.hosts(), shrinking_on(self_), now, vote.group().user);
   } else if (!vote.has_read_roll(rank)) {
     return invalid("a group takes in newcomers only after its first collective; run a barrier");
   }
@@ -153,6 +157,11 @@ void Service::receive(const Packet& packet, Instant now) {
   if (const std::optional<Message> answer =
           entry.vote.receive(static_cast<Member>(member), piece->heading.roll, *message, now)) {
     send(piece->heading, *answer, from, group.user, /*checks_path=*/false, now);
+  }
+  // Ranks that have missed the group's failure would never call. The first round is spared, since
+  // it may overtake the news, which has the cause.
+  if (message->has_quorum && message->newcomers == 0 && piece->heading == entry.vote.heading()) {
+    transport_.abort(group.id, {}, shrinking_on(from), now, group.user);
   }
   follow_up(entry, now);
 }

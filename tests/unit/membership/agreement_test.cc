@@ -23,9 +23,9 @@ constexpr Duration kPeriod = 100us;
 constexpr Duration kGrace = 2ms;
 constexpr Duration kTimeout = 20ms;
 
-class Group {
+class Network {
  public:
-  explicit Group(int members, Duration period = kPeriod) : terms_{members, 0, period} {
+  explicit Network(int members, Duration period = kPeriod) : terms_{members, 0, period} {
     terms_.silent_rounds = terms_.rounds_in(kGrace);
     terms_.late_rounds = terms_.rounds_in(kTimeout);
     for (int member = 0; member < members; ++member) hosts_.push_back({start(member, {})});
@@ -134,7 +134,7 @@ class Group {
 };
 
 TEST(Agreement, OneHostAgreesWithItself) {
-  Group group(1);
+  Network group(1);
   group.all_go_on();
   EXPECT_EQ(group.agreed(), (Successor{{}, 100}));
 }
@@ -165,7 +165,7 @@ TEST(Agreement, AProposerTakesUpTheLatestOfTheAcceptedProposals) {
 }
 
 TEST(Agreement, ALostRankCostsFiveTripsAndNoTimeout) {
-  Group group(8);
+  Network group(8);
   group[5].withdraw();
   group.all_go_on();
   group.run(5 * kDelay + 1us);
@@ -174,7 +174,7 @@ TEST(Agreement, ALostRankCostsFiveTripsAndNoTimeout) {
 
 TEST(Agreement, ASilentHostIsLeftOutAfterTheGraceAndToldWhenItWakes) {
   for (const int silent : {0, 3}) {
-    Group group(5);
+    Network group(5);
     group.freeze(silent);
     group.all_go_on();
     group.run(kGrace);
@@ -188,7 +188,7 @@ TEST(Agreement, ASilentHostIsLeftOutAfterTheGraceAndToldWhenItWakes) {
 }
 
 TEST(Agreement, AHostThatIsBackWithinTheGraceStays) {
-  Group group(5);
+  Network group(5);
   group.freeze(3);
   group.all_go_on();
   group.run(kGrace - kPeriod);
@@ -199,7 +199,7 @@ TEST(Agreement, AHostThatIsBackWithinTheGraceStays) {
 
 TEST(Agreement, LateRanksAreAwaitedForTheTimeoutAndNoLonger) {
   for (const Duration late : {kTimeout - kPeriod, kTimeout + 2 * kPeriod}) {
-    Group group(4);
+    Network group(4);
     group.all_go_on(2);
     group.run(late);
     group.go_on(2);
@@ -209,7 +209,7 @@ TEST(Agreement, LateRanksAreAwaitedForTheTimeoutAndNoLonger) {
 }
 
 TEST(Agreement, OfTwoHalvesOnlyTheFirstMembersGoesOn) {
-  Group group(6);
+  Network group(6);
   group.drops = [&](int from, int to, auto&) { return group.elapsed() < 1s && from % 2 != to % 2; };
   group.all_go_on();
   group.run(999ms);
@@ -221,7 +221,7 @@ TEST(Agreement, OfTwoHalvesOnlyTheFirstMembersGoesOn) {
 }
 
 TEST(Agreement, APartitionWithoutAMajorityCostsNobodyItsPlace) {
-  Group group(9);
+  Network group(9);
   group.drops = [&](int from, int to, auto&) { return group.elapsed() < 1s && from % 3 != to % 3; };
   group.all_go_on();
   group.run(1s + kGrace);
@@ -229,7 +229,7 @@ TEST(Agreement, APartitionWithoutAMajorityCostsNobodyItsPlace) {
 }
 
 TEST(Agreement, AProposersOwnPauseIsHeldAgainstNobody) {
-  Group group(2);
+  Network group(2);
   group.all_go_on(1);
   group.freeze(0);
   group.run(2 * kTimeout);
@@ -244,7 +244,7 @@ TEST(Agreement, AHostWithAFaultyCableIsLeftOutAndHoldsNobodyUp) {
     for (const bool inwards : {false, true}) {
       for (const bool spares_small_packets : {false, true}) {
         SCOPED_TRACE(testing::Message() << faulty << inwards << spares_small_packets);
-        Group group(5);
+        Network group(5);
         group.drops = [&](int from, int to, const Message& message) {
           return (inwards ? to : from) == faulty && (message.full_size || !spares_small_packets);
         };
@@ -257,7 +257,7 @@ TEST(Agreement, AHostWithAFaultyCableIsLeftOutAndHoldsNobodyUp) {
 }
 
 TEST(Agreement, ProposersThatCannotHearEachOtherDoNotDuel) {
-  Group group(5);
+  Network group(5);
   group.drops = [](int from, int to, auto&) { return from + to == 1; };
   group.all_go_on();
   group.run(2 * kGrace);
@@ -266,7 +266,7 @@ TEST(Agreement, ProposersThatCannotHearEachOtherDoNotDuel) {
 
 // Only member 2 reaches a majority that has called. Member 0 reaches it, and one that never calls.
 TEST(Agreement, AProposerWhoseMajorityNeverCallsMakesWay) {
-  Group group(5);
+  Network group(5);
   group.drops = [](int from, int to, auto&) { return from != 2 && to != 2 && from + to != 1; };
   group.all_go_on(1);
   group.run(3 * kTimeout);
@@ -276,7 +276,7 @@ TEST(Agreement, AProposerWhoseMajorityNeverCallsMakesWay) {
 // Only the last member reaches a majority. The first two also hear each other.
 TEST(Agreement, RivalsWithoutAMajorityLeaveALaterMemberItsTurn) {
   for (const Duration outage : {Duration(0s), Duration(1s)}) {
-    Group group(7);
+    Network group(7);
     group.drops = [&](int from, int to, auto&) {
       const int earlier = std::min(from, to);
       if (earlier > 1 && group.elapsed() < outage) return true;
@@ -290,7 +290,7 @@ TEST(Agreement, RivalsWithoutAMajorityLeaveALaterMemberItsTurn) {
 
 TEST(Agreement, AHostThatPromisedADeadProposersHigherBallotStays) {
   for (const Duration late : {Duration(0s), kTimeout / 2}) {
-    Group group(5);
+    Network group(5);
     group.freeze(3);
     group[4].receive(3, {.kind = Message::Kind::kPrepare, .ballot = {9, 3}}, {});
     group.all_go_on(4);
@@ -302,7 +302,7 @@ TEST(Agreement, AHostThatPromisedADeadProposersHigherBallotStays) {
 }
 
 TEST(Agreement, APeriodFarBelowTheRoundTripStillEndsInADecision) {
-  Group group(9, kDelay / 20);
+  Network group(9, kDelay / 20);
   group.freeze(0);
   group.all_go_on();
   group.run(2 * kGrace);
@@ -326,7 +326,7 @@ TEST(Agreement, OneMemberThatReachesACallingMajorityIsEnough) {
         if (random.chance(faulty)) spares_small_packets[{from, to}] = random.chance(0.2);
       }
     }
-    Group group(members);
+    Network group(members);
     group.drops = [&](int from, int to, const Message& message) {
       const auto fault = spares_small_packets.find({from, to});
       return fault != spares_small_packets.end() && (message.full_size || !fault->second);
@@ -341,7 +341,7 @@ TEST(Agreement, OneMemberThatReachesACallingMajorityIsEnough) {
 
 TEST(Agreement, AnotherMemberFinishesWheneverTheProposerDies) {
   for (Duration death = 0us; death < 6 * kDelay; death += 500ns) {
-    Group group(5);
+    Network group(5);
     group[4].withdraw();
     group.all_go_on();
     group.run(death);
@@ -357,10 +357,11 @@ TEST(Agreement, LossesPausesAndRestartsEndInOneSuccessor) {
     Random random(seed);
     const int members = 2 + static_cast<int>(random.below(8));
     double loss = 0.7 * random.unit();
-    Group group(members);
+    Network group(members);
     group.drops = [&](auto&&...) { return random.chance(loss); };
     for (int events = 0; events < 40; ++events) {
-      constexpr std::array kEvents{&Group::freeze, &Group::thaw, &Group::thaw, &Group::restart};
+      constexpr std::array kEvents{&Network::freeze, &Network::thaw, &Network::thaw,
+                                   &Network::restart};
       const int member = static_cast<int>(random.below(members));
       (group.*kEvents[random.below(kEvents.size())])(member);
       group.run(scaled(random.chance(0.8) ? 2 * kDelay : 2 * kGrace, random.unit()));
@@ -373,7 +374,7 @@ TEST(Agreement, LossesPausesAndRestartsEndInOneSuccessor) {
 }
 
 TEST(Agreement, TheLargestGroupAgreesWithinAMillisecond) {
-  Group group(16'384, 800us);
+  Network group(16'384, 800us);
   group[77].withdraw();
   group.all_go_on();
   group.run(1ms);
@@ -382,7 +383,7 @@ TEST(Agreement, TheLargestGroupAgreesWithinAMillisecond) {
 }
 
 TEST(Agreement, ADeadRackAtTheHeadOfTheGroupCausesNoStorm) {
-  Group group(16'384, 800us);
+  Network group(16'384, 800us);
   for (int member = 0; member < 128; ++member) group.freeze(member);
   group.all_go_on();
   group.run(13ms);
