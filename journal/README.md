@@ -60,6 +60,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | | |
 |---|---|
 | [durable-files](durable-files.md) | One exchange, one offset, and a power cut that really drops bytes. |
+| [file-transfers-in-detail](file-transfers-in-detail.md) | The exchange, turns, what counts as progress, and the rarest cases. |
 | [places-at-a-receiver](places-at-a-receiver.md) | A dead sender kept every place, and "busy" counted as progress. |
 | [a-daemon-that-falls-behind](a-daemon-that-falls-behind.md) | Holding a late packet cost more than serving it, so a slow receiver never caught up. |
 | [saved-and-superseded](saved-and-superseded.md) | A missing file proves nothing, and a send takes its turn while its application still waits. |
@@ -78,6 +79,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [checking-a-network](checking-a-network.md) | One-way probes between daemons, and blame only where every other step is proven. |
 | [controller-memory](controller-memory.md) | The fabric remembers, and the controller asks. |
 | [authentication](authentication.md) | One standard tag on every packet, under a key that is new at each start, so that no nonce repeats. |
+| [attacks-and-defences](attacks-and-defences.md) | Each attack that was considered, what stops it, and its test. |
 | [keys-and-versions](keys-and-versions.md) | Nodes follow the key file through three steps, the fabric speaks one version at a time, and a host that does not fit says so. |
 | [replays](replays.md) | A window over each counter, and a date in each control packet, so that strangers need no handshake unless a clock is wrong. |
 | [bounding-http](bounding-http.md) | A library's limits each leave something out, so we count the bytes on the wire. |
@@ -104,6 +106,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [fewer-passes](fewer-passes.md) | A fair benchmark, our own GMAC loop, sums in one pass, streaming stores and jumbo packets. |
 | [brief-polling](brief-polling.md) | A daemon polls just after a request, and only while that pays. |
 | [performance-before-0.3](performance-before-0.3.md) | The real runs of the first two releases. |
+| [promises-measured-up-to-0.3](promises-measured-up-to-0.3.md) | How each promise is kept, and the runs that kept or broke it. |
 | [bursts](bursts.md) | Bursts and batches as the unit of bookkeeping, and fewer messages in a small operation. |
 | [slow-receivers](slow-receivers.md) | Flow control for a host that is slower than its link. |
 | [cheap-packets](cheap-packets.md) | Vector tags, and runs of packets for one path while the processor is the limit. |
@@ -124,6 +127,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | | |
 |---|---|
 | [soak](soak.md) | What random faults in simulated time found, and what it took to make groups misbehave. |
+| [what-the-soak-draws](what-the-soak-draws.md) | Each family of seeds, and the exact rule of each checker. |
 | [soak-on-plain-switches](soak-on-plain-switches.md) | Why one seed in 700 failed once hosts did everything: replays taken for delay, probes that starved probes, and single lost queries. |
 | [health-in-a-million-seeds](health-in-a-million-seeds.md) | Twenty-one seeds in which a sound link was blamed, a healed one stayed out or news came late: nine causes mended, and one left. |
 | [soak-of-files](soak-of-files.md) | Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code. |

@@ -1,7 +1,7 @@
 # The outside check, after the first mends
 
 `./dev promises` ran whole twice, as root, each time on a fresh seed: 65 parts on 12 cores of a machine that was busy with other tests. Every part
-could run, and each of [the 84 promises](../docs/promise-list.md) was tried. At `daa34f9` the five storms had 462 faults, 126,977 calls and 1,678 files,
+could run, and each of [the 84 promises](../tests/promises/list.md) was tried. At `daa34f9` the five storms had 462 faults, 126,977 calls and 1,678 files,
 with no wrong byte, lost file or second delivery.
 
 | promise | seed 912855 at `ef6f119` | seed 418845 at `daa34f9` | part, and what happened |

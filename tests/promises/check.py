@@ -1,4 +1,4 @@
-"""Checks the promises of docs/promise-list.md from outside, on real processes.
+"""Checks the promises of tests/promises/list.md from outside, on real processes.
 
 It prints a line for each part, and then one for each promise: held, BROKEN or untried. It exits with 1 if one is broken, and
 otherwise with 2 if a part could not run. The seed fixes fabrics, data and faults, but not the scheduling."""

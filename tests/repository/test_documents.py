@@ -7,7 +7,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 INDEX = ROOT / "journal/README.md"
 # The journal's entries are left out, because they describe the code as it was at the time.
-DOCUMENTS = [ROOT / "README.md", INDEX, *sorted(ROOT.glob("tests/*/README.md")),
+DOCUMENTS = [ROOT / "README.md", INDEX, *sorted(ROOT.glob("tests/*/*.md")),
              *sorted((ROOT / "docs").rglob("*.md"))]
 SOURCE_FOLDERS = "bench|deploy|docs|examples|include|journal|lab|plugins|python|scenarios|src|tests|tools|web"
 

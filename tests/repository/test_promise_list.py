@@ -1,9 +1,9 @@
-"""docs/promise-list.md names the tests that guard each promise."""
+"""tests/promises/list.md names the tests that guard each promise."""
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-ROWS = re.findall(r"(?m)^\| P(\d+) \| .* \| (.*) \|$", (ROOT / "docs/promise-list.md").read_text())
+ROWS = re.findall(r"(?m)^\| P(\d+) \| .* \| (.*) \|$", (ROOT / "tests/promises/list.md").read_text())
 
 
 def exists(guard):
