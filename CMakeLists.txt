@@ -23,6 +23,7 @@ foreach(folder IN LISTS core product lab ITEMS src/cli)
   add_subdirectory(${folder})
 endforeach()
 
+add_subdirectory(plugins/dpdk)
 add_subdirectory(plugins/nccl)
 include(cmake/install.cmake)
 include(cmake/package.cmake)

@@ -1,8 +1,15 @@
-# cmake --install build --prefix PREFIX: the programs, the library and the NCCL plugin.
+# cmake --install build --prefix PREFIX: the programs, the library and the plugins.
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 install(TARGETS weft weftd weft-controller nccl-net-weft LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
+# Daemons look for DPDK's plugin beside themselves, and where it is installed.
+file(RELATIVE_PATH library_from_program ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
+set_target_properties(weft weftd PROPERTIES
+  BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH "$ORIGIN;$ORIGIN/${library_from_program}")
+if(TARGET weft-dpdk)
+  install(TARGETS weft-dpdk LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR} COMPONENT dpdk)
+endif()
 install(TARGETS weft_shared EXPORT weft)
 install(DIRECTORY include/weft TYPE INCLUDE)
 

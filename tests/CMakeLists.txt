@@ -22,4 +22,11 @@ foreach(layer daemon controller)
   target_link_libraries(other-${layer} PRIVATE other_release weft_${layer})
 endforeach()
 
+if(TARGET weft-dpdk)
+  add_library(mock_connectx MODULE system/mock_connectx.cc)
+  target_compile_definitions(mock_connectx PRIVATE ALLOW_EXPERIMENTAL_API)
+  target_link_libraries(mock_connectx PRIVATE PkgConfig::DPDK)
+  set_target_properties(mock_connectx PROPERTIES CXX_EXTENSIONS ON)
+endif()
+
 add_subdirectory(fuzz)

@@ -120,7 +120,7 @@ unless_made() {
 make_package() {
   need package
   build_in build programs
-  rm -f build/weft_*.deb build/make_package.sources
+  rm -f build/weft*.deb build/make_package.sources
   locked build/lock env --chdir=build cpack >&2
 }
 

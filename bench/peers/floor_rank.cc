@@ -51,7 +51,7 @@ class Exchange {
   Tag tag_of(size_t offset, std::span<const std::byte> body, const std::byte* upcoming = nullptr) {
     Gmac::Nonce nonce{};
     store(offset, nonce.data());
-    return gmac_.tag(nonce, OwnHeaderBytes{}, body, upcoming);
+    return gmac_.tag(nonce, OwnHeaderBytes{}, body, {upcoming});
   }
 
   void send_message() {

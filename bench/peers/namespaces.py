@@ -24,9 +24,10 @@ def towards(node):
 class Fabric:
     """Host h of leaf l has the address 10.<l>.<h within the leaf>.2."""
 
-    def __init__(self, options, policy="weft", lanes=None, arguments=()):
+    def __init__(self, options, policy="weft", lanes=None, arguments=(), switches: str = "kernel"):
         self.options = options
         self.policy = policy
+        self.switches = switches
         self.lanes = lanes
         self.arguments = arguments  # More for `weft up`.
         self.addresses = [f"10.{leaf}.{index}.2" for leaf in range(options.leaves)
@@ -37,7 +38,7 @@ class Fabric:
         with contextlib.ExitStack() as stack:
             self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
             launcher = stack.enter_context(subprocess.Popen(map(str, [
-                "setpriv", "--pdeathsig", "TERM", options.weft, "up", "--foreground", "--switches", "kernel",
+                "setpriv", "--pdeathsig", "TERM", options.weft, "up", "--foreground", "--switches", self.switches,
                 "--fabric", self.directory, "--leaves", options.leaves, "--spines", options.spines,
                 "--hosts-per-leaf", options.hosts_per_leaf, "--link-rate", f"{options.mbps}Mbps",
                 "--policy", self.policy, *["--unshaped"] * options.unshaped,
@@ -54,7 +55,8 @@ class Fabric:
         self.cleanup.close()
 
     def inside(self, node, *command):
-        return ["nsenter", f"--net={self.directory / node / 'netns'}", *map(str, command)]
+        enter = ["nsenter", f"--net={self.directory / node / 'netns'}"] if self.switches == "kernel" else []
+        return [*enter, *map(str, command)]
 
     def configure(self, node, *commands):
         run(*self.inside(node, "sh", "-e"), stdin="\n".join([

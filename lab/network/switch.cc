@@ -15,8 +15,7 @@ Switch::Switch(const Settings& settings, NodeId self, Instant now)
 void Switch::receive(Packet&& packet, Instant now) {
   const Port egress = egress_of(packet);
   if (egress == kNoPort) return;
-  packet.segments.shift();
-  --packet.hop_limit;
+  rewrite(packet);
   enqueue(egress, std::move(packet), now);
 }
 

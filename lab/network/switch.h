@@ -30,6 +30,12 @@ class Switch {
   }
   void receive(Packet&& packet, Instant now);
 
+  // All that it changes in a packet that it forwards.
+  static void rewrite(Packet& packet) {
+    packet.segments.shift();
+    --packet.hop_limit;
+  }
+
   // Queues a packet that needs no forwarding, such as one of background traffic.
   void enqueue(Port port, Packet&& packet, Instant now);
 

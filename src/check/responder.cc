@@ -31,7 +31,7 @@ double late_queueing_seconds(const std::vector<int64_t>& delays, int64_t least) 
 
 Result<std::unique_ptr<Responder>> Responder::open(EventLoop& loop, const Cluster& cluster,
                                                    NodeId self) {
-  if (!cluster.plan().is_native()) return std::unique_ptr<Responder>();
+  if (!cluster.plan().has_interfaces()) return std::unique_ptr<Responder>();
   const Shape& shape = cluster.settings().shape;
   std::vector<ProbeSocket> sockets;
   for (Port port = 0; port < shape.planes; ++port) {

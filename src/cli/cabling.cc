@@ -63,7 +63,7 @@ void print_update(const Cluster& cluster, const Cabling& next) {
   }
   if (!hosts.empty()) {
     fmt::print("Copy the directory, and start weftd{}, on: {}\n",
-               cluster.plan().is_native() ? " after `weft setup`" : "", fmt::join(hosts, " "));
+               cluster.plan().has_interfaces() ? " after `weft setup`" : "", fmt::join(hosts, " "));
   }
   fmt::print("Copy the file to the controller's machine, and run `weft cabling apply`.\n");
 }

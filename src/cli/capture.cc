@@ -59,7 +59,7 @@ void announce(const std::vector<NodeId>& absent) {
 Result<CaptureSummary> run(Options options) {
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
-  if (cluster->plan().is_native()) {
+  if (cluster->plan().has_interfaces()) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("this fabric's packets cross real interfaces, so capture them with "
                              "tshark or tcpdump. On kernel switches, run that under `nsenter "
@@ -69,6 +69,13 @@ Result<CaptureSummary> run(Options options) {
   const Result<std::vector<Link>> links = links_at(options.places, *cluster);
   if (!links) return links.error();
   options.request.links = *links;
+  if (cluster->plan().switches == SwitchKind::kMemory &&
+      std::erase_if(options.request.links, [](Link link) { return link.to.is_host(); }) > 0) {
+    const Error error{ErrorCode::kInvalid,
+                      "under DPDK, links that lead to a host cannot be captured"};
+    if (options.request.links.empty()) return error;
+    fmt::print(stderr, "weft: {}\n", error.message);
+  }
   if (!options.duration.empty()) {
     const Result<Duration> duration = parse_duration(options.duration);
     if (!duration) return duration.error();

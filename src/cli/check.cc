@@ -22,7 +22,7 @@ struct Options : OperatorOptions {
 };
 
 Result<json> run_check(const Cluster& cluster, check::PriorityTest priority) {
-  if (!cluster.plan().is_native()) {
+  if (!cluster.plan().has_interfaces()) {
     return Error{
         ErrorCode::kInvalid,
         "switch processes have no cables to check; this is for external or kernel switches"};

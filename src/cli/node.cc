@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/fabric_option.h"
+#include "lab/testbed/nodes/launcher.h"
 #include "lab/testbed/nodes/node_process.h"
 
 namespace weft::cli {
@@ -17,7 +18,8 @@ ExitStatus node(const Options& options) {
   const Result<Cluster> cluster = Cluster::load(options.directory, options.cabling_directory);
   if (!cluster) return report(cluster.error());
   const std::optional<NodeId> self = NodeId::parse_numbered(options.name);
-  if (!self || !cluster->contains(*self)) {
+  if (!self ||
+      !(cluster->contains(*self) || std::ranges::count(processes_of(*cluster, 0), *self) > 0)) {
     return report({ErrorCode::kInvalid, "this fabric has no node called " + options.name});
   }
   const Status status = run_node(*cluster, *self);

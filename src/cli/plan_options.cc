@@ -102,11 +102,18 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--payload", payload_, "Most data in a packet (default 8896B, or what fits)");
   group.add_option("--policy", policy_, "How hosts choose paths (default weft)");
   group
-      .add_option("--switches", switches_,
-                  "process (the default); kernel, for network namespaces on this machine, which "
-                  "needs root; or external, for a real SRv6 network")
+      .add_option(
+          "--switches", switches_,
+          "process (the default); kernel, for network namespaces on this machine, which "
+          "needs root; memory, for DPDK on this machine; or external, for a real SRv6 network")
       ->check(CLI::IsMember(
           std::vector<std::string>(std::begin(kSwitchKindNames), std::end(kSwitchKindNames))));
+  group
+      .add_option(
+          "--nic", nic_,
+          "sockets (the default), or dpdk to bypass the kernel, by default with memory switches")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(std::begin(kNicKindNames), std::end(kNicKindNames))));
   group
       .add_option("--controllers", controllers_, "How many controllers; more than one needs --etcd")
       ->check(count);
@@ -144,6 +151,8 @@ Status PlanOptions::choose_switches(SwitchKind& switches, bool is_local) const {
   if (switches_) {
     const auto* name = std::ranges::find(kSwitchKindNames, *switches_);
     switches = static_cast<SwitchKind>(name - std::begin(kSwitchKindNames));
+  } else if (nic_ == "dpdk" && is_local) {
+    switches = SwitchKind::kMemory;
   }
   if (switches != SwitchKind::kExternal) return {};
   if (is_local) {
@@ -234,7 +243,8 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   plan.tuning = scenario.tuning;
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
-  plan.network = network_;
+  const NicKind usual_nic = std::exchange(plan.network, network_).nic;
+  plan.network.nic = !nic_ ? usual_nic : nic_ == "dpdk" ? NicKind::kDpdk : NicKind::kSockets;
   plan.network.run_length =
       run_length_.value_or(suitable_run_length(plan, cores_.value_or(usable_cores())));
   plan.settings.lanes = lanes_.value_or(
@@ -248,7 +258,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   if (status) status = apply(stall_allowance_, parse_duration, plan.settings.stall_allowance);
   if (status) status = apply(telemetry_, parse_duration, plan.telemetry_period);
   if (!status) return status.error();
-  if (!network_.shaped) fit_window_to_sockets(plan);
+  if (!network_.shaped && plan.network.nic == NicKind::kSockets) fit_window_to_sockets(plan);
   return plan;
 }
 

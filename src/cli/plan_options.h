@@ -35,6 +35,7 @@ class PlanOptions {
   std::optional<std::string> payload_;
   std::optional<std::string> policy_;
   std::optional<std::string> switches_;
+  std::optional<std::string> nic_;
   std::optional<std::string> tick_;
   std::optional<int> run_length_;
   std::optional<std::string> hop_delay_;

@@ -47,7 +47,7 @@ Result<Cluster> find_or_create(const Options& options) {
 }
 
 void show_progress(const Cluster& cluster, size_t waiting) {
-  const size_t nodes = cluster.machines().front().nodes.size();
+  const size_t nodes = processes_of(cluster, 0).size();
   if (isatty(STDERR_FILENO)) {
     fmt::print(stderr, "\r\033[K{}",
                waiting > 0 ? fmt::format("{} of {} nodes are up", nodes - waiting, nodes) : "");

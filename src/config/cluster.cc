@@ -155,6 +155,24 @@ Status follow_cabling(ClusterPlan& plan) {
   return plan.has_hosts_in_cabling() ? add_hosts_of_cabling(plan) : Status();
 }
 
+Status check_switches(const ClusterPlan& plan) {
+  const bool is_local =
+      plan.switches == SwitchKind::kKernel || plan.switches == SwitchKind::kMemory;
+  if (is_local && plan.machines.size() > 1) {
+    return invalid(
+        "{} switches join the hosts of one machine only; list one, or write switches = \"process\"",
+        name_of(plan.switches));
+  }
+  const bool has_dpdk = plan.network.nic == NicKind::kDpdk;
+  if (has_dpdk && !plan.is_native()) {
+    return invalid(R"(nic = "dpdk" needs switches = "external", or "memory" on one machine)");
+  }
+  if (!has_dpdk && plan.switches == SwitchKind::kMemory) {
+    return invalid(R"(switches = "memory" needs nic = "dpdk" in [network])");
+  }
+  return {};
+}
+
 }  // namespace
 
 int Machine::ports_needed(const Shape& shape) const {
@@ -312,11 +330,7 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
   if (nodes.size() != cluster.places_.size()) {
     return refuse("more controllers are listed than [fabric] has; raise `controllers`");
   }
-  if (plan.switches == SwitchKind::kKernel && plan.machines.size() > 1) {
-    return refuse(
-        "kernel switches join the hosts of one machine only; list one, or write "
-        "switches = \"process\"");
-  }
+  if (const Status fits = check_switches(plan); !fits) return refuse(fits.error().message);
   plan.settings.release = release();
   plan.settings.as_written = settings_as_written(plan);
   plan.settings.rate_is_nominal = !plan.network.shaped;

@@ -36,6 +36,10 @@ struct Machine {
 // order.
 std::vector<NodeId> all_nodes(const Settings& settings, SwitchKind switches = SwitchKind::kProcess);
 
+// How a daemon reaches its ports.
+enum class NicKind : uint8_t { kSockets, kDpdk };
+inline constexpr std::string_view kNicKindNames[] = {"sockets", "dpdk"};
+
 // How packets cross the real network. The protocol never sees these, and `weftd` ignores
 // the two that concern emulated links: tick and max_lag.
 struct NetworkOptions {
@@ -51,6 +55,13 @@ struct NetworkOptions {
   // so the gain itself was not measured. Off, since it made rings that are bound by latency 20 to
   // 22% slower. The planner sets it on fast links, which have bursts. See journal/one-watermark.md.
   Duration max_lag{};
+
+  // Over shared memory, DPDK moves about twice as much on each core. Off, since it needs huge
+  // pages, privileges and a ConnectX, and has met no physical adapter. Turn it on where the
+  // daemon's cores are the limit. See journal/dpdk.md.
+  NicKind nic = NicKind::kSockets;
+  std::vector<std::string> dpdk_eal = {"--in-memory"};
+  std::string dpdk_device = "{pci}";  // Each port's {pci} address or {interface} is filled in.
 };
 
 // What a cluster file says: a fabric's settings, and which nodes run on which machines.
@@ -86,6 +97,9 @@ struct ClusterPlan {
 
   // Whether hosts put their packets straight on an interface, and not in a tunnel to a process.
   bool is_native() const { return switches != SwitchKind::kProcess; }
+
+  // Whether that interface is one of their kernel's.
+  bool has_interfaces() const { return is_native() && switches != SwitchKind::kMemory; }
 
   // Whether hosts' addresses are in the cabling plan, so that the cluster file lists no hosts.
   bool has_hosts_in_cabling() const {

@@ -80,6 +80,9 @@ void read_network(TableReader& table, ClusterPlan& plan) {
   table.integer("mtu", plan.network.mtu, 0, 65536);
   table.parsed("tick", plan.network.tick, parse_duration);
   table.parsed("max_lag", plan.network.max_lag, parse_duration);
+  table.choice("nic", plan.network.nic, kNicKindNames);
+  if (const auto arguments = table.text("dpdk_eal")) plan.network.dpdk_eal = words_of(*arguments);
+  plan.network.dpdk_device = table.text("dpdk_device").value_or(plan.network.dpdk_device);
 }
 
 void read_control(TableReader& table, ClusterPlan& plan) {
@@ -103,6 +106,17 @@ std::string quoted(const std::string& text) {
   std::ostringstream stream;
   stream << toml::toml_formatter(toml::value(text), toml::format_flags::none);
   return stream.str();
+}
+
+std::string format_nic(const ClusterPlan& plan) {
+  if (plan.network.nic == NicKind::kSockets) return "";
+  const std::string choice = "nic = \"dpdk\"\n";
+  if (!plan.has_interfaces()) return choice;
+  return fmt::format(
+      "{}dpdk_eal = {}  # More arguments for DPDK itself.\n"
+      "dpdk_device = {}  # Each port's adapter, and after a comma any options of its driver.\n",
+      choice, quoted(fmt::format("{}", fmt::join(plan.network.dpdk_eal, " "))),
+      quoted(plan.network.dpdk_device));
 }
 
 constexpr const char* kSettingsText = R"([fabric]
@@ -130,7 +144,7 @@ run_length = {}  # Packets in a row by one path. 0 for as many as a busy daemon 
 mtu = {}  # 0 asks the kernel.
 tick = "{}"  # How often a busy node wakes.
 max_lag = "{}"  # How long a switch waits for a process that is late.
-
+{}
 [control]
 etcd = {}  # Endpoints, between spaces. With none, the controller uses SQLite.
 telemetry_period = "{}"
@@ -217,10 +231,11 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   if (!plan.tuning.empty()) text += "\n[tuning]\n";
   for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);
   const NetworkOptions& network = plan.network;
-  text += fmt::format(
-      kServicesText, network.shaped, network.offload, network.bundling, network.run_length,
-      network.mtu, format_duration(network.tick), format_duration(network.max_lag),
-      quoted(fmt::format("{}", fmt::join(plan.etcd, " "))), format_duration(plan.telemetry_period));
+  text += fmt::format(kServicesText, network.shaped, network.offload, network.bundling,
+                      network.run_length, network.mtu, format_duration(network.tick),
+                      format_duration(network.max_lag), format_nic(plan),
+                      quoted(fmt::format("{}", fmt::join(plan.etcd, " "))),
+                      format_duration(plan.telemetry_period));
   for (const Machine& machine : plan.machines) {
     text += fmt::format("\n[[machine]]\naddress = \"{}\"\nport = {}\nnodes = \"{}\"\n",
                         machine.address.ip(), machine.address.port(), format_nodes(machine.nodes));

@@ -20,8 +20,9 @@ enum class SwitchKind : uint8_t {
   kProcess,   // Programs, joined by UDP.
   kKernel,    // This machine's Linux, in a network namespace for each switch.
   kExternal,  // An SRv6 network that its owner has configured.
+  kMemory,    // One program for each plane, which hosts reach by DPDK through shared memory.
 };
-inline constexpr std::string_view kSwitchKindNames[] = {"process", "kernel", "external"};
+inline constexpr std::string_view kSwitchKindNames[] = {"process", "kernel", "external", "memory"};
 
 inline std::string_view name_of(SwitchKind kind) {
   return kSwitchKindNames[static_cast<size_t>(kind)];

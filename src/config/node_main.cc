@@ -63,8 +63,8 @@ Status run_as_node(const Cluster& cluster, NodeId self, NodeBody body) {
   }
   const NodeLog log(self.name());
   spdlog::info("event=started pid={} address={}", getpid(),
-               cluster.management_address(self).text());
-  if (self.is_switch()) return body(cluster, self);
+               self.is_plane() ? "none" : cluster.management_address(self).text());
+  if (self.is_switch() || self.is_plane()) return body(cluster, self);
   if (Status salted = cluster.check_salt(); !salted) return salted;
   const Result<Descriptor> claim = claim_node_directory(cluster, self);
   if (!claim) return claim.error();

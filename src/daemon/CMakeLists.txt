@@ -1,2 +1,2 @@
-weft_layer(daemon weft_node weft_check weft_client_protocol)
+weft_layer(daemon weft_node weft_check weft_client_protocol ${CMAKE_DL_LIBS})
 weft_program(weftd daemon)

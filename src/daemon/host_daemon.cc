@@ -145,7 +145,6 @@ Instant HostDaemon::poll() {
   return link_.deadline();
 }
 
-// This waits for every lane's lock, so it is done only for a report.
 Discards HostDaemon::count_discards() {
   Discards discards = discards_of(devices_.nics);
   for (const auto& lane : lanes_) discards += lane->discards();

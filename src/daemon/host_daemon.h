@@ -37,10 +37,11 @@ class HostDaemon {
 
   const Host& host() const { return host_; }
 
+  // This waits for every lane's lock, so it is only for a report.
+  Discards count_discards();
+
  private:
   HostDaemon(EventLoop& loop, const Settings& settings, HostId self, Devices devices);
-
-  Discards count_discards();
 
   EventLoop& loop_;
   Devices devices_;

@@ -60,6 +60,9 @@ class LinkDriver {
   static constexpr Duration kLongestRest = 5s;
 
   void note_turn(Instant began, int packets) {
+    const bool has_polled_in_vain =
+        packets == 0 && first_arrival_ == kNever && next_flush_ <= loop_.now();
+    if (has_polled_in_vain) return;
     const Instant idle_since = std::exchange(turn_ended_at_, clock_now());
     const Instant idle_until =
         std::max(idle_since, std::min(std::exchange(first_arrival_, kNever), began));
@@ -81,12 +84,13 @@ class LinkDriver {
     const int run = run_length();
     const int in_message = nic.fixed_run_length() > 0 ? run : nic.packets_per_message();
     const uint64_t overflows = discards_of(nics_).socket_overflows;
-    return {.burst_length = std::max(governor_.run_length(), in_message),
-            .run_length = run,
-            .packets_per_message = in_message,
-            .is_busy = std::max(governor_.run_length(), run) > 1,
-            .receive_capacity = nic.receive_capacity(),
-            .has_overflowed = std::exchange(overflows_, overflows) != overflows};
+    return {
+        .burst_length = std::max({governor_.run_length(), in_message, nic.least_burst_length()}),
+        .run_length = run,
+        .packets_per_message = in_message,
+        .is_busy = std::max(governor_.run_length(), run) > 1,
+        .receive_capacity = nic.receive_capacity(),
+        .has_overflowed = std::exchange(overflows_, overflows) != overflows};
   }
 
   Port ports() const { return static_cast<Port>(nics_.size()); }

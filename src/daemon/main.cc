@@ -2,6 +2,7 @@
 
 #include "config/management_socket.h"
 #include "config/node_main.h"
+#include "daemon/bypass/dpdk_ports.h"
 #include "daemon/host_daemon.h"
 #include "daemon/native/native_nic.h"
 #include "daemon/sharing.h"
@@ -12,6 +13,9 @@ namespace weft {
 namespace {
 
 Result<Nics> open_nics(EventLoop& loop, const Cluster& cluster, NodeId self) {
+  if (cluster.plan().network.nic == NicKind::kDpdk) {
+    return bypass::open_dpdk_nics(loop, cluster, self);
+  }
   if (!cluster.plan().is_native()) return open_udp_nics(loop, cluster, self);
   return as_nics(NativeNic::open(loop, cluster, self));
 }

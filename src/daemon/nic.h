@@ -78,6 +78,9 @@ class Nic {
   // How many it has been told to send so, or 0 if that is left to the daemon.
   virtual int fixed_run_length() const { return 0; }
 
+  // The bursts that it wants even while its thread has time to spare.
+  virtual int least_burst_length() const { return 1; }
+
   // How many full packets can wait for receive(), in its socket or ring. 0 if there is no limit.
   virtual int receive_capacity() const { return 0; }
 

@@ -3,6 +3,8 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
@@ -57,6 +59,7 @@ std::vector<bpf_insn> checksum_program() {
 struct InterfaceState {
   int mtu = 0;
   bool is_up = false;
+  std::string bus_address;
 };
 
 std::optional<InterfaceState> state_of(const std::string& interface) {
@@ -67,7 +70,11 @@ std::optional<InterfaceState> state_of(const std::string& interface) {
   if (ioctl(socket.get(), SIOCGIFMTU, &request) != 0) return std::nullopt;
   const int mtu = request.ifr_mtu;
   if (ioctl(socket.get(), SIOCGIFFLAGS, &request) != 0) return std::nullopt;
-  return InterfaceState{mtu, (request.ifr_flags & IFF_UP) != 0};
+  const bool is_up = (request.ifr_flags & IFF_UP) != 0;
+  ethtool_drvinfo driver{.cmd = ETHTOOL_GDRVINFO};
+  request.ifr_data = reinterpret_cast<char*>(&driver);
+  ioctl(socket.get(), SIOCETHTOOL, &request);
+  return InterfaceState{mtu, is_up, driver.bus_info};
 }
 
 struct LocalAddress {
@@ -200,6 +207,15 @@ Status check_port(const Cluster& cluster, NodeId host, Port port) {
         " lacks the filter that corrects UDP checksums, so every packet would be dropped");
   }
   return {};
+}
+
+Result<Interface> find_port(const Cluster& cluster, NodeId host, Port port) {
+  if (const Status ready = check_port(cluster, host, port); !ready) return ready.error();
+  const std::string name =
+      interface_with(mark_of_port(cluster.settings().shape, host, port)).value_or("");
+  const InterfaceState state = state_of(name).value_or(InterfaceState());
+  return Interface{name, static_cast<int>(if_nametoindex(name.c_str())), state.mtu,
+                   state.bus_address};
 }
 
 }  // namespace weft::srv6

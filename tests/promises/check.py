@@ -20,7 +20,7 @@ from pathlib import Path
 import api
 import episode
 import judge
-from fabric import CRASHES
+from fabric import CRASHES, Fabric
 from storm import run_storm
 from tally import Tally
 
@@ -45,6 +45,10 @@ STORMS = {
     "storm_planes": (
         "A storm in which ports, leaves and planes fail too, with chains of calls.",
         lambda rng: dict(lanes=rng.choice([1, 2, 3]), planes=rng.choice([2, 3, 4]), has_chains=True),
+    ),
+    "storm_planes_dpdk": (
+        "The same under DPDK.",
+        lambda rng: dict(lanes=rng.choice([1, 2, 3]), planes=rng.choice([2, 3]), has_chains=True),
     ),
     "storm_planes_shipped": (
         "The same on what ships, with jumbo packets.",
@@ -76,6 +80,7 @@ def play(name, options):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     try:
         api.load(options.checkout)
+        Fabric.uses_dpdk = options.dpdk or name.endswith("_dpdk")
         if name in STORMS:
             play_storm(name, options, rng, tally)
         else:
@@ -105,6 +110,7 @@ def result_of(name, options):
         options.checkout,
         "--part",
         name,
+        *["--dpdk"] * options.dpdk,
     ]
     process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     output = ""
@@ -153,6 +159,7 @@ def parse_options():
     parser.add_argument("--skip", type=parts, default=[], help="all parts but these")
     parser.add_argument("--list", action="store_true", help="describe the parts")
     parser.add_argument("--seconds", type=float, default=60, help="of faults in each storm")
+    parser.add_argument("--dpdk", action="store_true", help="use DPDK wherever a part has switch processes")
     parser.add_argument("--jobs", type=int, default=4, help="parts at a time")
     parser.add_argument("--checkout", type=os.path.abspath, default=str(ROOT), help="another one, with its own build/")
     parser.add_argument("--part", help=argparse.SUPPRESS)

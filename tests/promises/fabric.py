@@ -24,7 +24,8 @@ Packet = collections.namedtuple("Packet", "time source to spine kind lane offset
 class Fabric:
     """Has its own directory and loopback address. Signals go only to pids whose command line names this directory."""
 
-    is_kernel = False  # Only there does each lane have a thread.
+    is_kernel = False  # Only there does each lane have a thread...
+    uses_dpdk = False  # ...and under DPDK.
 
     def __init__(self, checkout, leaves=3, spines=3, per_leaf=2, rate="50Mbps", lanes=1, extra=(), planes: int = 1):
         self.weft, self.leaves, self.spines, self.per_leaf = (
@@ -36,6 +37,8 @@ class Fabric:
         self.hosts, self.clients = leaves * per_leaf, []
         if Fabric.is_kernel:
             lanes, extra = max(lanes, 2), [*extra, "--switches", "kernel"]
+        elif Fabric.uses_dpdk and "--switches" not in extra:
+            extra = [*extra, "--nic", "dpdk"]
         self.lanes, self.planes = lanes, planes
         self.root = tempfile.mkdtemp(prefix="weftp")
         self.dir = self.root + "/f"

@@ -13,6 +13,7 @@ inputs_for() {
     cluster | words) echo 1000000 ;;
     codec | scenario) echo 500000 ;;
     membership) echo 20000 ;;
+    frames) echo 200000 ;;
     channel) echo 4000 ;;
     insider | outsider | paths) echo 250 ;;
     *) echo 400 ;;

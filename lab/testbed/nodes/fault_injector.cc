@@ -16,19 +16,20 @@ bool FaultInjector::update() {
   version_ = version;
   const bool is_new_run = std::exchange(run_, run) != run;
   if (is_new_run) links_ = NodeLinks(settings_, self_, fresh_seed());
-  stale_faults_.clear();
+  faults_.clear();
   for (int id = 0; id < std::ssize(faults); ++id) {
     if (!faults[id].is_used) continue;
     const Fault fault = faults[id].to_fault();
     links_.inject(id, fault, Instant{});
-    if (fault.kind == FaultKind::kStale) stale_faults_.push_back(fault);
+    faults_.push_back(fault);
   }
   return is_new_run;
 }
 
 Duration FaultInjector::control_delay(Instant now) const {
   Duration longest{};
-  for (const Fault& fault : stale_faults_) {
+  for (const Fault& fault : faults_) {
+    if (fault.kind != FaultKind::kStale) continue;
     if (fault.is_active(now.time_since_epoch())) longest = std::max(longest, fault.delay);
   }
   return longest;

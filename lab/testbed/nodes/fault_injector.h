@@ -20,6 +20,8 @@ class FaultInjector {
   // The version of the table that was last applied.
   uint64_t version() const { return version_; }
 
+  const std::vector<Fault>& faults() const { return faults_; }
+
   // For how long a `stale` fault holds back a control message.
   Duration control_delay(Instant now) const;
 
@@ -28,7 +30,7 @@ class FaultInjector {
   const Settings& settings_;
   NodeId self_;
   NodeLinks& links_;
-  std::vector<Fault> stale_faults_;
+  std::vector<Fault> faults_;
   uint64_t version_ = 0;
   uint64_t run_ = 0;
 };

@@ -1,3 +1,4 @@
+#include "daemon/bypass/dpdk_ports.h"
 #include "daemon/host_daemon.h"
 #include "daemon/sharing.h"
 #include "lab/testbed/kernel/kernel_fabric.h"
@@ -26,14 +27,18 @@ class NicOpener {
       return nics;
     }
     const Status status = in_own_namespace([&]() -> Status {
+      if (cluster_.plan().network.nic == NicKind::kDpdk) {
+        Result<Nics> bypassing = bypass::open_dpdk_nics(loop, cluster_, self_);
+        if (!bypassing) return bypassing.error();
+        nics = std::move(*bypassing);
+        return open_responder(loop);
+      }
       Result<NativeNic::Set> natives = lane == 0 ? NativeNic::open(loop, cluster_, self_)
                                                  : first_->open_lane(loop, cluster_, lane);
       if (!natives) return natives.error();
       if (lane == 0) {
         first_ = natives->front().get();
-        auto responder = check::Responder::open(loop, cluster_, self_);
-        if (!responder) return responder.error();
-        responder_ = std::move(*responder);
+        if (Status opened = open_responder(loop); !opened) return opened;
       }
       for (auto& native : *natives) {
         nics.push_back(std::make_unique<MeteredNic>(
@@ -49,6 +54,13 @@ class NicOpener {
   std::mutex& meters() { return meters_; }
 
  private:
+  Status open_responder(EventLoop& loop) {
+    auto responder = check::Responder::open(loop, cluster_, self_);
+    if (!responder) return responder.error();
+    responder_ = std::move(*responder);
+    return {};
+  }
+
   // Only the NIC is in the host's namespace. The management network is the machine's loopback.
   Status in_own_namespace(const std::function<Status()>& action) const {
     if (cluster_.plan().switches != SwitchKind::kKernel) return action();
@@ -99,12 +111,18 @@ Status run_host(const Cluster& cluster, NodeId self) {
 
   Instant deadline;
   uint64_t version_seen = 0;
+  uint64_t faults_seen = 0;
   do {
     std::unique_lock meters(nics.meters());
     node.update_faults();
     meters.unlock();
     while (const auto message = node.take_control()) daemon.receive_control(*message);
     deadline = daemon.poll();
+    // DPDK's NICs have no meters, which would slow them, so they are asked when the launcher asks.
+    if (cluster.plan().network.nic == NicKind::kDpdk &&
+        std::exchange(faults_seen, node.fault_version()) != node.fault_version()) {
+      node.ports().set_native_discards(0, 0, daemon.count_discards());
+    }
     meters.lock();
     if (host.is_ready() && host.path_set().version != version_seen) {
       version_seen = host.path_set().version;

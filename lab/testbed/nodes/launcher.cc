@@ -78,6 +78,15 @@ void amend(FaultTable& table, Change change) {
 
 }  // namespace
 
+std::vector<NodeId> processes_of(const Cluster& cluster, int machine) {
+  std::vector<NodeId> nodes = cluster.machines()[machine].nodes;
+  if (cluster.plan().switches != SwitchKind::kMemory) return nodes;
+  for (int plane = 0; plane < cluster.settings().shape.planes; ++plane) {
+    nodes.push_back(NodeId::plane(plane));
+  }
+  return nodes;
+}
+
 Error already_running(const Cluster& cluster) {
   return Error{ErrorCode::kUnavailable,
                fmt::format("the fabric in {0} is already running; stop it with `weft down --fabric "
@@ -95,7 +104,7 @@ std::optional<pid_t> find_launcher(const Cluster& cluster, int machine) {
 
 Launcher::Launcher(const Cluster& cluster, int machine) : cluster_(cluster), machine_(machine) {
   int slot = 0;
-  for (const NodeId node : nodes()) children_[node].slot = slot++;
+  for (const NodeId node : processes_of(cluster, machine)) children_[node].slot = slot++;
 }
 
 Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int machine) {
@@ -113,7 +122,7 @@ Result<std::unique_ptr<Launcher>> Launcher::open(const Cluster& cluster, int mac
   const Status free = check_ports(here.address, here.ports_needed(cluster.settings().shape));
   if (!free) return free.error();
 
-  Result<std::unique_ptr<SharedTables>> tables = SharedTables::create(here.nodes.size());
+  Result<std::unique_ptr<SharedTables>> tables = SharedTables::create(launcher->children_.size());
   if (!tables) return tables.error();
   launcher->tables_ = std::move(*tables);
   launcher->tables_->fault_table().switch_secret = keys->switch_secret;

@@ -127,6 +127,9 @@ class Launcher {
   double cpu_seconds_at_reset_ = 0;
 };
 
+// A machine's nodes and then, with switches of the kind `memory`, its planes.
+std::vector<NodeId> processes_of(const Cluster& cluster, int machine);
+
 // The process whose Launcher runs this machine's nodes, if there is one.
 std::optional<pid_t> find_launcher(const Cluster& cluster, int machine);
 Error already_running(const Cluster& cluster);

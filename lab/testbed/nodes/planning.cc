@@ -117,6 +117,7 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
 ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses, int cores,
                          SwitchKind switches, const Cabling& cabling) {
   ClusterPlan plan{.settings = settings, .switches = switches, .cabling = cabling};
+  if (switches == SwitchKind::kMemory) plan.network.nic = NicKind::kDpdk;
   for (const Address& address : addresses) plan.machines.push_back({address});
   for (const NodeId node : all_nodes(settings, switches)) {
     if (node.is_host() && plan.has_hosts_in_cabling()) continue;

@@ -50,6 +50,14 @@ Fault FaultEntry::to_fault() const {
           .burst = burst};
 }
 
+void Measurements::take(const LinkMeasures& measures) {
+  longest_overload = measures.longest_overload;
+  peak_load = measures.peak_load;
+  for (const auto& [id, packets] : measures.packets_hit) packets_hit[id] = packets;
+  for (const auto& [id, packets] : measures.data_packets_hit) data_packets_hit[id] = packets;
+  for (const auto& [id, time] : measures.last_packet) last_packet[id] = time.time_since_epoch();
+}
+
 void Counts::add(const Counts& other, int sign) {
   using Words = std::array<uint64_t, sizeof(Counts) / sizeof(uint64_t)>;
   auto words = std::bit_cast<Words>(*this);

@@ -9,6 +9,7 @@
 #include "core/base/random.h"
 #include "core/topology/labels.h"
 #include "io/descriptor.h"
+#include "lab/network/link_measures.h"
 #include "lab/network/load_history.h"
 #include "lab/testbed/nodes/launcher.h"
 
@@ -55,6 +56,8 @@ struct Measurements {
   std::array<uint64_t, Launcher::kMostFaults> packets_hit{};
   std::array<uint64_t, Launcher::kMostFaults> data_packets_hit{};
   std::array<Duration, Launcher::kMostFaults> last_packet{};  // Zero if there was none.
+
+  void take(const LinkMeasures& measures);
 };
 
 // The highest offset that was ever acknowledged on one stream.

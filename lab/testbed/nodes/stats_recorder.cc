@@ -45,16 +45,7 @@ void StatsRecorder::publish(int members, const TransportCounters& counters, uint
   of_this_run.add(earlier_, -1);
   measured.counts = of_this_run;
 
-  const LinkMeasures measures = ports_.measures();
-  measured.longest_overload = measures.longest_overload;
-  measured.peak_load = measures.peak_load;
-  for (const auto& [id, packets] : measures.packets_hit) measured.packets_hit[id] = packets;
-  for (const auto& [id, packets] : measures.data_packets_hit) {
-    measured.data_packets_hit[id] = packets;
-  }
-  for (const auto& [id, time] : measures.last_packet) {
-    measured.last_packet[id] = time.time_since_epoch();
-  }
+  measured.take(ports_.measures());
   if (!is_asked) return;
   for (Port port = 0; port < histories_; ++port) {
     stats_.histories[port] = *ports_.links().history(port);

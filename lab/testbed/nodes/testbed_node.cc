@@ -41,16 +41,22 @@ void ask_for_short_slices(Duration slice, int niceness) {
 
 }  // namespace
 
-Result<std::unique_ptr<TestbedNode>> TestbedNode::open(const Cluster& cluster, NodeId self) {
-  const std::vector<NodeId>& local = cluster.machines()[cluster.machine_of(self)].nodes;
-  auto tables = SharedTables::attach(Descriptor(kInheritedDescriptor), local.size());
-  if (!tables) return tables.error();
-
+void ask_for_prompt_wakes(const Cluster& cluster, NodeId self) {
   // A switch does the work of many hosts. If cores run short and it gets no more time than one of
   // them, its packets look lost; a host that is starved merely sends less.
   const bool yields = self.is_host() && !cluster.plan().is_native() &&
-                      std::ssize(local) > kCrowdedNodesPerCore * usable_cores();
-  ask_for_short_slices(self.is_switch() ? kSwitchSlice : kHostSlice, yields ? kHostNiceness : 0);
+                      std::ssize(cluster.machines()[cluster.machine_of(self)].nodes) >
+                          kCrowdedNodesPerCore * usable_cores();
+  ask_for_short_slices(self.is_host() ? kHostSlice : kSwitchSlice, yields ? kHostNiceness : 0);
+  prctl(PR_SET_TIMERSLACK, 5'000);  // Nanoseconds. The default is ten times as much.
+}
+
+Result<std::unique_ptr<TestbedNode>> TestbedNode::open(const Cluster& cluster, NodeId self) {
+  const std::vector<NodeId> local = processes_of(cluster, cluster.machine_of(self));
+  auto tables = SharedTables::attach(Descriptor(kInheritedDescriptor), local.size());
+  if (!tables) return tables.error();
+
+  ask_for_prompt_wakes(cluster, self);
   std::unique_ptr<TestbedNode> node(new TestbedNode(cluster, self, std::move(*tables)));
   Result<std::unique_ptr<Ports>> ports = Ports::open(node->loop_, cluster, self);
   if (!ports) return ports.error();
@@ -83,9 +89,7 @@ TestbedNode::TestbedNode(const Cluster& cluster, NodeId self, std::unique_ptr<Sh
                [this](int signal) {
                  if (signal != kFaultTableSignal) loop_.stop();
                }),
-      wake_limiter_(cluster.plan().network.shaped ? cluster.plan().network.tick : 0s) {
-  prctl(PR_SET_TIMERSLACK, 5'000);  // Nanoseconds. The default is ten times as much.
-}
+      wake_limiter_(cluster.plan().network.shaped ? cluster.plan().network.tick : 0s) {}
 
 bool TestbedNode::update_faults() {
   const bool is_new_run = injector_->update();

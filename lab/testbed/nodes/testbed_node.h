@@ -11,6 +11,9 @@
 
 namespace weft {
 
+// Has the kernel wake the calling process on time, as far as it can without privilege.
+void ask_for_prompt_wakes(const Cluster& cluster, NodeId self);
+
 // What the testbed gives the process of a host or a switch: an event loop, cables and a management
 // network that suffer the launcher's faults, and a place for its measurements.
 class TestbedNode {
@@ -23,6 +26,9 @@ class TestbedNode {
 
   // Call at every wake. Returns whether a new run has begun.
   bool update_faults();
+
+  // The launcher changes the fault table whenever it wants fresh figures.
+  uint64_t fault_version() const { return injector_->version(); }
 
   std::optional<ControlMessage> take_control();
   void send_control(const ControlMessage& message) { delay(outbox_, message); }

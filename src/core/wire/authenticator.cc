@@ -72,10 +72,10 @@ TagParameters Authenticator::next_parameters(NodeId destination) {
 
 Tag Authenticator::tag(const TagParameters& parameters, NodeId destination,
                        std::span<const std::byte> header, std::span<const std::byte> body,
-                       const std::byte* upcoming) {
+                       SideWork side) {
   const SessionId id{self_, parameters.key_number, parameters.session};
   if (own_.id != id) derive(own_, id);
-  return own_.gmac.tag(nonce_of(self_, destination, parameters.counter), header, body, upcoming);
+  return own_.gmac.tag(nonce_of(self_, destination, parameters.counter), header, body, side);
 }
 
 // The packets of a message share their session, so only the first has to look for it.
@@ -87,7 +87,8 @@ std::list<Authenticator::Session>::iterator Authenticator::find(const SessionId&
 
 Authenticator::Finding Authenticator::verify(const Tag& tag, const TagParameters& parameters,
                                              NodeId source, std::span<const std::byte> header,
-                                             std::span<const std::byte> body) {
+                                             std::span<const std::byte> body,
+                                             const std::byte* upcoming) {
   if (!derivers_.at(parameters.key_number)) return Finding::kBadTag;
   const SessionId id{source, parameters.key_number, parameters.session};
   const auto known = find(id);
@@ -97,9 +98,8 @@ Authenticator::Finding Authenticator::verify(const Tag& tag, const TagParameters
   // peer that has just restarted.
   if (!is_known && candidate_.id != id) derive(candidate_, id);
   Gmac& gmac = is_known ? known->key.gmac : candidate_.gmac;
-  if (!are_equal(tag, gmac.tag(nonce_of(source, self_, parameters.counter), header, body))) {
-    return Finding::kBadTag;
-  }
+  const Gmac::Nonce nonce = nonce_of(source, self_, parameters.counter);
+  if (!are_equal(tag, gmac.tag(nonce, header, body, {upcoming}))) return Finding::kBadTag;
   // A replay reopens no window, so a recording of old sessions cannot push the live ones out.
   const std::optional<uint32_t> highest_seen =
       is_known ? std::nullopt : closed_[id.key_number].highest_counter(source, id.session);

@@ -43,14 +43,15 @@ class Authenticator {
   // Uses up one nonce. Each result must be passed to tag() at most once, before the next call.
   TagParameters next_parameters(NodeId destination);
   Tag tag(const TagParameters& parameters, NodeId destination, std::span<const std::byte> header,
-          std::span<const std::byte> body, const std::byte* upcoming = nullptr);
+          std::span<const std::byte> body, SideWork side = {});
 
   enum class Finding : uint8_t { kNew, kReplayed, kBadTag };
 
   // Whether `source` made this tag for this host. A packet that fails costs at most one key
   // derivation and one pass over its bytes, and leaves what is known of sessions as it was.
   Finding verify(const Tag& tag, const TagParameters& parameters, NodeId source,
-                 std::span<const std::byte> header, std::span<const std::byte> body);
+                 std::span<const std::byte> header, std::span<const std::byte> body,
+                 const std::byte* upcoming = nullptr);
 
   uint64_t keys_derived() const { return keys_derived_; }
 

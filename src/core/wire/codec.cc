@@ -71,7 +71,7 @@ TagParameters read_fields(const Fields& fields, Packet& packet) {
 
 }  // namespace
 
-OwnHeaderBytes Codec::encode_own_header(const Packet& packet) {
+OwnHeaderBytes Codec::encode_own_header(const Packet& packet, std::byte* copy_of_body) {
   WEFT_CHECK(packet.source == self_);
   const TagParameters parameters = authenticator_.next_parameters(packet.destination);
   OwnHeaderBytes header =
@@ -79,7 +79,8 @@ OwnHeaderBytes Codec::encode_own_header(const Packet& packet) {
   // Borrowed data is followed by its stream's next slot.
   const bool has_sequel = packet.carries_application_bytes() && packet.payload.is_borrowed();
   const std::byte* upcoming = has_sequel ? packet.payload.data() + packet.length : nullptr;
-  store(authenticator_.tag(parameters, packet.destination, header, packet.body(), upcoming),
+  store(authenticator_.tag(parameters, packet.destination, header, packet.body(),
+                           {upcoming, copy_of_body}),
         &header[sizeof(Fields)]);
   return header;
 }
@@ -89,6 +90,23 @@ HeaderBytes Codec::encode_header(const Packet& packet) {
   store(encode_own_header(packet), &header[kFieldsAt]);
   write_ip_and_udp(packet, header, packet.body());
   return header;
+}
+
+void Codec::encode_for_adapter(const Packet& packet, std::byte* to) {
+  write_for_adapter(packet, std::span<std::byte, kHeaderBytes>(to, kHeaderBytes));
+  store(encode_own_header(packet, to + kHeaderBytes), to + kFieldsAt);
+}
+
+Decoded Codec::decode_from_adapter(std::span<const std::byte> bytes, int lane,
+                                   const std::byte* upcoming, Packet& packet) {
+  // The port is outside the tag, so somebody may have moved a packet to another lane's.
+  if (bytes.size() < kHeaderBytes ||
+      load<Fields>(&bytes[kFieldsAt]).lane_and_attempt >> kLaneShift != lane) {
+    return malformed();
+  }
+  const std::span body = bytes.subspan(kHeaderBytes);
+  packet.payload = Payload::borrow(body.data());
+  return decode_at_port(port_of_lane(lane), bytes.first<kHeaderBytes>(), body, upcoming, packet);
 }
 
 Decoded Codec::decode(std::span<const std::byte> bytes, Block* block, Packet& packet) {
@@ -102,31 +120,38 @@ Decoded Codec::decode(std::span<const std::byte> bytes, Block* block, Packet& pa
 
 Decoded Codec::decode(std::span<const std::byte, kHeaderBytes> header,
                       std::span<const std::byte> body, Packet& packet) {
+  return decode_at_port(kUdpPort, header, body, nullptr, packet);
+}
+
+Decoded Codec::decode_at_port(uint16_t port, std::span<const std::byte, kHeaderBytes> header,
+                              std::span<const std::byte> body, const std::byte* upcoming,
+                              Packet& packet) {
   const size_t size = kHeaderBytes + body.size();
-  const std::optional<NodeId> source = read_udp_source(header, size);
+  const std::optional<NodeId> source = read_udp_source(header, size, port);
   if (!source || !read_network_fields(header.first<kIpv6Bytes>(), size, packet) ||
       !packet.segments.has_arrived_at(self_)) {
     return malformed();
   }
-  return decode_own_header(*source, header.subspan(kFieldsAt), body, packet);
+  return decode_own_header(*source, header.subspan(kFieldsAt), body, upcoming, packet);
 }
 
 Decoded Codec::decode_datagram(NodeId source, std::span<const std::byte> bytes, Packet& packet) {
   if (bytes.size() < sizeof(OwnHeaderBytes)) return malformed();
   const std::span body = bytes.subspan(sizeof(OwnHeaderBytes));
   packet.payload = Payload::borrow(body.data());
-  return decode_own_header(source, bytes.first(sizeof(OwnHeaderBytes)), body, packet);
+  return decode_own_header(source, bytes.first(sizeof(OwnHeaderBytes)), body, nullptr, packet);
 }
 
 Decoded Codec::decode_own_header(NodeId source, std::span<const std::byte> header,
-                                 std::span<const std::byte> body, Packet& packet) {
+                                 std::span<const std::byte> body, const std::byte* upcoming,
+                                 Packet& packet) {
   const auto fields = load<Fields>(header.data());
   const TagParameters parameters = read_fields(fields, packet);
   if (!protocols_.contains(packet.protocol) || static_cast<int>(packet.kind) >= kPacketKinds) {
     return malformed();
   }
   const Authenticator::Finding finding = authenticator_.verify(
-      load<Tag>(&header[sizeof(Fields)]), parameters, source, without_tag(fields), body);
+      load<Tag>(&header[sizeof(Fields)]), parameters, source, without_tag(fields), body, upcoming);
   if (finding == Authenticator::Finding::kBadTag) {
     ++discards_.bad_tags;
     return Decoded::kBadTag;

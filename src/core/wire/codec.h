@@ -38,7 +38,10 @@ class Codec {
 
   // The packet's source must be this host. Each call uses a new nonce, even for the same packet.
   HeaderBytes encode_header(const Packet& packet);
-  OwnHeaderBytes encode_own_header(const Packet& packet);
+  OwnHeaderBytes encode_own_header(const Packet& packet, std::byte* copy_of_body = nullptr);
+
+  // Writes the whole packet, as write_for_adapter() has it.
+  void encode_for_adapter(const Packet& packet, std::byte* to);
 
   // `packet` means something only if it is accepted. Its payload then points into `bytes` and holds
   // `block`, or is borrowed if `block` is null.
@@ -52,13 +55,22 @@ class Codec {
   // the fields that belong to the network are left for the caller.
   Decoded decode_datagram(NodeId source, std::span<const std::byte> bytes, Packet& packet);
 
+  // For a whole packet that an adapter has steered to `lane`. The payload is borrowed. `upcoming`
+  // is the payload that will be checked next, or null.
+  Decoded decode_from_adapter(std::span<const std::byte> bytes, int lane, const std::byte* upcoming,
+                              Packet& packet);
+
   // What it has not accepted.
   const Discards& discards() const { return discards_; }
 
  private:
   Decoded malformed();
+  Decoded decode_at_port(uint16_t port, std::span<const std::byte, kHeaderBytes> header,
+                         std::span<const std::byte> body, const std::byte* upcoming,
+                         Packet& packet);
   Decoded decode_own_header(NodeId source, std::span<const std::byte> header,
-                            std::span<const std::byte> body, Packet& packet);
+                            std::span<const std::byte> body, const std::byte* upcoming,
+                            Packet& packet);
 
   NodeId self_;
   ProtocolRange protocols_;

@@ -13,7 +13,7 @@ class Gmac::Engine {
 
   virtual void set_key(const AesBlock& key) = 0;
   virtual Tag tag(const Nonce& nonce, std::span<const std::byte> header,
-                  std::span<const std::byte> body, const std::byte* upcoming) = 0;
+                  std::span<const std::byte> body, SideWork side) = 0;
 };
 
 #if defined(__x86_64__)

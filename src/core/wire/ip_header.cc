@@ -66,15 +66,27 @@ uint16_t checksum_of(uint64_t sum) {
   return sum == 0xffff ? 0xffff : static_cast<uint16_t>(~sum);  // UDP reserves 0 for "none".
 }
 
-}  // namespace
-
-void write_ip_and_udp(const Packet& packet, std::span<std::byte, kHeaderBytes> header,
-                      std::span<const std::byte> body) {
+// With the address that it will arrive with. Returns the length of what follows.
+uint16_t write_final_ip(const Packet& packet, std::byte* to) {
   const auto udp_length = static_cast<uint16_t>(packet.size() - kIpv6Bytes);
   store(Ipv6Header{.payload_length = udp_length,
                    .source = Ipv6Address::of(packet.source),
                    .destination = Ipv6Address::of(packet.destination)},
-        header.data());
+        to);
+  return udp_length;
+}
+
+}  // namespace
+
+void write_for_adapter(const Packet& packet, std::span<std::byte, kHeaderBytes> header) {
+  const uint16_t port = port_of_lane(packet.lane);
+  store(UdpHeader{port, port, write_final_ip(packet, header.data())}, &header[kIpv6Bytes]);
+  write_network_fields(packet, header.first<kIpv6Bytes>());
+}
+
+void write_ip_and_udp(const Packet& packet, std::span<std::byte, kHeaderBytes> header,
+                      std::span<const std::byte> body) {
+  const uint16_t udp_length = write_final_ip(packet, header.data());
   UdpHeader udp{.length = udp_length};
   store(udp, &header[kIpv6Bytes]);
 
@@ -111,15 +123,19 @@ void write_network_fields(const Packet& packet, std::span<std::byte, kIpv6Bytes>
   store(ip, header.data());
 }
 
-std::optional<NodeId> read_udp_source(std::span<const std::byte, kHeaderBytes> header,
-                                      size_t size) {
+std::optional<NodeId> read_udp_source(std::span<const std::byte, kHeaderBytes> header, size_t size,
+                                      uint16_t port) {
   const auto ip = load<Ipv6Header>(header.data());
   const auto udp = load<UdpHeader>(&header[kIpv6Bytes]);
   const NodeId source = NodeId::from_bits(ip.source.segments[0]);
   const bool is_ours = ip.next_header == kUdp && ip.source == Ipv6Address::of(source) &&
-                       udp.source_port == kUdpPort && udp.destination_port == kUdpPort &&
+                       udp.source_port == port && udp.destination_port == port &&
                        size_t{kIpv6Bytes} + udp.length == size;
   return is_ours ? std::optional(source) : std::nullopt;
+}
+
+uint16_t udp_destination(std::span<const std::byte, kHeaderBytes> header) {
+  return load<UdpHeader>(&header[kIpv6Bytes]).destination_port;
 }
 
 }  // namespace weft

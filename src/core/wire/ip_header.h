@@ -28,6 +28,11 @@ constexpr uint16_t port_of_lane(int lane) {
 void write_ip_and_udp(const Packet& packet, std::span<std::byte, kHeaderBytes> header,
                       std::span<const std::byte> body);
 
+// The same between the ports of the packet's lane, and with no checksum, as RoCE sends none. An
+// adapter would sum the address that the packet leaves with, and the tag notices all that a sum
+// would.
+void write_for_adapter(const Packet& packet, std::span<std::byte, kHeaderBytes> header);
+
 // Reads what a switch needs of a packet of `size` bytes: the segments, the hop limit and the
 // traffic class. Returns false if a switch would drop it, because it is not IPv6, is not of the
 // length that it claims, or is addressed outside the fabric.
@@ -40,8 +45,11 @@ bool has_priority(std::span<const std::byte> bytes);
 // Puts those three fields back, and leaves the rest of the header as it is.
 void write_network_fields(const Packet& packet, std::span<std::byte, kIpv6Bytes> header);
 
-// The sender of a packet of `size` bytes, if it is UDP between Weft's ports and comes from a node's
-// address. The checksum is left to the kernel or the NIC: the tag notices all that it would.
-std::optional<NodeId> read_udp_source(std::span<const std::byte, kHeaderBytes> header, size_t size);
+// The sender of a packet of `size` bytes, if it is UDP with `port` at both ends and comes from a
+// node's address. The checksum is left to the kernel or the NIC: the tag notices all that it would.
+std::optional<NodeId> read_udp_source(std::span<const std::byte, kHeaderBytes> header, size_t size,
+                                      uint16_t port = kUdpPort);
+
+uint16_t udp_destination(std::span<const std::byte, kHeaderBytes> header);
 
 }  // namespace weft

@@ -43,8 +43,9 @@ class OpenSslGmac final : public Gmac::Engine {
   }
 
   Tag tag(const Gmac::Nonce& nonce, std::span<const std::byte> header,
-          std::span<const std::byte> body, const std::byte* upcoming) override {
-    if (upcoming != body.data()) fetch_lines(upcoming, 0, body.size());
+          std::span<const std::byte> body, SideWork side) override {
+    if (side.upcoming != body.data()) fetch_lines(side.upcoming, 0, body.size());
+    if (side.copy != nullptr) body = {side.copy, std::copy(body.begin(), body.end(), side.copy)};
     GCM128_CONTEXT* gcm = gcm_.get();
     CRYPTO_gcm128_setiv(gcm, raw(nonce), nonce.size());
     CRYPTO_gcm128_aad(gcm, raw(header), header.size());
@@ -100,8 +101,9 @@ void Gmac::set_key(const AesBlock& key) {
 }
 
 Tag Gmac::tag(const Nonce& nonce, std::span<const std::byte> header,
-              std::span<const std::byte> body, const std::byte* upcoming) {
-  return engine_->tag(nonce, header, body, upcoming != nullptr ? upcoming : body.data());
+              std::span<const std::byte> body, SideWork side) {
+  if (side.upcoming == nullptr) side.upcoming = body.data();
+  return engine_->tag(nonce, header, body, side);
 }
 
 struct Cmac::State {

@@ -19,6 +19,15 @@ using Tag = std::array<std::byte, 12>;
 // Takes the same time wherever the tags differ, so timing tells a forger nothing.
 bool are_equal(const Tag& one, const Tag& other);
 
+// Waits for memory that hide behind a tag's arithmetic.
+struct SideWork {
+  // As many bytes as the body has are asked of the cache. They need not exist.
+  const std::byte* upcoming = nullptr;
+
+  // The body is copied here. The tag is that of the copy, even if the body changes meanwhile.
+  std::byte* copy = nullptr;
+};
+
 // AES-128-GMAC (NIST SP 800-38D). It is fast, but two messages under one key and one nonce let an
 // eavesdropper forge under that key.
 class Gmac {
@@ -38,10 +47,9 @@ class Gmac {
 
   void set_key(const AesBlock& key);
 
-  // The tag of `header` followed by `body`. Meanwhile it asks the cache for as many bytes at
-  // `upcoming` as the body has. They need not exist.
+  // The tag of `header` followed by `body`.
   Tag tag(const Nonce& nonce, std::span<const std::byte> header, std::span<const std::byte> body,
-          const std::byte* upcoming = nullptr);
+          SideWork side = {});
 
   class Engine;
 

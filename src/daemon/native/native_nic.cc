@@ -17,10 +17,7 @@ namespace {
 // A fast sender can keep the socket from ever running dry, and acknowledgements must still leave.
 constexpr size_t kMostPacketsAtOnce = 128;
 
-// A port that stays full is tried ever more seldom, since its thread serves other ports too.
 constexpr Duration kRetryFullSocket = 100us;
-constexpr Duration kLongestRetry = 10ms;
-constexpr int kRetriesPerDoubling = 64;
 
 constexpr Duration kComplaintPeriod = 10s;
 
@@ -28,18 +25,13 @@ constexpr Duration kComplaintPeriod = 10s;
 // slower one, a group would only be a burst for its path.
 constexpr double kLeastBitsPerSecondToGroup = 8.5e9;
 
-// The queue carries the link over to the daemon's next wake, which can be this late.
+// How late the daemon's next wake can be.
 constexpr Duration kLateWake = 200us;
-
-// A round trip is reckoned as eight hops, and has a queue like this at each end.
-Duration longest_queue(const Settings& settings) {
-  return std::max({kLateWake, 4 * settings.hop_delay, 4 * settings.packet_time()});
-}
 
 // What the kernel may hold for the link. It is only reached if the link is slower than its rate.
 int send_buffer_bytes(const ClusterPlan& plan) {
   if (!plan.network.shaped) return kLinkBufferBytes;
-  const double queue = plan.settings.link_rate.bytes_in(longest_queue(plan.settings));
+  const double queue = plan.settings.link_rate.bytes_in(LinkPacer(plan, kLateWake).longest_queue());
   return static_cast<int>(std::min<double>(2 * queue, kLinkBufferBytes));
 }
 
@@ -57,6 +49,8 @@ Descriptor open_socket(const ClusterPlan& plan) {
                    kLinkBufferBytes);
     }
   }
+  // Hosts that bypass the kernel send no checksum.
+  set_socket_option(socket, SOL_UDP, UDP_NO_CHECK6_RX, 1);
   ReceiveBatch::prepare(socket, plan.network.offload);
   return socket;
 }
@@ -64,7 +58,11 @@ Descriptor open_socket(const ClusterPlan& plan) {
 }  // namespace
 
 Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, NodeId self) {
-  Result<Set> nics = open(loop, cluster, self, 0, std::make_shared<DrainTimes::element_type>());
+  std::vector<LinkPacer> pacers;
+  for (Port port = 0; port < cluster.settings().shape.planes; ++port) {
+    pacers.emplace_back(cluster.plan(), kLateWake);
+  }
+  Result<Set> nics = open(loop, cluster, self, 0, pacers);
   if (!nics) return nics;
   for (const NodeId leaf : cluster.topology().neighbours(self)) {
     const Port port = cluster.settings().shape.plane_of(leaf);
@@ -77,7 +75,7 @@ Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, 
 
 Result<NativeNic::Set> NativeNic::open_lane(EventLoop& loop, const Cluster& cluster,
                                             int lane) const {
-  return open(loop, cluster, self_, lane, links_drained_at_);
+  return open(loop, cluster, self_, lane, pacers_of_ports_);
 }
 
 Nic::LaneOpener NativeNic::lane_opener(const Cluster& cluster) const {
@@ -94,7 +92,7 @@ Result<Nics> as_nics(Result<NativeNic::Set> nics) {
 // Each has its own Codec, and so a key session of its own: no two can repeat a nonce, and a slow
 // plane's packets never fall behind a replay window that a fast one has moved.
 Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, NodeId self,
-                                       int lane, const DrainTimes& drain_times) {
+                                       int lane, const std::vector<LinkPacer>& pacers) {
   const Result<KeyWatch> keys = KeyWatch::start(cluster);
   if (!keys) return keys.error();
   Set nics;
@@ -102,11 +100,12 @@ Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, 
     Descriptor socket = open_socket(cluster.plan());
     auto binding = srv6::InterfaceBinding::bind(socket, cluster, self, port, port_of_lane(lane));
     if (!binding) return binding.error();
-    NativeNic& nic = *nics.emplace_back(new NativeNic(loop, cluster.plan(), self, lane, *keys,
-                                                      std::move(socket), std::move(*binding)));
+    NativeNic& nic =
+        *nics.emplace_back(new NativeNic(loop, cluster.plan(), self, lane, *keys, std::move(socket),
+                                         std::move(*binding), pacers[port].for_another_lane()));
     nic.port_ = port;
     nic.decoder_ = &nics.front()->codec_;
-    nic.links_drained_at_ = drain_times;
+    nic.pacers_of_ports_ = pacers;
   }
   return nics;
 }
@@ -121,7 +120,7 @@ bool NativeNic::groups_by_itself(const ClusterPlan& plan) {
 }
 
 NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
-                     Descriptor socket, srv6::InterfaceBinding binding)
+                     Descriptor socket, srv6::InterfaceBinding binding, LinkPacer pacer)
     : loop_(loop),
       self_(self),
       lane_(lane),
@@ -137,9 +136,7 @@ NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int 
           outgoing_.most_in_message(sizeof(OwnHeaderBytes) + plan.settings.slot_bytes()))),
       fixed_run_length_(std::min(plan.network.run_length, packets_per_message_)),
       receive_capacity_(packets_held_by(socket_, plan.settings.slot_bytes())),
-      longest_queue_(longest_queue(plan.settings)) {
-  if (plan.network.shaped) rate_ = plan.settings.link_rate;
-}
+      pacer_(std::move(pacer)) {}
 
 void NativeNic::receive(const Receiver& receiver) {
   keys_.refresh(codec_);
@@ -176,34 +173,19 @@ size_t NativeNic::decode(const ReceiveBatch::Message& message) {
   return packets;
 }
 
-// A start may be in the past, so that a sender that paces itself makes up for a late wake. A lane
-// waits only for its own packets, so that the others cannot keep it from the link.
 Instant NativeNic::next_start(Instant ready_at) const {
-  if (is_blocked_) return kNever;
-  return std::max({ready_at, last_start_, std::max(drained_at_, loop_.now()) - longest_queue_});
+  return pacer_.next_start(ready_at, loop_.now());
 }
 
 void NativeNic::send(const Burst& burst, Instant start) {
-  const Instant departure =
-      rate_ ? take_link_for(rate_->time_for(burst.link_bytes())) : loop_.now();
-  outgoing_.push(burst, codec_, departure, rate_);
-  last_start_ = start;
-}
-
-// Returns when that time begins.
-Instant NativeNic::take_link_for(Duration time) {
-  std::atomic<Instant>& link_drained_at = (*links_drained_at_)[port_];
-  Instant before = link_drained_at.load();
-  do {
-    drained_at_ = std::max(before, loop_.now()) + time;
-  } while (!link_drained_at.compare_exchange_weak(before, drained_at_));
-  return drained_at_ - time;
+  const Instant departure = pacer_.take_link(burst.link_bytes(), start, loop_.now());
+  outgoing_.push(burst, codec_, departure, pacer_.rate());
 }
 
 Instant NativeNic::flush() {
   // A lane that only receives meets no error that would tell it to look.
   binding_.follow(socket_, loop_.now());
-  const Instant held_since = is_blocked_ ? blocked_at_ : loop_.now();
+  const Instant held_since = pacer_.held_since(loop_.now());
   is_dark_ = false;
   if (outgoing_.empty()) return binding_.deadline();
   if (clock_now() > held_since + kLongestHold) outgoing_.drop_data();
@@ -212,12 +194,9 @@ Instant NativeNic::flush() {
   // must be lost meanwhile, not kept waiting, or the port would not be found dead.
   is_dark_ = !outgoing_.empty() && !binding_.has_carrier(socket_);
   if (is_dark_) outgoing_.drop_all();
-  if (!is_blocked_) blocked_since_ = loop_.now();
-  is_blocked_ = !outgoing_.empty();
-  if (!is_blocked_) return binding_.deadline();
-  blocked_at_ = loop_.refresh_now();
-  return blocked_at_ + std::clamp((blocked_at_ - blocked_since_) / kRetriesPerDoubling,
-                                  kRetryFullSocket, kLongestRetry);
+  if (!outgoing_.empty()) return pacer_.block(loop_.refresh_now(), kRetryFullSocket);
+  pacer_.unblock();
+  return binding_.deadline();
 }
 
 Discards NativeNic::discards() const {

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <algorithm>
-#include <atomic>
 #include <memory>
-#include <optional>
 
 #include "config/cluster.h"
 #include "config/key_watch.h"
 #include "daemon/arrival_batch.h"
+#include "daemon/link_pacer.h"
 #include "daemon/native/receive_batch.h"
 #include "daemon/native/send_queue.h"
 #include "daemon/nic.h"
@@ -18,9 +16,6 @@ namespace weft {
 
 // A NIC for a real SRv6 network: one ordinary UDP socket, on an interface that `weft setup` has
 // prepared. Each packet is sent to the address that spells its path.
-//
-// A process cannot wake in time for every packet, so it keeps a short queue in the kernel, and
-// works out from the link's rate how long that queue is.
 class NativeNic final : public Nic {
  public:
   using Set = std::vector<std::unique_ptr<NativeNic>>;  // One lane's, by port.
@@ -36,7 +31,7 @@ class NativeNic final : public Nic {
   Instant next_start(Instant ready_at) const override;
   void send(const Burst& burst, Instant start) override;
   Instant flush() override;
-  bool is_backed_up() const override { return is_blocked_; }
+  bool is_backed_up() const override { return pacer_.is_blocked(); }
   bool is_dark() const override { return is_dark_; }
   int packets_per_message() const override { return packets_per_message_; }
   std::string device() const override { return binding_.device(socket_); }
@@ -48,9 +43,7 @@ class NativeNic final : public Nic {
   Port port() const { return port_; }
 
   // When a packet that is sent now will have waited out the kernel's queue.
-  Instant next_departure() const {
-    return std::max((*links_drained_at_)[port_].load(), loop_.now());
-  }
+  Instant next_departure() const { return pacer_.next_departure(loop_.now()); }
 
   // Whether hosts may hand the kernel several packets as one.
   static bool may_group(const ClusterPlan& plan);
@@ -59,15 +52,10 @@ class NativeNic final : public Nic {
   static bool groups_by_itself(const ClusterPlan& plan);
 
  private:
-  // By port: when its link will have sent all that any lane has given it.
-  using DrainTimes = std::shared_ptr<std::array<std::atomic<Instant>, Shape::kMostPlanes>>;
-
   NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
-            Descriptor socket, srv6::InterfaceBinding binding);
+            Descriptor socket, srv6::InterfaceBinding binding, LinkPacer pacer);
   static Result<Set> open(EventLoop& loop, const Cluster& cluster, NodeId self, int lane,
-                          const DrainTimes& drain_times);
-
-  Instant take_link_for(Duration time);
+                          const std::vector<LinkPacer>& pacers);
 
   size_t decode(const ReceiveBatch::Message& message);
   void complain(int refusal);
@@ -89,14 +77,8 @@ class NativeNic final : public Nic {
   int fixed_run_length_;
   int receive_capacity_;
 
-  std::optional<Rate> rate_;  // Empty if the link is unshaped.
-  Duration longest_queue_;
-  DrainTimes links_drained_at_;
-  Instant drained_at_{};  // The same, for what this lane has given it.
-  Instant last_start_{};
-  bool is_blocked_ = false;  // The socket is full: the link is slower than its rate.
-  Instant blocked_at_{};     // When it was last found so.
-  Instant blocked_since_{};
+  LinkPacer pacer_;
+  std::vector<LinkPacer> pacers_of_ports_;  // For the side lanes.
   bool is_dark_ = false;
 
   Instant last_arrival_{};

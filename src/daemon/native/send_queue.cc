@@ -27,10 +27,6 @@ void add_option(msghdr& message, int level, int type, Value value) {
   message.msg_controllen += CMSG_SPACE(sizeof(value));
 }
 
-bool measures_delay(PacketKind kind) {
-  return kind == PacketKind::kData || kind == PacketKind::kScout || kind == PacketKind::kReference;
-}
-
 // Several times what the kernel takes over one message.
 constexpr Duration kShortestPacketToSendAlone = 16us;
 
@@ -46,7 +42,7 @@ void SendQueue::push(const Burst& burst, Codec& codec, Instant departure,
                      std::optional<Rate> rate) {
   const Duration each = rate ? rate->time_for(burst.first().link_bytes()) : Duration();
   burst.for_each_packet([&](Packet packet) {
-    if (measures_delay(packet.kind)) packet.sent_at = Timestamp::of(departure);
+    if (packet.is_for_a_receiver()) packet.sent_at = Timestamp::of(departure);
     departure += each;
     add(codec.encode_own_header(packet), packet);
   });

@@ -30,7 +30,11 @@ TEST_P(GmacTest, GivesTheTagOfOpenSslAtEveryLength) {
     for (const size_t header_length : {size_t{36}, size_t{48}, length % 49}) {
       std::vector<std::byte> header(header_length);
       fill(header);
-      ASSERT_EQ(ours.tag(nonce, header, body), openssl.tag(nonce, header, body)) << length;
+      const Tag tag = openssl.tag(nonce, header, body);
+      ASSERT_EQ(ours.tag(nonce, header, body), tag) << length;
+      std::vector<std::byte> copy(length);
+      ASSERT_EQ(ours.tag(nonce, header, body, {.copy = copy.data()}), tag) << length;
+      ASSERT_EQ(copy, body);
     }
   }
 }

@@ -35,6 +35,8 @@ class Tap {
   // If its socket cannot be made, such as on a full disk, the node runs without.
   Tap(EventLoop& loop, const Cluster& cluster, NodeId self);
 
+  bool is_watched() const { return !watchers_.empty(); }
+
   void show(Port port, std::span<const std::byte> packet, Instant time) {
     for (Watcher& watcher : watchers_) watcher.show(port, packet, time);
   }

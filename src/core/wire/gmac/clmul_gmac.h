@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <utility>
 
 #include "core/base/cache.h"
 #include "core/wire/gmac_engine.h"
@@ -143,11 +144,12 @@ class ClmulGmac final : public Gmac::Engine {
   [[gnu::target(WEFT_GMAC_TARGET)]] Tag tag(const Gmac::Nonce& nonce,
                                             std::span<const std::byte> header,
                                             std::span<const std::byte> body,
-                                            const std::byte* upcoming) override {
+                                            SideWork side) override {
     const auto bits = static_cast<int64_t>(8 * (header.size() + body.size()));
     const size_t odd = header.size() % sizeof(AesBlock);
     __m128i hash = absorb_blocks(__m128i{}, header.first(header.size() - odd));
     if (odd > 0) {
+      body = copied(body, std::exchange(side.copy, nullptr));
       AesBlock shared{};
       const size_t taken = std::min(shared.size() - odd, body.size());
       std::copy_n(body.begin(), taken, std::copy_n(header.last(odd).begin(), odd, shared.begin()));
@@ -155,9 +157,11 @@ class ClmulGmac final : public Gmac::Engine {
       body = body.subspan(taken);
     }
     if (const size_t vectors = body.size() / sizeof(Vector); vectors > 0) {
-      hash = absorb_vectors(hash, body.data(), vectors, upcoming);
+      hash = side.copy != nullptr ? absorb_vectors(hash, Reader<true>{body.data(), side}, vectors)
+                                  : absorb_vectors(hash, Reader<false>{body.data(), side}, vectors);
+      if (side.copy != nullptr) side.copy += vectors * sizeof(Vector);
     }
-    hash = absorb_blocks(hash, body.last(body.size() % sizeof(Vector)));
+    hash = absorb_blocks(hash, copied(body.last(body.size() % sizeof(Vector)), side.copy));
     hash = times_key(hash ^ _mm_set_epi64x(bits, 0));
 
     __m128i first_counter = _mm_set_epi32(0x01000000, 0, 0, 0);
@@ -186,6 +190,27 @@ class ClmulGmac final : public Gmac::Engine {
     Factor by_distance[kVectorsPerReduction];  // For a vector that 1, 2, ... others follow.
   };
 
+  // Reads each of a body's vectors once, and does the side work that goes with it.
+  template <bool kCopies>
+  struct Reader {
+    const std::byte* bytes;
+    SideWork side;
+
+    WEFT_GMAC_INLINE Vector at(size_t offset) const {
+      fetch_line(side.upcoming, offset);
+      Vector blocks;
+      std::memcpy(&blocks, bytes + offset, sizeof(blocks));
+      if constexpr (kCopies) std::memcpy(side.copy + offset, &blocks, sizeof(blocks));
+      return load_reversed<Width>(&blocks);
+    }
+  };
+
+  // The copy, or the bytes themselves if there is to be none.
+  static std::span<const std::byte> copied(std::span<const std::byte> bytes, std::byte* to) {
+    if (to == nullptr) return bytes;
+    return {to, std::copy(bytes.begin(), bytes.end(), to)};
+  }
+
   // With no branch, since the block is secret.
   WEFT_GMAC_INLINE static __m128i times_x(__m128i block) {
     const __m128i overflows = _mm_srai_epi32(_mm_shuffle_epi32(block, 0xff), 31);
@@ -209,32 +234,29 @@ class ClmulGmac final : public Gmac::Engine {
   }
 
   // Horner's rule, for each of a vector's blocks apart. They are summed only at the end.
-  WEFT_GMAC_INLINE __m128i absorb_vectors(__m128i hash, const std::byte* bytes, size_t vectors,
-                                          const std::byte* upcoming) const {
-    fetch_line(upcoming, 0);
-    Vector sums = Vector{hash[0], hash[1]} ^ load_reversed<Width>(bytes);
+  template <typename Body>
+  WEFT_GMAC_INLINE __m128i absorb_vectors(__m128i hash, Body body, size_t vectors) const {
+    Vector sums = Vector{hash[0], hash[1]} ^ body.at(0);
     size_t at = sizeof(Vector);
     for (--vectors; vectors >= kVectorsPerReduction; vectors -= kVectorsPerReduction) {
-      sums = advance(sums, bytes, at, kVectorsPerReduction, upcoming);
+      sums = advance(sums, body, at, kVectorsPerReduction);
       at += kVectorsPerReduction * sizeof(Vector);
     }
-    if (vectors > 0) sums = advance(sums, bytes, at, vectors, upcoming);
+    if (vectors > 0) sums = advance(sums, body, at, vectors);
     Vector factors;
     std::memcpy(&factors, key_.by_block, sizeof(factors));
     return Width::sum_of_blocks(Products<Width>::times(sums, factors));
   }
 
-  WEFT_GMAC_INLINE Vector advance(Vector sums, const std::byte* bytes, size_t at, size_t vectors,
-                                  const std::byte* upcoming) const {
+  template <typename Body>
+  WEFT_GMAC_INLINE Vector advance(Vector sums, Body body, size_t at, size_t vectors) const {
     Products<Width> products;
 #pragma GCC unroll 3
     for (size_t distance = vectors - 1; distance > 0; --distance, at += sizeof(Vector)) {
-      fetch_line(upcoming, at);
-      add(products, load_reversed<Width>(bytes + at), distance);
+      add(products, body.at(at), distance);
     }
     add(products, sums, vectors);  // Last, since it waits for the reduction before.
-    fetch_line(upcoming, at);
-    return products.reduced() ^ load_reversed<Width>(bytes + at);
+    return products.reduced() ^ body.at(at);
   }
 
   WEFT_GMAC_INLINE void add(Products<Width>& products, Vector blocks, size_t distance) const {

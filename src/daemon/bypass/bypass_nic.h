@@ -1,0 +1,80 @@
+#pragma once
+
+#include "config/key_watch.h"
+#include "core/settings/driver_state.h"
+#include "daemon/arrival_batch.h"
+#include "daemon/bypass/adapter.h"
+#include "daemon/bypass/ethernet.h"
+#include "daemon/link_pacer.h"
+#include "daemon/nic.h"
+
+namespace weft::bypass {
+
+// What all lanes share of one port.
+struct SharedPort {
+  std::unique_ptr<Adapter> adapter;
+  std::unique_ptr<srv6::Gateway> gateway;  // Null where no switch reads Ethernet addresses.
+  LinkPacer pacer;
+};
+using SharedPorts = std::shared_ptr<std::vector<SharedPort>>;
+
+// A NIC that bypasses the kernel. It copies each packet into one of the adapter's buffers while it
+// tags it, so no application's memory is pinned or borrowed. Each packet has a path of its own.
+//
+// It has its lane poll for as long as that pays, and then sleep until the adapter interrupts.
+class BypassNic final : public Nic {
+ public:
+  static Result<Nics> open(EventLoop& loop, const Cluster& cluster, NodeId self,
+                           const SharedPorts& ports, int lane);
+
+  LaneOpener lane_opener(const Cluster& cluster) const override;
+  void receive(const Receiver& receiver) override;
+  Instant next_start(Instant ready_at) const override {
+    return pacer_.next_start(ready_at, loop_.now());
+  }
+  void send(const Burst& burst, Instant start) override;
+  Instant flush() override;
+  bool is_backed_up() const override { return pacer_.is_blocked(); }
+  bool is_dark() const override { return is_dark_; }
+  int fixed_run_length() const override { return 1; }
+  int least_burst_length() const override { return kLongestBurst; }
+  int receive_capacity() const override { return kReceiveSlots; }
+  Discards discards() const override {
+    return Discards{.socket_overflows = missed_} += codec_.discards();
+  }
+
+ private:
+  BypassNic(EventLoop& loop, NodeId self, SharedPorts ports, SharedPort& port, int lane,
+            KeyWatch keys);
+
+  void add(const Packet& packet);
+  bool hand_over();
+  Instant next_poll();
+
+  EventLoop& loop_;
+  NodeId self_;
+  int lane_;
+  SharedPorts ports_;
+  const srv6::Gateway* gateway_;
+  std::unique_ptr<FrameQueues> queues_;
+  KeyWatch keys_;
+  Codec codec_;
+  Codec* decoder_ = &codec_;  // The first port's, so that no packet can be replayed at another.
+  LinkPacer pacer_;
+  EthernetHeader ethernet_;
+  ArrivalBatch arrivals_;
+  Instant last_arrival_{};
+  uint64_t missed_ = 0;
+
+  int added_ = 0;  // Frames, since they were last handed over.
+  Instant handed_over_at_{};
+  bool lacked_buffers_ = false;
+  bool is_dark_ = false;
+
+  PollBudget poll_budget_;
+  bool has_worked_ = false;      // In this turn.
+  Instant idle_since_ = kNever;  // While it polls in vain.
+  bool awaits_interrupt_ = false;
+};
+
+}  // namespace weft::bypass

@@ -1,0 +1,77 @@
+#include "srv6/gateway.h"
+
+#include <arpa/inet.h>
+#include <linux/neighbour.h>
+#include <linux/rtnetlink.h>
+
+#include <cstring>
+
+#include "srv6/addresses.h"
+
+namespace weft::srv6 {
+namespace {
+
+constexpr uint16_t kDiscardPort = 9;
+constexpr Duration kFirstRetry = 1ms;
+constexpr Duration kBetweenLooks = 1s;
+
+struct NeighbourRequest {
+  nlmsghdr header{.nlmsg_len = sizeof(NeighbourRequest),
+                  .nlmsg_type = RTM_GETNEIGH,
+                  .nlmsg_flags = NLM_F_REQUEST};
+  ndmsg neighbour{};
+  rtattr attribute{.rta_len = RTA_LENGTH(sizeof(in6_addr)), .rta_type = NDA_DST};
+  in6_addr address{};
+};
+
+struct NeighbourAnswer {
+  nlmsghdr header;
+  ndmsg neighbour;
+  std::array<rtattr, 128> attributes;
+};
+
+}  // namespace
+
+Gateway::Gateway(EventLoop& loop, NodeId host, int interface)
+    : loop_(loop),
+      leaf_{.sin6_family = AF_INET6,
+            .sin6_port = htons(kDiscardPort),
+            .sin6_scope_id = static_cast<uint32_t>(interface)},
+      netlink_(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE)),
+      prompter_(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+      timer_(loop, [this] { look_up(); }),
+      retry_(kFirstRetry) {
+  inet_pton(AF_INET6, gateway_of(host).c_str(), &leaf_.sin6_addr);
+  look_up();
+}
+
+void Gateway::look_up() {
+  if ((read_neighbour() & (NUD_REACHABLE | NUD_PERMANENT)) != 0) {
+    retry_ = kFirstRetry;
+    return timer_.set(loop_.now() + kBetweenLooks);
+  }
+  sendto(prompter_.get(), "", 0, 0, reinterpret_cast<const sockaddr*>(&leaf_), sizeof(leaf_));
+  timer_.set(loop_.now() + retry_);
+  retry_ = std::min(4 * retry_, kBetweenLooks);
+}
+
+// Returns the state of the kernel's entry. The kernel has answered by the time that send() returns.
+uint16_t Gateway::read_neighbour() {
+  const NeighbourRequest request{
+      .neighbour = {.ndm_family = AF_INET6, .ndm_ifindex = static_cast<int>(leaf_.sin6_scope_id)},
+      .address = leaf_.sin6_addr};
+  send(netlink_.get(), &request, sizeof(request), 0);
+  NeighbourAnswer answer{};
+  ssize_t left = recv(netlink_.get(), &answer, sizeof(answer), 0);
+  if (answer.header.nlmsg_type != RTM_NEWNEIGH) return NUD_NONE;
+  left -= ssize_t{offsetof(NeighbourAnswer, attributes)};
+  for (rtattr* each = answer.attributes.data(); RTA_OK(each, left); each = RTA_NEXT(each, left)) {
+    if (each->rta_type != NDA_LLADDR || RTA_PAYLOAD(each) != sizeof(EthernetAddress)) continue;
+    Word found;
+    std::memcpy(found.bytes.data(), RTA_DATA(each), sizeof(EthernetAddress));
+    address_.store(found, std::memory_order_relaxed);
+  }
+  return answer.neighbour.ndm_state;
+}
+
+}  // namespace weft::srv6
