@@ -108,6 +108,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [performance-before-0.3](performance-before-0.3.md) | The real runs of the first two releases. |
 | [promises-measured-up-to-0.3](promises-measured-up-to-0.3.md) | How each promise is kept, and the runs that kept or broke it. |
 | [bursts](bursts.md) | Bursts and batches as the unit of bookkeeping, and fewer messages in a small operation. |
+| [dpdk](dpdk.md) | A NIC that bypasses the kernel, what stands in for its adapter, and what each change to it gained. |
 | [slow-receivers](slow-receivers.md) | Flow control for a host that is slower than its link. |
 | [cheap-packets](cheap-packets.md) | Vector tags, and runs of packets for one path while the processor is the limit. |
 | [tickets](tickets.md) | A repeated exchange of one packet skips its handshake. |

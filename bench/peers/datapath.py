@@ -27,7 +27,7 @@ LINE = "{:<7} {:>9} {:>5} {:<8} {:>9} {:>9} {:>9} {:>5} {:>5} {:>5} {:>9} {:>5} 
 SWITCHES = {"sockets": "kernel", "dpdk": "memory"}
 MANY_CORES = 8
 # Sizes, and cores of each host.
-USUAL_ROWS = {"sockets": ([8, 4 << 10, 64 << 10, 25 << 20, 256 << 20], [1, 2]), "dpdk": ([8, 256 << 20], [1, MANY_CORES])}
+USUAL_ROWS = {"sockets": ([8, 4 << 10, 64 << 10, 25 << 20, 256 << 20], [1, 2]), "dpdk": ([256 << 20], [1, MANY_CORES])}
 
 
 @dataclasses.dataclass

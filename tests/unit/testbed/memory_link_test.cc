@@ -152,7 +152,7 @@ TEST_F(MemoryLinkTest, ASlowLinkFillsTheSendQueueAndThePriorityClassOvertakesIt)
   // Each takes 1.072 s on each of its two links.
   const Instant began = clock_now();
   for (Duration passed{}; passed < 5s; passed += 10ms) forward(began + passed);
-  EXPECT_EQ(receive(), (std::vector{true, false, false}));
+  EXPECT_EQ(receive(), (std::vector{false, true, false}));  // The first had begun to leave.
 }
 
 }  // namespace
