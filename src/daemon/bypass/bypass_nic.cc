@@ -41,7 +41,7 @@ BypassNic::BypassNic(EventLoop& loop, NodeId self, SharedPorts ports, SharedPort
       self_(self),
       lane_(lane),
       ports_(std::move(ports)),
-      gateway_(port.gateway.get()),
+      port_(port),
       queues_(port.adapter->open_queues(loop, lane)),
       keys_(std::move(keys)),
       codec_(keys_.keys(), self, fresh_seed()),
@@ -82,7 +82,7 @@ void BypassNic::receive(const Receiver& receiver) {
 // The priority class has a queue of its own, and does not wait.
 void BypassNic::send(const Burst& burst, Instant start) {
   has_worked_ = true;
-  if (gateway_ != nullptr) ethernet_.destination = gateway_->address();
+  if (port_.gateway) ethernet_.destination = port_.gateway->address();
   const std::optional<Rate> rate = pacer_.rate();
   const Duration each = rate ? rate->time_for(burst.first().link_bytes()) : Duration();
   const auto now = [this] { return std::max(loop_.now(), handed_over_at_); };

@@ -15,6 +15,7 @@ struct SharedPort {
   std::unique_ptr<Adapter> adapter;
   std::unique_ptr<srv6::Gateway> gateway;  // Null where no switch reads Ethernet addresses.
   LinkPacer pacer;
+  std::string device;  // As Nic::device().
 };
 using SharedPorts = std::shared_ptr<std::vector<SharedPort>>;
 
@@ -36,6 +37,7 @@ class BypassNic final : public Nic {
   Instant flush() override;
   bool is_backed_up() const override { return pacer_.is_blocked(); }
   bool is_dark() const override { return is_dark_; }
+  std::string device() const override { return port_.device; }
   int fixed_run_length() const override { return 1; }
   int least_burst_length() const override { return kLongestBurst; }
   int receive_capacity() const override { return kReceiveSlots; }
@@ -55,7 +57,7 @@ class BypassNic final : public Nic {
   NodeId self_;
   int lane_;
   SharedPorts ports_;
-  const srv6::Gateway* gateway_;
+  const SharedPort& port_;
   std::unique_ptr<FrameQueues> queues_;
   KeyWatch keys_;
   Codec codec_;

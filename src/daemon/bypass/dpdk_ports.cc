@@ -77,6 +77,9 @@ Status open_device(SharedPort& shared, const DpdkModule& module, EventLoop& loop
   gateway->look_up();  // The leaf has had time to answer by now.
   shared.adapter = std::move(*adapter);
   shared.gateway = std::move(gateway);
+  std::error_code is_virtual;
+  shared.device =
+      std::filesystem::canonical("/sys/class/net/" + interface->name + "/device", is_virtual);
   spdlog::info("event=dpdk_port port={} interface={} device={}", port, interface->name, device);
   return {};
 }
