@@ -11,6 +11,7 @@
 #include <fstream>
 #include <set>
 
+#include "client/undo.h"
 #include "core/base/rounding.h"
 
 namespace weft::clients {
@@ -258,6 +259,9 @@ Result<Extent> Arena::borrow(uint64_t bytes, Use use) {
 }
 
 Result<Arena::Mapped> Arena::borrow_mapped(uint64_t bytes) {
+  if (const std::optional<uint64_t> part = take_part(bytes)) {
+    return Mapped{{*part, bytes}, {address_of(*part), bytes}};
+  }
   const Result<Blocks::iterator> block = take(bytes, Use::kWhole);
   if (!block) return block.error();
   if (const Status mapped = map(*block); !mapped) {
@@ -267,14 +271,48 @@ Result<Arena::Mapped> Arena::borrow_mapped(uint64_t bytes) {
   return Mapped{{(*block)->first, bytes}, {(*block)->second.address, bytes}};
 }
 
+bool Arena::is_for_one_use(Extent borrowed) const {
+  return std::prev(blocks_.upper_bound(borrowed.offset))->second.place.empty();
+}
+
+std::optional<uint64_t> Arena::take_part(uint64_t bytes) {
+  if (withdrawn_ || bytes > kClientMemoryBytes) return std::nullopt;
+  const uint64_t size = round_up(bytes, kPageBytes);
+  for (auto& [start, parts] : divided_) {
+    const uint64_t whole = blocks_.at(start).reserved;
+    if (!Spares::can_divide(whole, size)) continue;
+    uint64_t gap = start;
+    for (auto part = parts.begin(); part != parts.end() && part->first - gap < size; ++part) {
+      gap = part->first + part->second;
+    }
+    if (gap + size <= start + whole) return parts.emplace(gap, size).first->first;
+  }
+
+  Spares& spares = spares_for(Use::kWhole);
+  const std::optional<Extent> whole = spares.take_to_divide(size);
+  if (!whole) return std::nullopt;
+  const auto block = blocks_.find(whole->offset);
+  Undo drop([&] { release(block); });
+  if (!map(block)) return std::nullopt;
+  spares.note_need(whole->bytes);
+  block->second.place.push_back({.block = *whole});
+  divided_.insert({whole->offset, {{whole->offset, size}}});
+  drop.cancel();
+  return whole->offset;
+}
+
 Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
   if (bytes > kClientMemoryBytes) return full(bytes);
   const uint64_t size = Spares::size_for(bytes, kPageBytes);
   Spares& spares = spares_for(use);
   Spares::Place place(1);
   const std::optional<Extent> spare = withdrawn_ ? std::nullopt : spares.take(size);
-  if (const auto smaller = spare ? std::nullopt : spares.take_superseded_by(size)) {
+  spares.note_need(spare ? spare->bytes : size);
+  for (uint64_t freed = 0; !spare && freed <= size / 2;) {
+    const std::optional<Extent> smaller = spares.take_superseded_by(size);
+    if (!smaller) break;
     release(blocks_.find(smaller->offset));
+    freed += smaller->bytes;
   }
   Result<Blocks::iterator> block = spare ? blocks_.find(spare->offset) : reserve(size);
   if (!block) return block;
@@ -286,12 +324,17 @@ Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
 }
 
 void Arena::give_back(Extent extent) {
-  const auto block = blocks_.find(extent.offset);
+  const auto block = std::prev(blocks_.upper_bound(extent.offset));
+  if (const auto divided = divided_.find(block->first); divided != divided_.end()) {
+    divided->second.erase(extent.offset);
+    if (!divided->second.empty()) return;
+    divided_.erase(divided);
+  }
   Spares& spares = spares_for(block->second.use);
   spares.note_return(block->second.reserved);
   if (block->second.place.empty() || withdrawn_) return release(block);
   spares.keep(block->second.place);
-  if (const std::optional<Extent> stale = spares.take_stale()) release(blocks_.find(stale->offset));
+  if (const auto surplus = spares.take_surplus()) release(blocks_.find(surplus->offset));
 }
 
 void Arena::trim(Instant now) {

@@ -50,7 +50,7 @@ class Arena {
   void give_back(Extent extent);
 
   // Whether its pages will be freed as soon as it is given back.
-  bool is_for_one_use(Extent borrowed) const { return blocks_.at(borrowed.offset).place.empty(); }
+  bool is_for_one_use(Extent borrowed) const;
 
   // The same, for bytes that this process reads or writes too.
   struct Mapped {
@@ -111,6 +111,7 @@ class Arena {
   std::byte* address_of(uint64_t offset) const;
   Spares& spares_for(Use use) { return spares_[static_cast<size_t>(use)]; }
   Result<Blocks::iterator> take(uint64_t bytes, Use use);
+  std::optional<uint64_t> take_part(uint64_t bytes);
   Result<Blocks::iterator> reserve(uint64_t bytes);
   std::optional<uint64_t> find_gap(uint64_t from, uint64_t bytes) const;
   PrivateView map_privately(uint64_t offset, uint64_t bytes) const;
@@ -131,6 +132,8 @@ class Arena {
   const FailureNotes* failure_notes_ = nullptr;
   bool never_overcommits_;
   Blocks blocks_;
+  // The blocks that are lent in parts, and the size of each part. Both by offset.
+  std::map<uint64_t, std::map<uint64_t, uint64_t>> divided_;
   std::map<uint64_t, Guard> guards_;  // By offset. Idle ones stay, to spare system calls.
   size_t idle_guards_ = 0;
   uint64_t cursor_ = 0;

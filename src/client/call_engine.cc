@@ -118,7 +118,7 @@ bool CallEngine::advance(Instant now) {
       } else {
         for (const Operation* each : queues_.update_inherited_timeouts()) pass_on_timeouts(*each);
         // Before looking, so that whatever is concluded afterwards rings.
-        if (queues_.has_waiting() || watched_ > 0) doorbell.listen(Doorbell::kAnyConclusion);
+        if (queues_.has_waiting() || unattended_ > 0) doorbell.listen(Doorbell::kAnyConclusion);
         if (!collect()) return true;
       }
     }
@@ -166,6 +166,19 @@ void CallEngine::await_copy(Operation& call, Operation::Stage stage) {
   if (!has_quick_copy(call)) nudge(call);
 }
 
+void CallEngine::add_waiter(Operation& call) {
+  if (call.waiters++ == 0 && call.is_watched) --unattended_;
+}
+
+void CallEngine::remove_waiter(Operation& call, Instant now) {
+  if (--call.waiters == 0 && call.is_watched) {
+    ++unattended_;
+    advance(now);
+  }
+  nudge(call);
+}
+
+// Tells whoever is to see to the call's next step.
 void CallEngine::nudge(const Operation& call) const {
   const bool is_due = !call.is_being_copied && std::ranges::count(copies_, &call) > 0;
   if (call.waiters > 0) {
@@ -183,9 +196,8 @@ Operation* CallEngine::next_quick_copy() const {
 
 Operation* CallEngine::take_copy(Operation* only) {
   for (Operation* each : copies_) {
-    if (each->is_being_copied || has_quick_copy(*each) || (only != nullptr && each != only)) {
-      continue;
-    }
+    const bool is_ours = only != nullptr ? each == only : each->waiters == 0;
+    if (!is_ours || each->is_being_copied || has_quick_copy(*each)) continue;
     each->is_being_copied = true;
     return each;
   }
@@ -349,7 +361,7 @@ void CallEngine::publish(Operation& call, Status outcome) {
   call.stage = kEnded;
   std::erase(copies_, &call);
   queues_.remove(call);
-  if (std::exchange(call.is_watched, false)) --watched_;
+  if (std::exchange(call.is_watched, false) && call.waiters == 0) --unattended_;
   if (!call.notifications.empty()) driver_.tell(call.notifications);
   nudge(call);
 }
@@ -362,7 +374,7 @@ void CallEngine::ask_for(const Operation& call) {
 }
 
 void CallEngine::watch(Operation& call) {
-  if (!std::exchange(call.is_watched, true)) ++watched_;
+  if (!std::exchange(call.is_watched, true) && call.waiters == 0) ++unattended_;
 }
 
 void CallEngine::notify(Operation& call, Notification notification, Instant now) {

@@ -55,8 +55,10 @@ class CallEngine {
   static Status copy(const Operation& call);
   void finish_copy(Operation& call, const Status& status);
 
-  // Tells whoever is to see to the call's next step.
-  void nudge(const Operation& call) const;
+  // A thread that waits for a call has a core, and sees to all its steps. No other is woken for
+  // them.
+  void add_waiter(Operation& call);
+  void remove_waiter(Operation& call, Instant now);
 
   // Ends the calls of a group that has failed, unless they have begun or must end after one that
   // has.
@@ -84,6 +86,7 @@ class CallEngine {
   Status lend(Operation& call);
   void begin(Operation& call, Instant now);
   void await_copy(Operation& call, Operation::Stage stage);
+  void nudge(const Operation& call) const;
   Operation* next_quick_copy() const;
   void submit(Operation& call);
   bool collect();
@@ -102,7 +105,7 @@ class CallEngine {
   Driver& driver_;
   CallQueues queues_;
   std::vector<Operation*> copies_;  // All that are staging or delivering, or have slices due.
-  size_t watched_ = 0;
+  size_t unattended_ = 0;           // Calls that are watched, and have no waiter.
 };
 
 }  // namespace weft::clients

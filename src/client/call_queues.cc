@@ -19,15 +19,18 @@ void CallQueues::retry_stalled() {
   while (!stalled_.empty()) move(stalled_.begin(), ready_);
 }
 
-bool CallQueues::has_room(const Queue& queue) const {
+bool CallQueues::has_room(const Queue& queue, const Operation& call) const {
   if (queue.under_way.empty()) return true;
   if (queue.unsubmitted != nullptr) return false;
   if (!queue.waiting.empty() && queue.waiting.begin()->first <= queue.urgent_until) return true;
+  const auto size_of = [](const Operation& each) {
+    return std::max(each.call.sizes.input_bytes, each.call.sizes.output_bytes);
+  };
   uint64_t bytes = 0;
-  for (const Operation* each : queue.under_way) {
-    bytes += std::max(each->call.sizes.input_bytes, each->call.sizes.output_bytes);
-  }
-  return queue.under_way.size() < kMostCallsInQueue && bytes < kMostBytesInQueue &&
+  for (const Operation* each : queue.under_way) bytes += size_of(*each);
+  const uint64_t most_bytes =
+      size_of(call) < kMostBytesInQueue ? kMostBytesInQueue : kMostBytesBeforeLargeCall;
+  return queue.under_way.size() < kMostCallsInQueue && bytes < most_bytes &&
          under_way_ < kMostCallsInClient;
 }
 
@@ -61,7 +64,8 @@ void CallQueues::wait_again(Operation& call) {
 
 bool CallQueues::would_begin(const Operation& call) const {
   const auto queue = queues_.find(key_of(call));
-  if (queue != queues_.end() && !(queue->second->waiting.empty() && has_room(*queue->second))) {
+  if (queue != queues_.end() &&
+      !(queue->second->waiting.empty() && has_room(*queue->second, call))) {
     return false;
   }
   return find_dependency(call, last_place_ + 1) == 0;
@@ -127,7 +131,7 @@ void CallQueues::hurry_send_at(uint64_t place) {
 Operation* CallQueues::next() {
   while (!ready_.empty()) {
     const auto queue = ready_.begin();
-    if (queue->waiting.empty() || !has_room(*queue)) {
+    if (queue->waiting.empty() || !has_room(*queue, *queue->waiting.begin()->second)) {
       move(queue, resting_);
       continue;
     }

@@ -30,6 +30,10 @@ class CallQueues {
   static constexpr uint64_t kMostBytesInQueue = 64 << 20;
   static constexpr size_t kMostCallsInClient = 128;
 
+  // A call that fills the queue by itself waits for those before it, so that it can use their
+  // pages.
+  static constexpr uint64_t kMostBytesBeforeLargeCall = 4 << 20;
+
   // Whether it would have its turn at once, if it were added.
   bool would_begin(const Operation& call) const;
 
@@ -96,7 +100,7 @@ class CallQueues {
   static void move(Position queue, std::list<Queue>& to);
   void retry_stalled();
   void hurry_send_at(uint64_t place);
-  bool has_room(const Queue& queue) const;
+  bool has_room(const Queue& queue, const Operation& call) const;
   uint64_t find_dependency(const Operation& call, uint64_t place) const;
 
   std::list<Queue> ready_;    // To be looked at.

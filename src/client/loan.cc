@@ -54,8 +54,14 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   const std::vector<uint64_t> counts = pack_counts(call.collective);
   // A restarted daemon reads inputs again, so it never gets an output that overlaps one.
   overlaps_ = is_in_place(call);
-  Status status = input_.place(arena, call.sizes.input_bytes, false);
-  if (status) status = output_.place(arena, call.sizes.output_bytes, overlaps_ || defers_output);
+  const auto place = [&](bool is_output) {
+    return is_output ? output_.place(arena, call.sizes.output_bytes, overlaps_ || defers_output)
+                     : input_.place(arena, call.sizes.input_bytes, false);
+  };
+  // The larger first, or the other might take a part of the only spare that fits it.
+  const bool is_output_larger = call.sizes.output_bytes > call.sizes.input_bytes;
+  Status status = place(is_output_larger);
+  if (status) status = place(!is_output_larger);
   if (status) status = counts_.place(arena, counts.size() * sizeof(uint64_t), true);
   if (status) status = arrange_slices(arena);
   for (const Piece* piece : {&input_, &output_, &workspace_}) {

@@ -93,11 +93,8 @@ bool Client::wait(Operation& operation, Instant deadline) {
     if (broken_) requests_.take_back(operation, *broken_);  // give_up() has left it to the daemon.
   }
   calls_.ask_for(operation);
-  ++operation.waiters;
-  const Undo stop_waiting([&] {
-    --operation.waiters;
-    calls_.nudge(operation);
-  });
+  calls_.add_waiter(operation);
+  const Undo stop_waiting([&] { calls_.remove_waiter(operation, surroundings_.now()); });
   bool may_spin = std::max(operation.call.sizes.input_bytes, operation.call.sizes.output_bytes) <=
                       CallEngine::kLargestQuickCopy &&
                   operation.sequence;

@@ -13,7 +13,7 @@ namespace weft::clients {
 class SlicedCopies {
  public:
   // Below this, a copy is over before the daemon could have begun.
-  static constexpr uint64_t kLeastBytes = 1 << 20;
+  static constexpr uint64_t kLeastBytes = 512 << 10;
 
   // The application's tensor, and its place in shared memory. That is empty if it is not sliced.
   struct Tensor {

@@ -6,12 +6,15 @@
 namespace weft::clients {
 namespace {
 
-// A step that takes longer spends under a tenth of its time on the faults of 500 MB.
+// Unless the program has shown that its steps take longer.
 constexpr Duration kLongestIdle = 3s;
 constexpr size_t kMostEntries = 3072;
 
 constexpr uint64_t kLargeBytes = 64 << 20;
-constexpr Duration kLongestPeriod = 2 * kLongestIdle;
+constexpr uint64_t kMostParts = 16;
+
+// A step that takes longer spends about a hundredth of its time on the faults of 500 MB.
+constexpr Duration kLongestPeriod = 30s;
 
 }  // namespace
 
@@ -36,19 +39,45 @@ std::optional<Extent> Spares::take(uint64_t size) {
   return best != entries_.end() ? std::optional(take(best)) : std::nullopt;
 }
 
+bool Spares::can_divide(uint64_t whole, uint64_t part) {
+  return whole >= kLargeBytes && part <= whole / 2 && part >= whole / kMostParts;
+}
+
+std::optional<Extent> Spares::take_to_divide(uint64_t part) {
+  const auto found = std::ranges::find_if(
+      entries_, [part](const Entry& entry) { return can_divide(entry.block.bytes, part); });
+  return found != entries_.end() ? std::optional(take(found)) : std::nullopt;
+}
+
 std::optional<Extent> Spares::take_superseded_by(uint64_t size) {
   const auto found = std::ranges::find_if(entries_, [size](const Entry& entry) {
-    return entry.block.bytes < size && size < 2 * entry.block.bytes;
+    const uint64_t bytes = entry.block.bytes;
+    return (bytes < size && size < 2 * bytes) || can_divide(size, bytes);
   });
   return found != entries_.end() ? std::optional(take(found)) : std::nullopt;
 }
 
 bool Spares::is_worth_keeping(uint64_t size) const {
-  return size < kLargeBytes || returned_at_[std::bit_width(size)] >= now_ - kLongestPeriod;
+  return size < kLargeBytes ||
+         histories_[std::bit_width(size)].returned_at >= now_ - kLongestPeriod;
+}
+
+void Spares::note_need(uint64_t size) {
+  History& history = histories_[std::bit_width(size)];
+  const Duration pause = now_ - history.returned_at.value_or(now_);
+  if (pause < kLongestIdle || pause > kLongestPeriod) return;
+  history.pause = pause;
+  history.pause_ended_at = now_;
 }
 
 void Spares::note_return(uint64_t size) {
-  returned_at_[std::bit_width(size)] = now_;
+  histories_[std::bit_width(size)].returned_at = now_;
+}
+
+Duration Spares::longest_idle(const Entry& entry) const {
+  const History& history = histories_[std::bit_width(entry.block.bytes)];
+  const bool is_recent = entry.since - history.pause_ended_at <= kLongestPeriod;
+  return is_recent ? std::max(kLongestIdle, 2 * history.pause) : kLongestIdle;
 }
 
 void Spares::keep(Place& place) {
@@ -57,9 +86,15 @@ void Spares::keep(Place& place) {
 }
 
 std::optional<Extent> Spares::take_stale() {
-  const bool is_stale = entries_.size() > kMostEntries ||
-                        (!entries_.empty() && now_ - entries_.back().since >= kLongestIdle);
-  return is_stale ? take_oldest() : std::nullopt;
+  for (auto entry = entries_.rbegin();
+       entry != entries_.rend() && now_ - entry->since >= kLongestIdle; ++entry) {
+    if (now_ - entry->since >= longest_idle(*entry)) return take(std::prev(entry.base()));
+  }
+  return std::nullopt;
+}
+
+std::optional<Extent> Spares::take_surplus() {
+  return entries_.size() > kMostEntries ? take_oldest() : std::nullopt;
 }
 
 std::optional<Extent> Spares::take_oldest() {

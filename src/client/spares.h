@@ -18,12 +18,18 @@ class Spares {
   // The smallest that has this size, and less than twice as much.
   std::optional<Extent> take(uint64_t size);
 
+  // A large block serves smaller calls too, in parts, so that a step needs only the pages of its
+  // largest. But no part is so small that it would keep many times its size from being freed.
+  static bool can_divide(uint64_t whole, uint64_t part);
+  std::optional<Extent> take_to_divide(uint64_t part);
+
   // One that a new block of this size can stand in for.
   std::optional<Extent> take_superseded_by(uint64_t size);
 
   // A large block is not, unless one of about its size has been given back lately. Many a job makes
   // one call that is far larger than all that follow.
   bool is_worth_keeping(uint64_t size) const;
+  void note_need(uint64_t size);
   void note_return(uint64_t size);
 
   // `place` is one entry, made beforehand so that giving back cannot fail.
@@ -37,13 +43,22 @@ class Spares {
   // Times are as fine as the calls of this.
   void set_time(Instant now) { now_ += now - std::exchange(last_set_, now).value_or(now); }
   std::optional<Extent> take_stale();
+  std::optional<Extent> take_surplus();
   std::optional<Extent> take_oldest();
 
  private:
-  Extent take(Place::iterator entry);
+  // Of the blocks of about one size.
+  struct History {
+    std::optional<Instant> returned_at;
+    Duration pause{};  // The last long one after which such a block was needed again.
+    Instant pause_ended_at{};
+  };
 
-  std::list<Entry> entries_;                            // The latest first.
-  std::array<std::optional<Instant>, 64> returned_at_;  // By the logarithm of the size.
+  Extent take(Place::iterator entry);
+  Duration longest_idle(const Entry& entry) const;
+
+  std::list<Entry> entries_;           // The latest first.
+  std::array<History, 64> histories_;  // By the logarithm of the size.
   std::optional<Instant> last_set_;
   Instant now_{};  // Counted from the first time that it was set.
 };

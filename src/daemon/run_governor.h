@@ -22,13 +22,18 @@ class RunGovernor {
   // for it for `late`. Neither that nor a pause between operations is time to spare.
   void note_wait(Duration idle, Duration late) {
     reviewed_at_ += late;
-    if (idle >= kShortestPause && ++pauses_ <= kMostPausesPerReview) reviewed_at_ += idle;
+    lull_.idle += idle;
   }
 
   // The thread has worked from `began` to `ended`, and has sent so many packets meanwhile.
   void note_turn(Instant began, Instant ended, int packets) {
     busy_ += ended - began;
     packets_ += packets;
+    if (packets < kLeastBatch) {
+      lull_.packets += packets;
+    } else if (const Lull lull = std::exchange(lull_, {}); lull.is_pause()) {
+      reviewed_at_ += lull.idle;
+    }
     if (packets_ < kPacketsPerReview) return;
     const double load = ratio(busy_, std::max(ended - reviewed_at_, Duration(1)));
     if (load > kBusy) length_ = std::min(2 * length_, longest_);
@@ -37,7 +42,7 @@ class RunGovernor {
     if (std::exchange(was_relaxed_, is_relaxed) && is_relaxed) length_ = (length_ + 1) / 2;
     busy_ = {};
     packets_ = 0;
-    pauses_ = 0;
+    lull_ = {};
     reviewed_at_ = ended;
   }
 
@@ -46,15 +51,23 @@ class RunGovernor {
   static constexpr double kBusy = 0.8;
   static constexpr double kRelaxed = 0.5;
 
-  // A sender that waits for a fast link wakes more often. With more pauses, traffic is just sparse.
-  static constexpr Duration kShortestPause = 1ms;
-  static constexpr int64_t kMostPausesPerReview = 2;
+  // Traffic that never comes in such batches is sparse, and gains nothing from runs.
+  static constexpr int kLeastBatch = 8;
+
+  // What lies between two batches.
+  struct Lull {
+    Duration idle{};
+    int packets = 0;
+
+    // A sender that only waits for a fast link wakes sooner, or sends more meanwhile.
+    bool is_pause() const { return idle >= std::max<Duration>(1ms, packets * 100us); }
+  };
 
   int longest_;
   int length_ = 1;
   Duration busy_{};
   int packets_ = 0;
-  int64_t pauses_ = 0;
+  Lull lull_;
   bool was_relaxed_ = false;
   Instant reviewed_at_;
 };

@@ -86,6 +86,47 @@ TEST_F(ArenaTest, KeepsALargeBlockOnlyOnceItsSizeHasRecurred) {
   EXPECT_EQ(mebibytes_held(), 4);
 }
 
+TEST_F(ArenaTest, SmallerCallsShareThePagesOfALargeOne) {
+  const auto use_together = [&](size_t count, uint64_t mebibytes) {
+    std::vector<Arena::Mapped> blocks;
+    for (size_t each = 0; each < count; ++each) {
+      blocks.push_back(*arena_.borrow_mapped(mebibytes << 20));
+      std::ranges::fill(blocks.back().bytes, static_cast<std::byte>(each));
+    }
+    for (size_t each = 0; each < count; ++each) {
+      const std::span seen = *daemon_view_->find(blocks[each].extent);
+      EXPECT_EQ(seen.front(), static_cast<std::byte>(each));
+      EXPECT_EQ(seen.back(), static_cast<std::byte>(each));
+      arena_.give_back(blocks[each].extent);
+    }
+  };
+  for (int step = 0; step < 3; ++step) {
+    use_together(3, 12);
+    use_together(1, 64);
+  }
+  use_together(5, 12);
+  EXPECT_EQ(mebibytes_held(), 64);
+  use_together(6, 12);
+  EXPECT_EQ(mebibytes_held(), 76);
+  arena_.trim(Instant());
+  arena_.trim(Instant() + 4s);
+  EXPECT_EQ(mebibytes_held(), 0);
+}
+
+TEST_F(ArenaTest, KeepsPagesThroughAPauseOnceTheyWereNeededAfterOneLikeIt) {
+  Instant now;
+  const auto held_after_a_pause_of = [&](Duration pause) {
+    use_block_of(8);
+    arena_.trim(now);
+    arena_.trim(now += pause);
+    return mebibytes_held();
+  };
+  EXPECT_EQ(held_after_a_pause_of(10s), 0);
+  EXPECT_EQ(held_after_a_pause_of(12s), 4);
+  EXPECT_EQ(held_after_a_pause_of(40s), 0);
+  EXPECT_EQ(held_after_a_pause_of(4s), 0);
+}
+
 TEST_F(ArenaTest, AnUninitializedBufferKeepsItsPagesButNoZeroedOneGetsThem) {
   const auto allocate_any = [&] {
     return static_cast<char*>(*arena_.allocate(100, Arena::Contents::kAnything));

@@ -56,6 +56,23 @@ TEST(RunGovernor, HasNoTimeToSpareWhileItWaitsForACoreOrForTheNextOperation) {
   EXPECT_EQ(run_length_after_waits(20ms, {}, 400), 15);
 }
 
+TEST(RunGovernor, HasNoneBetweenManyShortOperationsThatWaitForALatePeer) {
+  RunGovernor governor(15);
+  Instant now;
+  const auto turn = [&](Duration idle, int packets) {
+    governor.note_wait(idle, {});
+    const Instant began = now + idle;
+    now = began + packets * 8us;
+    governor.note_turn(began, now, packets);
+  };
+  for (int operation = 0; operation < 200; ++operation) {
+    turn(5ms, 1);
+    for (int open = 0; open < 4; ++open) turn(600us, 1);
+    turn(50us, 45);
+  }
+  EXPECT_EQ(governor.run_length(), 15);
+}
+
 TEST(RunGovernor, HasWhileItWaitsForTheLinkOrSeldomSends) {
   EXPECT_EQ(run_length_after_waits(200us, {}, 30), 1);
   EXPECT_EQ(run_length_after_waits(20ms, {}, 4), 1);
