@@ -255,6 +255,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 
 | | |
 |---|---|
+| [control-at-size](control-at-size.md) | Plans in parts, polls paced by answers, and reports in shares and samples, for 16,384 hosts. |
 | [w12-serving-before-catching-up](w12-serving-before-catching-up.md) | A controller with an old or empty disk erased a drain, confirmed one too soon, and put a cabling in force that nobody had applied |
 | [h18-a-dead-host-took-the-request](h18-a-dead-host-took-the-request.md) | A controller with an old cabling never caught up if one host died just then |
 | [h20-a-race-at-every-apply](h20-a-race-at-every-apply.md) | An operator's thread rebuilt the socket's table of addresses while the loop read it |

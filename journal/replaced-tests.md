@@ -582,3 +582,9 @@ switches, so it now sets `run_length = 8` (640 to 760 messages). Its limits are 
 ## Flushing waits for the journal
 
 `test_but_not_if_its_journal_was_written_just_in_time` took its copy of the log after a flush, when the record is now already erased. It takes it while the flush is pending.
+
+## The control plane at 16,384 hosts
+
+- `LargePlanTest.OneThatNoHostWouldTakeIsRefused` refused 16,384 long names, which now fit. It refuses a plan beyond the new limit in the same way, and the test beside it hands out 32,768 names.
+- `test_the_protocol_does_no_input_or_output` also allows zlib's three functions on memory, and the failure of Boost's assertions.
+- Two matchers in `controller_test.cc` and `planner_test.cc` became comparisons with the same values, for types that are no longer containers.

@@ -4,6 +4,8 @@
 
 const REFRESH_MS = 1000;
 const RECENT_SECONDS = 600;
+const MOST_CELLS = 2048; // In each map. A plane that has more is shown some leaves at a time.
+const MOST_PROBLEMS = 500;
 const SERIES = 4; // Colours in page.css.
 
 const byId = (id) => document.getElementById(id);
@@ -99,35 +101,58 @@ function drawMap(id, { fabric }, rowNames, columns, scale) {
   byId(id).replaceChildren(...parts);
 }
 
-let shownPlane = null; // By name. The maps show one at a time.
+// The maps show one stretch of one plane's leaves, and the controller is asked for only their loads.
+let shownPlane = null; // By name.
+let shownStretch = 0;
+let asked = { first: 0, count: 64 };
 
-// A status for each plane, with only its own switches and cables.
-function byPlane(status) {
+// Each plane, with its own switches and its stretches. Those count leaves through all planes.
+function planesOf({ fabric }) {
   let [leaf, spine] = [0, 0];
-  return status.fabric.planes.map(({ name, leaves, spines }) => {
-    const [across, down] = [[leaf, leaf += leaves], [spine, spine += spines]];
-    const { fabric, load, host_cables: cables } = status;
+  return fabric.planes.map(({ name, leaves, spines }) => {
+    const width = Math.max(8, Math.floor(MOST_CELLS / Math.max(spines, fabric.hosts / leaves)));
+    const stretches = Array.from({ length: Math.ceil(leaves / width) }, (_, index) => (
+      { first: leaf + index * width, count: Math.min(width, leaves - index * width) }));
     return {
-      ...status,
       plane: name,
-      fabric: { ...fabric, leaf_names: fabric.leaf_names.slice(...across), spine_names: fabric.spine_names.slice(...down) },
-      load: { up: load.up.slice(...across), down: load.down.slice(...across) },
-      host_cables: cables.slice(...across),
+      stretches,
+      leaves: fabric.leaf_names.slice(leaf, leaf += leaves),
+      spines: fabric.spine_names.slice(spine, spine += spines),
     };
   });
 }
 
+function viewOf(status) {
+  const planes = planesOf(status);
+  const shown = planes.find(({ plane }) => plane === shownPlane) ?? planes[0];
+  return { planes, shown, stretch: shown.stretches[shownStretch] ?? shown.stretches[0] };
+}
+
+const leavesOf = ({ fabric }, { first, count }) => fabric.leaf_names.slice(first, first + count);
+
+function withProblems(title, nodes, problems) {
+  const names = new Set(nodes);
+  const own = problems.filter(({ subject }) => subject.split(">").some((name) => names.has(name)));
+  return own.length ? `${title}: ${counted(own.length, "problem")}` : title;
+}
+
 // Buttons are kept between refreshes, so that they keep the keyboard's focus.
-function drawPlanes(planes, shown) {
-  const bar = byId("planes");
-  bar.hidden = planes.length < 2;
-  if (bar.children.length !== planes.length) bar.replaceChildren(...planes.map(() => element("button", "")));
-  planes.forEach(({ plane, fabric, problems }, index) => {
-    const names = new Set([plane, ...fabric.leaf_names, ...fabric.spine_names]);
-    const own = problems.filter(({ subject }) => subject.split(">").some((name) => names.has(name)));
-    Object.assign(bar.children[index], { value: plane, textContent: own.length ? `${plane}: ${counted(own.length, "problem")}` : plane });
-    bar.children[index].setAttribute("aria-pressed", plane === shown.plane);
+function drawButtons(id, choices, chosenIndex) {
+  const bar = byId(id);
+  bar.hidden = choices.length < 2;
+  if (bar.children.length !== choices.length) bar.replaceChildren(...choices.map(() => element("button", "")));
+  choices.forEach((choice, index) => {
+    Object.assign(bar.children[index], choice).setAttribute("aria-pressed", index === chosenIndex);
   });
+}
+
+function drawChoices(status, { planes, shown, stretch }) {
+  drawButtons("planes", planes.map(({ plane, leaves, spines }) => (
+    { value: plane, textContent: withProblems(plane, [plane, ...leaves, ...spines], status.problems) })), planes.indexOf(shown));
+  drawButtons("stretches", shown.stretches.map((each, value) => {
+    const leaves = leavesOf(status, each);
+    return { value, textContent: withProblems(`${leaves[0]} to ${leaves.at(-1)}`, leaves, status.problems) };
+  }), shown.stretches.indexOf(stretch));
 }
 
 function drawMaps(status) {
@@ -278,13 +303,13 @@ function drawEvents(id, events) {
 }
 
 function drawLists(status) {
-  const hosts = new Set(status.host_cables.flat().map(({ host }) => host));
-  const problems = status.problems.map(({ kind, subject, text }) => {
+  const problems = status.problems.slice(0, MOST_PROBLEMS).map(({ kind, subject, text, is_host: isHost }) => {
     const item = element("li", kind, text);
-    const hasCable = subject.includes(">") || hosts.has(subject);
+    const hasCable = subject.includes(">") || isHost;
     if (hasCable) item.append(" ", Object.assign(element("a", "quiet", "\u203a"), { href: addressOf(subject), title: "History and evidence" }));
     return item;
   });
+  if (status.problems.length > MOST_PROBLEMS) problems.push(element("li", "", `and ${status.problems.length - MOST_PROBLEMS} more: see weft status --json`));
   const drains = status.drains.map((name) => element("li", "drain", `${name} is drained by an operator`));
   fillList("problems", [...problems, ...drains], "No link or host is failed or slow.");
 
@@ -312,10 +337,10 @@ function draw(status) {
     controller.telemetry ? clock(status.time) : "telemetry is off: this is what `weft status` last saw",
   ].join(" \u00b7 ");
   setVerdict(problems.length ? counted(problems.length, "problem") : "All is well", problems.length === 0);
-  const planes = byPlane(status);
-  const shown = planes.find(({ plane }) => plane === shownPlane) ?? planes[0];
-  drawPlanes(planes, shown);
-  drawMaps(shown);
+  const view = viewOf(status);
+  drawChoices(status, view);
+  const switches = { leaf_names: leavesOf(status, view.stretch), spine_names: view.shown.spines };
+  drawMaps({ ...status, plane: view.shown.plane, fabric: { ...fabric, ...switches } });
   drawSteps(status);
   drawLists(status);
 }
@@ -325,11 +350,20 @@ async function ask(path) {
   return (await fetch(path, { signal: AbortSignal.timeout(10 * REFRESH_MS) })).json();
 }
 
+// Only the answer tells which leaves are to be shown, so the question may have to be put again.
+async function askForStatus() {
+  const { first, count } = asked;
+  const status = await ask(`api/status?first_leaf=${first}&leaves=${count}`);
+  if (status.error) return status;
+  asked = viewOf(status).stretch;
+  return asked.first === first && asked.count === status.host_cables.length ? status : askForStatus();
+}
+
 async function refresh() {
   const subject = chosen();
   try {
     const [status, cable] = await Promise.all([
-      ask("api/status"),
+      askForStatus(),
       subject && ask(`api/cable?of=${encodeURIComponent(subject)}`),
     ]);
     if (subject !== chosen()) return; // A later refresh is under way.
@@ -360,6 +394,10 @@ byId("maps").addEventListener("pointerdown", ({ target }) => {
 });
 byId("planes").addEventListener("click", ({ target }) => {
   shownPlane = target.value ?? shownPlane;
+  refresh();
+});
+byId("stretches").addEventListener("click", ({ target }) => {
+  shownStretch = target.value ?? shownStretch;
   refresh();
 });
 addEventListener("hashchange", async () => {

@@ -11,9 +11,9 @@ constexpr size_t kMostChoices = 4;
 
 // Up to kMostChoices of those that are wanted, going round from `first`.
 template <typename Predicate>
-std::vector<NodeId> choose(const std::set<NodeId>& nodes, NodeId first, Predicate is_wanted) {
+std::vector<NodeId> choose(const std::vector<NodeId>& nodes, NodeId first, Predicate is_wanted) {
   std::vector<NodeId> chosen;
-  auto next = nodes.lower_bound(first);
+  auto next = std::ranges::lower_bound(nodes, first);
   for (size_t left = nodes.size(); left > 0 && chosen.size() < kMostChoices; --left, ++next) {
     if (next == nodes.end()) next = nodes.begin();
     if (is_wanted(*next)) chosen.push_back(*next);

@@ -45,6 +45,7 @@ template <bool drained>
 Action declare(CLI::App& command) {
   auto options = std::make_shared<Options>();
   options->request.drained = drained;
+  options->detail = CablingDetail::kVersion;
   command
       .add_option("target", options->request.target,
                   "A spine (spine7), a link (leaf3-spine7) or one direction ('leaf3>spine7'). With "

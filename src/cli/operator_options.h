@@ -16,6 +16,7 @@ namespace weft::cli {
 struct OperatorOptions {
   std::string fabric;
   bool as_json = false;
+  CablingDetail detail = CablingDetail::kWhole;
 
   void declare(CLI::App& command) {
     declare_fabric_option(command, fabric);
@@ -25,7 +26,7 @@ struct OperatorOptions {
   ExitStatus run(const std::function<Result<nlohmann::json>(const Cluster&)>& ask,
                  void (*print)(const nlohmann::json&),
                  bool (*is_good)(const nlohmann::json&)) const {
-    const Result<Cluster> cluster = Cluster::load(fabric);
+    const Result<Cluster> cluster = Cluster::load(fabric, {}, detail);
     const Result<nlohmann::json> answer = cluster ? ask(*cluster) : cluster.error();
     if (as_json) {
       fmt::print("{}\n",

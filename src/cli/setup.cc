@@ -45,7 +45,7 @@ void allow_large_socket_buffers() {
 // By port, for each of the host's cables.
 Result<std::map<Port, std::string>> choose_interfaces(const Cluster& cluster, NodeId host,
                                                       std::vector<std::string> names) {
-  const std::set<NodeId>& leaves = cluster.topology().neighbours(host);
+  const std::vector<NodeId>& leaves = cluster.topology().neighbours(host);
   const std::map<Link, std::string>& planned = cluster.plan().cabling.ports;
   const bool follows_plan = names.empty();
   std::map<Port, std::string> interfaces;

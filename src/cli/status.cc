@@ -56,18 +56,12 @@ void print_heading(const json& status) {
 }
 
 void print_load(const json& load) {
-  std::vector<double> known;
-  for (const json& rows : load) {
-    for (const json& row : rows) {
-      for (const json& cell : row) {
-        if (cell.is_number()) known.push_back(cell);
-      }
-    }
-  }
-  if (known.empty()) return;
-  std::ranges::sort(known);
-  fmt::print("Load        {:.0f}% on the median leaf-spine link, {:.0f}% on the busiest\n",
-             100 * known[known.size() / 2], 100 * known.back());
+  if (load.is_null()) return;
+  const int uncounted = load["hosts_uncounted"];
+  fmt::print("Load        {:.0f}% on the median leaf-spine link, {:.0f}% on the busiest{}{}\n",
+             100 * load["median"].get<double>(), 100 * load["busiest"].get<double>(),
+             load["sampled"] ? ", estimated from samples" : "",
+             uncounted > 0 ? fmt::format("; {} of the hosts not counted yet", uncounted) : "");
 }
 
 void print_last_step(const json& steps) {
@@ -88,9 +82,9 @@ void print_last_step(const json& steps) {
 // Only during an upgrade is there anything to say.
 void print_releases(const json& status) {
   std::vector<std::string> parts;
-  const json& releases = status.at("releases");
+  const json& releases = status.at("release_counts");
   for (const auto& [release, hosts] : releases.items()) {
-    if (release != kUnknown) parts.push_back(fmt::format("{} on {}", release, hosts.size()));
+    if (release != kUnknown) parts.push_back(fmt::format("{} on {}", release, hosts.get<int>()));
   }
   if (parts.size() < 2) return;
   fmt::print("Releases    {} of the hosts; the fabric speaks protocol {}\n", fmt::join(parts, ", "),
@@ -143,7 +137,7 @@ void print_failed_sends(const json& senders) {
 void print(const json& status) {
   print_heading(status);
   print_releases(status);
-  print_load(status["load"]);
+  print_load(status.at("load_summary"));
   print_last_step(status["steps"]);
   if (!status["drains"].empty()) {
     fmt::print("Drained     {}\n",
@@ -167,12 +161,17 @@ bool is_well(const json& status) {
 
 Action declare(CLI::App& command) {
   auto options = std::make_shared<OperatorOptions>();
+  options->detail = CablingDetail::kVersion;
   options->declare(command);
   command.footer(
       "Asks every node afresh, through the controller or, if that is down, directly.\n"
       "Exit status: 0 if all is well; 1 if a link or node is failed or slow, the controller is\n"
       "down, or nothing answers; 2 for bad input.");
-  return [options] { return options->run(fetch_status, print, is_well); };
+  return [options] {
+    const auto only = options->as_json ? std::nullopt : std::optional(LeafRange());
+    const auto ask = [&](const Cluster& cluster) { return fetch_status(cluster, only); };
+    return options->run(ask, print, is_well);
+  };
 }
 
 const Command kStatus("status", "Show which link or host is slowing a job, with the evidence",

@@ -1,6 +1,7 @@
 #include "config/cabling.h"
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <regex>
 #include <sstream>
@@ -8,6 +9,8 @@
 #include "config/table_reader.h"
 #include "core/base/hash.h"
 #include "core/base/invalid.h"
+#include "core/base/random.h"
+#include "core/base/text.h"
 
 namespace weft {
 namespace {
@@ -44,6 +47,7 @@ void read_past_name(TableReader& table, const Shape&, Cabling& cabling) {
   cabling.past_names[name("name")] = name("formerly");
 }
 
+// As releases up to 0.3 wrote it.
 void read_cable(TableReader& table, const Shape& shape, Cabling& cabling) {
   const Link link{read_number(table, "from", shape), read_number(table, "to", shape)};
   if (!shape.contains(link)) return table.fail("to", "no cable can join nodes of these numbers");
@@ -52,6 +56,36 @@ void read_cable(TableReader& table, const Shape& shape, Cabling& cabling) {
     const std::optional<std::string> port = table.text(key);
     if (port && !is_plain_port(*port)) table.fail(key, "write an interface's name, such as swp1");
     if (port) cabling.ports[end] = *port;
+  }
+}
+
+// Such as "leaf0:swp1 host0:eth1". A table for each of 130,000 cables took a second to read.
+bool read_cable_line(std::string_view line, const Shape& shape, Cabling& cabling) {
+  const size_t gap = std::min(line.find(' '), line.size());
+  const std::array ends = {line.substr(0, gap), trimmed(line.substr(gap))};
+  const auto node_at = [](std::string_view end) {
+    return NodeId::parse_numbered(end.substr(0, end.find(':'))).value_or(NodeId());
+  };
+  Link link{node_at(ends[0]), node_at(ends[1])};
+  if (!shape.contains(link)) return false;
+  cabling.topology.add_cable(link.from, link.to);
+  for (const std::string_view end : ends) {
+    if (const size_t colon = end.find(':'); colon != std::string_view::npos) {
+      if (!is_plain_port(end.substr(colon + 1))) return false;
+      cabling.ports[link] = end.substr(colon + 1);
+    }
+    link = link.reversed();
+  }
+  return true;
+}
+
+void read_cable_lines(TableReader& top, const Shape& shape, Cabling& cabling) {
+  std::istringstream lines(top.text("cables").value_or(""));
+  for (std::string line; top.ok() && std::getline(lines, line);) {
+    if (trimmed(line).empty() || read_cable_line(trimmed(line), shape, cabling)) continue;
+    top.fail("cables", fmt::format("\"{}\" is no cable that cluster.toml has room for, such as "
+                                   "\"leaf0:swp1 host0:eth1\"; copy both files from one fabric",
+                                   as_one_line(line)));
   }
 }
 
@@ -150,9 +184,10 @@ Status Cabling::check_descends_from(const Topology& in_force) const {
 
 // Without the ancestors, which an operator may have mended on the controller's machine alone.
 uint64_t Cabling::digest() const {
-  Cabling content = *this;
-  content.ancestors.clear();
-  return hash_of(format_cabling_file(content));
+  uint64_t digest = hash_of(fabric, mix(fingerprint_of(topology), topology.version().bits()));
+  for (const auto& [link, port] : ports) digest = hash_of(port, mix(digest, link.bits()));
+  for (const auto& [name, first] : past_names) digest = hash_of(first, hash_of(name, digest));
+  return digest;
 }
 
 std::string Cabling::end_of(Link link) const {
@@ -198,7 +233,8 @@ std::string read_fabric_id(TableReader& table, std::string_view key) {
 }
 
 Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_name,
-                                   const Shape& shape) {
+                                   const Shape& shape, CablingDetail detail) {
+  if (detail == CablingDetail::kVersion) text = text.substr(0, text.find("\nnodes = ["));
   const Result<toml::table> document = TableReader::parse(text, file_name);
   if (!document) return document.error();
   TableReader top(*document, file_name, "the file");
@@ -207,13 +243,19 @@ Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_
   top.integer("version", version.number, 1, UINT32_MAX);
   top.integer("origin", version.origin, 0, UINT32_MAX);
   const std::string fabric = read_fabric_id(top, "fabric");
-  const auto parts = {std::pair(top.tables("cables"), &read_cable),
+  Cabling cabling{.ancestors = read_ancestors(text), .fabric = fabric};
+  cabling.topology.set_version(version);
+  std::vector<const toml::table*> cables;
+  if ((*document)["cables"].is_string()) {
+    read_cable_lines(top, shape, cabling);
+  } else {
+    cables = top.tables("cables");
+  }
+  const auto parts = {std::pair(cables, &read_cable),
                       {top.tables("nodes"), &read_node},
                       {top.tables("past_names"), &read_past_name}};
   if (const Status status = top.finish(); !status) return status.error();
 
-  Cabling cabling{.ancestors = read_ancestors(text), .fabric = fabric};
-  cabling.topology.set_version(version);
   for (const auto& [entries, read] : parts) {
     for (const toml::table* entry : entries) {
       TableReader table(*entry, file_name, "this entry");
@@ -238,21 +280,22 @@ std::string format_cabling_file(const Cabling& cabling) {
     if (!label.first_name.empty()) text += fmt::format(R"(, formerly = "{}")", label.first_name);
     text += "},\n";
   }
-  const auto end = [&](std::string_view key, Link link) {
+  const auto end = [&](Link link) {
     const auto port = cabling.ports.find(link);
-    return fmt::format(R"({} = "{}")", key, link.from.numbered_name()) +
-           (port == cabling.ports.end() ? ""
-                                        : fmt::format(R"(, {}_port = "{}")", key, port->second));
+    return link.from.numbered_name() + (port == cabling.ports.end() ? "" : ":" + port->second);
   };
-  text += "]\n\ncables = [\n";
+  text += "]\n\ncables = '''\n";
   for (const Link cable : topology.cables()) {
-    text += fmt::format("  {{{}, {}}},\n", end("from", cable), end("to", cable.reversed()));
+    text += fmt::format("{} {}\n", end(cable), end(cable.reversed()));
   }
-  if (!cabling.past_names.empty()) text += "]\n\npast_names = [\n";
-  for (const auto& [name, first_name] : cabling.past_names) {
-    text += fmt::format("  {{name = \"{}\", formerly = \"{}\"}},\n", name, first_name);
+  text += "'''\n";
+  if (!cabling.past_names.empty()) {
+    text += "\npast_names = [\n";
+    for (const auto& [name, first_name] : cabling.past_names) {
+      text += fmt::format("  {{name = \"{}\", formerly = \"{}\"}},\n", name, first_name);
+    }
+    text += "]\n";
   }
-  text += "]\n";
   if (!cabling.ancestors.empty()) text += "\n# `weft cabling apply` reads these lines.\n";
   for (const auto& [number, fingerprint] : cabling.ancestors) {
     text += format_ancestor(number, fingerprint) + "\n";

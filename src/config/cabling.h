@@ -58,9 +58,14 @@ class TableReader;
 // A fabric's id, as both of its files give it. Empty if the key is missing.
 std::string read_fabric_id(TableReader& table, std::string_view key);
 
+// A large plan takes longer to read than a controller takes to answer. So a command that only asks
+// one reads no nodes and no cables.
+enum class CablingDetail : uint8_t { kWhole, kVersion };
+
 // The text of cabling.toml.
 Result<Cabling> parse_cabling_file(std::string_view text, std::string_view file_name,
-                                   const Shape& shape);
+                                   const Shape& shape,
+                                   CablingDetail detail = CablingDetail::kWhole);
 std::string format_cabling_file(const Cabling& cabling);
 
 }  // namespace weft

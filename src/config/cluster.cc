@@ -244,7 +244,8 @@ Status Cluster::copy_cabling_to(const fs::path& directory) const {
   return write_private_file(directory / kCablingFile, format_cabling_file(plan_.cabling));
 }
 
-Result<Cluster> Cluster::load(const fs::path& directory, const fs::path& cabling_directory) {
+Result<Cluster> Cluster::load(const fs::path& directory, const fs::path& cabling_directory,
+                              CablingDetail detail) {
   const fs::path path = directory / kClusterFile;
   if (is_missing(path)) {
     return Error{ErrorCode::kInvalid,
@@ -263,23 +264,25 @@ Result<Cluster> Cluster::load(const fs::path& directory, const fs::path& cabling
   } else if (salt) {
     plan->settings.fabric_id = salt->hash("fabric");  // As in the records of release 0.3.
   }
-  Result<Cabling> cabling =
-      read_cabling(cabling_directory.empty() ? directory : cabling_directory, *plan, salts_id);
+  Result<Cabling> cabling = read_cabling(cabling_directory.empty() ? directory : cabling_directory,
+                                         *plan, salts_id, detail);
   if (!cabling) return cabling.error();
   plan->cabling = std::move(*cabling);
   use_names(plan->cabling.topology.labels());
   Result<Cluster> cluster = arrange(directory, std::move(*plan));
-  if (cluster) cluster->salts_id_ = salts_id;
+  if (!cluster) return cluster;
+  cluster->salts_id_ = salts_id;
+  if (cluster->plan_.cabling.is_planned()) cluster->detail_ = detail;
   return cluster;
 }
 
 Result<Cabling> Cluster::read_cabling(const fs::path& directory, const ClusterPlan& plan,
-                                      const std::string& salts_id) {
+                                      const std::string& salts_id, CablingDetail detail) {
   const fs::path path = directory / kCablingFile;
   if (is_missing(path)) return Cabling();
   const Result<std::string> text = read_text_file(path);
   if (!text) return text.error();
-  Result<Cabling> cabling = parse_cabling_file(*text, path.string(), plan.settings.shape);
+  Result<Cabling> cabling = parse_cabling_file(*text, path.string(), plan.settings.shape, detail);
   // An operator may keep a cluster.toml of their own, and take all the rest from `weft init`.
   if (!cabling || cabling->fabric == plan.id || cabling->fabric == salts_id) return cabling;
   return invalid(

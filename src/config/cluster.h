@@ -133,7 +133,13 @@ class Cluster {
 
   // Also puts the cabling plan's names in use, throughout the process.
   static Result<Cluster> load(const std::filesystem::path& directory,
-                              const std::filesystem::path& cabling_directory = {});
+                              const std::filesystem::path& cabling_directory = {},
+                              CablingDetail detail = CablingDetail::kWhole);
+
+  // Itself, but loaded again if that was without the cabling's nodes and cables.
+  Result<Cluster> with_cables() const {
+    return detail_ == CablingDetail::kWhole ? *this : load(directory_);
+  }
 
   // What cabling.toml says now. If there is none, the result is not planned.
   Result<Cabling> read_cabling() const { return read_cabling(directory_, plan_, salts_id_); }
@@ -204,11 +210,13 @@ class Cluster {
   };
 
   static Result<Cabling> read_cabling(const std::filesystem::path& directory,
-                                      const ClusterPlan& plan, const std::string& salts_id);
+                                      const ClusterPlan& plan, const std::string& salts_id,
+                                      CablingDetail detail = CablingDetail::kWhole);
   static Result<Cluster> arrange(const std::filesystem::path& directory, ClusterPlan plan);
 
   std::filesystem::path directory_;
   ClusterPlan plan_;
+  CablingDetail detail_ = CablingDetail::kWhole;
   std::string salts_id_;  // The `id` that was drawn with the salt.
   std::map<NodeId, Place> places_;
   std::map<NodeId, Address> addresses_before_plan_;

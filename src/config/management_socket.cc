@@ -56,10 +56,10 @@ ManagementSocket::ManagementSocket(EventLoop& loop, const Cluster& cluster, Cont
       socket_(std::move(socket)),
       watch_(loop, socket_.get(), [this](uint32_t) { receive(); }) {}
 
-void ManagementSocket::follow(const Labels& labels) {
-  use_names(labels);
-  planned_.clear();
-  for (const auto& [node, label] : labels) {
+void ManagementSocket::follow(const Labels& changes) {
+  use_names(changes);
+  for (const auto& [node, label] : changes) {
+    planned_.erase(node);
     if (label.address.empty()) continue;
     if (const Result<Address> address = Cluster::management_address(label)) {
       planned_[node] = *address;
@@ -78,7 +78,7 @@ std::optional<Address> ManagementSocket::listed_address_of(NodeId node) const {
 std::optional<Address> ManagementSocket::second_address_of(NodeId node) const {
   const std::optional<Address> before = cluster_.address_before_plan(node);
   const std::optional<Address> listed = before ? listed_address_of(node) : std::nullopt;
-  if (!before || !listed || listed->ip() != before->ip()) return std::nullopt;
+  if (!before || !listed || listed->with_port(0) != before->with_port(0)) return std::nullopt;
   if (listed->port() != before->port()) return before;
   if (moved_early_.contains(node)) return before->with_port(kPlannedHostPort + 1);
   return std::nullopt;
@@ -139,8 +139,7 @@ void ManagementSocket::check_fit(NodeId sender, const Address& from,
   if (!is_poll && !(self_.is_controller() && sender.is_host())) return;
   const std::optional<Address> expected = listed_address_of(sender);
   const std::optional<Address> second = second_address_of(sender);
-  const bool is_elsewhere =
-      expected && expected->text() != from.text() && !(second && second->text() == from.text());
+  const bool is_elsewhere = expected && expected != from && second != from;
   if (!message) {
     if (is_elsewhere) return;  // Anybody can send nonsense in another's name.
     complain(sender, "holds another key. Copy the right `key` file to it, or to this machine");

@@ -31,9 +31,9 @@ class ManagementSocket {
 
   void send(const ControlMessage& message);
 
-  // Takes the names and addresses of a cabling plan that has come into force since the files were
-  // read.
-  void follow(const Labels& labels);
+  // Takes the names and addresses of the cabling plan that is in force, as far as they have changed
+  // since the last call: see Labels::changes_since.
+  void follow(const Labels& changes);
 
   // For a controller: a host is running that cannot be talked to, and the words say why. The
   // evidence may be forged or replayed, so it can only explain a silence.

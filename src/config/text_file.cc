@@ -30,6 +30,7 @@ Result<std::string> read_text_file(const fs::path& path) {
   if (count < 0) return system_error("cannot read " + path.string(), ErrorCode::kInvalid);
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  if (text.find('\r') == std::string::npos) return text;
   boost::replace_all(text, "\r\n", "\n");
   std::ranges::replace(text, '\r', '\n');
   return text;

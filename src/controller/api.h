@@ -12,6 +12,12 @@ namespace weft {
 // In place of the release or the keys of a node that does not answer.
 inline constexpr const char* kUnknown = "unknown";
 
+// The leaves, in their order, whose cables' loads a status is to have.
+struct LeafRange {
+  size_t first = 0;
+  size_t count = 0;
+};
+
 // Descriptions and errors come from applications, and need not be valid UTF-8.
 inline std::string to_text(const nlohmann::json& value, int indent = -1) {
   return value.dump(indent, ' ', false, nlohmann::json::error_handler_t::replace);

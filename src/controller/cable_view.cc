@@ -29,10 +29,10 @@ json losses_view(const LeaderTerm& term, Link link) {
   std::vector<std::pair<uint64_t, NodeId>> losers;
   uint64_t packets = 0;
   for (const NodeId host : term.poller().hosts()) {
-    for (const auto& loss : term.telemetry().node(host).telemetry.losses()) {
-      if (loss.link() != link.bits()) continue;
-      losers.emplace_back(loss.packets(), host);
-      packets += loss.packets();
+    for (const HostLoss& loss : term.telemetry().node(host).losses) {
+      if (loss.link != link) continue;
+      losers.emplace_back(loss.packets, host);
+      packets += loss.packets;
     }
   }
   std::ranges::sort(losers, std::greater());

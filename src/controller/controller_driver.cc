@@ -180,7 +180,8 @@ void ControllerDriver::follow_addresses(Instant now) {
   const LeaderTerm* term = controller_->term(now);
   if (term == nullptr || term->plan_digest() == addresses_followed_) return;
   addresses_followed_ = term->plan_digest();
-  socket_->follow(term->topology().labels());
+  const Labels& labels = term->topology().labels();
+  socket_->follow(labels.changes_since(std::exchange(labels_followed_, labels)));
 }
 
 void ControllerDriver::log_changes(Instant now) {

@@ -53,6 +53,7 @@ class ControllerDriver {
   std::unique_ptr<Controller> controller_;
   uint64_t names_followed_ = 0;  // Both are digests of plans.
   uint64_t addresses_followed_ = 0;
+  Labels labels_followed_;  // By the socket.
   KeyWatch keys_;
   FabricKey secret_opened_with_;  // The store's name in etcd follows from it.
   std::string logged_state_;

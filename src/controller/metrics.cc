@@ -10,6 +10,8 @@
 namespace weft {
 namespace {
 
+constexpr size_t kMostHostsWithoutParts = 2048;
+
 // Every label's value is a name that we made or checked, so none needs escaping.
 class Exposition {
  public:
@@ -50,10 +52,12 @@ struct Counter {
   uint64_t (Message::*read)() const;
 };
 
-void write_traffic(Exposition& out, const LeaderTerm& term) {
+void write_traffic(Exposition& out, const LeaderTerm& term, const std::vector<NodeId>& switches) {
   const TelemetryStore& telemetry = term.telemetry();
-  std::vector<Link> counted = telemetry.measured_links();
-  std::erase_if(counted, [](Link link) { return link.from.is_host(); });
+  std::vector<Link> counted;
+  for (const NodeId node : switches) {
+    for (const auto& [far, port] : telemetry.node(node).ports) counted.push_back({node, far});
+  }
   out.family("link_sent_bytes_total",
              "Bytes that a switch has sent on a link or, where switches are not polled, that hosts "
              "have sent towards it.");
@@ -61,9 +65,9 @@ void write_traffic(Exposition& out, const LeaderTerm& term) {
     out.sample(labels_of(link), static_cast<double>(telemetry.port(link)->counters.bytes_sent()));
   }
   if (!term.polls_switches()) {
-    for (const Link cable : term.topology().cables()) {
-      for (const Link link : {cable, cable.reversed()}) {
-        if (link.from.is_host()) continue;
+    for (const NodeId node : switches) {
+      for (const NodeId far : term.topology().neighbours(node)) {
+        const Link link{node, far};
         out.sample(labels_of(link), static_cast<double>(telemetry.bytes_sent_towards(link)));
       }
     }
@@ -134,7 +138,7 @@ void write_failed_switches(Exposition& out, const LeaderTerm& term, Instant now)
   }
 }
 
-void write_nodes(Exposition& out, const LeaderTerm& term, Instant now) {
+void write_counters(Exposition& out, const LeaderTerm& term, const std::vector<NodeId>& nodes) {
   using Counters = pb::Telemetry::Transport;
   const Counter<Counters> counters[] = {
       {"host_sent_bytes_total", "Application bytes sent.", &Counters::bytes_sent},
@@ -152,7 +156,6 @@ void write_nodes(Exposition& out, const LeaderTerm& term, Instant now) {
       {"host_succeeded_operations_total", "Operations that succeeded.",
        &Counters::operations_succeeded},
       {"host_failed_operations_total", "Operations that failed.", &Counters::operations_failed}};
-  const std::vector<NodeId> nodes = term.expected_nodes();
   for (const Counter<Counters>& counter : counters) {
     out.family(counter.name, counter.help);
     for (const NodeId node : nodes) {
@@ -171,8 +174,11 @@ void write_nodes(Exposition& out, const LeaderTerm& term, Instant now) {
                  static_cast<double>((telemetry.discards().*reason.count)()));
     }
   }
+}
+
+void write_nodes(Exposition& out, const LeaderTerm& term, Instant now) {
   out.family("node_up", "Whether a switch or a host of the plan answers the controller.");
-  for (const NodeId node : nodes) {
+  for (const NodeId node : term.expected_nodes()) {
     out.sample(labels_of(node), !term.liveness(node).is_silent(now));
   }
   out.family("host_mismatch", "Whether a host has another key, cluster file or protocol.");
@@ -210,6 +216,10 @@ void write_operations(Exposition& out, const LeaderTerm& term, const Shape& shap
   }
 }
 
+bool has_parts(const LeaderTerm& term) {
+  return term.poller().hosts().size() > kMostHostsWithoutParts;
+}
+
 }  // namespace
 
 std::string write_metrics(Controller& controller, const Settings& settings, Instant now) {
@@ -227,11 +237,31 @@ std::string write_metrics(Controller& controller, const Settings& settings, Inst
   out.single("members_in_sync", "Members that hold the newest path set.", summary.hosts_in_sync);
   out.single("link_rate_bytes_per_second", "The nominal rate of every link.",
              settings.link_rate.bytes_per_second());
-  write_traffic(out, *term);
+  out.single(
+      "metrics_parts",
+      "How many pages /metrics?part=N have the counters of links and hosts, or 0 if this one has.",
+      has_parts(*term) ? kMetricsParts : 0);
+  if (!has_parts(*term)) {
+    write_traffic(out, *term, term->topology().switches());
+    write_counters(out, *term, term->poller().hosts());
+  }
   write_links(out, *term);
   write_failed_switches(out, *term, now);
   write_nodes(out, *term, now);
   write_operations(out, *term, settings.shape, now);
+  return out.take();
+}
+
+std::string write_metrics_part(Controller& controller, size_t part, Instant now) {
+  const LeaderTerm* term = controller.term(now);
+  if (term == nullptr || !term->is_serving() || !has_parts(*term)) return {};
+  const auto within_part = [part](std::vector<NodeId> nodes) {
+    std::erase_if(nodes, [part](NodeId node) { return node.index() % kMetricsParts != part; });
+    return nodes;
+  };
+  Exposition out;
+  write_traffic(out, *term, within_part(term->topology().switches()));
+  write_counters(out, *term, within_part(term->poller().hosts()));
   return out.take();
 }
 

@@ -16,13 +16,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kAnswerTimeout = 3s;
+constexpr Duration kBetweenLooks = 5ms;
 constexpr Duration kLifeOfTurn = 1min;
-
-std::vector<std::string> hosts_behind(const LeaderTerm& term, uint64_t version) {
-  std::vector<std::string> names;
-  for (const NodeId host : term.hosts_behind(version)) names.push_back(host.name());
-  return names;
-}
 
 using Ends = std::pair<HostId, HostId>;
 
@@ -67,32 +62,41 @@ bool OperatorApi::wait_until(Duration timeout,
       return Status();
     });
     if (is_done || !leads || clock_now() >= limit) return is_done;
-    sleep_until(clock_now() + 5ms);
+    sleep_until(clock_now() + kBetweenLooks);
   }
 }
 
+// However many nodes there are, it gives up only once the round has stopped advancing.
 void OperatorApi::refresh() {
-  static_cast<void>(with_term([](LeaderTerm& term, Instant now) {
+  std::vector<NodeId> nodes;
+  static_cast<void>(with_term([&](LeaderTerm& term, Instant now) {
     term.refresh(now);
+    nodes = term.expected_nodes();
     return Status();
   }));
-  wait_until(kAnswerTimeout, [&](const LeaderTerm& term, Instant now) {
-    const auto is_done = [&](NodeId node) {
-      return !term.awaits_telemetry_from(node) || term.liveness(node).is_silent(now);
+  auto next = nodes.begin();
+  const auto has_advanced = [&](const LeaderTerm& term, Instant now) {
+    const auto is_awaited = [&](NodeId node) {
+      return term.topology().contains(node) && term.awaits_telemetry_from(node) &&
+             !term.liveness(node).is_silent(now);
     };
-    return std::ranges::all_of(term.topology().switches(), is_done) &&
-           std::ranges::all_of(term.poller().hosts(), is_done);
-  });
+    const auto before = std::exchange(next, std::find_if(next, nodes.end(), is_awaited));
+    return next != before;
+  };
+  while (wait_until(kAnswerTimeout, has_advanced) && next != nodes.end()) {
+    sleep_until(clock_now() + kBetweenLooks);
+  }
 }
 
 json OperatorApi::state() {
   return driver_.summary();
 }
 
-std::string OperatorApi::metrics() {
+std::string OperatorApi::metrics(std::optional<size_t> part) {
   std::string text;
   driver_.visit([&](Controller& controller, Instant now) {
-    text = write_metrics(controller, settings(), now);
+    text = part ? write_metrics_part(controller, *part, now)
+                : write_metrics(controller, settings(), now);
   });
   return text;
 }
@@ -110,14 +114,14 @@ void OperatorApi::refresh_for_status() {
   refresh();
 }
 
-Result<json> OperatorApi::status(bool fresh, Asker asker) {
+Result<json> OperatorApi::status(bool fresh, Asker asker, std::optional<LeafRange> only) {
   if (fresh && asker == Asker::kOperator) refresh_for_status();
   if (fresh && asker == Asker::kStranger) {
     strangers_refreshes_.share([this] { refresh_for_status(); });
   }
   json view;
   const Status leads = with_term([&](LeaderTerm& term, Instant now) {
-    view = status_view(term, settings(), now);
+    view = status_view(term, settings(), only, now);
     return Status();
   });
   if (!leads) return leads.error();
@@ -183,7 +187,7 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to, 
       return Status();
     });
     if (!leads) return leads.error();
-    sleep_until(clock_now() + 5ms);
+    sleep_until(clock_now() + kBetweenLooks);
   }
   if (view) return *view;
   return Error{ErrorCode::kTimedOut, from + " does not answer. Check that its daemon is running"};
@@ -311,15 +315,16 @@ Status OperatorApi::await_confirmation(const Order& order, Duration timeout,
     if (held && term.config().plan_digest == term.plan_digest()) held = order.check_holds(term);
     return !held;
   };
-  view["unconfirmed"] = json::array();
+  std::vector<NodeId> behind;
   view["confirmed"] = false;
   wait_until(timeout, [&](const LeaderTerm& term, Instant now) {
     // The order may have been lifted and given again between two looks.
-    view["unconfirmed"] = hosts_behind(term, std::max(order.version, term.config().drains_version));
-    view["confirmed"] = view["unconfirmed"].empty();
-    return is_overtaken(term, now) || view["unconfirmed"].empty() ||
-           (is_abandoned && is_abandoned());
+    behind = term.hosts_behind(std::max(order.version, term.config().drains_version));
+    view["confirmed"] = behind.empty();
+    return is_overtaken(term, now) || behind.empty() || (is_abandoned && is_abandoned());
   });
+  json& unconfirmed = view["unconfirmed"] = json::array();
+  for (const NodeId host : behind) unconfirmed.push_back(host.name());
   if (!held || !order.frees_links) return held;
 
   // The last packets on a link that has gone out of use may still be in two switches' queues.

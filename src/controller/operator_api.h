@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "controller/api.h"
 #include "controller/controller_driver.h"
 #include "controller/throttle.h"
 
@@ -47,10 +48,11 @@ class OperatorApi {
   explicit OperatorApi(ControllerDriver& driver) : driver_(driver) {}
 
   nlohmann::json state();
-  std::string metrics();
+  std::string metrics(std::optional<size_t> part = std::nullopt);
 
   // If `fresh`, every node is asked first.
-  Result<nlohmann::json> status(bool fresh, Asker asker = Asker::kOperator);
+  Result<nlohmann::json> status(bool fresh, Asker asker = Asker::kOperator,
+                                std::optional<LeafRange> only = std::nullopt);
 
   // Of a link, or of a host's own cable.
   Result<nlohmann::json> cable(const std::string& name);

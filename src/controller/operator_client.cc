@@ -15,7 +15,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kLongestReply = 32 << 20;
+constexpr size_t kLongestReply = 64 << 20;
 
 // One controller's port, and whatever listens there. Requests are signed if the token can be read.
 class Contact {
@@ -95,7 +95,9 @@ Result<json> ask(const Cluster& cluster, const http::Request& request,
     Result<json> reply = leader->call(request, 15s);
     if (reply || reply.error().code != ErrorCode::kUnavailable) return reply;
   }
-  const auto driver = ControllerDriver::start(cluster, kReadOnlyController);
+  const Result<Cluster> whole = cluster.with_cables();
+  if (!whole) return whole.error();
+  const auto driver = ControllerDriver::start(*whole, kReadOnlyController);
   if (!driver) return driver.error();
   OperatorApi api(**driver);
   return ask_directly(api);
@@ -197,9 +199,14 @@ void explain_idle_controllers(const Cluster& cluster, json& problems) {
 
 }  // namespace
 
-Result<json> fetch_status(const Cluster& cluster) {
-  Result<json> status = ask(cluster, {.path = "/api/status", .query = {{"fresh", "1"}}},
-                            [](OperatorApi& api) { return api.status(true); });
+Result<json> fetch_status(const Cluster& cluster, std::optional<LeafRange> only) {
+  http::Request request{.path = "/api/status", .query = {{"fresh", "1"}}};
+  if (only) {
+    request.query["first_leaf"] = std::to_string(only->first);
+    request.query["leaves"] = std::to_string(only->count);
+  }
+  Result<json> status = ask(
+      cluster, request, [&](OperatorApi& api) { return api.status(true, Asker::kOperator, only); });
   if (!status) return status;
   json& fabric = (*status)["fabric"];
   json& problems = (*status)["problems"];
@@ -240,10 +247,11 @@ Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const 
 
 Result<json> send_drain(const Cluster& cluster, const DrainRequest& request) {
   // This machine's cabling may not be the one in force, so a controller has the last word on names.
-  const auto parse = request.drained ? Drain::parse : Drain::parse_in_any_plane;
-  const Result<std::vector<Drain>> drains = parse(request.target, cluster.settings().shape);
-  if (!drains && !(cluster.plan().cabling.is_planned() && find_leader(cluster))) {
-    return drains.error();
+  if (!cluster.plan().cabling.is_planned() || !find_leader(cluster)) {
+    if (const Result<Cluster> named = cluster.with_cables(); !named) return named.error();
+    const auto parse = request.drained ? Drain::parse : Drain::parse_in_any_plane;
+    const Result<std::vector<Drain>> drains = parse(request.target, cluster.settings().shape);
+    if (!drains) return drains.error();
   }
   return send_change(cluster, request.drained ? "/api/drain" : "/api/undrain",
                      {{"target", request.target}, {"force", request.force}}, request.timeout);

@@ -11,7 +11,8 @@
 namespace weft {
 
 // With no controller serving, these two ask the nodes directly, which takes the fabric's key.
-Result<nlohmann::json> fetch_status(const Cluster& cluster);
+Result<nlohmann::json> fetch_status(const Cluster& cluster,
+                                    std::optional<LeafRange> only = std::nullopt);
 
 // The names of the hosts and controllers, under the fingerprint of the keys that each holds.
 Result<nlohmann::json> fetch_key_holders(const Cluster& cluster);

@@ -1,7 +1,10 @@
 #include "controller/routes.h"
 
 #include "controller/api.h"
+#include "controller/metrics.h"
 #include "controller/web_page.h"
+#include "core/base/invalid.h"
+#include "core/base/text.h"
 
 namespace weft {
 namespace {
@@ -67,15 +70,42 @@ Result<json> order_turn(OperatorApi& api, const std::string& body) {
   return api.take_turn(order);
 }
 
+Result<std::optional<size_t>> number_in(const http::Request& request, const std::string& key) {
+  if (!request.query.contains(key)) return std::optional<size_t>();
+  const std::string text = http::value_of(request.query, key);
+  std::string_view rest = text;
+  const std::optional<int> number = take_number(rest, "");
+  if (!number || !rest.empty()) return invalid("{} must be a whole number", key);
+  return std::optional<size_t>(*number);
+}
+
+Result<json> ask_for_status(OperatorApi& api, const http::Request& request, Asker asker) {
+  const auto first = number_in(request, "first_leaf");
+  const auto count = number_in(request, "leaves");
+  if (!first) return first.error();
+  if (!count) return count.error();
+  std::optional<LeafRange> only;
+  if (*first || *count) only = LeafRange{first->value_or(0), count->value_or(SIZE_MAX)};
+  return api.status(request.query.contains("fresh"), asker, only);
+}
+
+http::Response ask_for_metrics(OperatorApi& api, const http::Request& request) {
+  const auto part = number_in(request, "part");
+  if (!part || *part >= kMetricsParts) {
+    return refusal(400, fmt::format("part must be a number from 0 to {}", kMetricsParts - 1));
+  }
+  return reply(api.metrics(*part), "text/plain; version=0.0.4");
+}
+
 http::Response answer(const http::Request& request, OperatorApi& api) {
   const Asker asker = request.is_trusted ? Asker::kOperator : Asker::kStranger;
   const std::string route = request.method + " " + request.path;
   if (route == "GET /") return reply(kPageHtml, "text/html; charset=utf-8");
   if (route == "GET /page.css") return reply(kPageStyle, "text/css; charset=utf-8");
   if (route == "GET /page.js") return reply(kPageScript, "text/javascript; charset=utf-8");
-  if (route == "GET /metrics") return reply(api.metrics(), "text/plain; version=0.0.4");
+  if (route == "GET /metrics") return ask_for_metrics(api, request);
   if (route == "GET /api/controller") return reply(api.state());
-  if (route == "GET /api/status") return reply(api.status(request.query.contains("fresh"), asker));
+  if (route == "GET /api/status") return reply(ask_for_status(api, request, asker));
   if (route == "GET /api/cable") return reply(api.cable(http::value_of(request.query, "of")));
   if (route == "GET /api/trace") {
     return reply(api.trace(http::value_of(request.query, "from"),

@@ -23,6 +23,7 @@ json problems_view(const LeaderTerm& term, Instant now) {
   for (const Problem& problem : diagnose(term, now)) {
     json entry = {
         {"kind", name_of(problem.kind)}, {"subject", problem.subject}, {"text", problem.text}};
+    if (NodeId::parse(problem.subject).value_or(NodeId()).is_host()) entry["is_host"] = true;
     if (problem.since) {
       const double since = unix_time(*problem.since);
       entry["since"] = since;
@@ -101,14 +102,15 @@ json failed_sends_view(const LeaderTerm& term) {
 }
 
 // The members, and any other hosts that answer, under what each has reported.
-json hosts_by(const std::string& (pb::Telemetry::*read)() const, const LeaderTerm& term,
-              Instant now) {
-  json groups = json::object();
+std::map<std::string, std::vector<NodeId>> hosts_by(const std::string& (pb::Telemetry::*read)()
+                                                        const,
+                                                    const LeaderTerm& term, Instant now) {
+  std::map<std::string, std::vector<NodeId>> groups;
   for (const NodeId host : term.poller().hosts()) {
     const bool answers = term.liveness(host).answers(now);
     if (!answers && !term.may_be_member(host)) continue;
     const std::string& value = (term.telemetry().node(host).telemetry.*read)();
-    groups[answers && !value.empty() ? value : kUnknown].push_back(host.name());
+    groups[answers && !value.empty() ? value : kUnknown].push_back(host);
   }
   return groups;
 }
@@ -130,13 +132,14 @@ json steps_view(const TelemetryStore& telemetry) {
 }
 
 // By leaf, and then by the spines of its plane.
-json load_view(const LeaderTerm& term, const LinkLoads& loads, bool upwards) {
+json load_view(const LeaderTerm& term, std::span<const NodeId> leaves, const LinkLoads& loads,
+               bool upwards) {
   json rows = json::array();
   std::vector<std::vector<NodeId>> spines(term.shape().planes);
   for (const NodeId spine : term.topology().spines()) {
     spines[term.shape().plane_of(spine)].push_back(spine);
   }
-  for (const NodeId leaf : term.topology().leaves()) {
+  for (const NodeId leaf : leaves) {
     json row = json::array();
     for (const NodeId spine : spines[term.shape().plane_of(leaf)]) {
       row.push_back(or_null(loads.of(upwards ? Link{leaf, spine} : Link{spine, leaf})));
@@ -147,9 +150,10 @@ json load_view(const LeaderTerm& term, const LinkLoads& loads, bool upwards) {
 }
 
 // By leaf.
-json host_cables_view(const Topology& topology, const LinkLoads& loads) {
+json host_cables_view(const Topology& topology, std::span<const NodeId> leaves,
+                      const LinkLoads& loads) {
   json rows = json::array();
-  for (const NodeId leaf : topology.leaves()) {
+  for (const NodeId leaf : leaves) {
     json row = json::array();
     for (const NodeId host : topology.hosts_on(leaf)) {
       row.push_back({{"host", host.name()},
@@ -159,6 +163,15 @@ json host_cables_view(const Topology& topology, const LinkLoads& loads) {
     rows.push_back(std::move(row));
   }
   return rows;
+}
+
+json load_summary_view(const LinkLoads& loads) {
+  const std::optional<LinkLoads::Spread> spread = loads.between_switches();
+  if (!spread) return nullptr;
+  return {{"median", spread->median},
+          {"busiest", spread->busiest},
+          {"sampled", loads.is_sampled()},
+          {"hosts_uncounted", loads.hosts_uncounted()}};
 }
 
 json names_view(const std::vector<NodeId>& nodes) {
@@ -285,7 +298,8 @@ json drains_view(const FabricConfig& config) {
   return list;
 }
 
-json status_view(const LeaderTerm& term, const Settings& settings, Instant now) {
+json status_view(const LeaderTerm& term, const Settings& settings, std::optional<LeafRange> only,
+                 Instant now) {
   const Shape& shape = settings.shape;
   const Topology& topology = term.topology();
   const LinkLoads loads(term, now);
@@ -293,20 +307,37 @@ json status_view(const LeaderTerm& term, const Settings& settings, Instant now) 
   for (const Incident& event : term.telemetry().events()) {
     events.push_back({{"time", unix_time(event.time)}, {"text", event.text}});
   }
-  return {{"time", unix_time(now)},
-          {"fabric", fabric_view(term, settings, now)},
-          {"problems", problems_view(term, now)},
-          {"failed_links", failed_links_view(term)},
-          {"drains", drains_view(term.config())},
-          {"discards", discards_view(term)},
-          {"failed_sends", failed_sends_view(term)},
-          {"keys", hosts_by(&pb::Telemetry::keys, term, now)},
-          {"releases", hosts_by(&pb::Telemetry::release, term, now)},
-          {"operations", operations_view(term, shape, now)},
-          {"steps", steps_view(term.telemetry())},
-          {"events", std::move(events)},
-          {"load", {{"up", load_view(term, loads, true)}, {"down", load_view(term, loads, false)}}},
-          {"host_cables", host_cables_view(topology, loads)}};
+  const std::vector<NodeId> all_leaves = topology.leaves();
+  std::span<const NodeId> leaves = all_leaves;
+  if (only) {
+    leaves = leaves.subspan(std::min(only->first, leaves.size()));
+    leaves = leaves.first(std::min(only->count, leaves.size()));
+  }
+  json view = {{"time", unix_time(now)},
+               {"fabric", fabric_view(term, settings, now)},
+               {"problems", problems_view(term, now)},
+               {"failed_links", failed_links_view(term)},
+               {"drains", drains_view(term.config())},
+               {"discards", discards_view(term)},
+               {"failed_sends", failed_sends_view(term)},
+               {"release_counts", json::object()},
+               {"operations", operations_view(term, shape, now)},
+               {"steps", steps_view(term.telemetry())},
+               {"events", std::move(events)},
+               {"load_summary", load_summary_view(loads)},
+               {"load",
+                {{"up", load_view(term, leaves, loads, true)},
+                 {"down", load_view(term, leaves, loads, false)}}},
+               {"host_cables", host_cables_view(topology, leaves, loads)}};
+  const auto releases = hosts_by(&pb::Telemetry::release, term, now);
+  for (const auto& [release, hosts] : releases) view["release_counts"][release] = hosts.size();
+  if (only) return view;
+  view["releases"] = view["keys"] = json::object();
+  for (const auto& [release, hosts] : releases) view["releases"][release] = names_view(hosts);
+  for (const auto& [keys, hosts] : hosts_by(&pb::Telemetry::keys, term, now)) {
+    view["keys"][keys] = names_view(hosts);
+  }
+  return view;
 }
 
 json trace_view(const LeaderTerm& term, HostId from, HostId to) {

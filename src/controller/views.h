@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "controller/api.h"
 #include "core/control/leader_term.h"
 #include "core/node/controller.h"
 
@@ -20,7 +21,10 @@ inline nlohmann::json or_null(std::optional<double> value) {
 std::string label_of(const std::string& job, const std::string& description);
 
 nlohmann::json controller_view(Controller& controller, NodeId self, Instant now);
-nlohmann::json status_view(const LeaderTerm& term, const Settings& settings, Instant now);
+
+// With `only` some leaves, it has no list that grows with the number of hosts.
+nlohmann::json status_view(const LeaderTerm& term, const Settings& settings,
+                           std::optional<LeafRange> only, Instant now);
 nlohmann::json trace_view(const LeaderTerm& term, HostId from, HostId to);
 nlohmann::json drains_view(const FabricConfig& config);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/topology/planner.h"
 #include "daemon/mapped_words.h"
 #include "daemon/sharing.h"
 
@@ -82,6 +83,8 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   daemon->keys_ = *keys;
   host.set_key_fingerprint(keys->keys().fingerprint());
   host.set_discard_counter([made = daemon.get()] { return made->count_discards(); });
+  const Shape& shape = cluster.settings().shape;
+  host.expect_plan(write_plan(make_plan(cluster.topology(), shape), shape));
   log_if_refused(host);  // Its saved path set may have shown that.
 
   const std::filesystem::path directory = cluster.node_directory(NodeId::host(self));

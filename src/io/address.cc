@@ -41,6 +41,13 @@ Address Address::with_port(int port) const {
   return address;
 }
 
+bool Address::operator==(const Address& other) const {
+  if (family() != other.family() || port() != other.port()) return false;
+  if (family() == AF_INET) return storage_.v4.sin_addr.s_addr == other.storage_.v4.sin_addr.s_addr;
+  return IN6_ARE_ADDR_EQUAL(&storage_.v6.sin6_addr, &other.storage_.v6.sin6_addr) &&
+         storage_.v6.sin6_scope_id == other.storage_.v6.sin6_scope_id;
+}
+
 bool Address::is_loopback() const {
   if (family() == AF_INET6) return IN6_IS_ADDR_LOOPBACK(&storage_.v6.sin6_addr);
   return ntohl(storage_.v4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;

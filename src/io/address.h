@@ -28,6 +28,8 @@ class Address {
   const sockaddr* raw() const { return &storage_.any; }
   socklen_t size() const { return family() == AF_INET ? sizeof(sockaddr_in) : sizeof(storage_); }
 
+  bool operator==(const Address& other) const;
+
  private:
   union {
     sockaddr_in6 v6;

@@ -1,6 +1,7 @@
 // What hosts and the controller read back from their disks when they start. Damage may cost the
 // work that was under way, but must not crash anybody.
 #include "core/control/encoding.h"
+#include "core/control/plan_encoding.h"
 #include "tiny_fabric.h"
 
 namespace weft {

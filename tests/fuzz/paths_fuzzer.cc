@@ -5,7 +5,7 @@
 #include <set>
 
 #include "core/base/check.h"
-#include "core/control/encoding.h"
+#include "core/control/plan_encoding.h"
 #include "core/topology/planner.h"
 #include "tiny_fabric.h"
 
@@ -41,7 +41,7 @@ void change_a_route(PathPlan& plan, const Shape& shape, Input& input) {
 std::optional<PathPlan> some_plan(const Shape& shape, Input& input) {
   PathPlan plan = make_plan(some_topology(shape, input), shape);
   if (input.below(2) == 1) change_a_route(plan, shape, input);
-  std::string bytes = write_plan(plan);
+  std::string bytes = write_plan(plan, shape);
   WEFT_CHECK(read_plan(bytes, shape) ==
              (plan.is_valid(shape) ? std::optional(plan) : std::nullopt));
   for (size_t changes = input.below(4) / 2; changes > 0; --changes) {
@@ -54,9 +54,9 @@ std::optional<PathPlan> some_plan(const Shape& shape, Input& input) {
 void check_paths(const PathSet& paths, HostId host, const Shape& shape) {
   for (int leaf = 0; leaf < shape.leaves; ++leaf) {
     std::set<PathId> ids;
-    for (const Path& path : paths.to_leaf.at(leaf)) {
+    for (const Path& path : paths.to_leaf[leaf]) {
       WEFT_CHECK(path.id < shape.spines && ids.insert(path.id).second);
-      WEFT_CHECK(path.switches[0] == NodeId::leaf(paths.leaf_of.at(host)));
+      WEFT_CHECK(path.switches[0] == NodeId::leaf(paths.leaf_of[host]));
       WEFT_CHECK(path.switches[path.length() - 1] == NodeId::leaf(leaf));
       for (const Link link : path.links()) WEFT_CHECK(shape.contains(link));
     }
@@ -69,9 +69,9 @@ void hand_out(const PathPlan& plan, TinyFabric& fabric, Input& input) {
     if (!plan.has_host(host) || input.below(4) == 1) continue;
     PathSet paths = plan.paths_of(host, shape);
     check_paths(paths, host, shape);
-    paths.members.assign(shape.hosts(), true);
+    paths.members.resize(shape.hosts(), true);
     if (input.below(4) == 1) paths.members[input.below(shape.hosts())] = false;
-    if (input.below(4) == 1) paths.drained = {fabric.any_link(input)};
+    if (input.below(4) == 1) paths.drained = std::vector{fabric.any_link(input)};
     fabric.host(host).install({std::move(paths)}, fabric.now());
   }
 }

@@ -24,8 +24,8 @@ HARMLESS_C = re.compile(r"""(__)?(mem|str)[a-z]+(_chk)? | bcmp | is[a-z]+ | to(l
     | (exp|exp2|expm1|log|log2|log10|log1p|pow|sqrt|cbrt|ceil|floor|trunc|l{0,2}round|nearbyint
        |l{0,2}rint|fmod|fmin|fmax|ldexp|frexp)[fl]?
     | (EVP|CRYPTO_gcm128|OSSL_PARAM)_\w+ | CRYPTO_memcmp | HMAC | XXH\w+
-    | OPENSSL_cleanse
-    | __(cxa|gxx|gcc|dso|stack_chk|asan|ubsan|tsan|aarch64|cpu|ctype|tls|libc_single)_\w+
+    | OPENSSL_cleanse | compress(Bound)? | uncompress
+    | __(cxa|gxx|gcc|dso|stack_chk|assert|asan|ubsan|tsan|aarch64|cpu|ctype|tls|libc_single)_\w+
     | __[a-z]+[dsthx][if][23]? | __dynamic_cast | __errno_location | __once_proxy | pthread_once
     | _Unwind_Resume | _GLOBAL_OFFSET_TABLE_ | malloc | calloc | realloc | free""", re.VERBOSE)
 HARMFUL_CPP = re.compile(r"""_clock::now | std::(thread|random_device|filesystem|condition_variable)

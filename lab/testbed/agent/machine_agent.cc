@@ -27,7 +27,7 @@ void use_only_names(Labels labels, const Shape& shape) {
   use_names(labels);
   for (const NodeId node : shape.nodes()) {
     if (node.is_switch() && given_name(node) != nullptr && !node_given_name(node.numbered_name())) {
-      labels.try_emplace(node, Label{node.numbered_name()});
+      if (labels.find(node) == labels.end()) labels[node] = {node.numbered_name()};
     }
   }
   use_names(labels);

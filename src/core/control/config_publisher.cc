@@ -8,6 +8,7 @@
 #include "core/base/hash.h"
 #include "core/base/random.h"
 #include "core/control/encoding.h"
+#include "core/control/plan_encoding.h"
 #include "core/topology/planner.h"
 
 namespace weft {
@@ -46,13 +47,6 @@ bool are_namesakes(const FabricConfig& one, const FabricConfig& other) {
          one.plan_digest != other.plan_digest;
 }
 
-std::optional<PathPlan> plan_of(const FabricConfig& config, const std::string& bytes,
-                                const Shape& shape) {
-  if (hash_of(bytes) != config.plan_digest) return std::nullopt;
-  std::optional<PathPlan> plan = read_plan(bytes, shape);
-  return plan && plan->version == config.cabling ? plan : std::nullopt;
-}
-
 }  // namespace
 
 ConfigPublisher::ConfigPublisher(const Settings& settings, const Topology& planned, uint64_t seed,
@@ -70,7 +64,7 @@ ConfigPublisher::ConfigPublisher(const Settings& settings, const Topology& plann
 
 void ConfigPublisher::use_topology(const Topology& topology) {
   const PathPlan plan = make_plan(topology, shape_);
-  use_plan(plan, write_plan(plan));
+  use_plan(plan, write_plan(plan, shape_));
 }
 
 void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
@@ -87,6 +81,18 @@ void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
     if (const auto moved = same_drain(drain, before, topology_)) drain_requests_[*moved] = drained;
   }
   has_changes_ = true;
+}
+
+// Thousands of hosts may show the same copy.
+const ConfigPublisher::OtherPlan* ConfigPublisher::plan_of(const FabricConfig& copy,
+                                                           const std::string& bytes) {
+  if (!other_plan_ || other_plan_->digest != copy.plan_digest) {
+    if (hash_of(bytes) != copy.plan_digest) return nullptr;
+    const std::optional<PathPlan> plan = read_plan(bytes, shape_);
+    if (!plan) return nullptr;
+    other_plan_ = {copy.plan_digest, bytes, *plan, plan->topology()};
+  }
+  return other_plan_->plan.version == copy.cabling ? &*other_plan_ : nullptr;
 }
 
 bool ConfigPublisher::yields_to(const FabricConfig& copy) const {
@@ -127,30 +133,33 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   raise_protocol(copy.protocol);
   const bool is_rival = has_rival_cabling(copy);
   if (is_rival && !yields_to(copy)) {
-    const std::optional<PathPlan> rival = plan_of(copy, plan, shape_);
-    if (!rival) return false;
-    losers_[copy.plan_digest] = {rival->topology(), is_rival};
-    has_changes_ = true;
+    const OtherPlan* rival = plan_of(copy, plan);
+    if (rival == nullptr) return false;
+    // Another release may have written the very same plan in other bytes.
+    if (rival->plan != plan_) {
+      Loser& loser = losers_[copy.plan_digest];
+      if (!loser.is_rival) loser = {rival->topology, is_rival};
+      has_changes_ = true;
+    }
   }
   const bool has_news = !knows_drains_of(draft_, copy);
   const std::set<Drain> presumed_seen = drains_presumed_seen(draft_, copy);
   const bool has_other_numbers = draft_.has_later_cabling_than(copy) || are_namesakes(copy, draft_);
   if (yields_to(copy)) {
-    std::optional<PathPlan> newer = plan_of(copy, plan, shape_);
-    if (!newer) return false;
+    const OtherPlan* newer = plan_of(copy, plan);
+    if (newer == nullptr) return false;
     const Topology before = topology_;
     if (!is_only_planned_ && !before.version().is_first()) {
       losers_[draft_.plan_digest] = {before, is_rival};
     }
     cablings_.applied.clear();
     has_applied_cabling_ = false;
-    use_plan(std::move(*newer), plan);
+    use_plan(newer->plan, newer->bytes);
     learn_drains(copy, nullptr, &before);
   } else if (has_news && has_other_numbers && !copy.drains.empty()) {
-    const std::optional<PathPlan> older = plan_of(copy, plan, shape_);
-    if (!older) return false;
-    const Topology theirs = older->topology();
-    learn_drains(copy, &theirs, nullptr);
+    const OtherPlan* older = plan_of(copy, plan);
+    if (older == nullptr) return false;
+    learn_drains(copy, &older->topology, nullptr);
   } else if (has_news) {
     learn_drains(copy, nullptr, nullptr);
   }
@@ -256,10 +265,8 @@ bool ConfigPublisher::learn_members(const FabricConfig& copy) {
     has_changes_ = true;
   }
   if (copy.members == draft_.members) return false;
-  const std::vector<bool> before = draft_.members;
-  for (size_t host = 0; host < copy.members.size(); ++host) {
-    if (copy.members[host]) admit(static_cast<HostId>(host));
-  }
+  const Bitmap before = draft_.members;
+  for_each_bit(copy.members - before, [this](size_t host) { admit(static_cast<HostId>(host)); });
   return draft_.members != before;
 }
 
@@ -314,11 +321,11 @@ Status ConfigPublisher::publish() {
                              "release that can",
                              protocols_.text(), draft_.protocol)};
   }
-  if (plan_bytes_.size() > kLargestPlan) {
+  if (is_too_large(plan_bytes_)) {
     return Error{ErrorCode::kInvalid,
-                 fmt::format("the plan of this cabling has {} bytes, and hosts take at most {}. "
-                             "Give the hosts shorter names",
-                             plan_bytes_.size(), kLargestPlan)};
+                 fmt::format("the plan of this cabling has more than the {} bytes that hosts take. "
+                             "Give the hosts shorter names and addresses",
+                             kLargestPlan)};
   }
   if (Status kept = keep_losers(); !kept) return kept;
   // A version is never tried twice, since a save that seems to fail may have happened.

@@ -81,6 +81,14 @@ class ConfigPublisher {
   const FabricConfig& published() const { return published_; }
 
  private:
+  struct OtherPlan {
+    uint64_t digest = 0;
+    std::string bytes;
+    PathPlan plan;
+    Topology topology;
+  };
+
+  const OtherPlan* plan_of(const FabricConfig& copy, const std::string& bytes);
   void use_plan(PathPlan plan, std::string bytes);
   void use_topology(const Topology& topology);
   bool yields_to(const FabricConfig& copy) const;
@@ -105,6 +113,7 @@ class ConfigPublisher {
   PathPlan plan_;
   std::string plan_bytes_;
   Topology topology_;
+  std::optional<OtherPlan> other_plan_;  // That of the last copy whose plan was needed.
   bool is_only_planned_ = true;
   CablingHistory cablings_;
   bool has_applied_cabling_ = false;  // The draft's, in this term.

@@ -14,6 +14,8 @@ namespace weft {
 namespace {
 
 constexpr size_t kMostWaitingMessages = 1024;
+constexpr size_t kMostPlansUnderWay = 8;  // Whoever is turned away asks again.
+constexpr int kPagesAtOnce = 32;
 constexpr size_t kMostTermsRemembered = 1 << 14;
 constexpr int kHellosBeforeUsingSaved = 2;
 
@@ -77,14 +79,19 @@ void ControlClient::restore(std::string_view saved, Instant now) {
     return;
   }
   FabricConfig awaited = std::exchange(offered_, std::move(record->config));
-  PlanBytes begun = std::exchange(arriving_, {hash_of(record->plan), std::move(record->plan)});
-  adopt_if_complete();
+  std::shared_ptr<const HeldPlan> waiting = std::move(arrived_);
+  take_plan(std::move(record->plan));
   const bool is_still_awaited = awaited.version > config_.version && !would_undo(awaited);
   offered_ = is_still_awaited ? std::move(awaited) : config_;
-  arriving_ = std::move(begun);
+  arrived_ = std::move(waiting);
 }
 
-void ControlClient::receive(const ControlMessage& message, const Reporter& reporter, Instant now) {
+void ControlClient::expect_plan(std::string plan) {
+  if (config_.version != 0) return;
+  if (auto held = HeldPlan::read(std::move(plan), shape_, *plan_)) plan_ = std::move(held);
+}
+
+void ControlClient::receive(const ControlMessage& message, Reporter& reporter, Instant now) {
   const NodeId from = message.from;
   const bool is_from_peer = from.is_host() && shape_.contains(from);
   const std::optional<pb::Envelope> envelope = unwrap(message);
@@ -97,7 +104,7 @@ void ControlClient::receive(const ControlMessage& message, const Reporter& repor
   }
 }
 
-void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter,
+void ControlClient::answer(const pb::Poll& poll, NodeId controller, Reporter& reporter,
                            Instant now) {
   if (!take_serial(controller, poll.serial())) return;
   if (poll.incarnation() == incarnation_ && !is_admitted_ && controller != kReadOnlyController) {
@@ -127,20 +134,24 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, const Report
   answer.set_host_key(key_);
   answer.set_version(config_.version);
   write_protocols(protocols_, *answer.mutable_protocols());
-  answer.set_plan_digest(plan_.digest);
-  show_config(poll, controller, answer);
+  answer.set_plan_digest(plan_->digest);
+  if (poll.wants_config() || (poll.has_config() && poll.config().plan_digest() != plan_->digest)) {
+    for (const uint64_t part : parts_worth_naming()) answer.add_plan_parts(part);
+  }
+  show_config(poll, controller, answer, now);
   if (may_report(poll, now)) add_reports(poll, reporter, answer, now);
   send(envelope, controller);
 }
 
-void ControlClient::show_config(const pb::Poll& poll, NodeId controller, pb::Answer& answer) {
+void ControlClient::show_config(const pb::Poll& poll, NodeId controller, pb::Answer& answer,
+                                Instant now) {
   const bool has_refused = poll.config().version() > std::max(config_.version, offered_.version);
   const bool shows_overlooked =
       overlooked_ && !has_refused && overlooked_->show_to == term_of(controller, poll.serial());
   const FabricConfig& shown = shows_overlooked ? overlooked_->config : config_;
   if (poll.wants_plan() && poll.incarnation() == incarnation_) {
-    const std::string& plan = shows_overlooked ? overlooked_->plan : plan_.bytes;
-    for (const auto& page : plan_pages(plan, shown, incarnation_)) send(page, controller);
+    const std::string& plan = shows_overlooked ? overlooked_->plan : plan_->bytes;
+    send_plan(PlanPages(plan), shown.version, incarnation_, controller, now);
   }
   if ((poll.wants_config() || has_refused || shows_overlooked) && shown.version != 0) {
     write_config(shown, *answer.mutable_config());
@@ -157,10 +168,11 @@ bool ControlClient::may_report(const pb::Poll& poll, Instant now) {
   return true;
 }
 
-void ControlClient::add_reports(const pb::Poll& poll, const Reporter& reporter, pb::Answer& answer,
+void ControlClient::add_reports(const pb::Poll& poll, Reporter& reporter, pb::Answer& answer,
                                 Instant now) const {
   if (poll.wants_telemetry()) {
     answer.mutable_telemetry()->set_uptime_seconds(to_seconds(now - started_));
+    if (poll.has_scope()) *answer.mutable_telemetry()->mutable_scope() = poll.scope();
     reporter.report(*answer.mutable_telemetry(), now);
   }
   if (poll.has_trace_to_leaf() && poll.trace_to_leaf() < static_cast<uint32_t>(shape_.leaves)) {
@@ -209,8 +221,12 @@ void ControlClient::take_config(const pb::FabricConfig& offered) {
 
 void ControlClient::add_page(const pb::PlanPage& page) {
   if (page.incarnation() != incarnation_ || page.version() < config_.version) return;
-  if (page.digest() == plan_.digest) return;
-  arriving_.add(page);
+  if (page.digest() == plan_->digest || (arrived_ && page.digest() == arrived_->digest)) return;
+  if (auto plan = arriving_.add(page, plan_->digest, plan_->bytes)) take_plan(std::move(*plan));
+}
+
+void ControlClient::take_plan(std::string bytes) {
+  arrived_ = HeldPlan::read(std::move(bytes), shape_, *plan_);
   adopt_if_complete();
 }
 
@@ -221,12 +237,10 @@ void ControlClient::adopt_if_complete() {
     admissibility_ = check_protocols({offered_.protocol, offered_.protocol});
     if (!admissibility_) return;
   }
-  if (plan_.bytes.empty() || offered_.plan_digest != plan_.digest) {
-    if (hash_of(arriving_.bytes) != offered_.plan_digest) return;
-    const std::optional<PathPlan> plan = read_plan(arriving_.bytes, shape_);
-    if (!plan || !plan->has_host(self_.index())) return;
-    plan_ = {offered_.plan_digest, std::exchange(arriving_, {}).bytes};
-  }
+  const std::shared_ptr<const HeldPlan> plan =
+      offered_.plan_digest == plan_->digest ? plan_ : arrived_;
+  if (!plan || plan->digest != offered_.plan_digest || !plan->has_host(self_.index())) return;
+  if (plan == arrived_) plan_ = std::move(arrived_);
   config_ = offered_;
   if (overlooked_ && !has_orders_unknown_to(overlooked_->config, config_)) overlooked_.reset();
   has_changes_ = true;
@@ -248,10 +262,10 @@ bool ControlClient::may_use_config() const {
 
 void ControlClient::answer_hello(NodeId asker, const pb::Hello& hello, Instant now) {
   if (!may_use_config() || !take_hello(hello, now)) return;
-  if (hello.plan_digest() != plan_.digest) {
-    for (const auto& page : plan_pages(plan_.bytes, config_, hello.incarnation())) {
-      send(page, asker);
-    }
+  if (hello.plan_digest() != plan_->digest) {
+    const std::vector<uint64_t> parts(hello.plan_parts().begin(), hello.plan_parts().end());
+    send_plan(PlanPages(plan_->bytes, hello.plan_digest(), parts), config_.version,
+              hello.incarnation(), asker, now);
   }
   pb::Envelope envelope;
   envelope.mutable_peer_config()->set_incarnation(hello.incarnation());
@@ -259,13 +273,39 @@ void ControlClient::answer_hello(NodeId asker, const pb::Hello& hello, Instant n
   send(envelope, asker);
 }
 
+void ControlClient::send_plan(PlanPages pages, uint64_t version, uint64_t incarnation, NodeId to,
+                              Instant now) {
+  if (pages.size() == 0 || under_way_.size() == kMostPlansUnderWay ||
+      std::ranges::count(under_way_, to, &PlanUnderWay::to) > 0) {
+    return;
+  }
+  under_way_.push_back({std::move(pages), version, incarnation, to});
+  if (under_way_.size() == 1) send_pages(now);
+}
+
+void ControlClient::send_pages(Instant now) {
+  for (int count = 0; count < kPagesAtOnce && !under_way_.empty(); ++count) {
+    PlanUnderWay& plan = under_way_.front();
+    send(plan.pages.page(plan.sent++, plan.version, plan.incarnation), plan.to);
+    if (plan.sent == plan.pages.size()) under_way_.pop_front();
+  }
+  next_pages_ = under_way_.empty() ? kNever : now + kPagesAtOnce * ControlTiming::kPageSpacing;
+}
+
+// No patch is quicker than a plan of one page.
+std::span<const uint64_t> ControlClient::parts_worth_naming() const {
+  return plan_->bytes.size() > kPlanPageBytes ? plan_->part_digests : std::span<const uint64_t>();
+}
+
 // Once some host has answered, one peer at a time is still asked, since that host's copy may have
 // been old.
 void ControlClient::expire(Instant now) {
+  if (now >= next_pages_) send_pages(now);
   if (now < next_hello_) return;
   pb::Envelope envelope;
   envelope.mutable_hello()->set_incarnation(incarnation_);
-  envelope.mutable_hello()->set_plan_digest(plan_.digest);
+  envelope.mutable_hello()->set_plan_digest(plan_->digest);
+  for (const uint64_t part : parts_worth_naming()) envelope.mutable_hello()->add_plan_parts(part);
   for (int index = 0; index < controllers_; ++index) send(envelope, NodeId::controller(index));
 
   int peers = hellos_ == 0 ? kPeersAtFirst : kPeersWhileUnanswered;
@@ -291,27 +331,25 @@ HostId ControlClient::next_peer() {
 std::vector<PathSet> ControlClient::take_paths() {
   if (!has_changes_ || !may_use_config()) return {};
   has_changes_ = false;
-  const PathPlan plan = *read_plan(plan_.bytes, shape_);
   const bool may_be_old =
-      !is_admitted_ || (config_.may_lack_members &&
-                        std::ranges::count(config_.members, true) < plan.count_hosts(shape_));
+      !is_admitted_ || (config_.may_lack_members && config_.members.count() < plan_->hosts.count());
+  std::vector<std::set<Drain>> drains(Shape::kMostPlanes);
+  for (const Drain& drain : config_.drains) drains[drain.plane(shape_)].insert(drain);
   std::vector<PathSet> sets;
-  for (int plane = 0; plane < shape_.planes; ++plane) {
-    PathSet& paths = sets.emplace_back(plan.paths_of(self_.index(), shape_, plane));
+  for (const std::shared_ptr<const PlaneMap>& map : plan_->planes) {
+    PathSet& paths = sets.emplace_back(plan_->table.paths_of(self_.index(), map));
     paths.version = config_.version;
     paths.protocol = config_.protocol;
     paths.members = config_.members;
     paths.may_be_old = may_be_old;
-  }
-  for (const Link link : links_of(config_.drains, shape_)) {
-    sets[shape_.plane_of(link)].drained.push_back(link);
+    paths.drained = links_of(drains[map->plane], shape_);
   }
   return sets;
 }
 
 std::string ControlClient::record() const {
   if (overlooked_) return write_record(overlooked_->config, overlooked_->plan, fabric_id_);
-  return write_record(config_, plan_.bytes, fabric_id_);
+  return write_record(config_, plan_->bytes, fabric_id_);
 }
 
 void ControlClient::send(const pb::Envelope& envelope, NodeId to) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -9,7 +11,8 @@
 
 #include "core/base/ring.h"
 #include "core/control/fabric_config.h"
-#include "core/control/plan_bytes.h"
+#include "core/control/plan_encoding.h"
+#include "core/control/plan_pages.h"
 #include "core/control/timing.h"
 #include "core/topology/path_plan.h"
 #include "core/wire/control_message.h"
@@ -31,7 +34,8 @@ class Trace;
 class Reporter {
  public:
   virtual ~Reporter() = default;
-  virtual void report(pb::Telemetry& telemetry, Instant now) const = 0;
+  // `telemetry` comes with its scope and uptime.
+  virtual void report(pb::Telemetry& telemetry, Instant now) = 0;
   virtual void trace(LeafId /*leaf*/, pb::Trace& /*trace*/) const {}
 };
 
@@ -49,10 +53,14 @@ class ControlClient {
   // orders that this one has, a controller is shown it.
   void restore(std::string_view saved, Instant now);
 
-  void receive(const ControlMessage& message, const Reporter& reporter, Instant now);
+  // The plan that follows from this machine's own files, for a host that has no other yet. It is
+  // used only if a config names it. Otherwise the parts that are the same need not be sent.
+  void expect_plan(std::string plan);
+
+  void receive(const ControlMessage& message, Reporter& reporter, Instant now);
   std::optional<ControlMessage> take_message();
 
-  Instant deadline() const { return next_hello_; }
+  Instant deadline() const { return std::min(next_hello_, next_pages_); }
   void expire(Instant now);
 
   // A path set for each plane, if they are newer than the last ones taken, or else none. They must
@@ -73,20 +81,23 @@ class ControlClient {
   void suggest_peer(HostId peer) { suggested_peer_ = peer; }
 
  private:
-  void answer(const pb::Poll& poll, NodeId controller, const Reporter& reporter, Instant now);
-  void show_config(const pb::Poll& poll, NodeId controller, pb::Answer& answer);
+  void answer(const pb::Poll& poll, NodeId controller, Reporter& reporter, Instant now);
+  void show_config(const pb::Poll& poll, NodeId controller, pb::Answer& answer, Instant now);
   bool may_report(const pb::Poll& poll, Instant now);
-  void add_reports(const pb::Poll& poll, const Reporter& reporter, pb::Answer& answer,
-                   Instant now) const;
+  void add_reports(const pb::Poll& poll, Reporter& reporter, pb::Answer& answer, Instant now) const;
   bool take_serial(NodeId controller, uint64_t serial);
   bool take_hello(const pb::Hello& hello, Instant now);
   void add_page(const pb::PlanPage& page);
   bool would_undo(const FabricConfig& offered) const;
   void take_config(const pb::FabricConfig& offered);
   Status check_protocols(ProtocolRange acceptable) const;
+  void take_plan(std::string bytes);
   void adopt_if_complete();
   bool may_use_config() const;
   void answer_hello(NodeId asker, const pb::Hello& hello, Instant now);
+  void send_plan(PlanPages pages, uint64_t version, uint64_t incarnation, NodeId to, Instant now);
+  void send_pages(Instant now);
+  std::span<const uint64_t> parts_worth_naming() const;
   HostId next_peer();
   void send(const pb::Envelope& envelope, NodeId to);
 
@@ -102,11 +113,12 @@ class ControlClient {
 
   // A config is adopted only together with the plan that it names.
   FabricConfig config_;
-  PlanBytes plan_;
+  std::shared_ptr<const HeldPlan> plan_ = std::make_shared<HeldPlan>();
   bool has_changes_ = false;
 
   FabricConfig offered_;  // Newer than `config_` while its plan is on the way.
-  PlanBytes arriving_;
+  PlanAssembler arriving_;
+  std::shared_ptr<const HeldPlan> arrived_;  // It waits for the config that names it.
 
   // A saved config that came too late to be used, with drains or a cabling that `config_` lacks.
   // It may be the last copy of those, so it stays on the disk until a controller has merged it.
@@ -140,6 +152,17 @@ class ControlClient {
   Duration retry_{};
   int hellos_ = 0;
   Ring<ControlMessage> outbox_;
+
+  // Plans that others have asked for. They leave a few pages at a time, between packets.
+  struct PlanUnderWay {
+    PlanPages pages;
+    uint64_t version = 0;
+    uint64_t incarnation = 0;
+    NodeId to;
+    size_t sent = 0;
+  };
+  std::list<PlanUnderWay> under_way_;
+  Instant next_pages_ = kNever;
 };
 
 }  // namespace weft

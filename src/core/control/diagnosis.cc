@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <unordered_set>
 
 #include "core/control/mismatches.h"
 #include "core/control/rank_directory.h"
@@ -18,7 +19,7 @@ constexpr size_t kHostsInText = 3;
 using DeadCables = std::map<NodeId, Instant>;
 
 // Whether they are most of the switch's cables to one kind of node.
-bool are_most(const DeadCables& dead, const std::set<NodeId>& neighbours, bool to_hosts) {
+bool are_most(const DeadCables& dead, const std::vector<NodeId>& neighbours, bool to_hosts) {
   const auto counts = [&](NodeId node) { return node.is_host() == to_hosts; };
   return 2 * std::ranges::count_if(dead, counts, &DeadCables::value_type::first) >
          std::ranges::count_if(neighbours, counts);
@@ -129,12 +130,12 @@ Problem slow_host(const TelemetryStore& telemetry, NodeId host, const std::strin
           host.name() + " is slow: " + symptom + describe_cost(telemetry, host, since), since};
 }
 
-Problem unwell_link(const LeaderTerm& term, const LinkView& seen, bool is_dark) {
+// So many `hosts` have lost packets there.
+Problem unwell_link(const LeaderTerm& term, const LinkView& seen, bool is_dark, int hosts) {
   const TelemetryStore& telemetry = term.telemetry();
   const LinkState& state = seen.state;
   const std::string name = state.link.name();
   std::string text = name + " " + (is_dark ? "has no light" : describe_failure(state));
-  const int hosts = telemetry.hosts_that_lost_on(state.link, seen.since);
   text += hosts > 1 ? fmt::format(", seen by {} hosts", hosts) : ", seen by " + state.prober.name();
   if (state.relapses > 0) text += fmt::format(", has failed {} times running", state.relapses + 1);
   // No path goes round a host's last cable, so it stays in use whatever it loses.
@@ -158,15 +159,28 @@ void find_unwell_links(const LeaderTerm& term, const std::map<NodeId, Instant>& 
   const auto is_explained = [&](Link link) {
     return failed.contains(link.from) || failed.contains(link.to);
   };
+  const std::unordered_map<uint32_t, int> losers = telemetry.hosts_that_lost();
   std::set<Link> dark = telemetry.dark_links();
   for (const auto& [link, seen] : verdicts_on_paths(term)) {
     if (seen.state.condition == Condition::kHealthy || is_explained(link)) continue;
     if (seen.state.is_slow_host_cable()) continue;
-    problems.push_back(unwell_link(term, seen, dark.erase(link) > 0));
+    problems.push_back(unwell_link(term, seen, dark.erase(link) > 0, losers.at(link.bits())));
   }
   for (const Link link : dark) {
     if (is_explained(link)) continue;
     problems.push_back({ProblemKind::kFailedLink, link.name(), link.name() + " has no light"});
+  }
+}
+
+void find_overfull_report(const LeaderTerm& term, Instant now, std::vector<Problem>& problems) {
+  for (const NodeId host : term.poller().hosts()) {
+    const uint32_t links = term.telemetry().node(host).telemetry.unwell_links_left_out();
+    if (links == 0 || term.liveness(host).is_silent(now)) continue;
+    problems.push_back({ProblemKind::kFailedLink, "links",
+                        fmt::format("{} knows of {} more faulty links than fit in its report, so "
+                                    "some may be missing here",
+                                    host.name(), links)});
+    return;
   }
 }
 
@@ -268,8 +282,8 @@ void acquit_hosts_that_are_shut_out(const LeaderTerm& term, Instant now,
 struct Gathered {
   OpenOperation operation;
   Instant first_report = kNever;
-  std::set<HostId> entered;
-  std::map<HostId, std::set<uint32_t>> awaited;
+  std::unordered_set<HostId> entered;
+  std::map<HostId, const pb::Telemetry::Awaited*> awaited;  // All hosts that know its ranks agree.
   std::map<HostId, std::set<uint32_t>> own_ranks_missing;
 
   void add(HostId host, const pb::Telemetry::Unfinished& report, const Shape& shape) {
@@ -282,7 +296,8 @@ struct Gathered {
     entered.insert(host);
     for (const pb::Telemetry::Awaited& other : report.waiting_for()) {
       if (other.host() >= static_cast<uint32_t>(shape.hosts())) continue;
-      awaited[other.host()].insert(other.ranks().begin(), other.ranks().end());
+      const pb::Telemetry::Awaited*& known = awaited[other.host()];
+      if (known == nullptr || !other.ranks().empty()) known = &other;
     }
     for (const uint32_t rank : report.own_ranks_missing()) own_ranks_missing[host].insert(rank);
   }
@@ -306,18 +321,23 @@ struct Gathered {
     for (const auto& [host, ranks] : own_ranks_missing) {
       list.push_back({host, WaitReason::kNotEntered, ranks});
     }
-    for (const auto& [host, ranks] : awaited) {
+    for (const auto& [host, report] : awaited) {
       if (own_ranks_missing.contains(host)) continue;
       const WaitReason reason = has_not_entered(host, term.telemetry()) ? WaitReason::kNotEntered
                                                                         : WaitReason::kExchanging;
       const bool silent = term.poller().state_of(NodeId::host(host)).liveness.is_silent(now);
-      list.push_back({host, silent ? WaitReason::kSilent : reason, ranks});
+      list.push_back({host, silent ? WaitReason::kSilent : reason});
     }
     std::ranges::stable_sort(list, {}, &Awaited::reason);
     if (!list.empty() && list.front().reason != WaitReason::kExchanging) {
       std::erase_if(list, [](const Awaited& one) { return one.reason == WaitReason::kExchanging; });
     }
     list.resize(std::min(list.size(), kMostAwaited));
+    for (Awaited& one : list) {
+      if (own_ranks_missing.contains(one.host)) continue;
+      const auto& ranks = awaited.at(one.host)->ranks();
+      one.ranks = {ranks.begin(), ranks.end()};
+    }
     return list;
   }
 };
@@ -361,7 +381,7 @@ std::map<NodeId, Instant> failed_switches(const LeaderTerm& term, Instant now) {
     if (!node.is_switch() || !term.topology().contains(node)) continue;
     // Where switches are not polled, the hosts' word is all that there is.
     if (term.polls_switches() && term.liveness(node).unanswered_polls == 0) continue;
-    const std::set<NodeId>& neighbours = term.topology().neighbours(node);
+    const std::vector<NodeId>& neighbours = term.topology().neighbours(node);
     const bool has_lost_a_switch =
         std::ranges::any_of(dead, &NodeId::is_switch, &DeadCables::value_type::first);
     if (are_most(dead, neighbours, /*to_hosts=*/false) ||
@@ -398,6 +418,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   }
   find_mismatches(term, now, problems);
   find_silent_nodes(term, switches, now, problems);
+  find_overfull_report(term, now, problems);
   find_unwell_links(term, switches, problems);
   find_silent_paths(term, switches, now, problems);
   find_slow_links(telemetry, problems);

@@ -32,8 +32,7 @@ class DurableControlClient {
   }
 
   // Both return each plane's path set if there are new ones, which must be installed at once.
-  std::vector<PathSet> receive(const ControlMessage& message, const Reporter& reporter,
-                               Instant now) {
+  std::vector<PathSet> receive(const ControlMessage& message, Reporter& reporter, Instant now) {
     client_.receive(message, reporter, now);
     return advance(now);
   }
@@ -43,6 +42,7 @@ class DurableControlClient {
   }
 
   std::optional<ControlMessage> take_message() { return client_.take_message(); }
+  void expect_plan(std::string plan) { client_.expect_plan(std::move(plan)); }
   void suggest_peer(HostId peer) { client_.suggest_peer(peer); }
   const Status& admissibility() const { return client_.admissibility(); }
   const std::vector<HostId>& refused_hosts() const { return client_.refused_hosts(); }

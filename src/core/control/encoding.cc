@@ -8,45 +8,31 @@
 namespace weft {
 namespace {
 
-constexpr size_t kPlanPageBytes = 1200;
+constexpr size_t kLongestPlainMembers = 64;
 
-std::string write_bitmap(const std::vector<bool>& bits) {
-  std::string bytes(divide_up(bits.size(), 8), '\0');
-  for (size_t at = 0; at < bits.size(); ++at) {
-    bytes[at / 8] = static_cast<char>(bytes[at / 8] | bits[at] << at % 8);
+// Nearly all hosts are members, so this keeps the config of a large fabric within one packet.
+void write_members(const Bitmap& members, pb::FabricConfig& out) {
+  const std::string bytes = write_bitmap(members);
+  std::vector<uint32_t> runs;
+  for (size_t at = 0; at < bytes.size();) {
+    const size_t end = std::min(bytes.find_first_not_of(bytes[at], at), bytes.size());
+    runs.push_back(static_cast<uint32_t>(end - at) << 8 | static_cast<uint8_t>(bytes[at]));
+    at = end;
   }
-  return bytes;
+  if (bytes.size() > std::max(kLongestPlainMembers, 2 * runs.size())) {
+    out.mutable_member_runs()->Add(runs.begin(), runs.end());
+  } else {
+    out.set_members(bytes);
+  }
 }
 
-std::optional<std::vector<bool>> read_bitmap(const std::string& bytes, size_t size) {
-  if (bytes.size() != divide_up(size, 8)) return std::nullopt;
-  std::vector<bool> bits(size);
-  for (size_t at = 0; at < size; ++at) bits[at] = (bytes[at / 8] >> at % 8 & 1) != 0;
-  return bits;
-}
-
-void write_leaf(const PathPlan::Leaf& leaf, pb::PathPlan::Leaf& out) {
-  for (size_t first = 0, end = 1; first < leaf.hosts.size(); first = end++) {
-    while (end < leaf.hosts.size() && leaf.hosts[end] == leaf.hosts[end - 1] + 1) ++end;
-    out.add_host_runs(leaf.hosts[first]);
-    out.add_host_runs(static_cast<uint32_t>(end - first));
+std::optional<Bitmap> read_members(const pb::FabricConfig& in, size_t hosts) {
+  std::string bytes = in.members();
+  for (const uint32_t run : in.member_runs()) {
+    if (bytes.size() + (run >> 8) > hosts) return std::nullopt;
+    bytes.append(run >> 8, static_cast<char>(run));
   }
-  out.mutable_routes()->Add(leaf.routes.begin(), leaf.routes.end());
-  out.mutable_first_row()->Add(leaf.first_row.begin(), leaf.first_row.end());
-}
-
-std::optional<PathPlan::Leaf> read_leaf(const pb::PathPlan::Leaf& in, const Shape& shape) {
-  PathPlan::Leaf leaf{.routes = {in.routes().begin(), in.routes().end()},
-                      .first_row = {in.first_row().begin(), in.first_row().end()}};
-  for (int at = 0; at + 1 < in.host_runs_size(); at += 2) {
-    const int64_t first = in.host_runs(at);
-    const int64_t count = in.host_runs(at + 1);
-    if (std::max(first, std::ssize(leaf.hosts)) + count > shape.hosts()) return std::nullopt;
-    for (int64_t host = first; host < first + count; ++host) {
-      leaf.hosts.push_back(static_cast<HostId>(host));
-    }
-  }
-  return leaf;
+  return read_bitmap(bytes, hosts);
 }
 
 void write_history(const FabricConfig& config, pb::DrainHistory& out) {
@@ -122,6 +108,20 @@ std::optional<pb::Envelope> unwrap(const ControlMessage& message) {
   return envelope;
 }
 
+std::string write_bitmap(const Bitmap& bits) {
+  std::string bytes(bits.num_blocks(), '\0');
+  boost::to_block_range(bits, reinterpret_cast<uint8_t*>(bytes.data()));
+  return bytes;
+}
+
+std::optional<Bitmap> read_bitmap(std::string_view bytes, size_t size) {
+  if (bytes.size() != divide_up(size, 8)) return std::nullopt;
+  const auto* blocks = reinterpret_cast<const uint8_t*>(bytes.data());
+  Bitmap bits(blocks, blocks + bytes.size());
+  bits.resize(size);
+  return bits;
+}
+
 void write_protocols(ProtocolRange range, pb::ProtocolRange& out) {
   out.set_oldest(range.oldest);
   out.set_newest(range.newest);
@@ -141,7 +141,7 @@ void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_plan_digest(config.plan_digest);
   out.set_cabling_version(config.cabling.bits());
   out.set_protocol(config.protocol);
-  out.set_members(write_bitmap(config.members));
+  write_members(config.members, out);
   for (const Drain& drain : config.drains) out.add_drains(drain.bits());
   if (config.drain_history) write_history(config, *out.mutable_drain_history());
 }
@@ -158,7 +158,7 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
   if (in.drains_version() > in.version()) return std::nullopt;
   if (in.drains_base() > in.drains_version()) return std::nullopt;
   if (in.has_drains_base()) config.drains_base = in.drains_base();
-  std::optional<std::vector<bool>> members = read_bitmap(in.members(), shape.hosts());
+  std::optional<Bitmap> members = read_members(in, shape.hosts());
   if (!members) return std::nullopt;
   config.members = std::move(*members);
   // A node that has fewer planes than the fabric must still keep, and pass on, every drain.
@@ -173,66 +173,6 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
     if (!config.drain_history) return std::nullopt;
   }
   return config;
-}
-
-std::string write_plan(const PathPlan& plan) {
-  pb::PathPlan out;
-  for (const PathPlan::Route& route : plan.routes) {
-    pb::PathPlan::Route& written = *out.add_routes();
-    written.set_id(route.id);
-    for (const NodeId node : route.via) written.add_via(node.bits());
-    written.set_reaches(write_bitmap(route.reaches));
-  }
-  for (const PathPlan::Leaf& leaf : plan.leaves) write_leaf(leaf, *out.add_leaves());
-  out.set_cabling_version(plan.version.bits());
-  for (const auto& [node, label] : plan.labels) {
-    pb::PathPlan::Label& written = *out.add_labels();
-    written.set_node(node.bits());
-    written.set_name(label.name);
-    written.set_address(label.address);
-    written.set_first_name(label.first_name);
-  }
-  return out.SerializeAsString();
-}
-
-std::optional<PathPlan> read_plan(std::string_view bytes, const Shape& shape) {
-  pb::PathPlan in;
-  if (!in.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
-  const int planes = in.leaves_size() / shape.leaves;
-  if (planes < 1 || planes > Shape::kMostPlanes) return std::nullopt;
-  PathPlan plan{.version = CablingVersion::from_bits(in.cabling_version())};
-  for (const pb::PathPlan::Label& label : in.labels()) {
-    plan.labels[read_node(label.node())] = {label.name(), label.address(), label.first_name()};
-  }
-  for (const pb::PathPlan::Route& route : in.routes()) {
-    std::optional<std::vector<bool>> reaches = read_bitmap(route.reaches(), shape.leaves);
-    if (!reaches) return std::nullopt;
-    plan.routes.push_back({.id = static_cast<PathId>(route.id()), .reaches = std::move(*reaches)});
-    for (const uint32_t bits : route.via()) plan.routes.back().via.push_back(read_node(bits));
-  }
-  for (const pb::PathPlan::Leaf& written : in.leaves()) {
-    std::optional<PathPlan::Leaf> leaf = read_leaf(written, shape);
-    if (!leaf) return std::nullopt;
-    plan.leaves.push_back(std::move(*leaf));
-  }
-  if (planes != shape.planes && in.leaves_size() % shape.leaves == 0) plan.fit_planes(shape);
-  if (!plan.is_valid(shape)) return std::nullopt;
-  return plan;
-}
-
-std::vector<pb::Envelope> plan_pages(const std::string& plan, const FabricConfig& config,
-                                     uint64_t receivers_incarnation) {
-  std::vector<pb::Envelope> pages;
-  for (size_t offset = 0; offset < plan.size(); offset += kPlanPageBytes) {
-    pb::PlanPage& page = *pages.emplace_back().mutable_page();
-    page.set_incarnation(receivers_incarnation);
-    page.set_version(config.version);
-    page.set_digest(config.plan_digest);
-    page.set_plan_size(static_cast<uint32_t>(plan.size()));
-    page.set_offset(static_cast<uint32_t>(offset));
-    page.set_content(plan.substr(offset, kPlanPageBytes));
-  }
-  return pages;
 }
 
 std::string write_record(const FabricConfig& config, const std::string& plan, uint64_t fabric_id,

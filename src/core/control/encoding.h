@@ -8,7 +8,6 @@
 #include "core/base/protocol.h"
 #include "core/control/fabric_config.h"
 #include "core/control/messages.pb.h"
-#include "core/topology/path_plan.h"
 #include "core/wire/control_message.h"
 
 // To and from bytes. Whatever is read is checked against the shape, and is nothing if it is wrong.
@@ -26,19 +25,14 @@ inline NodeId read_node(uint32_t bits) {
 // nothing of what the fabric speaks now, while its drains, members and cabling still hold.
 inline constexpr uint8_t kFirstRollingProtocol = 4;
 
+std::string write_bitmap(const Bitmap& bits);
+std::optional<Bitmap> read_bitmap(std::string_view bytes, size_t size);
+
 void write_protocols(ProtocolRange range, pb::ProtocolRange& out);
 ProtocolRange read_protocols(const pb::ProtocolRange& in);
 
 void write_config(const FabricConfig& config, pb::FabricConfig& out);
 std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape);
-
-std::string write_plan(const PathPlan& plan);
-std::optional<PathPlan> read_plan(std::string_view bytes, const Shape& shape);
-
-// Cuts a serialized plan into messages that each fit an ordinary packet.
-inline constexpr size_t kLargestPlan = 1 << 20;
-std::vector<pb::Envelope> plan_pages(const std::string& plan, const FabricConfig& config,
-                                     uint64_t receivers_incarnation);
 
 // What a controller remembers of cablings other than the one in force.
 struct CablingHistory {

@@ -23,7 +23,9 @@ NodeId common_end_of(Link link) {
 }  // namespace
 
 EventLog::Entry& EventLog::add_entry() {
-  if (entries_.size() == kMostEvents) entries_.pop_front();
+  // News of a dead plane comes for all its switches at once, and is one event only if all are kept.
+  const size_t for_a_plane = shape_.planes > 1 ? shape_.leaves + shape_.spines : 0;
+  if (entries_.size() == kMostEvents + for_a_plane) entries_.pop_front();
   return entries_.emplace_back();
 }
 
@@ -73,10 +75,11 @@ bool EventLog::is_whole_plane(const Entry& entry) const {
       changed.insert(other.common_end);
     }
   }
+  if (changed.size() < 2) return false;
   const size_t leaves = std::ranges::count_if(
       shape_.switches_of(NodeId::plane(shape_.plane_of(entry.common_end))),
       [this](NodeId node) { return node.is_leaf() && topology_.contains(node); });
-  return 2 * changed.size() > std::clamp<size_t>(leaves, 2, kMostEvents);
+  return 2 * changed.size() > leaves;
 }
 
 std::vector<Incident> EventLog::incidents() const {

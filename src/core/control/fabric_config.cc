@@ -8,6 +8,26 @@
 #include "core/topology/names.h"
 
 namespace weft {
+namespace {
+
+// In order. There are too many to sort on a host's packet thread.
+void add_links_of_plane(int plane, const Shape& shape, std::vector<Link>& links) {
+  links.reserve(links.size() + size_t{2} * (shape.leaves * shape.spines + shape.hosts()));
+  const auto add = [&](NodeId from, NodeId first, int count) {
+    for (int at = 0; at < count; ++at)
+      links.push_back({from, NodeId::from_bits(first.bits() + at)});
+  };
+  for (const NodeId node : shape.switches_of(NodeId::plane(plane))) {
+    const SwitchPorts ports = shape.ports_of(node);
+    add(node, ports.first_above, ports.above);
+    add(node, ports.first_below, ports.below);
+  }
+  for (int host = 0; host < shape.hosts(); ++host) {
+    links.push_back(shape.link_from(NodeId::host(host), plane));
+  }
+}
+
+}  // namespace
 
 Result<std::vector<Drain>> Drain::parse(std::string_view name, const Shape& shape) {
   std::vector<Drain> drains;
@@ -80,14 +100,22 @@ void DrainHistory::trim() {
 }
 
 std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape) {
-  std::set<Link> links;
+  std::vector<Link> links;
   for (const Drain& drain : drains) {
-    if (!drain.fits(shape)) continue;
+    if (!drain.fits(shape) || drain.from.is_plane()) continue;
     const std::vector<Link> covered =
         drain.to.is_none() ? shape.links_at(drain.from) : std::vector{Link{drain.from, drain.to}};
-    links.insert(covered.begin(), covered.end());
+    links.insert(links.end(), covered.begin(), covered.end());
   }
-  return {links.begin(), links.end()};
+  std::ranges::sort(links);
+  for (int plane = 0; plane < shape.planes; ++plane) {
+    if (!drains.contains({NodeId::plane(plane), {}})) continue;
+    const auto before = std::ssize(links);
+    add_links_of_plane(plane, shape, links);
+    std::ranges::inplace_merge(links, links.begin() + before);
+  }
+  links.erase(std::unique(links.begin(), links.end()), links.end());
+  return links;
 }
 
 }  // namespace weft

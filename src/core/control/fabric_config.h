@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/base/bitmap.h"
 #include "core/base/result.h"
 #include "core/topology/topology.h"
 
@@ -36,6 +37,9 @@ struct Drain {
   uint32_t bits() const { return Link{from, to}.bits(); }
 
   bool fits(const Shape& shape) const;
+  int plane(const Shape& shape) const {
+    return from.is_plane() ? from.index() : shape.plane_of(Link{from, to});
+  }
 
   auto operator<=>(const Drain&) const = default;
 };
@@ -81,11 +85,12 @@ struct DrainHistory {
 // What the controller publishes: the members, the drains, and which plan of paths is in force.
 // Every host holds a copy, so it survives the loss of any disk, the controller's included.
 struct FabricConfig {
-  static constexpr size_t kMostDrains = 256;  // Keeps it to two packets.
+  // It must fit a datagram. A fabric of 16,384 hosts may have 200 cables under repair.
+  static constexpr size_t kMostDrains = 2048;
 
   uint64_t version = 0;  // Zero: there is none.
   uint64_t drains_version = 0;
-  std::vector<bool> members;
+  Bitmap members;
   std::set<Drain> drains;
   uint64_t plan_digest = 0;  // Of the serialized PathPlan that goes with it.
   CablingVersion cabling;    // That plan's.

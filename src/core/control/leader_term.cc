@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/base/rounding.h"
 #include "core/control/encoding.h"
 #include "core/control/reach.h"
 #include "core/topology/planner.h"
@@ -12,8 +13,13 @@ namespace {
 // Telemetry costs the same however large the fabric is: more hosts are each asked less often.
 constexpr size_t kHostsInSweep = 256;
 
-// Ten minutes at the usual period, which is 10 MB for 2,048 hosts.
+// In a larger fabric, traffic and losses come only with the sweeps.
+constexpr size_t kMostHostsInFullRefresh = 2048;
+
+// Ten minutes at the usual period, which is 10 MB for 2,048 hosts. A fabric with too many links for
+// that keeps the loads of only some of those sweeps.
 constexpr size_t kSweepsRemembered = 600;
+constexpr size_t kMostLoadsRemembered = 16 << 20;
 
 // Those on which hosts that still answer have seen probes pass, but no data.
 std::set<std::vector<Link>> silent_paths(const LeaderTerm& term, Instant now) {
@@ -137,9 +143,8 @@ bool LeaderTerm::may_be_member(NodeId host) const {
 }
 
 bool LeaderTerm::has_heard_everyone() const {
-  return std::ranges::all_of(poller_.hosts(), [this](NodeId host) {
-    return poller_.state_of(host).has_shown_config || !may_be_member(host);
-  });
+  return std::ranges::none_of(poller_.yet_to_show_config(),
+                              [this](NodeId host) { return may_be_member(host); });
 }
 
 std::vector<NodeId> LeaderTerm::hosts_behind(uint64_t version) const {
@@ -167,7 +172,8 @@ Instant LeaderTerm::caught_up_at() const {
   if (is_read_only_ || heard == 0 || doubts_cabling()) return kNever;
   if (heard == hosts) return began_;
   const FabricConfig& draft = publisher_.draft();
-  const int64_t expected = draft.may_lack_members ? hosts : std::ranges::count(draft.members, true);
+  const int64_t expected =
+      draft.may_lack_members ? hosts : static_cast<int64_t>(draft.members.count());
   const int retries = 2 * heard > expected ? 2 : 20;
   return began_ + hosts * timing_.poll_spacing + retries * timing_.first_retry;
 }
@@ -208,18 +214,35 @@ void LeaderTerm::expire(Instant now, Ring<ControlMessage>& outbox) {
 
 void LeaderTerm::sweep(Instant now) {
   next_sweep_ = now + telemetry_period_;
-  if (load_history_.size() == kSweepsRemembered) load_history_.pop_front();
-  load_history_.emplace_back(*this, now);
+  const size_t stride =
+      divide_up(kSweepsRemembered * telemetry_.link_numbers().size(), kMostLoadsRemembered);
+  if (sweeps_++ % stride == 0) {
+    if (load_history_.size() * stride >= kSweepsRemembered) load_history_.pop_front();
+    load_history_.emplace_back(*this, now);
+  }
   switch_poller_.poll_all(now);
   const std::vector<NodeId>& hosts = poller_.hosts();
-  for (size_t count = 0; count < std::min(kHostsInSweep, hosts.size()); ++count) {
-    poller_.ask_for_telemetry(hosts[next_host_to_sweep_++ % hosts.size()], now);
-  }
+  std::vector<NodeId> asked(std::min(kHostsInSweep, hosts.size()));
+  for (NodeId& host : asked) host = hosts[next_host_to_sweep_++ % hosts.size()];
+  ask_for_reports(asked, /*is_brief=*/false, now);
 }
 
 void LeaderTerm::refresh(Instant now) {
   switch_poller_.poll_all(now);
-  for (const NodeId host : poller_.hosts()) poller_.ask_for_telemetry(host, now);
+  const bool is_brief = telemetry_period_ > 0s && poller_.hosts().size() > kMostHostsInFullRefresh;
+  ask_for_reports(poller_.hosts(), is_brief, now);
+}
+
+// No share of the links is left to hosts that are unlikely to answer.
+void LeaderTerm::ask_for_reports(const std::vector<NodeId>& hosts, bool is_brief, Instant now) {
+  const auto is_live = [&](NodeId host) { return !liveness(host).is_silent(now); };
+  const size_t live = std::ranges::count_if(hosts, is_live);
+  size_t turn = 0;
+  for (const NodeId host : hosts) {
+    poller_.ask_for_telemetry(
+        host, ReportRequest::in_turn(turn, live, poller_.hosts().size(), is_brief), now);
+    turn += is_live(host) ? 1 : 0;
+  }
 }
 
 std::vector<NodeId> LeaderTerm::expected_nodes() const {
@@ -233,7 +256,8 @@ const Liveness& LeaderTerm::liveness(NodeId node) const {
 }
 
 bool LeaderTerm::awaits_telemetry_from(NodeId node) const {
-  return node.is_host() ? poller_.state_of(node).wants_telemetry : switch_poller_.is_awaited(node);
+  return node.is_host() ? poller_.state_of(node).wanted_report.has_value()
+                        : switch_poller_.is_awaited(node);
 }
 
 void LeaderTerm::ask_for_trace(HostId host, LeafId leaf, Instant now) {

@@ -89,6 +89,7 @@ class LeaderTerm {
   Instant publish_at() const;
   void publish(Instant now);
   void sweep(Instant now);
+  void ask_for_reports(const std::vector<NodeId>& hosts, bool is_brief, Instant now);
   void follow_topology(Instant now);
   Status check_serving() const;
   Status check_hosts_answer(const Topology& next, Instant now) const;
@@ -109,7 +110,7 @@ class LeaderTerm {
   Poller poller_;
   SwitchPoller switch_poller_;
   TelemetryStore telemetry_;
-  std::deque<LinkLoads> load_history_;  // One for each recent sweep, the oldest first.
+  std::deque<LinkLoads> load_history_;  // Of recent sweeps, the oldest first.
   LoadRelay loads_;
   Topology followed_;  // What the pollers and the telemetry go by.
 
@@ -120,6 +121,7 @@ class LeaderTerm {
   Instant next_publication_;
   Status last_save_;
   Instant next_sweep_;
+  size_t sweeps_ = 0;
   size_t next_host_to_sweep_ = 0;
 };
 

@@ -21,11 +21,11 @@ LinkLoads::LinkLoads(const LeaderTerm& term, Instant now)
   std::vector<double> sent(numbers_.between_switches());
   for (const NodeId host : term.poller().hosts()) {
     const NodeView& view = telemetry.node(host);
+    if (term.liveness(host).answers(now) && !view.is_traffic_known) ++hosts_uncounted_;
     if (!view.reported || !answers(host)) continue;
     for (const auto& [leaf, port] : view.ports) set({leaf, host}, port.received_load);
-    for (const auto& [link, bytes] : view.traffic) {
-      sent[link] += static_cast<double>(bytes) * view.load_per_byte;
-    }
+    for (const auto& [link, load] : view.traffic) sent[link] += load;
+    is_sampled_ |= view.is_traffic_sampled;
   }
   for (const Link up : term.topology().cables()) {
     if (up.touches_host()) continue;
@@ -45,6 +45,16 @@ std::optional<double> LinkLoads::of(Link link) const {
   const std::optional<size_t> number = numbers_.of(link);
   if (!number || thousandths_[*number] == kUnknown) return std::nullopt;
   return thousandths_[*number] / 1000.0;
+}
+
+std::optional<LinkLoads::Spread> LinkLoads::between_switches() const {
+  std::vector<uint16_t> known = thousandths_;
+  known.resize(numbers_.between_switches());
+  std::erase(known, kUnknown);
+  if (known.empty()) return std::nullopt;
+  const auto median = known.begin() + std::ssize(known) / 2;
+  std::ranges::nth_element(known, median);
+  return Spread{*median / 1000.0, std::ranges::max(known) / 1000.0};
 }
 
 }  // namespace weft

@@ -21,6 +21,18 @@ class LinkLoads {
   // Nothing if there is no such cable, or whoever would know does not answer.
   std::optional<double> of(Link link) const;
 
+  struct Spread {
+    double median = 0;
+    double busiest = 0;
+  };
+  std::optional<Spread> between_switches() const;
+
+  // Whether those are estimates, because some host sent over more links than it could report.
+  bool is_sampled() const { return is_sampled_; }
+
+  // How many hosts that answer have yet to report the traffic that they add to those.
+  int hosts_uncounted() const { return hosts_uncounted_; }
+
  private:
   static constexpr uint16_t kUnknown = 0xffff;
 
@@ -29,6 +41,8 @@ class LinkLoads {
   Instant time_;
   LinkNumbers numbers_;
   std::vector<uint16_t> thousandths_;
+  bool is_sampled_ = false;
+  int hosts_uncounted_ = 0;
 };
 
 }  // namespace weft

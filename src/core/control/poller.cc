@@ -4,12 +4,16 @@
 
 #include "core/base/random.h"
 #include "core/control/encoding.h"
+#include "core/control/plan_encoding.h"
 
 namespace weft {
 namespace {
 
 constexpr int kPollsInBurst = 64;
 constexpr size_t kMostPastIncarnations = 256;
+constexpr size_t kMostPlansRemembered = 64;
+constexpr int kPacketsOfFullReport = 4;
+constexpr uint64_t kPollsWithPages = 3;
 
 // Every host knows the states of the links, so a new controller need ask only a few for them.
 constexpr int kHostsPerLinkReport = 8;
@@ -24,8 +28,10 @@ Poller::Poller(const Settings& settings, NodeId self, uint64_t seed, ConfigPubli
     : shape_(settings.shape),
       timing_(settings),
       self_(self),
+      settings_digest_(digest_of(settings.as_written)),
       publisher_(publisher),
       states_(shape_.hosts()),
+      window_(shape_.hosts(), timing_.poll_spacing),
       next_burst_(now),
       next_plan_request_(now),
       serial_(mix(seed) >> 1) {}
@@ -37,11 +43,17 @@ void Poller::set_hosts(std::vector<NodeId> hosts, Instant now) {
     schedule(node, kNever);
     states_[node.index()] = {};
     refused_.erase(node);
+    yet_to_show_config_.erase(node);
   }
+  size_t turn = 0;
   for (const NodeId node : hosts) {
     if (std::ranges::binary_search(hosts_, node)) continue;
     states_[node.index()].last_serial = serial_;
-    states_[node.index()].wants_telemetry = node.index() % kHostsPerLinkReport == 0;
+    if (node.index() % kHostsPerLinkReport == 0) {
+      states_[node.index()].wanted_report = ReportRequest::in_turn(
+          turn++, hosts.size() / kHostsPerLinkReport, hosts.size(), /*is_brief=*/true);
+    }
+    yet_to_show_config_.insert(node);
     schedule(node, now);
   }
   hosts_ = std::move(hosts);
@@ -49,7 +61,8 @@ void Poller::set_hosts(std::vector<NodeId> hosts, Instant now) {
 
 void Poller::receive_page(NodeId node, const pb::PlanPage& page) {
   const PollState& state = states_[node.index()];
-  if (state.has_other_cabling && page.incarnation() == state.incarnation) arriving_.add(page);
+  if (!state.has_other_cabling || page.incarnation() != state.incarnation) return;
+  if (std::optional<std::string> plan = arriving_.add(page)) arrived_plan_ = std::move(*plan);
 }
 
 // A hello may be a replay, so it admits nobody: it only brings the next poll forward.
@@ -66,6 +79,8 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   if (answer.serial() <= state.last_serial || answer.serial() > serial_) return false;
   state.last_serial = answer.serial();
   state.liveness.note_answer();
+  window_.release(node.index());
+  next_burst_ = window_.opens_at(now);
 
   const bool was_heard = state.heard;
   if (answer.incarnation() != state.incarnation) {
@@ -84,13 +99,17 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
     set_heard(node, false);
   }
   state.version = answer.version();
-  state.has_plan = answer.plan_digest() == publisher_.draft().plan_digest;
+  state.plan_digest = answer.plan_digest();
+  note_parts(state.plan_digest, {answer.plan_parts().begin(), answer.plan_parts().end()});
   state.protocols = read_protocols(answer.protocols());
   state.key = answer.has_host_key() ? std::optional(answer.host_key()) : std::nullopt;
   if (state.heard && can_join(node)) publisher_.admit(node.index());
   choose_protocol();
   if (!state.protocols.overlaps(acceptable_protocols())) refused_.insert(node);
-  if (answer.has_telemetry()) state.wants_telemetry = false;
+  const bool needs_fuller_report = answer.telemetry().scope().is_brief() && state.wanted_report &&
+                                   !state.wanted_report->is_brief;
+  if (answer.has_telemetry() && !needs_fuller_report) state.wanted_report.reset();
+  if (const uint64_t number = answer.telemetry().traffic_number()) state.traffic_seen = number;
   if (answer.has_trace() && state.trace_to_leaf == answer.trace().leaf()) {
     state.trace_to_leaf.reset();
   }
@@ -101,7 +120,8 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   if (!needs_poll(node)) {
     state.retry = {};
     schedule(node, kNever);
-  } else if (has_more || was_heard != state.heard || had_other_cabling != state.has_other_cabling) {
+  } else if (has_more || needs_fuller_report || was_heard != state.heard ||
+             had_other_cabling != state.has_other_cabling) {
     poll_soon(node, now);
   } else if (state.due == kNever) {
     schedule(node, now + timing_.first_retry);
@@ -112,14 +132,16 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
 void Poller::set_incarnation(NodeId node, uint64_t incarnation) {
   states_[node.index()].incarnation = incarnation;
   states_[node.index()].serial_at_incarnation = serial_;
+  states_[node.index()].traffic_seen = 0;
   set_heard(node, false);
 }
 
 void Poller::take_copy(NodeId node, const std::optional<FabricConfig>& copy) {
   PollState& state = states_[node.index()];
-  state.has_other_cabling = copy && !publisher_.learn(*copy, arriving_.bytes);
+  state.has_other_cabling = copy && !publisher_.learn(*copy, arrived_plan_);
   set_heard(node, !state.has_other_cabling);
   if (!state.heard || std::exchange(state.has_shown_config, true)) return;
+  yet_to_show_config_.erase(node);
   // One of this term's own, which another host may have passed on, shows nothing.
   if (copy && copy->epoch() != publisher_.published().epoch()) ++copies_found_;
 }
@@ -145,9 +167,11 @@ bool Poller::is_another_host(NodeId node) const {
 // yet, is known to follow.
 void Poller::choose_protocol() {
   uint8_t newest = publisher_.protocols().newest;
-  for (const NodeId node : hosts_) {
+  // This runs for every answer, so it looks first at the host that stood in the way last time.
+  for (size_t left = hosts_.size(); left > 0; --left, ++last_laggard_) {
+    const PollState& state = state_of(hosts_[last_laggard_ %= hosts_.size()]);
+    newest = state.heard ? std::min(newest, state.protocols.newest) : 0;
     if (newest <= publisher_.draft().protocol) return;
-    newest = states_[node.index()].heard ? std::min(newest, state_of(node).protocols.newest) : 0;
   }
   if (publisher_.protocols().contains(newest)) publisher_.raise_protocol(newest);
 }
@@ -158,8 +182,10 @@ void Poller::distribute(Instant now) {
   }
 }
 
-void Poller::ask_for_telemetry(NodeId node, Instant now) {
-  states_[node.index()].wants_telemetry = true;
+void Poller::ask_for_telemetry(NodeId node, ReportRequest request, Instant now) {
+  std::optional<ReportRequest>& wanted = states_[node.index()].wanted_report;
+  request.is_brief &= !wanted || wanted->is_brief;
+  wanted = request;
   if (states_[node.index()].due == kNever && needs_poll(node)) poll_soon(node, now);
 }
 
@@ -170,7 +196,8 @@ void Poller::ask_for_trace(HostId host, LeafId leaf, Instant now) {
 
 bool Poller::is_in_sync(NodeId node) const {
   const PollState& state = states_[node.index()];
-  return can_update(node) && state.version == publisher_.published().version && state.has_plan;
+  return can_update(node) && state.version == publisher_.published().version &&
+         state.plan_digest == publisher_.published().plan_digest;
 }
 
 bool Poller::can_update(NodeId node) const {
@@ -186,7 +213,7 @@ bool Poller::needs_poll(NodeId node) const {
   // Even a host that seems never to have joined is polled until it answers. This controller may
   // have lost its disk, and a host that an earlier one admitted will not say hello again.
   if (!state.heard) return true;
-  if (state.wants_telemetry || state.trace_to_leaf) return true;
+  if (state.wanted_report || state.trace_to_leaf) return true;
   // It was refused, and the fabric has since come to speak its protocol.
   if (can_join(node) && !publisher_.draft().has_member(node.index())) return true;
   return can_update(node) && (state.owed_config || !is_in_sync(node));
@@ -202,7 +229,8 @@ void Poller::expire(Instant now, Ring<ControlMessage>& outbox) {
     return state_of(host).protocols.overlaps(acceptable_protocols());
   });
   int polls = 0;
-  while (polls < kPollsInBurst && !poll_queue_.empty() && poll_queue_.begin()->first <= now) {
+  while (polls < kPollsInBurst && !poll_queue_.empty() && poll_queue_.begin()->first <= now &&
+         window_.opens_at(now) <= now) {
     const NodeId node = poll_queue_.begin()->second;
     if (needs_poll(node)) {
       send_poll(node, now, outbox);
@@ -211,7 +239,7 @@ void Poller::expire(Instant now, Ring<ControlMessage>& outbox) {
       schedule(node, kNever);
     }
   }
-  next_burst_ = now + polls * timing_.poll_spacing;
+  next_burst_ = window_.opens_at(now);
 }
 
 void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
@@ -233,24 +261,78 @@ void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
     if (poll.refused_hosts_size() == kMostRefusedHostsInPoll) break;
     poll.add_refused_hosts(host.index());
   }
-  poll.set_wants_telemetry(state.wants_telemetry);
+  int packets = ask_for_report(state, poll);
   if (state.trace_to_leaf) poll.set_trace_to_leaf(*state.trace_to_leaf);
   if (can_update(node) && (state.owed_config || !is_in_sync(node))) {
-    if (!state.has_plan) {
-      for (const auto& page :
-           plan_pages(publisher_.plan_bytes(), publisher_.published(), state.incarnation)) {
-        outbox.push(wrap(page, self_, node));
-      }
-    }
-    write_config(publisher_.published(), *poll.mutable_config());
-    state.offered_version = publisher_.published().version;
-    state.owed_config = false;
+    packets += offer_config(node, poll, outbox);
   }
   outbox.push(wrap(envelope, self_, node));
 
+  window_.hold(node.index(), packets, now);
   state.liveness.note_poll(now);
   state.retry = timing_.next_retry(state.retry);
   schedule(node, now + state.retry);
+}
+
+// Returns about how many packets the answer will take.
+int Poller::ask_for_report(const PollState& state, pb::Poll& poll) const {
+  if (!state.wanted_report) return 1;
+  poll.set_wants_telemetry(true);
+  pb::ReportScope& scope = *poll.mutable_scope();
+  scope.set_share(state.wanted_report->share);
+  scope.set_shares(state.wanted_report->shares);
+  scope.set_settings_digest(settings_digest_);
+  scope.set_is_brief(state.wanted_report->is_brief);
+  if (scope.is_brief()) return 1;
+  scope.set_most_traffic_links(most_traffic_links(hosts_.size()));
+  scope.set_traffic_seen(state.traffic_seen);
+  return state.liveness.unanswered_polls == 0 ? kPacketsOfFullReport : 1;
+}
+
+// Returns how many packets that adds.
+int Poller::offer_config(NodeId node, pb::Poll& poll, Ring<ControlMessage>& outbox) {
+  const FabricConfig& config = publisher_.published();
+  if (offered_.version() != config.version) {
+    if (offered_.plan_digest() != config.plan_digest) {
+      pages_for_.clear();
+      note_parts(config.plan_digest, part_digests_of(publisher_.plan_bytes()));
+    }
+    offered_.Clear();
+    write_config(config, offered_);
+  }
+  *poll.mutable_config() = offered_;
+  PollState& state = states_[node.index()];
+  state.offered_version = config.version;
+  state.owed_config = false;
+  size_t packets = offered_.ByteSizeLong() / kPlanPageBytes;
+  if (state.plan_digest == config.plan_digest) return static_cast<int>(packets);
+
+  const auto parts = parts_of_.find(state.plan_digest);
+  const std::string& plan = publisher_.plan_bytes();
+  const auto made = parts == parts_of_.end()
+                        ? pages_for_.try_emplace(0, plan)
+                        : pages_for_.try_emplace(parts->first, plan, parts->first, parts->second);
+  const PlanPages& pages = made.first->second;
+  // A long plan for each dead host, every second, would crowd out the polls of the living.
+  if (pages.size() == 1 || state.liveness.unanswered_polls < kPollsWithPages) {
+    // A small socket loses the end of every burst, so each begins somewhere else.
+    const size_t first = mix(serial_) % pages.size();
+    for (size_t count = 0; count < pages.size(); ++count) {
+      const size_t number = (first + count) % pages.size();
+      outbox.push(wrap(pages.page(number, config.version, state.incarnation), self_, node));
+    }
+    packets += pages.size();
+  }
+  return static_cast<int>(packets);
+}
+
+void Poller::note_parts(uint64_t plan_digest, std::vector<uint64_t> parts) {
+  if (parts.empty() || parts_of_.contains(plan_digest)) return;
+  if (parts_of_.size() == kMostPlansRemembered) {
+    parts_of_.clear();
+    pages_for_.clear();
+  }
+  parts_of_[plan_digest] = std::move(parts);
 }
 
 void Poller::set_heard(NodeId node, bool heard) {

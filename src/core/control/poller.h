@@ -9,7 +9,9 @@
 #include "core/control/config_publisher.h"
 #include "core/control/liveness.h"
 #include "core/control/messages.pb.h"
-#include "core/control/plan_bytes.h"
+#include "core/control/plan_pages.h"
+#include "core/control/poll_window.h"
+#include "core/control/report_scope.h"
 #include "core/control/timing.h"
 #include "core/wire/control_message.h"
 
@@ -21,14 +23,15 @@ struct PollState {
   bool heard = false;             // It has answered in this incarnation, and shown its config.
   bool has_shown_config = false;  // In any incarnation, even if only that it has none.
   uint64_t version = 0;
-  bool has_plan = false;
+  uint64_t plan_digest = 0;
   ProtocolRange protocols;     // That it speaks.
   std::optional<HostKey> key;  // Who it says that it is, once it has said.
   Liveness liveness;
 
   bool owed_config = false;        // It has said hello, and will go on until it is sent one.
   bool has_other_cabling = false;  // It is not heard until the publisher has that.
-  bool wants_telemetry = false;
+  std::optional<ReportRequest> wanted_report;
+  uint64_t traffic_seen = 0;
   std::optional<LeafId> trace_to_leaf;
 
   // An incarnation is over once another has answered a poll that was sent after we heard of it.
@@ -73,7 +76,7 @@ class Poller {
   // The publisher has published a new version.
   void distribute(Instant now);
 
-  void ask_for_telemetry(NodeId node, Instant now);
+  void ask_for_telemetry(NodeId node, ReportRequest request, Instant now);
   void ask_for_trace(HostId host, LeafId leaf, Instant now);
 
   Instant deadline() const;
@@ -82,6 +85,8 @@ class Poller {
   const PollState& state_of(NodeId node) const { return states_[node.index()]; }
   bool is_in_sync(NodeId node) const;
   int hosts_heard() const { return hosts_heard_; }
+
+  const std::set<NodeId>& yet_to_show_config() const { return yet_to_show_config_; }
 
   // How many hosts had a copy from an earlier term when they first showed their config.
   int copies_found() const { return copies_found_; }
@@ -95,6 +100,9 @@ class Poller {
   bool can_update(NodeId node) const;
   bool needs_poll(NodeId node) const;
   void send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox);
+  int ask_for_report(const PollState& state, pb::Poll& poll) const;
+  int offer_config(NodeId node, pb::Poll& poll, Ring<ControlMessage>& outbox);
+  void note_parts(uint64_t plan_digest, std::vector<uint64_t> parts);
   void set_heard(NodeId node, bool heard);
   void schedule(NodeId node, Instant due);
   void poll_soon(NodeId node, Instant now);
@@ -103,14 +111,26 @@ class Poller {
   std::vector<NodeId> hosts_;
   const ControlTiming timing_;
   const NodeId self_;
+  const uint64_t settings_digest_;
   ConfigPublisher& publisher_;
 
   std::vector<PollState> states_;  // By host.
   std::set<std::pair<Instant, NodeId>> poll_queue_;
   std::set<NodeId> refused_;  // For the protocols that they speak.
+  std::set<NodeId> yet_to_show_config_;
+  size_t last_laggard_ = 0;  // In `hosts_`: it last kept the fabric from a newer protocol.
+  PollWindow window_;
   Instant next_burst_;
   Instant next_plan_request_;
-  PlanBytes arriving_;
+  PlanAssembler arriving_;
+  std::string arrived_plan_;
+
+  // The published config as it is sent and, by the digest of the plan that a host holds, the parts
+  // of that and the pages that it needs.
+  pb::FabricConfig offered_;
+  std::map<uint64_t, std::vector<uint64_t>> parts_of_;
+  std::map<uint64_t, PlanPages> pages_for_;
+
   uint64_t serial_;
   int hosts_heard_ = 0;
   int copies_found_ = 0;

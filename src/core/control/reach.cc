@@ -4,12 +4,25 @@
 #include <map>
 
 namespace weft {
+namespace {
 
-bool Obstacles::block(const Path& path) const {
-  const std::vector<Link> crossed = path.links();
-  return paths.contains(crossed) ||
-         std::ranges::any_of(crossed, [this](Link link) { return links.contains(link); });
+// For each route, the racks that it still reaches from its first switch.
+std::vector<Bitmap> open_ends(const PathPlan& plan, const Shape& shape,
+                              const std::set<Link>& shut) {
+  std::vector<Bitmap> ends;
+  for (const PathPlan::Route& route : plan.routes) {
+    Bitmap& racks = ends.emplace_back(route.reaches);
+    const auto is_shut = [&](NodeId from, NodeId to) { return shut.contains({from, to}); };
+    if (std::ranges::adjacent_find(route.via, is_shut) != route.via.end()) racks.reset();
+    for (auto link = shut.lower_bound({route.via.back(), {}});
+         link != shut.end() && link->from == route.via.back(); ++link) {
+      if (shape.contains(*link)) racks.reset(shape.rack_under(link->to));
+    }
+  }
+  return ends;
 }
+
+}  // namespace
 
 Obstacles Obstacles::with(const std::vector<Link>& more) const {
   Obstacles all = *this;
@@ -23,9 +36,10 @@ Reach::Reach(const PathPlan& plan, const Shape& shape, const Obstacles& obstacle
       between_(shape.leaves, std::vector<Planes>(shape.leaves)),
       senders_(shape.hosts()),
       receivers_(shape.hosts()) {
+  const std::vector<Bitmap> ends = open_ends(plan, shape, obstacles.links);
   for (int leaf = 0; leaf < shape.all_leaves(); ++leaf) {
     add_hosts(plan, NodeId::leaf(leaf), obstacles);
-    add_paths(plan, NodeId::leaf(leaf), obstacles);
+    add_paths(plan, ends, NodeId::leaf(leaf), obstacles);
   }
 }
 
@@ -43,21 +57,29 @@ void Reach::add_hosts(const PathPlan& plan, NodeId leaf, const Obstacles& obstac
   }
 }
 
-void Reach::add_paths(const PathPlan& plan, NodeId leaf, const Obstacles& obstacles) {
-  const int plane = shape_.plane_of(leaf);
+void Reach::add_paths(const PathPlan& plan, const std::vector<Bitmap>& ends, NodeId leaf,
+                      const Obstacles& obstacles) {
   const int from = shape_.rack_under(leaf);
-  std::vector<uint16_t> routes = plan.leaves[leaf.index()].routes;
-  std::erase_if(routes, [&](uint16_t route) {
-    return obstacles.links.contains({leaf, plan.routes[route].via.front()});
-  });
-  for (int to = 0; to < shape_.leaves; ++to) {
-    const auto is_clear = [&](uint16_t index) {
-      const PathPlan::Route& route = plan.routes[index];
-      return route.reaches[to] &&
-             !obstacles.block(PathPlan::path_by(route, leaf.index(), shape_.leaf_at(plane, to)));
-    };
-    if (to == from || std::ranges::any_of(routes, is_clear)) between_[from][to] |= 1 << plane;
+  Bitmap reached(shape_.leaves);
+  reached.set(from);
+  const auto first_shut = obstacles.paths.lower_bound({Link{leaf, {}}});
+  Bitmap racks;
+  for (const uint16_t index : plan.leaves[leaf.index()].routes) {
+    const PathPlan::Route& route = plan.routes[index];
+    if (obstacles.links.contains({leaf, route.via.front()})) continue;
+    racks = ends[index];
+    for (auto path = first_shut; path != obstacles.paths.end() && path->front().from == leaf;
+         ++path) {
+      const NodeId far = path->back().to;
+      if (shape_.contains(path->back()) &&
+          route.between(leaf.index(), far.index()).links() == *path) {
+        racks.reset(shape_.rack_under(far));
+      }
+    }
+    reached |= racks;
   }
+  const int plane = shape_.plane_of(leaf);
+  for_each_bit(reached, [&](size_t to) { between_[from][to] |= 1 << plane; });
 }
 
 bool Reach::has_hosts(int from, int to) const {

@@ -14,7 +14,6 @@ struct Obstacles {
   std::set<Link> links;
   std::set<std::vector<Link>> paths;
 
-  bool block(const Path& path) const;
   Obstacles with(const std::vector<Link>& more) const;
 };
 
@@ -47,7 +46,8 @@ class Reach {
   };
 
   void add_hosts(const PathPlan& plan, NodeId leaf, const Obstacles& obstacles);
-  void add_paths(const PathPlan& plan, NodeId leaf, const Obstacles& obstacles);
+  void add_paths(const PathPlan& plan, const std::vector<Bitmap>& ends, NodeId leaf,
+                 const Obstacles& obstacles);
   bool has_hosts(int from, int to) const;
   bool joins(End from, End to) const;
   std::optional<Pair> find_hosts_cut(const Reach& next) const;

@@ -6,12 +6,12 @@
 #include <array>
 
 #include "core/control/encoding.h"
+#include "core/control/report_scope.h"
 
 namespace weft {
 namespace {
 
 constexpr size_t kMostSteps = 240;
-constexpr size_t kMostLossyLinks = 256;
 constexpr int kPacketsToTellSpeed = 32;
 constexpr Duration kLifeOfHostSpeed = 5s;
 
@@ -38,6 +38,12 @@ std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Top
                    .prober = read_node(in.prober()),
                    .rate_in_percent = static_cast<uint8_t>(in.rate_in_percent()),
                    .spares_small_packets = in.spares_small_packets()};
+}
+
+// Clear() would keep their memory.
+template <typename... Lists>
+void free_lists(Lists*... lists) {
+  (Lists().Swap(lists), ...);
 }
 
 }  // namespace
@@ -83,6 +89,7 @@ void TelemetryStore::follow_topology() {
   std::erase_if(links_, [&](const auto& entry) {
     return !topology_.has_cable(entry.first.from, entry.first.to);
   });
+  std::erase_if(by_reporter_, [&](const auto& entry) { return !links_.contains(entry.second); });
   for (const NodeId node : shape_.nodes()) {
     if (!topology_.contains(node)) nodes_[node] = {};
     std::erase_if(nodes_[node].ports,
@@ -95,6 +102,7 @@ void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) 
   if (view.incarnation != answer.incarnation()) {
     if (view.incarnation != 0) note(node.name() + " has restarted", now, {node, {}});
     view = {.incarnation = answer.incarnation()};
+    for (const Link link : links_reported_by(node)) set_reporter(link, {});
   }
   if (answer.has_trace()) {
     view.trace = std::move(*answer.mutable_trace());
@@ -106,7 +114,9 @@ void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) 
   take_links(node, answer.telemetry(), now);
   take_losses(node, answer.telemetry(), now);
   take_steps(node, answer.telemetry(), now);
-  view.telemetry = std::move(*answer.mutable_telemetry());
+  pb::Telemetry& kept = view.telemetry = std::move(*answer.mutable_telemetry());
+  free_lists(kept.mutable_ports(), kept.mutable_links(), kept.mutable_losses(),
+             kept.mutable_traffic_links(), kept.mutable_traffic_bytes());
   view.reported = now;
 }
 
@@ -155,11 +165,25 @@ void TelemetryStore::take_ports(NodeId node, const pb::Telemetry& fresh, Instant
 
 void TelemetryStore::take_traffic(NodeId host, const pb::Telemetry& fresh) {
   NodeView& view = nodes_[host];
-  const double seconds = fresh.uptime_seconds() - view.telemetry.uptime_seconds();
-  if (!view.reported || !(seconds > 0) || !topology_.contains(host)) return;
-  view.load_per_byte = 1 / seconds / link_rate_.bytes_per_second();
-  view.traffic = traffic_between(view.telemetry, fresh, link_numbers_);
-  for (const auto& [link, bytes] : view.traffic) bytes_towards_[link] += bytes;
+  if (fresh.traffic_number() == 0) return;
+  const uint64_t seen = std::exchange(view.traffic_number, fresh.traffic_number());
+  // The first report may cover any length of time before this store's.
+  if (seen == 0 || !(fresh.traffic_seconds() > 0)) return;
+  const double load_per_byte = 1 / fresh.traffic_seconds() / link_rate_.bytes_per_second();
+  const bool repeats_bytes = fresh.traffic_since() < seen;
+  const int count = std::min(fresh.traffic_links_size(), fresh.traffic_bytes_size());
+  view.is_traffic_known = true;
+  view.is_traffic_sampled = fresh.is_traffic_sampled();
+  view.traffic.clear();
+  view.traffic.reserve(count);
+  for (int index = 0; index < count; ++index) {
+    const uint32_t link = fresh.traffic_links(index);
+    const uint64_t bytes = fresh.traffic_bytes(index);
+    if (link >= link_numbers_.between_switches()) continue;
+    const double load = std::min(static_cast<double>(bytes) * load_per_byte, 1e6);
+    view.traffic.push_back({link, static_cast<float>(load)});
+    if (!repeats_bytes) bytes_towards_[link] += bytes;
+  }
 }
 
 void TelemetryStore::count_received(Link link, const pb::Telemetry::Port& fresh, double seconds,
@@ -202,8 +226,9 @@ bool TelemetryStore::has_speed_lapsed(Link link, const PortView& port, Instant n
   });
 }
 
-// Every host reports every link, and the newest state wins. Versions start again if all hosts
-// restart, so a host is also believed when it takes back what it said itself.
+// Several hosts report each link, and the newest state wins. Versions start again if all hosts
+// restart, so a host is also believed when it takes back what it said itself, or what one said that
+// has restarted since.
 void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant now) {
   std::map<Link, LinkView> reported;
   for (const pb::Telemetry::LinkState& in : fresh.links()) {
@@ -211,20 +236,41 @@ void TelemetryStore::take_links(NodeId node, const pb::Telemetry& fresh, Instant
       reported[state->link] = {*state, time_of(in.age_seconds(), now), node};
     }
   }
-  std::erase_if(links_, [&](const auto& entry) {
-    return entry.second.reporter == node && !fresh.has_more_links() &&
-           !reported.contains(entry.first);
-  });
+  for (const NodeId reporter : {node, NodeId()}) {
+    for (const Link link : links_reported_by(reporter)) {
+      if (fresh.has_more_links() || !is_in_share(link, fresh.scope()) || reported.contains(link)) {
+        continue;
+      }
+      links_.erase(link);
+      by_reporter_.erase({reporter, link});
+    }
+  }
   for (const auto& [link, view] : reported) {
     const auto [entry, is_new] = links_.try_emplace(link, view);
     LinkView& known = entry->second;
+    if (known.reporter.is_none()) set_reporter(link, node);
     const bool taken_back = known.reporter == node && known.state.supersedes(view.state);
     if (!is_new && !view.state.supersedes(known.state) && !taken_back) continue;
     const bool same_condition = !is_new && known.state.condition == view.state.condition;
     if (!same_condition) note_change(view);
     if (!same_condition && view.state.condition == Condition::kHealthy) forget_speed(link);
+    set_reporter(link, node);
     known = view;
   }
+}
+
+std::vector<Link> TelemetryStore::links_reported_by(NodeId node) const {
+  std::vector<Link> links;
+  for (auto entry = by_reporter_.lower_bound({node, {}});
+       entry != by_reporter_.end() && entry->first == node; ++entry) {
+    links.push_back(entry->second);
+  }
+  return links;
+}
+
+void TelemetryStore::set_reporter(Link link, NodeId node) {
+  by_reporter_.erase({std::exchange(links_.at(link).reporter, node), link});
+  by_reporter_.emplace(node, link);
 }
 
 void TelemetryStore::note_change(const LinkView& view) {
@@ -251,16 +297,18 @@ void TelemetryStore::forget_speed(Link link) {
 }
 
 void TelemetryStore::take_losses(NodeId node, const pb::Telemetry& fresh, Instant now) {
-  NodeView& view = nodes_[node];
-  std::map<uint32_t, uint64_t> earlier;
-  for (const auto& loss : view.telemetry.losses()) earlier[loss.link()] = loss.packets();
-  for (const auto& loss : fresh.losses()) {
-    if (loss.packets() > earlier[loss.link()]) view.last_loss[Link::from_bits(loss.link())] = now;
+  if (fresh.scope().is_brief()) return;
+  std::vector<HostLoss>& losses = nodes_[node].losses;
+  const std::vector<HostLoss> earlier = std::exchange(losses, {});
+  losses.reserve(fresh.losses_size());
+  for (const pb::Telemetry::LinkLoss& in : fresh.losses()) {
+    const auto packets = static_cast<uint32_t>(std::min<uint64_t>(in.packets(), UINT32_MAX));
+    const Link link = Link::from_bits(in.link());
+    const auto old = std::ranges::lower_bound(earlier, link, {}, &HostLoss::link);
+    const bool has_risen = old == earlier.end() || old->link != link || packets > old->packets;
+    if (packets > 0) losses.push_back({link, packets, has_risen ? now : old->last_rose});
   }
-  while (view.last_loss.size() > kMostLossyLinks) {
-    view.last_loss.erase(std::ranges::min_element(view.last_loss, {},
-                                                  [](const auto& entry) { return entry.second; }));
-  }
+  std::ranges::sort(losses, {}, &HostLoss::link);
 }
 
 void TelemetryStore::take_steps(NodeId node, const pb::Telemetry& fresh, Instant now) {
@@ -332,14 +380,19 @@ const StepView* TelemetryStore::step(const StepKey& key) const {
   return entry == steps_.end() ? nullptr : &entry->second;
 }
 
-int TelemetryStore::hosts_that_lost_on(Link link, Instant since) const {
-  int count = 0;
-  for (int host = 0; host < shape_.hosts(); ++host) {
-    const std::map<Link, Instant>& losses = nodes_[NodeId::host(host)].last_loss;
-    const auto last = losses.find(link);
-    count += last != losses.end() && last->second >= since - kLossesBeforeVerdict;
+std::unordered_map<uint32_t, int> TelemetryStore::hosts_that_lost() const {
+  std::unordered_map<uint32_t, int> counts;
+  std::unordered_map<uint32_t, std::pair<Instant, int*>> wanted;
+  for (const auto& [link, seen] : links_) {
+    wanted[link.bits()] = {seen.since - kLossesBeforeVerdict, &counts[link.bits()]};
   }
-  return count;
+  for (int host = 0; host < shape_.hosts(); ++host) {
+    for (const HostLoss& loss : nodes_[NodeId::host(host)].losses) {
+      const auto link = wanted.find(loss.link.bits());
+      if (link != wanted.end() && loss.last_rose >= link->second.first) ++*link->second.second;
+    }
+  }
+  return counts;
 }
 
 }  // namespace weft

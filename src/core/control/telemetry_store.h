@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -33,18 +34,32 @@ struct PortView {
   bool is_slow() const { return speed < 0.8; }
 };
 
+// The packets that one host has lost on paths through a link, and when it was last seen to lose
+// more.
+struct HostLoss {
+  Link link;
+  uint32_t packets = 0;
+  Instant last_rose;
+};
+
+// What one host adds to the load of a link.
+struct HostLoad {
+  uint32_t link = 0;  // See LinkNumbers.
+  float load = 0;
+};
+
 struct NodeView {
   uint64_t incarnation = 0;
   std::optional<Instant> reported;
-  pb::Telemetry telemetry;
+  pb::Telemetry telemetry;           // Without the long lists, which are kept in other forms.
   std::map<NodeId, PortView> ports;  // By neighbour.
 
-  // When this host was last seen to have lost more packets on paths through a link.
-  std::map<Link, Instant> last_loss;
-
-  // Between a host's last two reports.
-  std::vector<LinkTraffic> traffic;
-  double load_per_byte = 0;
+  // Both as of its last report that was not brief, and in rising order of links.
+  std::vector<HostLoss> losses;
+  std::vector<HostLoad> traffic;
+  uint64_t traffic_number = 0;
+  bool is_traffic_known = false;  // That takes two reports.
+  bool is_traffic_sampled = false;
 
   std::optional<Instant> traced;
   pb::Trace trace;
@@ -53,7 +68,7 @@ struct NodeView {
 struct LinkView {
   LinkState state;
   Instant since;
-  NodeId reporter;
+  NodeId reporter;  // None once it has restarted.
 };
 
 // One finished operation, put together from what each of its hosts said.
@@ -101,8 +116,9 @@ class TelemetryStore {
   // Links that a switch at either end has reported as having no light.
   std::set<Link> dark_links() const;
 
-  // How many hosts have lost packets on paths through a link, from shortly before `since` on.
-  int hosts_that_lost_on(Link link, Instant since) const;
+  // For each of links(), by its bits: how many hosts have lost packets on paths through it, from
+  // shortly before its last change on.
+  std::unordered_map<uint32_t, int> hosts_that_lost() const;
 
   std::vector<const StepView*> steps_in_order() const;
   const StepView* step(const StepKey& key) const;
@@ -116,6 +132,8 @@ class TelemetryStore {
   void measure_speed(PortView& port, Instant now) const;
   bool has_speed_lapsed(Link link, const PortView& port, Instant now) const;
   void take_links(NodeId node, const pb::Telemetry& fresh, Instant now);
+  std::vector<Link> links_reported_by(NodeId node) const;
+  void set_reporter(Link link, NodeId node);
   void note_change(const LinkView& view);
   void forget_speed(Link link);
   void take_losses(NodeId node, const pb::Telemetry& fresh, Instant now);
@@ -132,6 +150,7 @@ class TelemetryStore {
   NodeTable<NodeView> nodes_;
   std::vector<uint64_t> bytes_towards_ = std::vector<uint64_t>(link_numbers_.size());
   std::map<Link, LinkView> links_;
+  std::set<std::pair<NodeId, Link>> by_reporter_;
   std::map<StepKey, StepView> steps_;
   EventLog events_;
 };

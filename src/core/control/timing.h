@@ -20,9 +20,13 @@ struct ControlTiming {
 
   static constexpr Duration kLongestRetry = 1s;
 
+  // Between the pages of a plan that a host sends, on average.
+  static constexpr Duration kPageSpacing = 25us;
+
   Duration first_retry;
 
   // Where processes can stall, answers must come no faster than a socket's buffer can hold them.
+  // See PollWindow.
   Duration poll_spacing;
 };
 

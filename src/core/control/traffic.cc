@@ -1,16 +1,27 @@
 #include "core/control/traffic.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "core/base/random.h"
 #include "core/control/messages.pb.h"
 
 namespace weft {
-namespace {
 
-// An answer is one datagram. A host of a fabric with 64 leaves and 32 spines sends data over 2,048.
-constexpr size_t kMostLinksReported = 3072;
-
-}  // namespace
+// Systematic sampling. Each link that is kept has at least a quantum, so there are few enough.
+void sample_traffic(TrafficCounts& counts, size_t most, uint64_t seed) {
+  uint64_t total = 0;
+  for (const auto& [link, bytes] : counts) total += bytes;
+  const uint64_t quantum = total / most + 1;
+  uint64_t pooled = Random(mix(seed, total)).below(quantum);
+  for (auto& [link, bytes] : counts) {
+    if (bytes >= quantum) continue;
+    pooled += bytes;
+    bytes = pooled >= quantum ? quantum : 0;
+    pooled -= bytes;
+  }
+  std::erase_if(counts, [](const auto& count) { return count.second == 0; });
+}
 
 std::optional<size_t> LinkNumbers::of(Link link) const {
   const size_t towards_leaf = link.to.is_leaf() ? 1 : 0;
@@ -40,43 +51,34 @@ void TrafficMeter::count_on_each_link(const Burst& burst) {
   });
 }
 
-void TrafficMeter::report(pb::Telemetry& telemetry) const {
-  std::vector<LinkTraffic> counts;
+void TrafficMeter::report(pb::Telemetry& telemetry) {
+  const pb::ReportScope& scope = telemetry.scope();
+  if (bytes_.empty() || scope.most_traffic_links() == 0) return;
+  if (scope.traffic_seen() != 0 && scope.traffic_seen() == before_last_.number) {
+    for (const auto& [link, bytes] : reported_) bytes_[link] += bytes;
+  } else {
+    before_last_ = last_;
+  }
+  last_ = {last_.number + 1, telemetry.uptime_seconds()};
+
+  TrafficCounts counts;
   for (uint32_t link = 0; link < bytes_.size(); ++link) {
-    const uint64_t bytes = bytes_[link].load(std::memory_order_relaxed);
-    if (bytes > 0) counts.push_back({link, bytes});
+    if (bytes_[link].load(std::memory_order_relaxed) == 0) continue;
+    counts.emplace_back(link, bytes_[link].exchange(0, std::memory_order_relaxed));
   }
-  if (counts.size() > kMostLinksReported) {
-    std::ranges::stable_sort(counts, std::greater(), &LinkTraffic::bytes);
-    counts.resize(kMostLinksReported);
-    std::ranges::sort(counts, {}, &LinkTraffic::link);
+  if (counts.size() > scope.most_traffic_links()) {
+    sample_traffic(counts, scope.most_traffic_links(),
+                   std::bit_cast<uint64_t>(last_.uptime_seconds));
+    telemetry.set_is_traffic_sampled(true);
   }
+  reported_ = counts;
   for (const auto& [link, bytes] : counts) {
     telemetry.add_traffic_links(link);
     telemetry.add_traffic_bytes(bytes);
   }
-}
-
-std::vector<LinkTraffic> traffic_between(const pb::Telemetry& earlier, const pb::Telemetry& later,
-                                         const LinkNumbers& numbers) {
-  const auto size_of = [](const pb::Telemetry& report) {
-    return std::min(report.traffic_links_size(), report.traffic_bytes_size());
-  };
-  // A link that a full report has left out may have been busy before it.
-  const bool is_complete = static_cast<size_t>(size_of(earlier)) < kMostLinksReported;
-  std::vector<LinkTraffic> traffic;
-  int old = 0;
-  for (int index = 0; index < size_of(later); ++index) {
-    const uint32_t link = later.traffic_links(index);
-    while (old < size_of(earlier) && earlier.traffic_links(old) < link) ++old;
-    const bool was_reported = old < size_of(earlier) && earlier.traffic_links(old) == link;
-    const uint64_t before = was_reported ? earlier.traffic_bytes(old) : 0;
-    if (link < numbers.between_switches() && (was_reported || is_complete) &&
-        later.traffic_bytes(index) > before) {
-      traffic.push_back({link, later.traffic_bytes(index) - before});
-    }
-  }
-  return traffic;
+  telemetry.set_traffic_number(last_.number);
+  telemetry.set_traffic_since(before_last_.number);
+  telemetry.set_traffic_seconds(last_.uptime_seconds - before_last_.uptime_seconds);
 }
 
 }  // namespace weft

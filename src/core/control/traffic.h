@@ -31,7 +31,16 @@ class LinkNumbers {
   Shape shape_;
 };
 
+using TrafficCounts = std::vector<std::pair<uint32_t, uint64_t>>;  // Links' numbers, and bytes.
+
+// Leaves no more than `most` links. A busy one stays exact. The bytes of the others are pooled and
+// given to some of them, so that each gets its own on average.
+void sample_traffic(TrafficCounts& counts, size_t most, uint64_t seed);
+
 // In a host: the bytes that it has sent towards each link between switches.
+//
+// A report has those since the one before, and those of that one too if it was lost. If they went
+// over more links than a report may name, it has a sample.
 class TrafficMeter {
  public:
   // Counts nothing, and costs nothing, if the controller can ask the switches.
@@ -43,21 +52,21 @@ class TrafficMeter {
   void count(const Burst& burst) {
     if (!bytes_.empty()) count_on_each_link(burst);
   }
-  void report(pb::Telemetry& telemetry) const;
+  void report(pb::Telemetry& telemetry);
 
  private:
   void count_on_each_link(const Burst& burst);
 
   LinkNumbers numbers_;
-  std::vector<std::atomic<uint64_t>> bytes_;
-};
+  std::vector<std::atomic<uint64_t>> bytes_;  // Since the last report.
 
-// What one host sent towards a link between its last two reports.
-struct LinkTraffic {
-  uint32_t link = 0;  // See LinkNumbers.
-  uint64_t bytes = 0;
+  struct Mark {
+    uint64_t number = 0;
+    double uptime_seconds = 0;
+  };
+  Mark last_;
+  Mark before_last_;        // What that one counted from.
+  TrafficCounts reported_;  // In that one.
 };
-std::vector<LinkTraffic> traffic_between(const pb::Telemetry& earlier, const pb::Telemetry& later,
-                                         const LinkNumbers& numbers);
 
 }  // namespace weft

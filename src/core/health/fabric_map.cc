@@ -23,19 +23,18 @@ constexpr int kShorteningForASpine = 16;
 
 void FabricMap::install(const PathSet& paths) {
   paths_ = &paths;
-  hosts_.assign(paths.to_leaf.size(), {});
-  for (size_t host = 0; host < paths.leaf_of.size(); ++host) {
-    if (knows(host) && (paths.members[host] || host == self_)) {
-      hosts_[paths.leaf_of[host]].push_back(host);
-    }
+  incomplete_leaves_.clear();
+  for_each_bit(paths.map->hosts - paths.members, [&](size_t absent) {
+    const auto [leaf, is_new] = incomplete_leaves_.try_emplace(paths.leaf_of[absent]);
+    if (!is_new) return;
+    std::ranges::copy_if(paths.hosts_on(leaf->first), std::back_inserter(leaf->second),
+                         [&](HostId host) { return paths.members[host] || host == self_; });
+  });
+  // A host that has no cable into the plane knows nobody there.
+  for (size_t rack = 0; rack < leaves() && !knows(self_); ++rack) {
+    incomplete_leaves_[leaf_at(rack)].clear();
   }
-  uplinks_.clear();
-  for (const std::vector<Path>& to_leaf : paths.to_leaf) {
-    for (const Path& path : to_leaf) {
-      const auto place = std::ranges::lower_bound(uplinks_, path.uplink());
-      if (place == uplinks_.end() || *place != path.uplink()) uplinks_.insert(place, path.uplink());
-    }
-  }
+  uplinks_ = paths.to_leaf.uplinks();
 }
 
 HostId FabricMap::prober_of(Link link, int turn) const {
@@ -78,23 +77,24 @@ Loops FabricMap::loops_through(Link up) const {
 // Those over links that are believed to work come first. The others follow, as labels can be wrong.
 // Neighbours in the list differ in both leaf and spine, so that one fault elsewhere spoils few.
 std::vector<SegmentList> FabricMap::detours(Link up, bool goes_up) const {
-  std::vector<std::vector<const Path*>> others;  // To each leaf that this cable reaches.
-  for (const std::vector<Path>& paths : paths_->to_leaf) {
-    if (paths.size() < 2 || std::ranges::find(paths, up, &Path::uplink) == paths.end()) continue;
-    others.emplace_back();
-    for (const Path& path : paths) {
-      if (path.uplink() != up) others.back().push_back(&path);
-    }
-  }
+  // Each leaf that this cable reaches and, once they are needed, the other paths to it.
+  std::vector<std::pair<size_t, std::vector<Path>>> others;
+  for_each_bit(paths_->to_leaf.with_choice_of(up), [&](size_t leaf) {
+    others.push_back({leaf, {}});
+  });
   std::vector<SegmentList> sound;
   std::vector<SegmentList> failed;
   const uint64_t first_leaf = random_.below(leaves());
   const uint64_t first_spine = random_.below(uplinks_.size());
   for (size_t round = 0; round < uplinks_.size(); ++round) {
     for (size_t step = 0; step < others.size() && sound.size() < kMostDetours; ++step) {
-      const std::vector<const Path*>& paths = others[(first_leaf + step) % others.size()];
+      auto& [leaf, paths] = others[(first_leaf + step) % others.size()];
+      if (paths.empty()) {
+        paths = paths_->to_leaf.list(leaf);
+        std::erase_if(paths, [&](const Path& path) { return path.uplink() == up; });
+      }
       if (round >= paths.size()) continue;
-      const Path& path = *paths[(first_spine + round + step) % paths.size()];
+      const Path& path = paths[(first_spine + round + step) % paths.size()];
       const NodeId far = path.switches[2];
       const NodeId other = path.switches[1];
       const auto [out, home] = goes_up ? std::pair(up.to, other) : std::pair(other, up.to);
@@ -154,8 +154,9 @@ const Path* FabricMap::only_way_to(LeafId leaf) const {
 const Path* FabricMap::sound_path_to(LeafId leaf, std::span<const Path* const> other_than) const {
   const std::span<const Path> paths = paths_to(leaf);
   const auto is_drained = [this](const Path& path) {
-    return !paths_->drained.empty() &&
-           std::ranges::find_first_of(paths_->drained, path.links()) != paths_->drained.end();
+    return !paths_->drained.empty() && std::ranges::any_of(path.links(), [this](Link link) {
+      return std::ranges::binary_search(paths_->drained, link);
+    });
   };
   const uint64_t first = random_.below(paths.size());
   for (size_t step = 0; step < paths.size(); ++step) {

@@ -52,10 +52,13 @@ class FabricMap {
   LeafId own_leaf() const { return leaf_of(self_); }
   LeafId leaf_of(HostId host) const { return paths_->leaf_of[host]; }
   Link cable_of(HostId host) const { return {NodeId::host(host), NodeId::leaf(leaf_of(host))}; }
-  size_t leaves() const { return hosts_.size() / planes_; }
+  size_t leaves() const { return paths_ == nullptr ? 0 : paths_->to_leaf.size() / planes_; }
   LeafId leaf_at(size_t rack) const { return static_cast<LeafId>(plane() * leaves() + rack); }
   int plane() const { return paths_->plane; }
-  std::span<const HostId> hosts_on(LeafId leaf) const { return hosts_[leaf]; }
+  std::span<const HostId> hosts_on(LeafId leaf) const {  // The members.
+    const auto fewer = incomplete_leaves_.find(leaf);
+    return fewer == incomplete_leaves_.end() ? paths_->hosts_on(leaf) : fewer->second;
+  }
   std::span<const Link> uplinks() const { return uplinks_; }
 
   // Empty for kNoLeaf: a new path set may drop a host to which a message is still owed.
@@ -110,7 +113,7 @@ class FabricMap {
   const LinkTable& links_;
   Random& random_;
   const PathSet* paths_ = nullptr;
-  std::vector<std::vector<HostId>> hosts_;  // The members, by leaf.
+  std::map<LeafId, std::vector<HostId>> incomplete_leaves_;  // Their members.
   std::vector<Link> uplinks_;
   std::map<LeafId, PathId> only_ways_;
   Ring<Packet> outbox_;

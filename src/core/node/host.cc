@@ -245,8 +245,9 @@ void Host::install(std::vector<PathSet> by_plane, Instant now) {
   if (by_plane.empty()) return;
   WEFT_CHECK(by_plane.size() == steering_.size());
   const PathSet& paths = by_plane.front();
-  members_ = static_cast<int>(std::count(paths.members.begin(), paths.members.end(), true));
-  if (paths.labels != path_set().labels) observer_.labels_changed(paths.labels);
+  members_ = static_cast<int>(paths.members.count());
+  const Labels changes = paths.labels.changes_since(path_set().labels);
+  if (!changes.empty()) observer_.labels_changed(changes);
   // Planes differ only by missing cables, so the fullest stands for all.
   Census fullest;
   for (const PathSet& plane : by_plane) {

@@ -75,6 +75,7 @@ class Host : private Reporter {
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);
   std::optional<ControlMessage> take_control();
+  void expect_plan(std::string plan) { control_.expect_plan(std::move(plan)); }
 
   // Time. Calling expire() early is harmless.
   Instant deadline() const;
@@ -190,7 +191,7 @@ class Host : private Reporter {
   void receive_dated(Port port, const Arrival& arrival, Instant now);
   void dispatch(Port port, std::span<const Arrival> arrivals, Instant now);
   bool transmit_from_lanes(Port port, Instant now, Instant start, Burst& burst);
-  void report(pb::Telemetry& telemetry, Instant now) const override;
+  void report(pb::Telemetry& telemetry, Instant now) override;
   void trace(LeafId rack, pb::Trace& trace) const override;
 
   const Settings settings_;

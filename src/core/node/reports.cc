@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/control/messages.pb.h"
+#include "core/control/scoped_reports.h"
 #include "core/node/host.h"
 
 namespace weft {
@@ -11,7 +12,6 @@ namespace {
 
 // An answer is one datagram.
 constexpr size_t kMostLossyLinks = 96;
-constexpr size_t kMostLinkStates = 256;
 constexpr size_t kMostAwaitedHosts = 8;
 constexpr size_t kMostRanks = 16;
 constexpr int kMostSilentPaths = 16;
@@ -37,15 +37,6 @@ void report_counters(const TransportCounters& counters, pb::Telemetry& telemetry
   out.set_rejected_packets(counters.rejected_packets);
 }
 
-void report_settings(const Settings& settings, pb::Telemetry& telemetry) {
-  telemetry.set_release(settings.release);
-  for (const auto& [name, value] : settings.as_written) {
-    pb::Telemetry::Setting& out = *telemetry.add_settings();
-    out.set_name(name);
-    out.set_value(value);
-  }
-}
-
 void report_discards(const Discards& discards, uint64_t stale, pb::Telemetry::Discards& out) {
   out.set_malformed(discards.malformed);
   out.set_bad_tags(discards.bad_tags);
@@ -67,20 +58,11 @@ void report_failed_sends(const FailedSends& failures, Instant now, pb::Telemetry
   }
 }
 
-const Path& path_of(const PathReport& report, const std::vector<Path>& paths) {
-  return *std::ranges::find(paths, report.spine, &Path::id);
-}
-
-void report_losses(const PathTable& table, size_t most, pb::Telemetry& telemetry) {
-  const std::vector<std::vector<Path>>& to_leaf = table.path_set().to_leaf;
+void report_losses(const std::vector<TroubledPath>& paths, size_t most, pb::Telemetry& telemetry) {
   std::map<Link, uint64_t> by_link;
-  for (size_t leaf = 0; leaf < to_leaf.size(); ++leaf) {
-    for (const PathReport& path : table.report(static_cast<LeafId>(leaf))) {
-      if (path.lost_packets == 0) continue;
-      for (const Link link : path_of(path, to_leaf[leaf]).links()) {
-        by_link[link] += path.lost_packets;
-      }
-    }
+  for (const TroubledPath& troubled : paths) {
+    if (troubled.lost_packets == 0) continue;
+    for (const Link link : troubled.path.links()) by_link[link] += troubled.lost_packets;
   }
   std::vector<std::pair<Link, uint64_t>> losses(by_link.begin(), by_link.end());
   std::ranges::stable_sort(losses, std::greater(), &std::pair<Link, uint64_t>::second);
@@ -93,48 +75,16 @@ void report_losses(const PathTable& table, size_t most, pb::Telemetry& telemetry
 }
 
 // Probes get `patience` to name the link itself.
-void report_silent_paths(const PathTable& table, Duration patience, Instant now,
+void report_silent_paths(const std::vector<TroubledPath>& paths, Duration patience, Instant now,
                          pb::Telemetry& telemetry) {
-  const std::vector<std::vector<Path>>& to_leaf = table.path_set().to_leaf;
-  for (size_t leaf = 0; leaf < to_leaf.size(); ++leaf) {
-    for (const PathReport& path : table.report(static_cast<LeafId>(leaf))) {
-      if (!path.silence || now - path.silence->first_seen < patience ||
-          now - path.silence->last_seen > kSilenceIsNewsFor) {
-        continue;
-      }
-      if (telemetry.silent_paths_size() == kMostSilentPaths) return;
-      pb::Telemetry::SilentPath& out = *telemetry.add_silent_paths();
-      const Path& route = path_of(path, to_leaf[leaf]);
-      for (size_t hop = 0; hop < route.length(); ++hop) {
-        out.add_switches(route.switches[hop].bits());
-      }
+  for (const auto& [path, lost_packets, silence] : paths) {
+    if (!silence || now - silence->first_seen < patience ||
+        now - silence->last_seen > kSilenceIsNewsFor) {
+      continue;
     }
-  }
-}
-
-// If not all fit, those of the host's own leaves go first, so that each link has some reporter.
-void report_links(std::vector<LinkState> states, const std::deque<Steering>& planes,
-                  const Shape& shape, Instant now, pb::Telemetry& telemetry) {
-  std::ranges::stable_sort(states, {}, [&](const LinkState& state) {
-    const NodeId own_leaf = planes[shape.plane_of(state.link)].paths().own_leaf();
-    return std::pair(state.link.from != own_leaf && state.link.to != own_leaf,
-                     state.condition == Condition::kHealthy);
-  });
-  telemetry.set_has_more_links(states.size() > kMostLinkStates);
-  states.resize(std::min(states.size(), kMostLinkStates));
-  for (const LinkState& state : states) {
-    const LinkTable& links = planes[shape.plane_of(state.link)].links();
-    pb::Telemetry::LinkState& out = *telemetry.add_links();
-    out.set_from(state.link.from.bits());
-    out.set_to(state.link.to.bits());
-    out.set_version(state.version);
-    out.set_condition(static_cast<uint32_t>(state.condition));
-    out.set_relapses(state.relapses);
-    out.set_loss_in_ten_thousand(state.loss_in_ten_thousand);
-    out.set_rate_in_percent(state.rate_in_percent);
-    out.set_spares_small_packets(state.spares_small_packets);
-    out.set_prober(state.prober.bits());
-    out.set_age_seconds(static_cast<float>(to_seconds(now - links.changed_at(state.link))));
+    if (telemetry.silent_paths_size() == kMostSilentPaths) return;
+    pb::Telemetry::SilentPath& out = *telemetry.add_silent_paths();
+    for (size_t hop = 0; hop < path.length(); ++hop) out.add_switches(path.switches[hop].bits());
   }
 }
 
@@ -176,9 +126,10 @@ std::optional<PathStatus> status_of_cables(PathTable& table, const Shape& shape,
 
 void trace_plane(const PathTable& table, LeafId leaf, std::optional<PathStatus> of_cables,
                  double share, pb::Trace& trace) {
+  const std::vector<Path> routes = table.path_set().to_leaf.list(leaf);
   for (const PathReport& path : table.report(leaf)) {
     pb::Trace::Path& out = *trace.add_paths();
-    const Path& route = path_of(path, table.path_set().to_leaf[leaf]);
+    const Path& route = *std::ranges::find(routes, path.spine, &Path::id);
     for (size_t hop = 0; hop < route.length(); ++hop) out.add_switches(route.switches[hop].bits());
     out.set_status(static_cast<uint32_t>(of_cables.value_or(path.status)));
     out.set_share(static_cast<float>(path.share * share));
@@ -189,7 +140,7 @@ void trace_plane(const PathTable& table, LeafId leaf, std::optional<PathStatus> 
 
 }  // namespace
 
-void Host::report(pb::Telemetry& telemetry, Instant now) const {
+void Host::report(pb::Telemetry& telemetry, Instant now) {
   const TransportCounters all = counters();
   for (Port port = 0; port < planes_.size(); ++port) {
     const PathTable& paths = planes_.paths(port);
@@ -198,16 +149,21 @@ void Host::report(pb::Telemetry& telemetry, Instant now) const {
     cable.set_bytes_sent(all.ports[port].bytes_sent);
     cable.set_bytes_received(all.ports[port].bytes_received);
     report_backlog(ports_[port].backlog, cable);
-    if (all.lost_packets > 0) report_losses(paths, kMostLossyLinks / steering_.size(), telemetry);
-    if (all.retransmitted_packets > 0) {
-      report_silent_paths(paths, timing_.idle_check, now, telemetry);
+    if (all.lost_packets == 0 && all.retransmitted_packets == 0) continue;
+    const std::vector<TroubledPath> troubled = paths.troubled_paths();
+    if (!telemetry.scope().is_brief()) {
+      report_losses(troubled, kMostLossyLinks / steering_.size(), telemetry);
     }
+    report_silent_paths(troubled, timing_.idle_check, now, telemetry);
   }
   report_counters(all, telemetry);
   report_settings(settings_, telemetry);
   telemetry.set_keys(key_fingerprint_);
   report_discards(count_discards_(), stale_packets(), *telemetry.mutable_discards());
-  report_links(link_states(), steering_, settings_.shape, now, telemetry);
+  const auto age_of = [&](Link link) {
+    return now - steering_[settings_.shape.plane_of(link)].links().changed_at(link);
+  };
+  report_links(link_states(), self_, age_of, telemetry);
   log_.report(telemetry, now);
   report_failed_sends(files_.failures(), now, telemetry);
   traffic_.report(telemetry);

@@ -25,8 +25,8 @@ class Observer {
   // A dated packet has been found fresh, and this node is about to act on it.
   virtual void packet_admitted(const Packet& /*packet*/) {}
 
-  // A new cabling plan has changed the names or addresses of nodes.
-  virtual void labels_changed(const Labels& /*labels*/) {}
+  // A new cabling plan has changed the names or addresses of nodes: see Labels::changes_since.
+  virtual void labels_changed(const Labels& /*changes*/) {}
 
   // The receiver of outgoing stream number `stream` has confirmed all below `offset` as saved.
   virtual void stream_acknowledged(const OperationId& /*operation*/, int /*stream*/,

@@ -13,7 +13,7 @@
 #include "core/steering/path_report.h"
 #include "core/steering/path_room.h"
 #include "core/steering/sample_line.h"
-#include "core/topology/path.h"
+#include "core/topology/path_lists.h"
 #include "core/wire/segment_list.h"
 
 namespace weft {
@@ -38,8 +38,9 @@ class PathGroup {
     return segments;
   }
 
-  // Reads the state of each path's links again.
-  void review(const LinkTable& links, std::span<const Link> drained);
+  // Reads the state of each path's links again, or `only` of some. `drained` is in order.
+  void review(const LinkTable& links, std::span<const Link> drained,
+              const PathChanges* only = nullptr);
   bool is_slow(PathId path) const { return states_[path].condition == Condition::kSlow; }
   bool is_suspended(PathId path) const { return states_[path].suspended; }
   bool loses_packets(PathId path) const {
@@ -125,6 +126,7 @@ class PathGroup {
   void correct_length(PathId path, Duration error);
 
   std::vector<PathReport> report() const;
+  void list_troubled(std::vector<TroubledPath>& troubled) const;
 
  private:
   struct State {

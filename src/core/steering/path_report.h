@@ -33,4 +33,11 @@ struct PathReport {
   std::optional<Silence> silence;
 };
 
+// A path that has lost packets, or is silent.
+struct TroubledPath {
+  Path path;
+  uint64_t lost_packets = 0;
+  std::optional<Silence> silence;
+};
+
 }  // namespace weft

@@ -12,8 +12,7 @@ PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self
       plane_(plane),
       links_(links),
       random_(random),
-      paths_{.to_leaf = std::vector<std::vector<Path>>(settings.shape.all_leaves()),
-             .leaf_of = std::vector<LeafId>(settings.shape.hosts(), kNoLeaf)},
+      paths_(PathSet::blank(settings.shape)),
       policy_(make_policy({settings, timing, self, random})),
       groups_(settings.shape.all_leaves()) {}
 
@@ -32,19 +31,23 @@ void PathTable::install(PathSet paths) {
   std::erase_if(host_cables_, [this](const auto& each) { return !paths_.has_link(each.first); });
   ++revision_;
   has_path_set_ = true;
-  for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
-    if (!groups_[leaf]) continue;
-    // A new version that only adds a member must not undo the swaps that this host has learnt.
-    if (paths.to_leaf[leaf] != paths_.to_leaf[leaf]) {
-      groups_[leaf]->set_paths(paths_.to_leaf[leaf]);
+  const Bitmap relisted = paths_.to_leaf.changes_since(paths.to_leaf).leaves;
+  const PathChanges changes = paths_.changes_since(paths, self_);
+  for_each_bit(changes.leaves, [&](size_t leaf) {
+    if (!groups_[leaf]) return;
+    // A new version with the same paths must not undo the swaps that this host has learnt.
+    if (relisted[leaf]) {
+      const std::vector<Path> list = paths_.to_leaf.list(leaf);
+      const auto held = [&](PathId id) { return groups_[leaf]->path(id); };
+      if (!std::ranges::equal(groups_[leaf]->ids(), list, {}, held)) groups_[leaf]->set_paths(list);
     }
-    groups_[leaf]->review(links_, paths_.drained);
-  }
+    groups_[leaf]->review(links_, paths_.drained, &changes);
+  });
 }
 
 std::unique_ptr<PathGroup> PathTable::make_group(LeafId leaf, uint64_t phase) const {
   auto group = std::make_unique<PathGroup>(settings_, timing_, policy_->chooser_for(leaf), phase);
-  group->set_paths(paths_.to_leaf[leaf]);
+  group->set_paths(paths_.to_leaf.list(leaf));
   group->review(links_, paths_.drained);
   return group;
 }
@@ -76,7 +79,7 @@ void PathTable::address(Packet& packet, HostId destination, PathId path) const {
 
 void PathTable::address_control(Packet& packet, HostId destination) {
   const LeafId leaf = paths_.leaf_of[destination];
-  const bool has_choice = leaf != kNoLeaf && !paths_.to_leaf[leaf].empty();
+  const bool has_choice = leaf != kNoLeaf && paths_.to_leaf.reaches(leaf);
   address(packet, destination, has_choice ? to_leaf(leaf).choose_for_control() : kNoPath);
 }
 
@@ -145,6 +148,14 @@ double PathTable::cable_share(HostId host) const {
 std::vector<PathReport> PathTable::report(LeafId leaf) const {
   if (leaf == own_leaf_ || leaf >= groups_.size()) return {};
   return groups_[leaf] ? groups_[leaf]->report() : make_group(leaf, 0)->report();
+}
+
+std::vector<TroubledPath> PathTable::troubled_paths() const {
+  std::vector<TroubledPath> troubled;
+  for (const std::unique_ptr<PathGroup>& group : groups_) {
+    if (group) group->list_troubled(troubled);
+  }
+  return troubled;
 }
 
 }  // namespace weft

@@ -73,6 +73,7 @@ class PathTable {
   double cable_share(HostId host) const;
 
   std::vector<PathReport> report(LeafId leaf) const;
+  std::vector<TroubledPath> troubled_paths() const;
 
  private:
   struct Proof {

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/topology/node_id.h"
 
@@ -27,7 +29,58 @@ struct Label {
 
   bool operator==(const Label&) const = default;
 };
-using Labels = std::map<NodeId, Label>;
+
+// A map from nodes to labels. It is kept in blocks of neighbouring numbers, which copies share. So
+// a cabling that names 16,000 hosts is cheap to copy, and to compare with the one before it.
+class Labels {
+  using Block = std::map<NodeId, Label>;  // Never empty.
+  using Blocks = std::map<int, std::shared_ptr<Block>>;
+
+ public:
+  class Iterator {
+   public:
+    using value_type = Block::value_type;
+    using difference_type = std::ptrdiff_t;
+
+    const value_type& operator*() const { return *entry_; }
+    const value_type* operator->() const { return &*entry_; }
+    Iterator& operator++();
+    void operator++(int) { ++*this; }
+    bool operator==(const Iterator& other) const {
+      return block_ == other.block_ && (block_ == end_ || entry_ == other.entry_);
+    }
+
+   private:
+    friend Labels;
+    Blocks::const_iterator block_;
+    Blocks::const_iterator end_;
+    Block::const_iterator entry_;
+  };
+
+  Iterator begin() const { return start_of(blocks_.begin()); }
+  Iterator end() const { return start_of(blocks_.end()); }
+  Iterator find(NodeId node) const;
+  bool empty() const { return blocks_.empty(); }
+
+  Label& operator[](NodeId node) { return own_block_of(node)[node]; }
+  void erase(NodeId node);
+
+  // One for each block. join() puts such pieces together again, in place of any blocks that it had.
+  std::vector<Labels> split() const;
+  void join(const Labels& piece);
+
+  // Those that are new or differ. One that has gone is there too, and is empty.
+  Labels changes_since(const Labels& before) const;
+
+  bool operator==(const Labels& other) const { return changes_since(other).empty(); }
+
+ private:
+  Iterator start_of(Blocks::const_iterator block) const;
+  Block& own_block_of(NodeId node);
+  Labels unshared_with(const Labels& other) const;
+
+  Blocks blocks_;
+};
 
 inline constexpr size_t kLongestName = 63;
 
@@ -36,7 +89,7 @@ bool is_plain_name(std::string_view name);
 
 // From now on NodeId::name() and NodeId::parse() use these names, throughout the process. Names are
 // only ever shown or typed, and nearly every message has one, so they are not passed from hand to
-// hand. Nodes that `labels` leaves out keep the names that they had. Any thread may call these.
+// hand. Nodes that it does not name keep the names that they had. Any thread may call these.
 void use_names(const Labels& labels);
 bool has_given_names();
 const std::string* given_name(NodeId node);  // Null if it has none.

@@ -3,16 +3,14 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "core/topology/labels.h"
-#include "core/topology/path.h"
-#include "core/topology/shape.h"
+#include "core/topology/path_lists.h"
 
 namespace weft {
-
-inline constexpr LeafId kNoLeaf = 0xffff;
 
 // How much of a fabric exists, as one host sees it.
 struct Census {
@@ -25,7 +23,7 @@ struct Census {
 // Switches have their numbers in the whole fabric, so the rows of other planes' leaves are empty.
 //
 // It says nothing about failures: hosts find those themselves, so no path set, however stale,
-// can put a dead link back in use.
+// can put a dead link back in use. Copies share all that is large.
 struct PathSet {
   uint64_t version = 0;
   int plane = 0;
@@ -34,58 +32,45 @@ struct PathSet {
   uint8_t protocol = 0;
 
   // By host: whether it has joined. Requests to reach any other are refused.
-  std::vector<bool> members;
+  Bitmap members;
 
-  // By destination leaf: the paths to use first, then the spares. Empty for the host's own leaf,
-  // and for one that no cables lead to.
-  std::vector<std::vector<Path>> to_leaf;
+  PathLists to_leaf;
 
   // By host: the leaf that it hangs on, or kNoLeaf if it has no cable into this plane.
-  std::vector<LeafId> leaf_of;
+  SharedArray<LeafId> leaf_of;
 
-  // By leaf and then spine: whether a cable joins them.
-  std::vector<std::vector<bool>> spines_of;
+  std::shared_ptr<const PlaneMap> map;
 
   Labels labels;  // Of all planes, and only in the first plane's set.
 
   // This plane's directions that an operator has taken out of use, in order.
-  std::vector<Link> drained;
+  SharedArray<Link> drained;
 
   // It may lack members: it comes from a disk or from another host, or from a controller that has
   // lost its record. No host is refused then.
   bool may_be_old = false;
 
+  // For a host that has been given none yet.
+  static PathSet blank(const Shape& shape);
+
   // `link` may come straight from a packet.
-  bool has_link(Link link) const {
-    const auto [leaf, other] = link.from.is_leaf() ? link : link.reversed();
-    if (!leaf.is_leaf() || leaf.index() >= spines_of.size()) return false;
-    const size_t index = other.index();
-    if (other.is_host()) return index < leaf_of.size() && leaf_of[index] == leaf.index();
-    const std::vector<bool>& spines = spines_of[leaf.index()];
-    return other.is_spine() && index < spines.size() && spines[index];
+  bool has_link(Link link) const;
+
+  // Members or not, in rising order.
+  std::span<const HostId> hosts_on(LeafId leaf) const {
+    const std::optional<size_t> rack = map ? map->rack_under(leaf) : std::nullopt;
+    return rack ? map->hosts_in[*rack] : std::span<const HostId>();
   }
 
   // By its name in the plan. Only a fabric without a plan has hosts that go by their numbers.
-  std::optional<HostId> host_called(std::string_view name) const {
-    for (const auto& [node, label] : labels) {
-      if (node.is_host() && label.name == name) return node.index();
-    }
-    const std::optional<NodeId> node = NodeId::parse_numbered(name);
-    if (!labels.empty() || !node || !node->is_host() || node->numbered_name() != name ||
-        node->index() >= leaf_of.size()) {
-      return std::nullopt;
-    }
-    return node->index();
-  }
+  std::optional<HostId> host_called(std::string_view name) const;
 
-  Census census(HostId self) const {
-    const int hosts = static_cast<int>(std::ssize(leaf_of) - std::ranges::count(leaf_of, kNoLeaf));
-    if (leaf_of[self] == kNoLeaf) return {hosts};
-    return {hosts, static_cast<int>(std::ranges::count(leaf_of, leaf_of[self])),
-            static_cast<int>(std::ranges::count(spines_of[leaf_of[self]], true))};
-  }
+  Census census(HostId self) const;
 
-  bool operator==(const PathSet&) const = default;
+  // Of the paths, or of the drains on them.
+  PathChanges changes_since(const PathSet& before, HostId self) const;
+
+  bool operator==(const PathSet& other) const;
 };
 
 }  // namespace weft

@@ -14,13 +14,16 @@ Topology Topology::fully_cabled(const Shape& shape) {
 }
 
 void Topology::add_cable(NodeId one, NodeId other) {
-  neighbours_[one].insert(other);
-  neighbours_[other].insert(one);
+  for (const Link link : {Link{one, other}, Link{other, one}}) {
+    std::vector<NodeId>& all = neighbours_[link.from];
+    const auto place = std::ranges::lower_bound(all, link.to);
+    if (place == all.end() || *place != link.to) all.insert(place, link.to);
+  }
 }
 
 void Topology::remove_cable(NodeId one, NodeId other) {
   for (const Link link : {Link{one, other}, Link{other, one}}) {
-    neighbours_[link.from].erase(link.to);
+    std::erase(neighbours_[link.from], link.to);
     if (!neighbours_[link.from].empty()) continue;
     neighbours_.erase(link.from);
     labels_.erase(link.from);
@@ -31,8 +34,8 @@ void Topology::remove_node(NodeId node) {
   while (contains(node)) remove_cable(node, *neighbours(node).begin());
 }
 
-const std::set<NodeId>& Topology::neighbours(NodeId node) const {
-  static const std::set<NodeId> kNone;
+const std::vector<NodeId>& Topology::neighbours(NodeId node) const {
+  static const std::vector<NodeId> kNone;
   const auto found = neighbours_.find(node);
   return found == neighbours_.end() ? kNone : found->second;
 }
@@ -46,8 +49,8 @@ std::vector<NodeId> Topology::nodes_that(bool (NodeId::*is_wanted)() const) cons
 }
 
 std::vector<NodeId> Topology::hosts_on(NodeId leaf) const {
-  const std::set<NodeId>& all = neighbours(leaf);
-  return {all.lower_bound(NodeId::host(0)), all.end()};
+  const std::vector<NodeId>& all = neighbours(leaf);
+  return {std::ranges::lower_bound(all, NodeId::host(0)), all.end()};
 }
 
 std::vector<Link> Topology::cables() const {

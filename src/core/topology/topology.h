@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -44,8 +45,10 @@ class Topology {
 
   // A node belongs to the fabric while it has a cable.
   bool contains(NodeId node) const { return neighbours_.contains(node); }
-  bool has_cable(NodeId one, NodeId other) const { return neighbours(one).contains(other); }
-  const std::set<NodeId>& neighbours(NodeId node) const;
+  bool has_cable(NodeId one, NodeId other) const {
+    return std::ranges::binary_search(neighbours(one), other);
+  }
+  const std::vector<NodeId>& neighbours(NodeId node) const;  // In rising order.
 
   // In the first plane that it has a cable into.
   NodeId leaf_of(HostId host) const { return *neighbours_.at(NodeId::host(host)).begin(); }
@@ -66,6 +69,7 @@ class Topology {
   // Empty if nodes go by their numbers.
   const Labels& labels() const { return labels_; }
   void set_label(NodeId node, Label label) { labels_[node] = std::move(label); }
+  void set_labels(Labels labels) { labels_ = std::move(labels); }
   Label label_of(NodeId node) const;
 
   // Whether this has the very node that `other` knows by this number, and has not given the number
@@ -79,7 +83,7 @@ class Topology {
  private:
   std::vector<NodeId> nodes_that(bool (NodeId::*is_wanted)() const) const;
 
-  std::map<NodeId, std::set<NodeId>> neighbours_;
+  std::map<NodeId, std::vector<NodeId>> neighbours_;
   CablingVersion version_;
   Labels labels_;
 };

@@ -26,7 +26,7 @@ double share_found(const Loop& loop, std::vector<int>* trains_at = nullptr) {
   FabricMap map(0, links, random);
   PathSet paths =
       make_plan(Topology::fully_cabled(settings.shape), settings.shape).paths_of(0, settings.shape);
-  paths.members.assign(settings.shape.hosts(), true);
+  paths.members.resize(settings.shape.hosts(), true);
   map.install(paths);
   HostCableMeter meter(settings, timing, map, links, 1);
   meter.note_processor_busy(loop.is_processor_busy);

@@ -46,7 +46,8 @@ TEST(ControllerScaleTest, AHostWithAnEmptyDiskFindsTheOnlyOtherOneThatRuns) {
   network.start(NodeId::host(1234));
   network.run_for(1s);
   const PathSet before = *network.paths(0);
-  const size_t plan_bytes = write_plan(make_plan(network.topology, network.settings.shape)).size();
+  const Shape& shape = network.settings.shape;
+  const size_t plan_bytes = write_plan(make_plan(network.topology, shape), shape).size();
   fmt::print("plan: {} bytes\n", plan_bytes);
   EXPECT_LT(plan_bytes, 6000);
   network.kill(kController);

@@ -162,12 +162,12 @@ TEST_F(ControllerTest, AHostKeepsItsPathsRatherThanTakeABadPlan) {
   const PathSet before = *network.paths(0);
   const PathPlan good = make_plan(network.topology, kShape);
   const auto offer = [&](const PathPlan& plan) {
-    const std::string bytes = write_plan(plan);
+    const std::string bytes = write_plan(plan, kShape);
     FabricConfig config = network.term().config();
     ++config.version;
     config.plan_digest = hash_of(bytes);
     const uint64_t incarnation = network.term().poller().state_of(kHost0).incarnation;
-    std::vector<pb::Envelope> envelopes = plan_pages(bytes, config, incarnation);
+    std::vector<pb::Envelope> envelopes = {PlanPages(bytes).page(0, config.version, incarnation)};
     pb::PeerConfig& last = *envelopes.emplace_back().mutable_peer_config();
     last.set_incarnation(incarnation);
     write_config(config, *last.mutable_config());
@@ -260,7 +260,7 @@ TEST_F(ControllerTest, RefusesNobodyWhileEveryRecordOfTheMembersIsOutOfReach) {
 
   network.start(NodeId::host(1));
   network.run_for(1s);
-  EXPECT_THAT(network.paths(0)->members, ElementsAre(true, true, true, true, true, false));
+  EXPECT_EQ(network.paths(0)->members, Bitmap(6, 0b011111));
   EXPECT_FALSE(network.paths(0)->may_be_old);
 }
 

@@ -25,8 +25,12 @@ class ManagementNetwork {
     std::optional<PathSet> paths;
     std::string disk;
     pb::Telemetry telemetry;
+    std::function<void(pb::Telemetry&)> adds_to_report;
 
-    void report(pb::Telemetry& out, Instant) const override { out.MergeFrom(telemetry); }
+    void report(pb::Telemetry& out, Instant) override {
+      out.MergeFrom(telemetry);
+      if (adds_to_report) adds_to_report(out);
+    }
   };
 
   explicit ManagementNetwork(Shape shape, uint64_t seed = 1) : random(seed) {

@@ -167,24 +167,6 @@ TEST_F(RecablingTest, RefusesANewLeafWhoseOnlySpineIsDrained) {
   EXPECT_TRUE(apply(next));
 }
 
-TEST(LargePlanTest, OneThatNoHostWouldTakeIsRefused) {
-  const Shape room{.leaves = 128, .spines = 1, .hosts_per_leaf = 128};
-  ManagementNetwork network(room);
-  MemoryControlStore store{ControlStore::kNewFabric};
-  network.start_controller(store);
-  network.start(NodeId::host(0));
-  network.run_for(100ms);
-  Topology next = network.topology;
-  next.set_version({.number = 1});
-  for (const NodeId host : next.hosts()) {
-    next.set_label(host, {std::string(50, 'n') + host.name(), "10.100.100.100"});
-  }
-  const Status applied = network.term().set_topology(next, /*force=*/true, network.now);
-  ASSERT_FALSE(applied);
-  EXPECT_THAT(applied.error().message, HasSubstr("shorter names"));
-  EXPECT_EQ(network.term().topology(), network.topology);
-}
-
 TEST_F(RecablingTest, AHostThatIsGivenAnothersNumberHasNotJoined) {
   const NodeId host = NodeId::host(1);
   network.kill(host);

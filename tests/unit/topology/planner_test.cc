@@ -62,7 +62,7 @@ TEST(Planner, GivesEachPlaneItsOwnPaths) {
   EXPECT_THAT(paths.leaf_of, testing::ElementsAre(2, 2, 3, kNoLeaf));
   EXPECT_THAT(ids_of(paths.to_leaf[3]), testing::UnorderedElementsAre(2, 3));
   EXPECT_THAT(paths.to_leaf[1], testing::IsEmpty());
-  EXPECT_THAT(plan.paths_of(3, kShape, 1).to_leaf, testing::Each(testing::IsEmpty()));
+  EXPECT_EQ(plan.paths_of(3, kShape, 1).to_leaf, PathLists(kShape.all_leaves()));
 
   PathPlan in_two_racks = plan;
   in_two_racks.leaves[2].hosts.push_back(3);

@@ -1,0 +1,3 @@
+add_executable(stand_in_hosts stand_in_hosts.cc)
+target_link_libraries(stand_in_hosts PRIVATE weft_daemon)
+set_target_properties(stand_in_hosts PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,0 +1,107 @@
+#include "core/topology/path_lists.h"
+
+#include <algorithm>
+
+namespace weft {
+
+Path PlannedRoute::between(LeafId from, LeafId to) const {
+  Path path{id, {NodeId::leaf(from)}};
+  size_t length = 1;
+  for (const NodeId node : via) path.switches[length++] = node;
+  path.switches[length] = NodeId::leaf(to);
+  return path;
+}
+
+bool PathChanges::includes(const Path& path) const {
+  return std::ranges::any_of(
+      path.switches, [this](NodeId node) { return node.is_spine() && spines[node.index()]; });
+}
+
+PathLists::PathLists(std::shared_ptr<const PlaneMap> map, LeafId home, std::vector<uint16_t> order)
+    : map_(std::move(map)), home_(home), order_(std::move(order)), reached_(map_->shape.leaves) {
+  for (const uint16_t route : order_) reached_ |= map_->routes[route].reaches;
+  reached_ = as_leaves(reached_).reset(home);
+}
+
+Bitmap PathLists::as_leaves(Bitmap racks) const {
+  racks.resize(map_->shape.all_leaves());
+  return racks << map_->shape.leaf_at(map_->plane, 0);
+}
+
+std::vector<Path> PathLists::list(size_t leaf) const {
+  std::vector<Path> paths;
+  if (!reaches(leaf)) return paths;
+  const size_t rack = *map_->rack_under(leaf);
+  paths.reserve(order_.size());
+  for (const uint16_t index : order_) {
+    const PlannedRoute& route = map_->routes[index];
+    if (route.reaches[rack]) paths.push_back(route.between(home_, static_cast<LeafId>(leaf)));
+  }
+  return paths;
+}
+
+const std::vector<Path>& PathLists::operator[](size_t leaf) const {
+  const auto [entry, is_new] = kept_.try_emplace(leaf);
+  if (is_new) entry->second = list(leaf);
+  return entry->second;
+}
+
+std::vector<Link> PathLists::uplinks() const {
+  std::vector<Link> links;
+  for (const uint16_t index : order_) {
+    const PlannedRoute& route = map_->routes[index];
+    size_t other = route.reaches.find_first();
+    if (other == map_->rack_under(home_)) other = route.reaches.find_next(other);
+    if (other != Bitmap::npos) links.push_back({NodeId::leaf(home_), route.via.front()});
+  }
+  std::ranges::sort(links);
+  links.erase(std::unique(links.begin(), links.end()), links.end());
+  return links;
+}
+
+Bitmap PathLists::with_choice_of(Link uplink) const {
+  if (order_.empty()) return reached_;
+  Bitmap by_uplink(map_->shape.leaves);
+  Bitmap by_one = by_uplink;
+  Bitmap by_two = by_uplink;
+  for (const uint16_t index : order_) {
+    const PlannedRoute& route = map_->routes[index];
+    if (Link{NodeId::leaf(home_), route.via.front()} == uplink) by_uplink |= route.reaches;
+    by_two |= by_one & route.reaches;
+    by_one |= route.reaches;
+  }
+  return as_leaves(by_uplink & by_two) & reached_;
+}
+
+PathChanges PathLists::changes_since(const PathLists& before) const {
+  PathChanges changes{Bitmap(size()), Bitmap(NodeId::kMostSwitchesPerTier)};
+  if (home_ != before.home_) return {~changes.leaves, ~changes.spines};
+  if (map_ == before.map_ && order_ == before.order_) return changes;
+
+  std::vector<const PlannedRoute*> earlier(map_->shape.all_spines());  // By id.
+  for (const uint16_t index : before.order_) {
+    earlier[before.map_->routes[index].id] = &before.map_->routes[index];
+  }
+  Bitmap racks(map_->shape.leaves);
+  bool is_reordered = order_.size() != before.order_.size();
+  for (size_t choice = 0; choice < order_.size(); ++choice) {
+    const PlannedRoute& route = map_->routes[order_[choice]];
+    const PlannedRoute* old = earlier[route.id];
+    is_reordered =
+        is_reordered || old != &before.map_->routes[before.order_[choice]] || old->via != route.via;
+    if (old != nullptr && *old == route) continue;
+    changes.spines.set(route.via.front().index());
+    if (!is_reordered) racks |= old->reaches ^ route.reaches;
+  }
+  if (is_reordered) racks.set();
+  changes.leaves = as_leaves(racks);
+  return changes;
+}
+
+bool PathLists::operator==(const PathLists& other) const {
+  bool is_same = size() == other.size();
+  for (size_t leaf = 0; leaf < size() && is_same; ++leaf) is_same = list(leaf) == other.list(leaf);
+  return is_same;
+}
+
+}  // namespace weft
