@@ -588,3 +588,6 @@ switches, so it now sets `run_length = 8` (640 to 760 messages). Its limits are 
 - `LargePlanTest.OneThatNoHostWouldTakeIsRefused` refused 16,384 long names, which now fit. It refuses a plan beyond the new limit in the same way, and the test beside it hands out 32,768 names.
 - `test_the_protocol_does_no_input_or_output` also allows zlib's three functions on memory, and the failure of Boost's assertions.
 - Two matchers in `controller_test.cc` and `planner_test.cc` became comparisons with the same values, for types that are no longer containers.
+## What libweft links
+
+`test_the_client_library_links_neither_the_daemon_nor_the_transport` now allows `core/membership`, whose code reads a decision from the rank's memory. It asserts that none of the classes that vote is linked.

@@ -31,7 +31,8 @@ typedef enum weft_status {
   WEFT_PEER_LOST = 6,   /* A rank, or its memory, is gone. */
   WEFT_ABORTED = 7,     /* Somebody gave up on purpose. */
   WEFT_UNAVAILABLE = 8, /* The daemon, or memory, cannot be had. */
-  WEFT_STORAGE = 9      /* A disk is full or failing, or a file changed. */
+  WEFT_STORAGE = 9,     /* A disk is full or failing, or a file changed. */
+  WEFT_EXCLUDED = 10    /* The group goes on without this rank, if it goes on. */
 } weft_status;
 
 /* What happened, to whom, and how to mend it, for the last call of this thread that failed. Valid
@@ -121,7 +122,8 @@ WEFT_API weft_status weft_draw_group_id(weft_client* client, weft_group_id* id);
  * arrive, a path or a daemon; 0 means 10 seconds. Progress counts on any host that it waits for,
  * and in any operation that is queued before it: the collectives are one queue, and the sends from
  * one rank to another are one. A group fails as a whole: once one operation has,
- * all others do, on every rank, with the same reason. Destroy it, and form another. */
+ * all others do, on every rank, with the same reason. Destroy it and form another, or see
+ * weft_step. */
 WEFT_API weft_status weft_group_create(weft_client* client, const weft_group_id* id, int rank,
                                        int size, const int* hosts, double timeout_seconds,
                                        weft_group** group);
@@ -403,6 +405,80 @@ typedef struct weft_call {
 /* Starts the call, which is copied with its lists. It meets the same call made by one of the
  * functions above. If `request` is NULL, it waits for the outcome. */
 WEFT_API weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request);
+
+/* ---- Going on without a lost host ---------------------------------------------------------- */
+
+/* The hosts of a group vote on who stays in its successor, and no partition, pause or second death
+ * gives it two. It takes a majority: more than half of the group's hosts, or half with that of rank
+ * 0. A host stays or goes with all its ranks, and those that stay keep their order. The successor
+ * has the group's timeouts and weight. See docs/survivors.md.
+ *
+ * A rank that was left out gets WEFT_EXCLUDED. One that finds no majority gets WEFT_TIMED_OUT, and
+ * may call again. weft_group_abort from another thread ends a wait. Ranks can vote only once they
+ * have met in a collective, of this group or of one that it was made from. */
+
+typedef enum weft_fate {
+  WEFT_STAYED = 0,
+  WEFT_LOST_BUT_COUNTED = 1, /* The rank is gone, but its input is in the results. */
+  WEFT_LOST = 2
+} weft_fate;
+
+/* Makes the all-reduces and broadcasts of one step, with one outcome: all ranks that get WEFT_OK
+ * have equal bits, made of the same ranks' inputs. If hosts are lost, `group` becomes its
+ * successor, so its rank and size may have changed, also after an error. The price is one barrier,
+ * and a copy of each output that overlaps an input. Every call reads its input as it was before the
+ * step.
+ *
+ * `contributors` gets the number of ranks whose inputs are in the results. `fates` has an entry for
+ * each rank that the group had before the call. Both may be NULL. If the root of a broadcast is
+ * lost before it has counted, all get WEFT_PEER_LOST, and the group can make another step. */
+WEFT_API weft_status weft_step(weft_group* group, const weft_call* calls, size_t num_calls,
+                               int* contributors, weft_fate* fates);
+
+/* The vote alone, for those who make their own steps. Fails `group` if that has not happened, and
+ * gives its successor, which may have lost nobody. Wait for the requests of `group`, and destroy
+ * it, as ever.
+ *
+ * `held` is any number, of which only the first call's counts. `least_held`, which may be NULL,
+ * gets the least that any survivor gave. A host that does not answer is left out after
+ * `grace_seconds`. With 0 that is the group's timeout, less what has been waited for it already. A
+ * host whose ranks have yet to call is given the timeout, and one that has lost a rank no time. */
+WEFT_API weft_status weft_group_shrink(weft_group* group, uint64_t held, double grace_seconds,
+                                       uint64_t* least_held, weft_group** smaller);
+
+/* weft_group_subset of all but `ranks`, which may be in any order. There is no vote: the caller
+ * decides, so it may drop single ranks of a host, or a majority. */
+WEFT_API weft_status weft_group_drop(weft_group* group, const int* ranks, int count,
+                                     weft_group** smaller);
+
+/* A process joins a running group, or comes back to it, in four calls. Tickets and invitations are
+ * plain bytes, to be carried by any means. An invitation is as secret as a group's id. */
+typedef struct weft_ticket {
+  unsigned char bytes[16];
+} weft_ticket;
+
+/* 1. On the newcomer. The ticket makes one rank, and only with this client. */
+WEFT_API weft_status weft_draw_ticket(weft_client* client, weft_ticket* ticket);
+
+/* 2. On every rank of the group, with the same list, and with no operation unfinished. `group`
+ * becomes its successor, which has the newcomers after its old ranks, and lacks hosts that were
+ * lost meanwhile. Its ranks, and its hosts, may double at most. */
+WEFT_API weft_status weft_group_admit(weft_group* group, const weft_ticket* tickets, size_t count);
+
+/* 3. On any one rank, before the group changes again. It serves all those newcomers. */
+WEFT_API size_t weft_group_invitation_bytes(const weft_group* group);
+WEFT_API weft_status weft_group_invitation(const weft_group* group, void* invitation, size_t bytes);
+
+/* 4. On the newcomer, within the group's timeout. Otherwise the others lose it as any host. */
+WEFT_API weft_status weft_group_accept(weft_client* client, const void* invitation, size_t bytes,
+                                       weft_group** group);
+
+/* The weft_host() of `rank`, or -1 if there is no such rank. */
+WEFT_API int weft_group_host(const weft_group* group, int rank);
+
+/* What `rank` was before the last call that made or changed the group: weft_group_subset or one of
+ * those above. It is -1 for a newcomer, and if there is no such rank. */
+WEFT_API int weft_group_former_rank(const weft_group* group, int rank);
 
 /* ---- Files --------------------------------------------------------------------------------- */
 

@@ -92,6 +92,55 @@ class [[nodiscard]] Request {
   std::optional<Failure> failure_;
 };
 
+// The all-reduces and broadcasts of one step, for Group::step. It can be made many times.
+class Step {
+ public:
+  template <typename Element>
+  Step& allreduce(const Element* input, Element* output, size_t count,
+                  weft_reduction reduction = WEFT_SUM, weft_algorithm algorithm = WEFT_AUTO) {
+    weft_call& call = add(WEFT_ALLREDUCE, input, output, count);
+    call.reduction = reduction;
+    call.algorithm = algorithm;
+    return *this;
+  }
+
+  template <typename Element>
+  Step& broadcast(Element* buffer, size_t count, int root) {
+    add(WEFT_BROADCAST, buffer, buffer, count).rank = root;
+    return *this;
+  }
+
+  // They refer to this object.
+  std::vector<weft_call> calls() const {
+    std::vector<weft_call> calls = calls_;
+    for (size_t index = 0; index < calls.size(); ++index) {
+      calls[index].inputs = &buffers_[2 * index];
+      calls[index].outputs = &buffers_[2 * index + 1];
+    }
+    return calls;
+  }
+
+ private:
+  template <typename Element>
+  weft_call& add(weft_kind kind, const Element* input, Element* output, size_t count) {
+    buffers_.push_back({const_cast<Element*>(input), count, nullptr, 0});
+    buffers_.push_back({output, count, nullptr, 0});
+    weft_call& call = calls_.emplace_back();
+    call.kind = kind;
+    call.type = TypeOf<Element>::value;
+    call.num_inputs = call.num_outputs = 1;
+    return call;
+  }
+
+  std::vector<weft_call> calls_;
+  std::vector<weft_buffer> buffers_;
+};
+
+struct StepOutcome {
+  int contributors = 0;
+  std::vector<weft_fate> fates;  // By the ranks before the step.
+};
+
 class Group {
  public:
   explicit Group(weft_group* handle) : handle_(handle, weft_group_destroy) {}
@@ -107,6 +156,44 @@ class Group {
     weft_group* subset = nullptr;
     check(weft_group_subset(get(), ranks.data(), static_cast<int>(ranks.size()), &subset));
     return Group(subset);
+  }
+
+  std::vector<int> hosts() const {
+    std::vector<int> hosts(static_cast<size_t>(size()));
+    int rank = 0;
+    for (int& host : hosts) host = weft_group_host(get(), rank++);
+    return hosts;
+  }
+
+  int former_rank(int rank) const { return weft_group_former_rank(get(), rank); }
+
+  // This and admit() may change rank() and size().
+  StepOutcome step(const Step& step) {
+    StepOutcome outcome{0, std::vector<weft_fate>(static_cast<size_t>(size()))};
+    const std::vector<weft_call> calls = step.calls();
+    check(
+        weft_step(get(), calls.data(), calls.size(), &outcome.contributors, outcome.fates.data()));
+    return outcome;
+  }
+
+  // Returns the invitation for the newcomers.
+  std::string admit(const std::vector<weft_ticket>& tickets) {
+    check(weft_group_admit(get(), tickets.data(), tickets.size()));
+    std::string invitation(weft_group_invitation_bytes(get()), '\0');
+    check(weft_group_invitation(get(), invitation.data(), invitation.size()));
+    return invitation;
+  }
+
+  Group shrink(uint64_t held = 0, uint64_t* least_held = nullptr, double grace_seconds = 0) {
+    weft_group* smaller = nullptr;
+    check(weft_group_shrink(get(), held, grace_seconds, least_held, &smaller));
+    return Group(smaller);
+  }
+
+  Group drop(const std::vector<int>& ranks) {
+    weft_group* smaller = nullptr;
+    check(weft_group_drop(get(), ranks.data(), static_cast<int>(ranks.size()), &smaller));
+    return Group(smaller);
   }
 
   template <typename Element>
@@ -294,6 +381,18 @@ class Client {
     weft_group* group = nullptr;
     check(weft_group_create(get(), &id, rank, static_cast<int>(hosts.size()), hosts.data(),
                             timeout_seconds, &group));
+    return Group(group);
+  }
+
+  weft_ticket draw_ticket() {
+    weft_ticket ticket;
+    check(weft_draw_ticket(get(), &ticket));
+    return ticket;
+  }
+
+  Group accept(const std::string& invitation) {
+    weft_group* group = nullptr;
+    check(weft_group_accept(get(), invitation.data(), invitation.size(), &group));
     return Group(group);
   }
 

@@ -78,6 +78,7 @@ SumError NormalTensors::error_in(std::span<const uint16_t> part, uint64_t start)
   std::array<double, kChunkElements> exact{};
   std::array<double, kChunkElements> squared_norm{};
   for (int rank = 0; rank < ranks_; ++rank) {
+    if (std::ranges::count(absent_ranks_, rank) > 0) continue;
     fill(std::span(input).first(part.size()), start, rank);
     for (size_t index = 0; index < part.size(); ++index) {
       const double term = Bfloat16::widen(input[index]);

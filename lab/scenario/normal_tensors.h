@@ -22,7 +22,9 @@ struct SumError {
 // The bfloat16 tensors of one all-reduce, with independent, normally distributed elements.
 class NormalTensors {
  public:
-  NormalTensors(uint64_t seed, int ranks) : seed_(seed), ranks_(ranks) {}
+  // Sums lack the inputs of `absent_ranks`, which must outlive this.
+  NormalTensors(uint64_t seed, int ranks, std::span<const int> absent_ranks = {})
+      : seed_(seed), ranks_(ranks), absent_ranks_(absent_ranks) {}
 
   void fill_input(std::span<uint16_t> tensor, int rank) const { fill(tensor, 0, rank); }
   bool is_input(std::span<const uint16_t> tensor, int rank) const;
@@ -38,6 +40,7 @@ class NormalTensors {
 
   uint64_t seed_;
   int ranks_;
+  std::span<const int> absent_ranks_;
 };
 
 }  // namespace weft

@@ -7,7 +7,17 @@
 
 namespace weft::testbed {
 
+Ended ended_on(int host, const Ended& ended) {
+  Ended apart;
+  (*apart.mutable_hosts())[host] = ended;
+  return apart;
+}
+
 void merge_into(Ended& all, const Ended& part) {
+  for (const auto& [host, ended] : part.hosts()) {
+    const auto [entry, is_first] = all.mutable_hosts()->insert({host, ended});
+    if (!is_first) merge_into(entry->second, ended);
+  }
   all.mutable_transfer_ends()->insert(part.transfer_ends().begin(), part.transfer_ends().end());
   if (!part.has_failure()) {
     if (!all.has_failure()) all.set_time(std::max(all.time(), part.time()));

@@ -31,6 +31,9 @@ inline AgentReply reply_of(const Error& error) {
   return reply;
 }
 
+// For a job with `survive`.
+Ended ended_on(int host, const Ended& ended);
+
 // Combines the outcomes of one step on different ranks. If all succeeded, the step ended with the
 // latest of them. Otherwise it ended with the earliest failure.
 void merge_into(Ended& all, const Ended& part);

@@ -7,6 +7,13 @@
 #include "config/units.h"
 
 namespace weft::testbed {
+namespace {
+
+Status outcome_of(const Ended& ended) {
+  return ended.has_failure() ? Status(error_of(ended.failure())) : Status();
+}
+
+}  // namespace
 
 StepCoordinator::StepCoordinator(const Scenario& scenario, AgentClient& agents, Duration lead_time,
                                  Progress progress)
@@ -59,6 +66,7 @@ void StepCoordinator::on_report(int machine, const AgentReply& report) {
     Ended ended = report.ended();
     if (ended.time() != 0) ended.set_time(to_ours(ended.time()));  // Zero where it has no ranks.
     for (auto& [transfer, time] : *ended.mutable_transfer_ends()) time = to_ours(time);
+    for (auto& [host, each] : *ended.mutable_hosts()) each.set_time(to_ours(each.time()));
     merge_into(job.ended, ended);
     if (--job.reports_pending == 0) end_step(index);
   }
@@ -102,10 +110,24 @@ void StepCoordinator::release(int index) {
   }
 }
 
+// Survivors go first, so that the step does not last until those whom they have lost have noticed.
+void StepCoordinator::note_ends_of_hosts(JobState& job) {
+  for (const bool has_failed : {false, true}) {
+    for (const auto& [host, ended] : job.ended.hosts()) {
+      if (ended.has_failure() != has_failed) continue;
+      job.steps.note_host_end({.host = static_cast<HostId>(host),
+                               .time = clock_.reading_at(instant_of(ended.time())),
+                               .status = outcome_of(ended),
+                               .lost = {ended.lost_hosts().begin(), ended.lost_hosts().end()},
+                               .contributors = ended.contributors()});
+    }
+  }
+}
+
 void StepCoordinator::end_step(int index) {
   JobState& job = jobs_[index];
-  job.steps.note_end(clock_.reading_at(instant_of(job.ended.time())),
-                     job.ended.has_failure() ? Status(error_of(job.ended.failure())) : Status());
+  job.steps.note_end(clock_.reading_at(instant_of(job.ended.time())), outcome_of(job.ended));
+  note_ends_of_hosts(job);
   for (const auto& [transfer, time] : job.ended.transfer_ends()) {
     job.steps.note_transfer_end(transfer, clock_.reading_at(instant_of(time)));
   }

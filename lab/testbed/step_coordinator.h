@@ -45,6 +45,7 @@ class StepCoordinator {
   void on_report(int machine, const AgentReply& report);
   void prepare(int job);
   void release(int job);
+  void note_ends_of_hosts(JobState& job);
   void end_step(int job);
   void stop_clock();
   Status start_clock();

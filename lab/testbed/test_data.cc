@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <functional>
 
 #include "core/base/random.h"
 
@@ -43,19 +44,31 @@ bool holds_bytes(std::span<const std::byte> bytes, uint64_t seed, uint64_t offse
   });
 }
 
-Tensors::Tensors(uint64_t seed, int ranks)
-    : seed_(seed), ranks_(ranks), noise_mask_(std::bit_floor(kLargestExactFloat / ranks) - 1) {}
+Tensors::Tensors(uint64_t seed, int ranks, std::span<const int> absent_ranks)
+    : seed_(seed),
+      ranks_(ranks),
+      absent_ranks_(absent_ranks),
+      noise_mask_(std::bit_floor(kLargestExactFloat / ranks) - 1) {}
 
 void Tensors::fill_input(std::span<float> tensor, int rank) const {
   fill_sum(tensor, 0, rank, rank + 1);
 }
 
 bool Tensors::is_input(std::span<const float> tensor, int rank) const {
-  return is_sum(tensor, rank, rank + 1);
+  return equals(
+      tensor, [&](std::span<float> part, size_t start) { fill_sum(part, start, rank, rank + 1); });
 }
 
 bool Tensors::is_sum(std::span<const float> tensor) const {
-  return is_sum(tensor, 0, ranks_);
+  std::vector<float> input;
+  return equals(tensor, [&](std::span<float> part, size_t start) {
+    fill_sum(part, start, 0, ranks_);
+    for (const int rank : absent_ranks_) {
+      input.resize(part.size());
+      fill_sum(input, start, rank, rank + 1);
+      std::ranges::transform(part, input, part.begin(), std::minus());
+    }
+  });
 }
 
 void Tensors::fill_sum(std::span<float> part, uint64_t start, int first, int end) const {
@@ -71,11 +84,6 @@ void Tensors::fill_sum(std::span<float> part, uint64_t start, int first, int end
     part[index] = difference(plus, minus);
     if (index + 1 < part.size()) part[index + 1] = difference(plus >> 32, minus >> 32);
   }
-}
-
-bool Tensors::is_sum(std::span<const float> tensor, int first, int end) const {
-  return equals(tensor,
-                [&](std::span<float> part, size_t start) { fill_sum(part, start, first, end); });
 }
 
 }  // namespace weft::testbed

@@ -16,7 +16,8 @@ bool holds_bytes(std::span<const std::byte> bytes, uint64_t seed, uint64_t offse
 // The noise consists of integers small enough for any order of summation to be exact.
 class Tensors {
  public:
-  Tensors(uint64_t seed, int ranks);
+  // Sums lack the inputs of `absent_ranks`, which must outlive this.
+  Tensors(uint64_t seed, int ranks, std::span<const int> absent_ranks = {});
 
   void fill_input(std::span<float> tensor, int rank) const;
   bool is_input(std::span<const float> tensor, int rank) const;
@@ -25,10 +26,10 @@ class Tensors {
  private:
   // Of ranks [first, end), from element `start` on.
   void fill_sum(std::span<float> part, uint64_t start, int first, int end) const;
-  bool is_sum(std::span<const float> tensor, int first, int end) const;
 
   uint64_t seed_;
   int ranks_;
+  std::span<const int> absent_ranks_;
   uint32_t noise_mask_;
 };
 

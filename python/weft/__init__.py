@@ -11,6 +11,7 @@ from ._client import Client, FileOutcome, connect
 from ._errors import (
     AbortedError,
     Error,
+    ExcludedError,
     InvalidError,
     MismatchError,
     PeerLostError,
@@ -22,12 +23,14 @@ from ._errors import (
 )
 from ._group import Algorithm, Group, Reduction
 from ._request import Request
+from ._steps import StepOutcome
 
 __all__ = [
     "AbortedError",
     "Algorithm",
     "Client",
     "Error",
+    "ExcludedError",
     "FileOutcome",
     "Group",
     "InvalidError",
@@ -36,6 +39,7 @@ __all__ = [
     "Reduction",
     "RefusedError",
     "Request",
+    "StepOutcome",
     "StillPendingError",
     "StorageError",
     "TimedOutError",

@@ -14,7 +14,18 @@ from . import _endings
 from ._arrays import Array, Memory
 from ._errors import OK, PENDING, Error, InvalidError
 from ._group import Group
-from ._library import GROUP_ID_BYTES, RawFileOutcome, call, create, last_error, library, number, numbers, text
+from ._library import (
+    GROUP_ID_BYTES,
+    TICKET_BYTES,
+    RawFileOutcome,
+    call,
+    create,
+    last_error,
+    library,
+    number,
+    numbers,
+    text,
+)
 from ._request import LONGEST_CALL_SECONDS, Request, check_process
 from ._sends import Sends, print_failure
 
@@ -95,6 +106,19 @@ class Client:
         arguments = group_id, number(rank), len(hosts), numbers(hosts), float(timeout)
         connection = self._open()
         return Group(self, connection, create("weft_group_create", connection, *arguments))
+
+    def draw_ticket(self) -> bytes:
+        """For joining a running group, whose ranks give it to Group.admit()."""
+        ticket = ctypes.create_string_buffer(TICKET_BYTES)
+        call("weft_draw_ticket", self._open(), ticket)
+        return ticket.raw
+
+    def accept(self, invitation: bytes) -> Group:
+        """Joins the group that has admitted this client's ticket."""
+        if not isinstance(invitation, bytes):
+            raise InvalidError("an invitation is the bytes from Group.admit()")
+        connection = self._open()
+        return Group(self, connection, create("weft_group_accept", connection, invitation, len(invitation)))
 
     def find_host(self, name: str, *, timeout: float = 10) -> int:
         """The number that a host has now. It changes if the host moves, so ask before each use."""

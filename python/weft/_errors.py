@@ -37,6 +37,10 @@ class StorageError(Error):
     """A disk is full or failing, or a file changed."""
 
 
+class ExcludedError(Error):
+    """The group goes on without this rank, if it goes on."""
+
+
 class StillPendingError(TimeoutError, RuntimeError):
     """Not a failure: the caller's own wait ran out, and the operation goes on."""
 
@@ -52,4 +56,5 @@ BY_STATUS: dict[int, type[Error]] = {
     7: AbortedError,
     8: UnavailableError,
     9: StorageError,
+    10: ExcludedError,
 }

@@ -4,7 +4,7 @@ import contextlib
 import math
 import threading
 import time
-from ctypes import byref, c_int, c_void_p
+from ctypes import byref, c_int, c_uint64, c_void_p, create_string_buffer
 from typing import TYPE_CHECKING, Callable, Iterator, Literal, NamedTuple, Sequence, get_args
 
 import numpy
@@ -12,8 +12,9 @@ import numpy
 from ._arrays import Array, NamedType, Output, StandIn, as_input, conflict_unseen, elements_of
 from ._calls import Call, Counts, Kind, checked_counts
 from ._errors import OK, PENDING, InvalidError
-from ._library import MOST_REQUESTS, call, create, last_error, library, number, numbers
+from ._library import MOST_REQUESTS, TICKET_BYTES, call, create, last_error, library, number, numbers
 from ._request import Request, Result
+from ._steps import StepOutcome, call_interruptibly
 
 if TYPE_CHECKING:
     from ._client import Client
@@ -69,7 +70,8 @@ class Group:
 
     Every rank starts the same collectives in the same order. Each call returns at once, and wait()
     on its request returns the output. Arrays may have any layout, and may overlap. A group fails as
-    a whole: after one error from wait(), close it and form another.
+    a whole: after one error from wait(), close it and form another, or shrink() it. step() goes on
+    without lost hosts by itself.
 
     Parts are equal unless there are `counts`, which give the elements in each rank's part. In a sum,
     each rank's array is first multiplied by that rank's `factor`, if it gives one.
@@ -86,8 +88,8 @@ class Group:
         # Keeps a call's arrays alive if a signal handler raises before it has its Request.
         self._starting: dict[int, list[Array]] = {}
         self._sweep_at = MOST_REQUESTS
-        self.rank: int = library().weft_group_rank(handle)
-        self.size: int = library().weft_group_size(handle)
+        self._is_changing = False  # A step or a vote is under way.
+        self._read_place(handle)
         client._groups.add(self)
         if client._connection is None:  # It was closed while this group was being joined.
             self.close()
@@ -244,6 +246,100 @@ class Group:
             subset = create("weft_group_subset", handle, numbers(ranks), len(ranks))
             return Group(self._client, self._connection, subset)
 
+    def step(
+        self, *arrays: Array, op: Reduction = "sum", algorithm: Algorithm = "auto", root: int | None = None
+    ) -> StepOutcome:
+        """All-reduces the arrays in place, or with `root` broadcasts them, and waits for that.
+
+        If hosts are lost the others go on, and all get the same bits. `rank` and `size` then change,
+        as they may after an error. A rank that is left out gets ExcludedError.
+        """
+        self._await_unfinished()
+        calls, outputs, sources = [], [], []
+        for array in arrays:
+            sources.append(source := as_input(array))
+            outputs.append(output := Output(array))
+            calls.append(_reducing(Kind.ALLREDUCE, source, op, None) if root is None else Call(Kind.BROADCAST))
+            calls[-1].rank = number(root or 0)
+            calls[-1].algorithm = _code_of(algorithm, Algorithm)
+            calls[-1].set_inputs([source])
+            calls[-1].set_outputs([output.target])
+        with self._in_use() as handle:
+            for described, source in zip(calls, sources):
+                described.type = self._type_of(source)
+            fates = (c_int * library().weft_group_size(handle))()
+            listed = (Call * len(calls))(*calls)
+            self._change("weft_step", handle, listed, len(calls), None, fates)
+        for output in outputs:
+            output.finish()
+        return StepOutcome.of(fates[:])
+
+    def shrink(self, held: int = 0, *, grace: float = 0) -> tuple["Group", int]:
+        """Fails this group, and returns that of the survivors with the least `held` that any gave.
+
+        A silent host is left out after `grace` seconds, or by default after the group's timeout.
+        """
+        if c_uint64(held).value != held:
+            raise InvalidError(f"`held` must be from 0 to 2**64 - 1, not {held}")
+        least, smaller = c_uint64(), c_void_p()
+        with self._in_use() as handle:
+            try:
+                self._change("weft_group_shrink", handle, held, float(grace), byref(least), byref(smaller))
+            except BaseException:
+                library().weft_group_destroy(smaller)
+                raise
+            return Group(self._client, self._connection, smaller), least.value
+
+    def drop(self, ranks: Sequence[int]) -> "Group":
+        """A group of all but `ranks`, without a vote. Only those that stay call this."""
+        with self._in_use() as handle:
+            return Group(self._client, self._connection, create("weft_group_drop", handle, numbers(ranks), len(ranks)))
+
+    def admit(self, tickets: Sequence[bytes]) -> bytes:
+        """Between steps, adds a rank for each Client.draw_ticket(), after the others.
+
+        All ranks call this with the same list. Returns the invitation for Client.accept().
+        """
+        if not all(isinstance(each, bytes) and len(each) == TICKET_BYTES for each in tickets):
+            raise InvalidError(f"expected a list of tickets, each the {TICKET_BYTES} bytes from draw_ticket()")
+        self._await_unfinished()
+        with self._in_use() as handle:
+            self._change("weft_group_admit", handle, b"".join(tickets), len(tickets))
+            invitation = create_string_buffer(library().weft_group_invitation_bytes(handle))
+            call("weft_group_invitation", handle, invitation, len(invitation))
+        return invitation.raw
+
+    @property
+    def hosts(self) -> list[int]:
+        """The host of each rank."""
+        with self._in_use() as handle:
+            return [library().weft_group_host(handle, rank) for rank in range(self.size)]
+
+    @property
+    def former_ranks(self) -> list[int | None]:
+        """What each rank was before the last call that made or changed the group. None for a newcomer."""
+        with self._in_use() as handle:
+            ranks = [library().weft_group_former_rank(handle, rank) for rank in range(self.size)]
+        return [rank if rank >= 0 else None for rank in ranks]
+
+    def _change(self, function: str, handle: c_void_p, *arguments: object) -> None:
+        if self._is_changing:
+            raise InvalidError("another thread is in a step or a vote of this group")
+        try:
+            self._is_changing = True
+            call_interruptibly(function, handle, *arguments)
+        finally:
+            self._is_changing = False
+            self._read_place(handle)
+
+    def _await_unfinished(self) -> None:
+        for request in list(self._unfinished):
+            request.done(timeout=None)
+
+    def _read_place(self, handle: c_void_p) -> None:
+        self.rank: int = library().weft_group_rank(handle)
+        self.size: int = library().weft_group_size(handle)
+
     def set_weight(self, weight: int) -> None:
         """Sets its share of a contended link, from 1 to 256. Groups start at 16; files have 1."""
         with self._in_use() as handle:
@@ -264,10 +360,9 @@ class Group:
         """Leaves. This aborts the group if any of this rank's operations is unfinished."""
         with self._in_use_unless_closed() as handle:
             self._handle = None
-            if handle is not None and not all(each.done() for each in list(self._unfinished)):
+            if handle is not None and (self._is_changing or not all(each.done() for each in list(self._unfinished))):
                 library().weft_group_abort(handle, b"it closed the group with operations unfinished")
-                for request in list(self._unfinished):
-                    request.done(timeout=None)
+                self._await_unfinished()
         # A process that ends before it has left counts as dead. But a signal handler cannot wait for
         # the call that it has interrupted.
         if threading.get_ident() not in list(self._callers.values()):

@@ -11,6 +11,7 @@ from typing import Iterable
 from ._errors import BY_STATUS, OK, Error, InvalidError
 
 GROUP_ID_BYTES = 16
+TICKET_BYTES = 16
 MOST_REQUESTS = 1024
 SHARED_BYTES = 64 << 30
 
@@ -48,6 +49,16 @@ _SIGNATURES: dict[str, list] = {
     "weft_group_has_left": [c_int, _HANDLE, c_int, _OUT],
     "weft_group_abort": [None, _HANDLE, c_char_p],
     "weft_group_destroy": [None, _HANDLE],
+    "weft_step": [c_int, _HANDLE, _ARRAY, c_size_t, _OUT, _ARRAY],
+    "weft_group_shrink": [c_int, _HANDLE, c_uint64, c_double, _OUT, _OUT],
+    "weft_group_drop": [c_int, _HANDLE, _ARRAY, c_int, _OUT],
+    "weft_draw_ticket": [c_int, _HANDLE, _OUT],
+    "weft_group_admit": [c_int, _HANDLE, c_char_p, c_size_t],
+    "weft_group_invitation_bytes": [c_size_t, _HANDLE],
+    "weft_group_invitation": [c_int, _HANDLE, _ARRAY, c_size_t],
+    "weft_group_accept": [c_int, _HANDLE, c_char_p, c_size_t, _OUT],
+    "weft_group_host": [c_int, _HANDLE, c_int],
+    "weft_group_former_rank": [c_int, _HANDLE, c_int],
     "weft_wait": [c_int, _HANDLE, c_double],
     "weft_reap": [c_int, _HANDLE, c_double],
     "weft_peek": [c_int, _HANDLE],

@@ -11,10 +11,6 @@ namespace {
 
 using enum Operation::Stage;
 
-uint32_t to_milliseconds(Duration duration) {
-  return static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
-}
-
 bool is_collective(const Operation& call) {
   return call.call.collective.kind != CollectiveKind::kSend;
 }

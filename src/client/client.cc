@@ -10,7 +10,6 @@
 #include "client_protocol/abort_log.h"
 #include "client_protocol/group_key.h"
 #include "core/base/random.h"
-#include "core/collective/rank_records.h"
 #include "io/clock.h"
 
 namespace weft::clients {
@@ -60,19 +59,15 @@ void forget_use(const GroupKey& key, int rank) {
   std::erase(by_age, use_of(key, rank));
 }
 
-GroupKey key_of_subset(const Membership& parent, uint64_t hash_of_ranks, uint64_t number) {
-  const uint64_t salt = mix(hash_of_ranks, number);
-  // Both halves go into each, so that a subset's key does not give its parent's away at a glance.
-  return with_round_trip(
-      {mix(mix(salt, parent.key[0]), parent.key[1]), mix(mix(~salt, parent.key[1]), parent.key[0])},
-      parent.roster.round_trip());
-}
-
 }  // namespace
 
-std::string encode_join(const Membership& membership, uint32_t slot) {
-  const Join join{
-      .slot = slot, .member = membership.number, .key = membership.key, .rank = membership.rank};
+std::string encode_join(const Membership& membership, uint32_t slot, Extent record) {
+  const Join join{.slot = slot,
+                  .member = membership.number,
+                  .key = membership.key,
+                  .rank = membership.rank,
+                  .incarnation = membership.incarnation,
+                  .record = record};
   return encode(join, {reinterpret_cast<const char*>(membership.hosts.data()),
                        membership.hosts.size() * sizeof(HostId)});
 }
@@ -104,7 +99,8 @@ const NamedType* Client::find_type(int number) {
 }
 
 Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
-                                                 std::vector<HostId> hosts, Duration timeout) {
+                                                 std::vector<HostId> hosts, Duration timeout,
+                                                 const std::optional<Inheritance>& inheritance) {
   if (!is_first_use(key, rank)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("rank {} has already joined with this group id: draw a new id for "
@@ -113,7 +109,7 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
   }
   // A join that fails has started no operation, so no peer knows of it, and it may be tried again.
   Undo give_id_back([&] { forget_use(key, rank); });
-  const Result<Operation*> begun = begin_join(key, rank, std::move(hosts), timeout);
+  const Result<Operation*> begun = begin_join(key, rank, std::move(hosts), timeout, inheritance);
   if (!begun) return begun.error();
   wait(**begun, kNever);
   auto joined = finish_join(**begun);
@@ -123,7 +119,8 @@ Result<std::shared_ptr<Membership>> Client::join(const GroupKey& key, int rank,
 }
 
 Result<Operation*> Client::begin_join(const GroupKey& key, int rank, std::vector<HostId> hosts,
-                                      Duration timeout) {
+                                      Duration timeout,
+                                      const std::optional<Inheritance>& inheritance) {
   Result<Roster> roster = Roster::make(hosts, shape(), round_trip_in(key));
   if (!roster) return roster.error();
   if (hosts[rank] != host()) {
@@ -143,20 +140,26 @@ Result<Operation*> Client::begin_join(const GroupKey& key, int rank, std::vector
   if (Status made = arena_.commit_failure_notes(memberships_.size() + 1); !made) {
     return made.error();
   }
-  const auto peers = arena_.borrow_mapped(peer_words(membership->roster) * sizeof(uint64_t));
+  reuse_records();
+  membership->borrowed.emplace_back();
+  const auto peers = arena_.borrow_mapped(MemberRecord::bytes_for(membership->roster));
   if (!peers) return peers.error();
   std::ranges::fill(peers->bytes, std::byte{0});
-  membership->peers = peers->extent;
-  membership->incarnation = surroundings_.draw() | uint64_t{1} << 63;
-  const Result<Operation*> taken = take_slot(Requests::Kind::kQuestion, timeout, membership);
-  if (!taken) {
-    forget(*membership);
-    return taken.error();
+  membership->peers = membership->borrowed.front() = peers->extent;
+  Undo give_record_back([&] { forget(*membership); });
+  membership->incarnation = inheritance ? inheritance->incarnation : draw_incarnation();
+  membership->record =
+      MemberRecord::in(peers->bytes.data(), membership->roster, rank, membership->incarnation);
+  if (Status filled = inheritance ? inheritance->hand_down(*membership) : Status(); !filled) {
+    return filled.error();
   }
+  const Result<Operation*> taken = take_slot(Requests::Kind::kQuestion, timeout, membership);
+  if (!taken) return taken.error();
+  give_record_back.cancel();
   Operation& operation = **taken;
   membership->number = ++members_made_;
   memberships_[membership->number] = membership;
-  launch(operation, {encode_join(*membership, operation.slot)});
+  launch(operation, {encode_join(*membership, operation.slot, membership->peers)});
   return &operation;
 }
 
@@ -190,8 +193,17 @@ Result<std::shared_ptr<Membership>> Client::join_subset(Membership& parent,
     lock.lock();
     unused.insert(std::move(number));
   });
-  auto subset =
-      join(key_of_subset(parent, hash, number.value()), rank, std::move(hosts), timeout_of(parent));
+  // With the parent's roll it can vote even before its first collective.
+  const auto hand_down = [&](Membership& heir) {
+    std::vector<Incarnation> roll;
+    for (const int each : ranks) {
+      roll.push_back(incarnation_known_to(parent.record.voter.record, parent.roster, each));
+    }
+    if (std::ranges::count(roll, 0) == 0) copy_roll(heir.roster, heir.record.voter.record, roll);
+    return Status();
+  };
+  auto subset = join(derive_key(parent.key, mix(hash, number.value())), rank, std::move(hosts),
+                     timeout_of(parent), Inheritance{parent.incarnation, hand_down});
   if (subset) give_number_back.cancel();
   return subset;
 }
@@ -209,6 +221,9 @@ Duration Client::timeout_of(const Membership& membership) {
 void Client::set_timeout(Membership& membership, Duration timeout) {
   const std::lock_guard lock(mutex_);
   membership.timeout = timeout;
+  if (!membership.has_left && membership.record.standing_call->timeout_ms != 0) {
+    membership.record.standing_call->timeout_ms = to_milliseconds(timeout);
+  }
 }
 
 void Client::abort(Membership& membership, const Error& error) {
@@ -260,7 +275,7 @@ void Client::depart(Membership& membership, std::unique_lock<std::mutex>& lock) 
                        .succeeded = membership.succeeded});
   if (membership.failure && membership.is_admitted) {
     departed_.back().failure = membership.failure;
-    departed_.back().join = encode_join(membership, kNoSlot);
+    departed_.back().join = encode_join(membership, kNoSlot, {});
   }
   // None is dropped that no daemon has heard of, as when it is down, frozen or far behind.
   while (link_.is_up() && departed_.size() > kMostDeparted + messages_unread()) {
@@ -273,6 +288,11 @@ void Client::forget(Membership& membership) {
   const auto kept_alive = memberships_.extract(membership.number);
   membership.has_left = true;
   requests_.release_if_unused(membership);
+}
+
+// A daemon may write a vote to a rank's record until it has read that the rank has left.
+void Client::reuse_records() {
+  if (!link_.is_up() || messages_unread() == 0) requests_.give_back_records();
 }
 
 template <typename Question>

@@ -12,6 +12,7 @@
 
 #include "client/at_exit.h"
 #include "client/call_engine.h"
+#include "client/invitation.h"
 #include "client/named_types.h"
 #include "client/notifier.h"
 #include "client/source_reader.h"
@@ -65,11 +66,19 @@ class Client final : private CallEngine::Driver {
   Result<int> name_type(Element element, std::string_view name);
   const NamedType* find_type(int number);  // Null if it has named none so.
 
+  // For a rank whom the group's others know already. `hand_down` fills its record before the daemon
+  // hears of it.
+  struct Inheritance {
+    Incarnation incarnation = 0;
+    std::function<Status(Membership& heir)> hand_down;
+  };
   Result<std::shared_ptr<Membership>> join(const GroupKey& key, int rank, std::vector<HostId> hosts,
-                                           Duration timeout);
+                                           Duration timeout,
+                                           const std::optional<Inheritance>& inheritance = {});
   // Its two halves. The second is for when the request has ended, and releases it.
   Result<Operation*> begin_join(const GroupKey& key, int rank, std::vector<HostId> hosts,
-                                Duration timeout);
+                                Duration timeout,
+                                const std::optional<Inheritance>& inheritance = {});
   Result<std::shared_ptr<Membership>> finish_join(Operation& join);
   // `ranks` are distinct ranks of the parent, and include its own.
   Result<std::shared_ptr<Membership>> join_subset(Membership& parent, std::span<const int> ranks);
@@ -78,6 +87,18 @@ class Client final : private CallEngine::Driver {
   void set_timeout(Membership& membership, Duration timeout);
   void abort(Membership& membership, const Error& error);
   void leave(Membership& membership);
+
+  // Waits for the successor to be decided. To end that, set `is_interrupted` and call the second.
+  Result<membership::Successor> vote(Membership& membership, const membership::Call& call,
+                                     const std::atomic<bool>& is_interrupted);
+  void interrupt_vote(Membership& membership);
+  void set_standing_call(Membership& membership, std::optional<uint64_t> held);  // It never falls.
+  bool has_started_a_collective(const Membership& membership);
+  Result<std::shared_ptr<Membership>> join_successor(const Membership& parent,
+                                                     const membership::Successor& decided);
+  Ticket draw_ticket();
+  Invitation invitation_to(const Membership& membership);
+  Result<std::shared_ptr<Membership>> join_as_newcomer(const Invitation& invitation);
 
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, Call call);
   void hold_timeout(Operation& call, bool is_held);
@@ -138,6 +159,8 @@ class Client final : private CallEngine::Driver {
   void abort_if_unfinished(Membership& membership);
   void depart(Membership& membership, std::unique_lock<std::mutex>& lock);
   void forget(Membership& membership);
+  void reuse_records();
+  Incarnation draw_incarnation() const { return surroundings_.draw() | uint64_t{1} << 63; }
 
   // Driving calls.
   void abort_for(Operation& call, std::string_view what_failed, const Error& cause) override;
@@ -192,6 +215,7 @@ class Client final : private CallEngine::Driver {
 
   MemberNumber members_made_ = 0;
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;
+  std::set<Incarnation> unused_tickets_;
 
   // By number: which host find_host() last found there. A file call means that host, though the
   // number may be another's by the time that a daemon sees the call.
@@ -226,6 +250,6 @@ class Client final : private CallEngine::Driver {
   AtExit at_exit_{[this] { report_lost_sends_at_exit(); }};
 };
 
-std::string encode_join(const Membership& membership, uint32_t slot);
+std::string encode_join(const Membership& membership, uint32_t slot, Extent record);
 
 }  // namespace weft::clients

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "client/call_counts.h"
+#include "client_protocol/member_record.h"
 #include "client_protocol/protocol.h"
 #include "core/base/sequence_set.h"
 #include "core/collective/roster.h"
@@ -14,6 +16,8 @@ namespace weft::clients {
 
 // By the incarnation that each ran under: that of the host's ranks together, or of one in a send.
 using Successes = std::map<Incarnation, SequenceSet>;
+
+struct Operation;
 
 // One rank in one group: all that a restarted daemon must be told about it.
 struct Membership {
@@ -24,12 +28,23 @@ struct Membership {
   Roster roster;
   MemberNumber number = 0;
   Incarnation incarnation = 0;
-  Extent peers;  // Where the daemon notes the incarnations of the other ranks.
+  Extent peers;  // Where `record` lies, which begins with the incarnations of the other ranks.
+  MemberRecord record;
+  uint64_t steps_before = 0;  // Of its predecessors.
+
+  // For the one thread that is in a step.
+  uint64_t steps = 0;                                    // With those before.
+  std::vector<std::vector<std::byte>> results_in_doubt;  // Of a step whose vote has not ended.
+
+  // Every rank's incarnation. Empty until this one has met them all.
+  std::vector<Incarnation> roll() const;
 
   // Under the client's lock.
   Duration timeout{};
   bool is_admitted = false;
   bool has_left = false;
+  std::list<Extent> borrowed;  // `peers`, in a node that can be handed on without allocating.
+  Operation* vote_request = nullptr;
   size_t requests = 0;  // That have not been released.
   CallCounts operations_started;
   Weight weight = kDefaultWeight;

@@ -42,8 +42,14 @@ void Requests::release(Operation& operation) {
 
 // The daemon may write to a rank's record of its peers until the last of its operations has ended.
 void Requests::release_if_unused(Membership& membership) {
-  if (membership.has_left && membership.requests == 0 && membership.peers.bytes > 0) {
-    arena_.give_back(std::exchange(membership.peers, {}));
+  if (membership.has_left && membership.requests == 0) {
+    unused_records_.splice(unused_records_.end(), membership.borrowed);
+  }
+}
+
+void Requests::give_back_records() {
+  for (; !unused_records_.empty(); unused_records_.pop_front()) {
+    arena_.give_back(unused_records_.front());
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <vector>
 
 #include "client/operation.h"
@@ -17,6 +18,7 @@ class Requests {
 
   // Once its rank has left, and its last request has been released.
   void release_if_unused(Membership& membership);
+  void give_back_records();  // Of those that have been.
 
   enum class Kind { kFile, kQuestion, kCall };
   Status take_slot(Operation& operation, Kind kind, Instant now);
@@ -52,6 +54,7 @@ class Requests {
   std::deque<Operation> operations_;  // Never shrinks, so a stale request can be told.
   std::vector<Operation*> released_;
   std::vector<Operation*> by_slot_;
+  std::list<Extent> unused_records_;
   Pool file_slots_{0};
   Pool other_slots_{kFileSlots};
   Instant last_started_{};

@@ -5,7 +5,7 @@
 
 namespace weft::clients {
 
-static_assert(WEFT_INVALID + static_cast<int>(ErrorCode::kStorage) == WEFT_STORAGE);
+static_assert(WEFT_INVALID + static_cast<int>(ErrorCode::kExcluded) == WEFT_EXCLUDED);
 
 inline weft_status to_public(ErrorCode code) {
   return static_cast<weft_status>(WEFT_INVALID + static_cast<int>(code));

@@ -190,6 +190,7 @@ void Client::watch_daemon() {
   const std::lock_guard lock(mutex_);
   if (broken_) return;
   const Instant now = surroundings_.now();
+  reuse_records();
   arena_.trim(now);
   tend_link(now);
   repeat_announcements();
@@ -260,7 +261,7 @@ void Client::reintroduce() {
   };
   for (const auto& [number, membership] : memberships_) {
     if (!membership->is_admitted) continue;
-    link_.send({encode_join(*membership, kNoSlot)});
+    link_.send({encode_join(*membership, kNoSlot, membership->peers)});
     recall(membership->key, membership->succeeded);
     if (const std::optional<Error>& failure = membership->failure) {
       link_.send({encode(Abort{.code = failure->code, .member = number}, failure->message)});

@@ -1,1 +1,1 @@
-weft_layer(client_protocol weft_io weft_collective)
+weft_layer(client_protocol weft_io weft_membership)

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "client_protocol/protocol.h"
+#include "core/base/random.h"
 #include "core/base/time.h"
 
 // A group's key may end in the round trip that its small all-reduces are planned by. Ranks with
@@ -31,6 +32,19 @@ inline GroupKey with_round_trip(GroupKey key, Duration round_trip) {
     if (round_trip_in(key) >= round_trip) break;
   }
   return key;
+}
+
+// For a subset or a successor. Both halves go into each, so that it does not give its parent's away
+// at a glance.
+inline GroupKey derive_key(const GroupKey& parent, uint64_t salt) {
+  return with_round_trip(
+      {mix(mix(salt, parent[0]), parent[1]), mix(mix(~salt, parent[1]), parent[0])},
+      round_trip_in(parent));
+}
+
+// A group has only one, so its key need not depend on who is in it.
+inline GroupKey key_of_successor(const GroupKey& parent) {
+  return derive_key(parent, 0);
 }
 
 }  // namespace weft::clients

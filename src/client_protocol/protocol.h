@@ -10,6 +10,7 @@
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <vector>
 
 #include "core/collective/collective.h"
 #include "core/topology/shape.h"
@@ -53,6 +54,7 @@ enum class MessageKind : uint32_t {
   kOfferSend,
   kFindFileFailure,
   kReviewTimeouts,
+  kAskForVote,
   kWelcome = kHello - 1,
 };
 
@@ -124,6 +126,29 @@ struct Join {
   MemberNumber member = 0;
   GroupKey key{};
   int64_t rank = 0;
+  Incarnation incarnation = 0;
+  Extent record;  // A MemberRecord. The daemon writes there until it has read the Leave.
+};
+
+// Names a rank that is to join a group's successor.
+struct Ticket {
+  Incarnation incarnation = 0;
+  uint64_t host = 0;
+};
+
+// Asks for the group's successor to be decided. After a success it is in the MemberRecord.
+// Tail: a Ticket for each newcomer.
+struct AskForVote {
+  // As the slot's `found`: the application waits no longer. The message with kNoSlot says to look.
+  static constexpr int32_t kInterrupted = -2;
+  static Error interruption() { return {ErrorCode::kAborted, "the wait for the vote was ended"}; }
+
+  MessageKind kind = MessageKind::kAskForVote;
+  uint32_t slot = 0;
+  MemberNumber member = 0;
+  uint64_t held = 0;
+  uint32_t timeout_ms = 0;
+  uint32_t grace_ms = 0;  // Or 0 for the default.
 };
 
 // These operations of a group had succeeded before the daemon restarted.
@@ -273,6 +298,10 @@ std::string encode(const Message& message, std::string_view tail = {}) {
   static_assert(std::is_trivially_copyable_v<Message>);
   std::string bytes(reinterpret_cast<const char*>(&message), sizeof message);
   return bytes.append(tail);
+}
+
+inline uint32_t to_milliseconds(Duration duration) {
+  return static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
 }
 
 // Takes a structure off the front of `bytes`, and leaves the tail.

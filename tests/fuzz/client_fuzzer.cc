@@ -78,10 +78,12 @@ std::string any_message(Input& input) {
   switch (input.below(3) == 0 ? 0 : input.below(16)) {
     case 0: {
       std::vector<HostId> hosts(1 + input.below(3));
-      const Join join{.slot = usually_below<uint32_t>(8, input),
-                      .member = input.below(2),
-                      .key = key,
-                      .rank = usually_below<int64_t>(hosts.size(), input)};
+      Join join{.slot = usually_below<uint32_t>(8, input),
+                .member = input.below(2),
+                .key = key,
+                .rank = usually_below<int64_t>(hosts.size(), input)};
+      join.incarnation = mix(join.member, 1);
+      join.record = {kBuffersStart + kBuffersBytes / 32 * (2 * key[0] + join.member), 1024};
       for (HostId& host : hosts) host = input.below(4) == 1 ? usually_below<HostId>(4, input) : 0;
       return encode(join, {reinterpret_cast<char*>(hosts.data()), hosts.size() * sizeof(HostId)});
     }
@@ -97,6 +99,15 @@ std::string any_message(Input& input) {
     case 4:
       return encode(static_cast<uint32_t>(MessageKind::kHello) + uint32_t{input.number<uint8_t>()},
                     input.text(input.below(40)));
+    case 13: {
+      const AskForVote ask{.slot = usually_below<uint32_t>(8, input),
+                           .member = input.below(2),
+                           .held = quantity(input),
+                           .timeout_ms = 1 + usually_below<uint32_t>(2, input),
+                           .grace_ms = usually_below<uint32_t>(2, input)};
+      const clients::Ticket ticket{quantity(input), usually_below<uint64_t>(4, input)};
+      return encode(ask, input.below(2) == 0 ? "" : encode(ticket));
+    }
     case 14:
     case 15:
       return encode(any_uneven_submit(input), encode(Finish::kAlone));

@@ -1,6 +1,8 @@
 // Quantities, names and keys as people type them. Whatever is read must read back the same.
+#include "client/invitation.h"
 #include "config/units.h"
 #include "core/base/check.h"
+#include "core/base/hash.h"
 #include "core/topology/names.h"
 #include "core/wire/key_ring.h"
 #include "input.h"
@@ -18,6 +20,10 @@ void fuzz(Input input) {
   if (const auto node = NodeId::parse(text)) WEFT_CHECK(NodeId::parse(node->name()) == node);
   if (const auto key = FabricKey::parse(text)) WEFT_CHECK(FabricKey::parse(key->to_text()) == key);
   if (const auto keys = KeyRing::parse(text)) WEFT_CHECK(KeyRing::parse(keys->to_text()) == keys);
+  const std::string checked = clients::encode(hash_of(text), text);
+  if (const auto invitation = clients::Invitation::decode(checked)) {
+    WEFT_CHECK(invitation->encoded() == checked);
+  }
   if (const auto node = parse_node(text, shape)) {
     WEFT_CHECK(shape.contains(*node) || shape.has_plane(*node) || node->is_controller());
   }

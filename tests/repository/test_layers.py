@@ -108,8 +108,11 @@ def test_the_check_notices_the_lab(program):
 
 
 def test_the_client_library_links_neither_the_daemon_nor_the_transport(program):
-    # It checks a call's arguments and sizes its workspace by the collectives' own rules.
-    from_the_core = {"src/core/base", "src/core/collective", "src/core/settings"}
+    # It checks a call's arguments and sizes its workspace by the collectives' own rules, and reads
+    # a vote's decision from its memory. But it takes no part in the vote.
+    from_the_core = {"src/core/base", "src/core/collective", "src/core/membership", "src/core/settings"}
+    voting = re.compile(r"weft::membership::(Service|GroupVote|Agreement|Proposer)::")
+    assert list(filter(voting.match, functions_in(program.with_name("libweft.so")))) == []
     assert layers_linked_into("libweft.so", program) - from_the_core == {
         "src/client", "src/client_protocol", "src/io"}
 

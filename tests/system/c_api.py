@@ -11,7 +11,7 @@ import numpy as np
 sys.path.append(str(Path(__file__).resolve().parents[2] / "python"))
 from weft._library import GROUP_ID_BYTES, RawFileOutcome, load, numbers  # noqa: E402
 
-OK, PENDING, INVALID, REFUSED, MISMATCH, TIMED_OUT, PEER_LOST, ABORTED, UNAVAILABLE, STORAGE = range(10)
+OK, PENDING, INVALID, REFUSED, MISMATCH, TIMED_OUT, PEER_LOST, ABORTED, UNAVAILABLE, STORAGE, EXCLUDED = range(11)
 FLOAT32, FLOAT64, BFLOAT16, FLOAT16, INT32, INT64, BYTES = range(7)
 SUM, AVERAGE, PRODUCT, MIN, MAX = range(5)
 AUTO, RING, HALVING_DOUBLING, AUTO_FIXED = range(4)

@@ -92,7 +92,7 @@ def welcome() -> bytes:
 
 
 def join(key, rank, hosts, slot=0, member=1):
-    return struct.pack(f"IIQ16sq{len(hosts)}H", JOIN, slot, member, key, rank, *hosts)
+    return struct.pack(f"IIQ16sq24x{len(hosts)}H", JOIN, slot, member, key, rank, *hosts)
 
 
 def submit(count, slot=1, member=1, number=0, kind=0, root=0, peer=0, receives=0, extents=None, timeout_ms=100_000):

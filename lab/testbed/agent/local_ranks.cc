@@ -26,6 +26,7 @@ LocalRanks::~LocalRanks() {
 Status LocalRanks::start(const Scenario& scenario, int machine) {
   const Workload workload(scenario, job_);
   is_durable_ = workload.job().durable;
+  survives_ = workload.job().survive;
   const int ranks_per_host = workload.job().ranks_per_host;
   for (int rank = 0; rank < std::ssize(workload.ranks()) * ranks_per_host; ++rank) {
     const NodeId host = NodeId::host(workload.ranks()[rank / ranks_per_host]);
@@ -110,7 +111,10 @@ void LocalRanks::host_killed(const Fault& fault) {
 
 void LocalRanks::take_answer(Child& child, const AgentReply& answer) {
   if (!std::exchange(child.owes_answer, false)) return;
-  if (answer.has_ended()) merge_into(*answers_.mutable_ended(), answer.ended());
+  if (answer.has_ended()) {
+    merge_into(*answers_.mutable_ended(),
+               survives_ ? ended_on(child.host.index(), answer.ended()) : answer.ended());
+  }
   if (answer.has_prepared()) {
     // A confirmed file that is gone is a wrong answer, unless a fault took the whole disk.
     const uint64_t missing = child.lost_disk ? 0 : answer.prepared().missing_files();

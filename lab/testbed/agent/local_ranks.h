@@ -56,6 +56,7 @@ class LocalRanks {
   int job_;
   Reporter report_;
   bool is_durable_ = false;
+  bool survives_ = false;
   std::list<Child> children_;
   Usage past_usage_;
 

@@ -1,5 +1,6 @@
 #include "core/base/random.h"
 #include "lab/scenario/normal_tensors.h"
+#include "lab/testbed/rank/survivor.h"
 #include "lab/testbed/rank/task.h"
 #include "lab/testbed/test_data.h"
 
@@ -23,7 +24,7 @@ class CollectiveTask : public RankTask {
   explicit CollectiveTask(Rank& rank) : rank_(rank) {}
 
   Ended perform(int /*step*/) override {
-    const Status status = status_of(call());
+    const Status status = call();
     succeeded_ = status.ok();
     return ended_now(status);
   }
@@ -33,7 +34,7 @@ class CollectiveTask : public RankTask {
   }
 
  protected:
-  virtual weft_status call() = 0;
+  virtual Status call() = 0;
   virtual Prepared check_output(int step, bool step_failed) const = 0;
   virtual bool is_input_intact(int step) const = 0;
 
@@ -49,26 +50,44 @@ class CollectiveTask : public RankTask {
 template <typename Data, typename Stored>
 class AllReduceTask : public CollectiveTask {
  public:
-  using CollectiveTask::CollectiveTask;
+  explicit AllReduceTask(Rank& rank) : CollectiveTask(rank) {
+    if (rank.job().survive) survivor_.emplace(rank);
+  }
 
   size_t memory_needed() const override { return 2 * rank_.job().size; }
 
   Status prepare(int step) override {
     tensors(step).fill_input(elements<Stored>(input()), rank_.number());
-    return {};
+    return step == 0 && survivor_ ? survivor_->meet_the_others() : Status();
+  }
+
+  Ended perform(int step) override {
+    Ended ended = CollectiveTask::perform(step);
+    if (survivor_) survivor_->describe_step(ended);
+    return ended;
   }
 
  protected:
   Data tensors(int step) const {
-    return {rank_.workload.step_seed(step, rank_.group_index()), rank_.count()};
+    return {rank_.workload.step_seed(step, rank_.group_index()), rank_.count(),
+            survivor_ ? survivor_->absent_ranks() : std::span<const int>()};
   }
   std::span<const Stored> sum() const { return elements<Stored>(output()); }
 
+  std::optional<Survivor> survivor_;
+
  private:
-  weft_status call() override {
-    return weft_allreduce(rank_.group, input().data(), output().data(), sum().size(),
-                          static_cast<weft_type>(rank_.job().type), WEFT_SUM,
-                          static_cast<weft_algorithm>(rank_.job().algorithm), nullptr);
+  Status call() override {
+    const weft_buffer from{input().data(), sum().size()};
+    const weft_buffer to{output().data(), sum().size()};
+    const weft_call call{.kind = WEFT_ALLREDUCE,
+                         .type = static_cast<weft_type>(rank_.job().type),
+                         .inputs = &from,
+                         .num_inputs = 1,
+                         .outputs = &to,
+                         .num_outputs = 1,
+                         .algorithm = static_cast<weft_algorithm>(rank_.job().algorithm)};
+    return survivor_ ? survivor_->step(call) : status_of(weft_start(rank_.group, &call, nullptr));
   }
 
   bool is_input_intact(int step) const override {
@@ -95,7 +114,7 @@ class InexactSumTask : public AllReduceTask<NormalTensors, uint16_t> {
     SumError error;
     for (int rank = 0; rank < rank_.count(); ++rank) {
       // Ranks that have failed check no share.
-      if (rank == rank_.number() || step_failed) {
+      if (rank == rank_.number() || step_failed || (survivor_ && survivor_->stands_in_for(rank))) {
         error += tensors(step).error_in_share(sum(), rank);
       }
     }
@@ -123,9 +142,9 @@ class AllToAllTask : public CollectiveTask {
   }
 
  private:
-  weft_status call() override {
-    return weft_alltoall(rank_.group, input().data(), output().data(), part_bytes(), WEFT_BYTES,
-                         nullptr);
+  Status call() override {
+    return status_of(weft_alltoall(rank_.group, input().data(), output().data(), part_bytes(),
+                                   WEFT_BYTES, nullptr));
   }
 
   Prepared check_output(int step, bool /*step_failed*/) const override {

@@ -15,11 +15,6 @@ static_assert(static_cast<int>(Algorithm::kCirculant) == WEFT_CIRCULANT);
 static_assert(static_cast<int>(Algorithm::kTwoLevel) == WEFT_TWO_LEVEL);
 static_assert(kAlgorithmNames.size() == WEFT_TWO_LEVEL + 1, "validate() accepts all of these");
 
-NamedType look_up(Client& client, weft_type type) {
-  const NamedType* const named = type >= NamedTypes::kFirst ? client.find_type(type) : nullptr;
-  return named != nullptr ? *named : NamedType{narrow<Element>(type)};
-}
-
 // What the calls with one count have in common.
 struct PlainCall {
   Collective collective;
@@ -140,13 +135,8 @@ weft_status weft_scatter(weft_group* group, const void* input, void* output, siz
 weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request) {
   return with_client(client_of(group), [&](Client& client) -> Status {
     if (call == nullptr) return invalid("weft_start was given a null call");
-    Result<Call> made = make_call(*call, look_up(client, call->type), *group->membership());
+    Result<Call> made = check_call(*group, *call);
     if (!made) return made.error();
-    if (call->timeout_seconds != 0) {
-      const Result<Duration> timeout = to_timeout(call->timeout_seconds);
-      if (!timeout) return timeout.error();
-      made->timeout = *timeout;
-    }
     return hand_over(client, client.start(group->membership(), std::move(*made)), request);
   });
 }

@@ -30,7 +30,7 @@ const char* weft_last_error() {
 const char* weft_status_name(weft_status status) {
   static constexpr std::array kNames = {"ok",          "pending",   "invalid",   "refused",
                                         "mismatch",    "timed out", "peer lost", "aborted",
-                                        "unavailable", "storage"};
+                                        "unavailable", "storage",   "excluded"};
   return static_cast<size_t>(status) < kNames.size() ? kNames[status] : "unknown";
 }
 

@@ -37,13 +37,12 @@ weft_status weft_group_create(weft_client* owner, const weft_group_id* id, int r
     if (key == GroupKey{}) return invalid("this group id is all zeros: use weft_draw_group_id");
     const Result<Duration> timeout = to_timeout(timeout_seconds);
     if (!timeout) return timeout.error();
-    std::vector<HostId> host_of_rank;
-    for (const int number : std::span(hosts, size)) {
-      const Result<HostId> host = to_host(number, client);
-      if (!host) return host.error();
-      host_of_rank.push_back(*host);
-    }
-    return adopt(*owner, client.join(key, rank, std::move(host_of_rank), *timeout), group);
+    Result<std::vector<HostId>> host_of_rank = to_hosts(std::span(hosts, size), client);
+    if (!host_of_rank) return host_of_rank.error();
+    const auto joined = client.join(key, rank, std::move(*host_of_rank), *timeout);
+    if (!joined) return joined.error();
+    *group = adopt(*owner, {*joined});
+    return {};
   });
 }
 
@@ -52,20 +51,17 @@ weft_status weft_group_subset(weft_group* parent, const int* ranks, int size, we
     if (ranks == nullptr || group == nullptr || size < 1) {
       return invalid("weft_group_subset was given a null pointer or no ranks");
     }
-    Membership& whole = *parent->membership();
-    const std::span chosen(ranks, size);
-    std::vector<bool> is_chosen(whole.hosts.size());
-    for (const int rank : chosen) {
-      if (rank < 0 || rank >= whole.roster.ranks() || is_chosen[rank]) {
-        return invalid("rank {} is listed twice, or is not one of the parent's {}", rank,
-                       whole.roster.ranks());
-      }
-      is_chosen[rank] = true;
+    const std::shared_ptr<Membership> whole = parent->membership();
+    std::vector<int> chosen(ranks, ranks + size);
+    const Result<std::vector<bool>> is_chosen = check_ranks(*whole, chosen);
+    if (!is_chosen) return is_chosen.error();
+    if (!(*is_chosen)[whole->rank]) {
+      return invalid("rank {} is not in this subset, so need not form it", whole->rank);
     }
-    if (!is_chosen[whole.rank]) {
-      return invalid("rank {} is not in this subset, so need not form it", whole.rank);
-    }
-    return adopt(parent->owner(), client.join_subset(whole, chosen), group);
+    const auto joined = client.join_subset(*whole, chosen);
+    if (!joined) return joined.error();
+    *group = adopt(parent->owner(), {*joined, std::move(chosen)});
+    return {};
   });
 }
 
@@ -85,6 +81,16 @@ int weft_group_rank(const weft_group* group) {
 
 int weft_group_size(const weft_group* group) {
   return group != nullptr ? group->membership()->roster.ranks() : -1;
+}
+
+int weft_group_host(const weft_group* group, int rank) {
+  if (group == nullptr) return -1;
+  const std::shared_ptr<Membership> membership = group->membership();
+  return rank >= 0 && rank < membership->roster.ranks() ? membership->hosts[rank] : -1;
+}
+
+int weft_group_former_rank(const weft_group* group, int rank) {
+  return group != nullptr ? group->former_rank(rank) : -1;
 }
 
 weft_status weft_group_set_weight(weft_group* group, int weight) {
@@ -121,8 +127,7 @@ weft_status weft_group_has_left(weft_group* group, int rank, int* has_left) {
 
 void weft_group_abort(weft_group* group, const char* reason) {
   with_client(client_of(group), [&](Client& client) {
-    client.abort(*group->membership(),
-                 {ErrorCode::kAborted,
+    group->abort({ErrorCode::kAborted,
                   fmt::format("rank {} on {} aborted its group: {:.400}", weft_group_rank(group),
                               client.name(), reason != nullptr ? reason : "it gave no reason")});
     return Status();

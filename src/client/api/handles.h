@@ -5,7 +5,7 @@
 #include <mutex>
 #include <string>
 
-#include "client/client.h"
+#include "client/lineage.h"
 #include "client/status.h"
 #include "core/base/invalid.h"
 #include "weft/weft.h"
@@ -13,19 +13,14 @@
 // What the files of the C API share. They check its arguments, and turn errors and exceptions into
 // statuses.
 
-struct weft_group {
+struct weft_group : weft::clients::Lineage {
  public:
-  using Membership = weft::clients::Membership;
-
-  weft_group(weft_client& owner, std::shared_ptr<Membership> membership)
-      : owner_(owner), membership_(std::move(membership)) {}
+  weft_group(weft_client& owner, weft::clients::GroupPlace place);
 
   weft_client& owner() const { return owner_; }
-  std::shared_ptr<Membership> membership() const { return membership_; }
 
  private:
   weft_client& owner_;
-  std::shared_ptr<Membership> membership_;
 };
 
 struct weft_client {
@@ -79,11 +74,18 @@ Client* client_of(const weft_group* group);
 Instant deadline_after(double seconds);
 Result<Duration> to_timeout(double seconds);
 Result<HostId> to_host(int host, const Client& client);
+Result<std::vector<HostId>> to_hosts(std::span<const int> hosts, const Client& client);
+
+// By rank, whether it is listed.
+Result<std::vector<bool>> check_ranks(const Membership& group, std::span<const int> ranks);
+
+NamedType look_up(Client& client, weft_type type);
+Result<Call> check_call(const weft_group& group, const weft_call& call);
 
 // Gives the operation to the application, or waits for its outcome if `request` is null.
 Status hand_over(Client& client, const Result<Operation*>& operation, weft_request** request);
 
-Status adopt(weft_client& owner, const Result<std::shared_ptr<Membership>>& membership,
-             weft_group** group);
+// The handle lasts until it is destroyed, or its client disconnects.
+weft_group* adopt(weft_client& owner, GroupPlace place);
 
 }  // namespace weft::clients

@@ -19,6 +19,7 @@ enum class ErrorCode : uint8_t {
   kAborted,      // Somebody gave up on purpose.
   kUnavailable,  // A daemon, a port or a controller cannot be had.
   kStorage,      // A disk is full or failing, or a file changed.
+  kExcluded,     // A group goes on without this rank. No group fails with it.
 };
 
 // An operating failure. The message says what happened, to whom, and what to do.

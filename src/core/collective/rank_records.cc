@@ -9,9 +9,6 @@
 namespace weft {
 namespace {
 
-// A peer's word holds its incarnation, with the lowest bit given up to say that it knows ours.
-constexpr uint64_t kKnowsUs = 1;
-
 // The words are atomic because a host's lanes share them, and may each have a thread.
 bool recognize_in(uint64_t& word, Incarnation incarnation) {
   uint64_t known = 0;
@@ -75,21 +72,6 @@ bool recognize_one_another(const Roster& roster, std::span<const RankRecord> ran
     }
   }
   return true;
-}
-
-Incarnation incarnation_known_to(const RankRecord& reader, const Roster& roster, int rank) {
-  if (rank == reader.rank) return reader.incarnation;
-  return std::atomic_ref(reader.peers[roster.members() + rank]) & ~kKnowsUs;
-}
-
-uint64_t digest_of_roll(const RankRecord& reader, const Roster& roster) {
-  uint64_t digest = roster.hash();
-  for (uint64_t& word : reader.peers.subspan(roster.members(), roster.ranks())) {
-    const Incarnation known = std::atomic_ref(word) & ~kKnowsUs;
-    if (known == 0) return 0;
-    digest = mix(digest ^ known);
-  }
-  return digest | 1;
 }
 
 Result<std::unique_ptr<Participants>> make_participants(const Collective& collective,

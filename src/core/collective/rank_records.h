@@ -16,6 +16,9 @@ struct RankRecord {
   std::span<uint64_t> peers;  // peer_words() of them, all zeros when the rank joins.
 };
 
+// A peer's word holds its incarnation, with the lowest bit given up to say that it knows ours.
+inline constexpr uint64_t kKnowsUs = 1;
+
 // A word for each host, since a collective is between hosts with all their ranks, and then one for
 // each rank, since a send concerns only two.
 inline size_t peer_words(const Roster& roster) {
@@ -43,5 +46,8 @@ Incarnation incarnation_known_to(const RankRecord& reader, const Roster& roster,
 
 // The same for all ranks that have read one roll, and 0 for one that has read none.
 uint64_t digest_of_roll(const RankRecord& reader, const Roster& roster);
+
+// read_roll() for a rank that remembers nobody yet, and has the roll from another group.
+void copy_roll(const Roster& roster, const RankRecord& heir, std::span<const Incarnation> roll);
 
 }  // namespace weft

@@ -87,7 +87,8 @@ Status inherit(const Roster& parent, const LocalRank& rank, const Roster& succes
     return invalid("the group has chosen another successor");
   }
   VoteRecord(heir.votes, successor).keep_parents(*saved);
-  return read_roll(successor, heir.record, std::as_bytes(std::span(roll)));
+  copy_roll(successor, heir.record, roll);
+  return {};
 }
 
 }  // namespace weft::membership

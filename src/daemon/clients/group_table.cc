@@ -71,8 +71,9 @@ Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const
 
   Entry& entry = groups_[id];
   if (entry.group == nullptr) {
-    entry.group =
-        std::make_unique<LocalGroup>(daemon_, own.planner, id, user.share_id(), std::move(*roster));
+    entry.group = std::make_unique<LocalGroup>(daemon_, own.planner, id,
+                                               user.group_id(key_of_successor(join.key)),
+                                               user.share_id(), std::move(*roster));
     entry.user = user.id();
     daemon_.host.keep_outcomes(id, true);
   }
@@ -85,12 +86,14 @@ Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const
 void GroupTable::leave(LocalGroup& group, int rank, Instant now) {
   record_departure({group.id(), rank});
   group.leave(rank, now);
+  votes_.detach(group, rank, now);
   note_if_vacant(group);
 }
 
 void GroupTable::lose(LocalGroup& group, int rank, Instant now) {
   record_departure({group.id(), rank});
   group.lose(rank, now);
+  votes_.detach(group, rank, now);
   note_if_vacant(group);
 }
 
@@ -99,7 +102,9 @@ void GroupTable::miss(const GroupRank& rank, Instant now) {
   // A successor under the old id is refused by its peers, who say why.
   if (entry != groups_.end() && entry->second.group->has(rank.rank)) return;
   record_departure(rank);
-  if (entry != groups_.end()) entry->second.group->miss(rank.rank, now);
+  if (entry == groups_.end()) return;
+  entry->second.group->miss(rank.rank, now);
+  votes_.detach(*entry->second.group, rank.rank, now);
 }
 
 void GroupTable::record_departure(const GroupRank& rank) {
@@ -203,6 +208,8 @@ Instant GroupTable::take_completions(Instant now) {
     const auto entry = groups_.find(id);
     if (entry != groups_.end()) entry->second.group->hear_of_failure(now);
   }
+  votes_.hand_out_outcomes(now);
+  if (votes_.has_standing_calls_due()) due = now;
   return std::min(due, reminders_.deadline());
 }
 
@@ -213,6 +220,7 @@ Instant GroupTable::expire(Instant now, const RankLedger::OnVanished& on_vanishe
     if (daemon_.host.departed_here().contains(rank)) daemon_.host.departed_here().keep(rank);
   }
   reminders_.expire(now);
+  votes_.make_standing_calls(now);
   Instant next = std::min(ledger_.deadline(), reminders_.deadline());
   for (auto id = busy_.begin(); id != busy_.end();) {
     LocalGroup& group = *groups_.at(*id).group;

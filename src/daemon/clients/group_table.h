@@ -10,6 +10,7 @@
 #include "daemon/clients/local_group.h"
 #include "daemon/clients/rank_ledger.h"
 #include "daemon/clients/user.h"
+#include "daemon/clients/vote_requests.h"
 
 namespace weft::clients {
 
@@ -30,6 +31,8 @@ class GroupTable : public RankDirectory {
   void lose(LocalGroup& group, int rank, Instant now);
   // For a rank that this daemon has never served.
   void miss(const GroupRank& rank, Instant now);
+
+  VoteRequests& votes() { return votes_; }
 
   std::optional<HostId> caller_of(const User& user, const GroupKey& key) const;
 
@@ -89,6 +92,7 @@ class GroupTable : public RankDirectory {
 
   const Daemon& daemon_;
   FailureReminders reminders_;
+  VoteRequests votes_{daemon_};
   std::map<UserId, UserState> users_;
   std::map<GroupId, Entry> groups_;  // Up to a million, so nothing may walk them all.
   std::set<GroupId> busy_;           // All that have operations, and some that had.

@@ -27,16 +27,19 @@ struct Daemon {
 // A group, as one host sees it: which of its ranks are here, and their unfinished operations.
 class LocalGroup {
  public:
-  LocalGroup(const Daemon& daemon, Planner& planner, GroupId id, UserId share, Roster roster)
+  LocalGroup(const Daemon& daemon, Planner& planner, GroupId id, GroupId successor, UserId share,
+             Roster roster)
       : daemon_(daemon),
         planner_(planner),
         id_(id),
+        successor_(successor),
         share_(share),
         roster_(std::make_shared<const Roster>(std::move(roster))) {}
 
   GroupId id() const { return id_; }
   UserId share() const { return share_; }
   const Roster& roster() const { return *roster_; }
+  membership::Group for_votes() const { return {id_, successor_, roster_, share_}; }
 
   // For operators. The latest name that any of its ranks here has given.
   const std::string& job() const { return job_; }
@@ -51,6 +54,7 @@ class LocalGroup {
   // It went while the daemon was down, or before.
   void miss(int rank, Instant now);
   bool has(int rank) const { return present_.contains(rank); }
+  bool has_gone(int rank) const;
 
   // Operations. `submit` has been validated against the roster. add() and complete() return when
   // expire() is next due.
@@ -117,7 +121,6 @@ class LocalGroup {
   Status check_nobody_left(const LocalOperation& operation) const;
   Status check_nobody_waits_elsewhere() const;
   Status check_a_sender_remains(int receiver, Instant now);
-  bool has_gone(int rank) const;
   void answer_offer(Sequence sequence, Instant now);
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
@@ -127,6 +130,7 @@ class LocalGroup {
   const Daemon& daemon_;
   Planner& planner_;
   GroupId id_;
+  GroupId successor_;
   UserId share_;                          // That its packets count against.
   std::shared_ptr<const Roster> roster_;  // Shared with the planner's thread.
   std::string job_;

@@ -29,7 +29,8 @@ Error rank_lost(int rank, HostId host) {
   return {ErrorCode::kPeerLost,
           fmt::format("rank {} on {} died, or gave up on its daemon, without leaving its group: "
                       "form a new one",
-                      rank, host_name(host))};
+                      rank, host_name(host)),
+          host};
 }
 
 LocalOperation::LocalOperation(const Collective& collective, const Roster& roster, HostId self,

@@ -76,6 +76,8 @@ bool Session::handle(Received& received, Instant now) {
       return abort(message, now);
     case MessageKind::kLeave:
       return leave(message, now);
+    case MessageKind::kAskForVote:
+      return ask_for_vote(message, now);
     case MessageKind::kFile:
     case MessageKind::kCancelFile:
     case MessageKind::kFindFileFailure:
@@ -219,13 +221,28 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant n
   members_[join.member] = {*group, static_cast<int>(join.rank)};
   --budget.members;
   budget.roster_ranks -= std::ssize(hosts);
+  attach_record(**group, join, now);
   (*group)->tell_of_failure(
       static_cast<int>(join.rank),
       [this, number = join.member](const Error& error) { note_failure(number, error); }, now);
   return {};
 }
 
+// A rank that gives none never votes.
+void Session::attach_record(const LocalGroup& group, const Join& join, Instant now) {
+  const auto memory = account_->memory->find(join.record);
+  if (!memory || memory->size() < MemberRecord::bytes_for(group.roster()) ||
+      join.record.offset % alignof(uint64_t) != 0) {
+    return;
+  }
+  const auto rank = static_cast<int>(join.rank);
+  services_.groups.votes().attach(
+      group, MemberRecord::in(memory->data(), group.roster(), rank, join.incarnation), now);
+}
+
 void Session::note_failure(MemberNumber number, const Error& error) {
+  services_.groups.votes().note_failure(
+      {members_.at(number).group->id(), members_.at(number).rank});
   if (spare_notes_.empty()) spare_notes_.push_back(notes_made_++);
   members_.at(number).failure_note = spare_notes_.back();
   account_->memory->failure_notes().write(spare_notes_.back(), number, error);
@@ -338,6 +355,31 @@ bool Session::leave(std::string_view message, Instant now) {
       return false;
     }
     services_.groups.miss({user_.group_id(former->key), static_cast<int>(former->rank)}, now);
+  }
+  return true;
+}
+
+bool Session::ask_for_vote(std::string_view message, Instant now) {
+  const std::optional<AskForVote> asked = take<AskForVote>(message);
+  if (!asked) return false;
+  const auto member = members_.find(asked->member);
+  VoteRequests& votes = services_.groups.votes();
+  const auto voter = [&] { return GroupRank{member->second.group->id(), member->second.rank}; };
+  if (asked->slot == kNoSlot) {
+    if (member != members_.end()) votes.end_if_interrupted(voter());
+    return true;
+  }
+  membership::Call call{.held = asked->held, .timeout = asked->timeout_ms * 1ms};
+  if (asked->grace_ms > 0) call.grace = asked->grace_ms * 1ms;
+  while (const std::optional<Ticket> ticket = take<Ticket>(message)) {
+    call.newcomers.push_back({static_cast<HostId>(ticket->host), ticket->incarnation});
+  }
+  std::optional<Reply> reply = Reply::open(account_, asked->slot);
+  if (!reply || asked->timeout_ms == 0) return false;
+  if (member == members_.end()) {
+    reply->conclude(unknown_rank(services_.daemon));
+  } else {
+    votes.ask(voter(), std::move(call), std::move(*reply), now);
   }
   return true;
 }

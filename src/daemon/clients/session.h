@@ -77,6 +77,7 @@ class Session {
   bool review_timeouts(std::string_view message, Instant now);
   bool abort(std::string_view message, Instant now);
   bool leave(std::string_view message, Instant now);
+  bool ask_for_vote(std::string_view message, Instant now);
   bool find_caller(std::string_view message);
   bool find_sender(std::string_view message, Instant now);
   bool offer_send(std::string_view message, Instant now);
@@ -86,6 +87,7 @@ class Session {
   Result<std::shared_ptr<ClientMemory>> map_memory(const Received& received);
   bool is_overdrawn() const { return standing_ != nullptr && standing_->is_overdrawn; }
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
+  void attach_record(const LocalGroup& group, const Join& join, Instant now);
   void note_failure(MemberNumber number, const Error& error);
   void refund(const Member& member);
 

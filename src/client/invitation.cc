@@ -1,0 +1,48 @@
+#include "client/invitation.h"
+
+#include "core/base/hash.h"
+
+namespace weft::clients {
+namespace {
+
+// The hash of all the rest comes before it, and each rank's host and incarnation after.
+struct Heading {
+  GroupKey key{};
+  uint32_t timeout_ms = 0;
+  uint32_t weight = 0;
+};
+constexpr size_t kBytesPerRank = sizeof(HostId) + sizeof(Incarnation);
+
+}  // namespace
+
+size_t Invitation::bytes_for(int ranks) {
+  return sizeof(uint64_t) + sizeof(Heading) + ranks * kBytesPerRank;
+}
+
+std::string Invitation::encoded() const {
+  std::string bytes = encode(Heading{key, to_milliseconds(timeout), static_cast<uint32_t>(weight)});
+  for (size_t rank = 0; rank < hosts.size(); ++rank) {
+    bytes += encode(hosts[rank], encode(roll[rank]));
+  }
+  return encode(hash_of(bytes), bytes);
+}
+
+std::optional<Invitation> Invitation::decode(std::string_view bytes) {
+  const std::optional<uint64_t> hash = take<uint64_t>(bytes);
+  if (hash != hash_of(bytes)) return std::nullopt;
+  const std::optional<Heading> heading = take<Heading>(bytes);
+  if (!heading || heading->timeout_ms == 0 || heading->weight < 1 ||
+      heading->weight > kGreatestWeight || bytes.size() % kBytesPerRank != 0 ||
+      bytes.size() / kBytesPerRank > kMostRanks) {
+    return std::nullopt;
+  }
+  Invitation invitation{heading->key, heading->timeout_ms * 1ms,
+                        static_cast<Weight>(heading->weight)};
+  while (!bytes.empty()) {
+    invitation.hosts.push_back(take<HostId>(bytes).value_or(0));
+    invitation.roll.push_back(take<Incarnation>(bytes).value_or(0));
+  }
+  return invitation;
+}
+
+}  // namespace weft::clients

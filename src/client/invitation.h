@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client_protocol/protocol.h"
+
+namespace weft::clients {
+
+// All that a newcomer needs to join the group that has admitted it. Applications carry it.
+struct Invitation {
+  GroupKey key{};
+  Duration timeout{};
+  Weight weight = kDefaultWeight;
+  std::vector<HostId> hosts;
+  std::vector<Incarnation> roll;  // Both are by rank.
+
+  static size_t bytes_for(int ranks);
+  std::string encoded() const;
+  static std::optional<Invitation> decode(std::string_view bytes);  // Nothing if it is damaged.
+};
+
+}  // namespace weft::clients

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "client/lineage.h"
+
+namespace weft::clients {
+
+// Makes all-reduces and broadcasts with one outcome for all who survive, and returns what became of
+// each rank. See weft_step.
+//
+// A rank notes that it holds the results, passes a barrier, and only then delivers them. So once
+// any rank has delivered, all hold them, and a vote finds that the step stands. If it finds that
+// somebody does not hold them, nobody has delivered, and the successor makes the step again.
+Result<std::vector<weft_fate>> make_step(Lineage& group, std::vector<Call> calls);
+
+}  // namespace weft::clients

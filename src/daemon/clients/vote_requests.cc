@@ -1,0 +1,93 @@
+#include "daemon/clients/vote_requests.h"
+
+#include "core/base/invalid.h"
+
+namespace weft::clients {
+namespace {
+
+using Verdict = membership::Outcome::Verdict;
+
+Status status_of(const membership::Outcome& outcome) {
+  if (outcome.verdict == Verdict::kStays) return {};
+  const bool is_excluded = outcome.verdict == Verdict::kExcluded;
+  return Error{is_excluded ? ErrorCode::kExcluded : ErrorCode::kTimedOut, outcome.reason};
+}
+
+}  // namespace
+
+void VoteRequests::attach(const LocalGroup& group, const MemberRecord& record, Instant now) {
+  daemon_.host.membership().attach(group.for_votes(), record.voter);
+  voters_[{group.id(), record.voter.record.rank}] = {record.standing_call};
+  // These went before this daemon knew the group.
+  if (!daemon_.host.departed_here().find_needed_by({group.id(), 0})) return;
+  for (const int rank : group.roster().ranks_of(group.roster().member_at(daemon_.self))) {
+    if (!group.has(rank) && group.has_gone(rank)) detach(group, rank, now);
+  }
+}
+
+void VoteRequests::detach(const LocalGroup& group, int rank, Instant now) {
+  daemon_.host.membership().detach(group.for_votes(), rank, now);
+  const auto voter = voters_.extract({group.id(), rank});
+  if (voter && voter.mapped().request) {
+    voter.mapped().request->reply.conclude(
+        Error{ErrorCode::kAborted, "the rank has left its group in the middle of a vote"});
+  }
+}
+
+void VoteRequests::ask(const GroupRank& rank, membership::Call call, Reply reply, Instant now) {
+  const auto voter = voters_.find(rank);
+  if (voter == voters_.end() || voter->second.request) {
+    return reply.conclude(invalid("rank {} cannot vote, or waits for a vote already", rank.rank));
+  }
+  voter->second.request = std::make_unique<Request>(Request{std::move(call), std::move(reply)});
+  pass_on(rank, voter->second, now);
+  end_if_interrupted(rank);
+}
+
+void VoteRequests::pass_on(const GroupRank& rank, Voter& voter, Instant now) {
+  if (voter.has_open_call) return;
+  const Status made =
+      daemon_.host.membership().call(rank.group, rank.rank, voter.request->call, now);
+  voter.has_open_call = voter.request->is_passed_on = made.ok();
+  if (!made) std::exchange(voter.request, {})->reply.conclude(made);
+}
+
+void VoteRequests::end_if_interrupted(const GroupRank& rank) {
+  const auto voter = voters_.find(rank);
+  if (voter == voters_.end()) return;
+  std::unique_ptr<Request>& request = voter->second.request;
+  if (request && request->reply.slot().found == AskForVote::kInterrupted) {
+    std::exchange(request, {})->reply.conclude(AskForVote::interruption());
+  }
+}
+
+void VoteRequests::make_standing_calls(Instant now) {
+  for (const GroupRank& rank : std::exchange(newly_failed_, {})) {
+    const auto found = voters_.find(rank);
+    if (found == voters_.end() || found->second.has_open_call) continue;
+    Voter& voter = found->second;
+    const Duration timeout = voter.standing_call->timeout_ms.load() * 1ms;
+    // A rank that is stuck must not be kept in the group by its daemon.
+    const Error* const failure = daemon_.host.outcomes().failure_of(rank.group);
+    if (timeout == 0s || (failure != nullptr && failure->culprit == daemon_.self)) continue;
+    const membership::Call call{.held = voter.standing_call->held, .timeout = timeout};
+    voter.has_open_call = daemon_.host.membership().call(rank.group, rank.rank, call, now).ok();
+  }
+}
+
+void VoteRequests::hand_out_outcomes(Instant now) {
+  while (const auto outcome = daemon_.host.membership().take_outcome()) {
+    const auto found = voters_.find({outcome->group, outcome->rank});
+    if (found == voters_.end()) continue;
+    Voter& voter = found->second;
+    voter.has_open_call = false;
+    if (!voter.request) continue;
+    if (outcome->verdict == Verdict::kNoMajority && !voter.request->is_passed_on) {
+      pass_on(found->first, voter, now);  // It has yet to have its own timeout.
+    } else {
+      std::exchange(voter.request, {})->reply.conclude(status_of(*outcome));
+    }
+  }
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "client_protocol/member_record.h"
+#include "daemon/clients/local_group.h"
+
+namespace weft::clients {
+
+// Passes the ranks' requests for a successor to the host's membership::Service, which has all the
+// rules, and its outcomes back to their slots.
+class VoteRequests {
+ public:
+  explicit VoteRequests(const Daemon& daemon) : daemon_(daemon) {}
+
+  // The record's memory must last until detach().
+  void attach(const LocalGroup& group, const MemberRecord& record, Instant now);
+  void detach(const LocalGroup& group, int rank, Instant now);  // It need not be attached.
+
+  void ask(const GroupRank& rank, membership::Call call, Reply reply, Instant now);
+  void end_if_interrupted(const GroupRank& rank);
+
+  // The rank's group has failed. Its standing call is made later, once the failure has been told.
+  void note_failure(const GroupRank& rank) { newly_failed_.push_back(rank); }
+  bool has_standing_calls_due() const { return !newly_failed_.empty(); }
+  void make_standing_calls(Instant now);
+
+  void hand_out_outcomes(Instant now);
+
+ private:
+  struct Request {
+    membership::Call call;
+    Reply reply;
+    bool is_passed_on = false;  // Not while an earlier call of the rank's is open.
+  };
+  struct Voter {
+    const StandingCall* standing_call = nullptr;
+    bool has_open_call = false;
+    std::unique_ptr<Request> request;
+  };
+
+  void pass_on(const GroupRank& rank, Voter& voter, Instant now);
+
+  const Daemon& daemon_;
+  std::map<GroupRank, Voter> voters_;
+  std::vector<GroupRank> newly_failed_;
+};
+
+}  // namespace weft::clients

@@ -1,0 +1,109 @@
+"""A second fault at each packet of a vote, of the proposer and of a follower. See vote_faults.c for the means."""
+import mmap
+import os
+import signal
+import struct
+import subprocess
+from pathlib import Path
+from typing import Callable, Iterator
+
+import pytest
+
+from c_api import LONG
+from fabrics import PATIENCE, Fabric, wait_for
+from surviving import Job, Player, job, one_outcome, sum_of
+
+HOSTS = range(5)
+SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "cut": 0}
+# The proposer sends each other host a prepare, an accept and the decision. A follower promises and accepts.
+# A fault comes just before each, when what it answers has been saved, and just after the last.
+BEFORE = [(passed, False) for passed in range(12)]
+MOMENTS = {"prepare": (0, BEFORE[:4]), "accept": (0, BEFORE[4:8]), "decision": (0, [*BEFORE[8:], (11, True)]),
+           "follower": (2, [*BEFORE[:2], (1, True)])}
+AT_EACH_PACKET = pytest.mark.parametrize("victim, moments", MOMENTS.values(), ids=MOMENTS)
+
+
+class Faults:
+    def __init__(self, fabric: Fabric, order: mmap.mmap) -> None:
+        self.fabric, self.order = fabric, order
+
+    def arm(self, victim: int, kind: str, passed: int, strikes_after: bool) -> None:
+        self.host, self.kind, self.pid = f"host{victim}", kind, self.fabric.pid(f"host{victim}")
+        print(f"a {kind} of host{victim} after {passed + strikes_after} packets")
+        self.order[:] = struct.pack("5i", self.pid, passed, strikes_after, SIGNALS[kind], 0)
+
+    def has_struck(self) -> bool:
+        if self.kind == "pause":
+            return "(stopped)" in Path(f"/proc/{self.pid}/status").read_text()
+        return bool(struct.unpack("5i", self.order[:])[-1])
+
+    def heal(self) -> None:
+        self.order[:4] = bytes(4)
+        if self.kind == "pause":
+            os.kill(self.pid, signal.SIGCONT)
+
+
+@pytest.fixture
+def faults(make_fabric: Callable[..., Fabric], tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Faults]:
+    shim, order = tmp_path / "vote_faults.so", tmp_path / "order"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("vote_faults.c"), "-o", shim], check=True)
+    order.write_bytes(bytes(struct.calcsize("5i")))
+    with monkeypatch.context() as environment, order.open("r+b") as file:
+        environment.setenv("LD_PRELOAD", str(shim))
+        environment.setenv("VOTE_FAULT", str(order))
+        made = Faults(make_fabric(hosts_per_leaf=3), mmap.mmap(file.fileno(), 0))
+    yield made
+    made.heal()
+
+
+def quit_in_step(quitter: Player, has_summed: bool) -> None:
+    """Before its sums, or between them and the barrier."""
+    if has_summed:
+        tensor = sum_of(1, [quitter.name]).input(0).copy()
+        quitter.group.set_timeout(LONG)
+        for request in [quitter.group.allreduce(tensor[:1000]), quitter.group.allreduce(tensor[1000:])]:
+            request.done(PATIENCE)
+    quitter.group.abort("it quits")
+    quitter.group.close()
+
+
+@AT_EACH_PACKET
+@pytest.mark.parametrize("kind", SIGNALS)
+def test_a_short_fault_costs_only_time(job: Job, faults: Faults, victim: int, moments: list[tuple[int, bool]], kind: str) -> None:
+    for passed, strikes_after in moments:
+        *players, quitter = job.form(faults.fabric, HOSTS)
+        faults.arm(victim, kind, passed, strikes_after)
+        endings = job.start(players, 1)
+        quit_in_step(quitter, has_summed=passed % 2 == 0)
+        wait_for(faults.has_struck, f"packet {passed}")
+        faults.heal()
+        assert all(each.result(PATIENCE) for each in endings)
+        assert one_outcome(1, endings)[:4] == (0, 1, 2, 3)
+        assert job.step(players, 2) == (0, 1, 2, 3)
+        job.close()
+
+
+@AT_EACH_PACKET
+@pytest.mark.parametrize("kind", SIGNALS)
+def test_the_others_outlast_a_long_fault(job: Job, faults: Faults, victim: int, moments: list[tuple[int, bool]], kind: str) -> None:
+    """A machine that stalls for the timeout may cost more hosts than the victim, but never a second outcome."""
+    for passed, strikes_after in moments:
+        *players, quitter = job.form(faults.fabric, HOSTS, timeout=0.5)
+        # The launcher would start a daemon again at once, unless it kills that itself.
+        faults.arm(victim, "pause" if kind == "kill" else kind, passed, strikes_after)
+        players[victim].group.set_timeout(LONG)  # Or it would give up on its own daemon.
+        endings = job.start(players, 1)
+        quit_in_step(quitter, has_summed=passed % 2 == 1)
+        wait_for(faults.has_struck, f"packet {passed}")
+        if kind == "kill":
+            faults.fabric.run("fault", "kill", faults.host)
+            faults.kind = kind
+
+        others = [each for each in players if each.name != victim and endings[each.name].result(PATIENCE)]
+        assert victim not in one_outcome(2, job.start(others, 2))
+        faults.heal()
+        if kind == "kill":
+            faults.fabric.run("fault", "heal")
+        one_outcome(1, endings)
+        assert endings[victim].result() is None or job.pool.submit(players[victim].step, 2).result(PATIENCE) is None
+        job.close()

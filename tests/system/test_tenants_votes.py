@@ -1,0 +1,39 @@
+"""Two users have groups with the same id. Neither has any part in the other's vote."""
+import contextlib
+import shutil
+from pathlib import Path
+
+from c_api import LONG, Library, on_each, wait_all
+from fabrics import PATIENCE, Fabric
+from surviving import Job, Player, job
+from test_tenants import ALICE, MALLORY, acting_as, fabric, folder, pytestmark
+
+GROUP_ID = bytes(range(16))
+
+
+def form_as(user: int, job: Job, fabric: Fabric) -> list[Player]:
+    with acting_as(user):
+        clients = [job.connect(fabric.socket(host)) for host in range(4)]
+    players = [Player(client.join(GROUP_ID, rank, range(4), timeout=10 * LONG)) for rank, client in enumerate(clients)]
+    job.on_each(players, lambda each: each.group.barrier().wait())
+    return players
+
+
+def test_one_users_vote_decides_nothing_for_another(fabric: Fabric, job: Job, program: Path, tmp_path: Path) -> None:
+    alice = form_as(ALICE, job, fabric)
+    alice[3].group.close()
+    waiting = [job.pool.submit(each.group.shrink, 5) for each in alice[:2]]
+
+    # One copy of the library lets no id be used twice.
+    with contextlib.closing(Library(shutil.copy(program.with_name("libweft.so"), tmp_path))) as library:
+        with acting_as(MALLORY):
+            mallory = [library.connect(fabric.socket(host)).join(GROUP_ID, host, range(4)) for host in range(4)]
+        wait_all([each.barrier() for each in mallory])
+        mallory.pop(2).leave()
+        for smaller in on_each(mallory, lambda each: library.make("group_shrink", each.handle, 1, 0.0, None)):
+            assert [library.raw.weft_group_host(smaller, rank) for rank in range(4)] == [0, 1, 3, -1]
+    assert not any(each.done() for each in waiting)
+
+    shrunk = [alice[2].group.shrink(6), *(each.result(PATIENCE) for each in waiting)]
+    assert [(group.hosts, least) for group, least in shrunk] == [([0, 1, 2], 5)] * 3
+    assert job.step([Player(group) for group, _ in shrunk], 1) == (0, 1, 2)
