@@ -573,6 +573,15 @@ All are due. They are as strict, but for these.
 | the checker of healing | with several planes, any lasting loss on a host's cable excuses that plane for the host | left |
 | the fuzzer of words | nothing: a plane of the fabric is now a node that can be named | it accepts those too |
 
+## One timeout for each queue
+
+| test | what has gone | in its place |
+|---|---|---|
+| `Warnings.*`, six tests of one class | that class | `unreachable_test.cc` asks the same of whole hosts: a deaf host is not believed, one that is cut off later remembers the culprit, and warnings grow with neither queues nor witnesses |
+| `StallWarning.HasItsCauseWhateverItsWords` | a warning's words | `HasItsSuspectAndNoWords` |
+| `LossyLink.IsNotBlamedForOneLostEcho` | the echo was a warning | it drops the first query to itself |
+| `Restarts.*` | the two callbacks for a lost peer | one for the suspect, with the same assertions |
+
 ## Batches across kernel switches
 
 `test_batches_cross_whole_unless_a_link_is_faulty_and_have_right_checksums` took it for granted that a daemon sends batches in its first all-reduce. Since copies run beside the transfer, that daemon

@@ -78,6 +78,11 @@ WEFT_API int weft_host(const weft_client* client);
 WEFT_API weft_status weft_find_host(weft_client* client, const char* name, double timeout_seconds,
                                     int* host);
 
+/* Whether this host is cut off: nothing that it sends to its leaves comes back. Such a host should
+ * stay out of new groups. A "yes" takes about a second. `timeout_seconds` only limits the wait for
+ * this host's daemon. */
+WEFT_API weft_status weft_is_cut_off(weft_client* client, double timeout_seconds, int* is_cut_off);
+
 /* Of all the host's ports together, in bits per second. */
 WEFT_API double weft_link_rate(const weft_client* client);
 
@@ -151,6 +156,14 @@ WEFT_API weft_status weft_group_set_weight(weft_group* group, int weight);
 
 /* Replaces the timeout of weft_group_create, for the operations that are started afterwards. */
 WEFT_API weft_status weft_group_set_timeout(weft_group* group, double timeout_seconds);
+
+/* For a job that can go on without a host. Operations that are started afterwards fail once a host
+ * that holds them up has been unreachable for so long, however long their timeout. The error names
+ * it, and is WEFT_TIMED_OUT, or WEFT_PEER_LOST if it is back without its ranks. Ranks that are only
+ * late still get the whole timeout. 0, the default, sets no such limit. Subsets inherit it.
+ *
+ * With or without this, a process that waits for such a host names it on standard error in 5 s. */
+WEFT_API weft_status weft_group_set_unreachable_timeout(weft_group* group, double seconds);
 
 /* Whether this host knows that `rank` has left, for those who wait for it in some other way. Asking
  * makes the daemon find out, so ask again. Returns the group's error if it has failed, but does not

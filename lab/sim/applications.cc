@@ -129,21 +129,20 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   carry_over_deliveries(*schedule, shared_epochs, running.deliveries);
   running.participants =
       std::move(*make_participants(task.collective, *task.roster, {&rank, 1}, running.deliveries));
-  Request request{
-      .id = task.id,
-      .description = describe(task.collective, *task.roster),
-      .hosts = task.roster->hosts(),
-      .schedule = std::move(*schedule),
-      .timeout = task.timeout,
-      .relief = running.relief,
-      .advise_relief = advise_relief,
-      .participants = running.participants.get(),
-      .requesters = running.requesters,
-      .last_progress = running.last_progress,
-      .keep_progress = [&running](Instant at) { running.last_progress->follow({at}); },
-      .keep_lost_peer = [&running](HostId peer) { running.last_progress->lost_peer = peer; },
-      .forget_lost_peer = [&running](HostId) { running.last_progress->lost_peer.reset(); },
-      .has_restarted_again = running.has_restarted_again};
+  Request request{.id = task.id,
+                  .description = describe(task.collective, *task.roster),
+                  .hosts = task.roster->hosts(),
+                  .schedule = std::move(*schedule),
+                  .timeout = task.timeout,
+                  .relief = running.relief,
+                  .advise_relief = advise_relief,
+                  .participants = running.participants.get(),
+                  .requesters = running.requesters,
+                  .last_progress = running.last_progress,
+                  .keep_progress = [&running](Instant at) { running.last_progress->follow({at}); },
+                  .has_restarted_again = running.has_restarted_again,
+                  .suspect = running.suspect,
+                  .keep_suspect = [&running](const auto& suspect) { running.suspect = suspect; }};
   request.storage = &running.memory->attach(request.schedule, shared_epochs);
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), clock_.read(now));

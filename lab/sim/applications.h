@@ -69,6 +69,7 @@ class Applications {
     std::optional<HostKey> receiver_key;        // These two as in FileRequest.
     std::string turn;
     bool has_restarted_again = false;
+    std::optional<Suspect> suspect;
     Requesters* requesters = nullptr;
     Instant waiting_since = kNever;  // Set once the daemon is found to be away.
     bool has_ended = false;          // For the application, though not yet for the daemon.

@@ -73,6 +73,7 @@ void CallEngine::enqueue(Operation& call, uint64_t number) {
   call.number = number;
   call.sequence = sequence_of(call.call.collective, number);
   call.weight = call.membership->weight;
+  call.unreachable_timeout = call.membership->unreachable_timeout;
   queues_.add(call);
 }
 
@@ -253,6 +254,7 @@ void CallEngine::submit(Operation& call) {
   message.peers = membership.peers;
   message.incarnation = membership.incarnation;
   message.weight = call.weight;
+  requests_.slot_of(call).set_unreachable_timeout(call.unreachable_timeout);
   pass_on_timeouts(call);
   const Finish finish = finish_after_opening(*call.sequence);
   driver_.launch(call, {encode(message, encode(finish, call.call.type_name))});

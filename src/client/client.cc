@@ -204,7 +204,11 @@ Result<std::shared_ptr<Membership>> Client::join_subset(Membership& parent,
   };
   auto subset = join(derive_key(parent.key, mix(hash, number.value())), rank, std::move(hosts),
                      timeout_of(parent), Inheritance{parent.incarnation, hand_down});
-  if (subset) give_number_back.cancel();
+  if (subset) {
+    give_number_back.cancel();
+    lock.lock();
+    (*subset)->unreachable_timeout = parent.unreachable_timeout;
+  }
   return subset;
 }
 
@@ -224,6 +228,11 @@ void Client::set_timeout(Membership& membership, Duration timeout) {
   if (!membership.has_left && membership.record.standing_call->timeout_ms != 0) {
     membership.record.standing_call->timeout_ms = to_milliseconds(timeout);
   }
+}
+
+void Client::set_unreachable_timeout(Membership& membership, Duration timeout) {
+  const std::lock_guard lock(mutex_);
+  membership.unreachable_timeout = timeout;
 }
 
 void Client::abort(Membership& membership, const Error& error) {
@@ -329,6 +338,19 @@ Result<int> Client::find_host(std::string_view name, Duration timeout) {
                fmt::format("{} has not learnt of {} in {:g} s: see that the controller runs, and "
                            "that the cabling plan has that host",
                            name_, name, to_seconds(timeout))};
+}
+
+// It counts echoes and not time, so that a daemon which is only starved does not seem cut off.
+Result<bool> Client::is_cut_off(Duration timeout) {
+  constexpr int kMostEchoes = 100;
+  std::optional<int> answers;
+  for (int sent = 0; sent < kMostEchoes; ++sent) {
+    const Result<int> latest = ask(SendEcho{}, timeout);
+    if (!latest) return latest.error();
+    if (std::exchange(answers, *latest).value_or(*latest) != *latest) return false;
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
 }
 
 // The daemon knows nothing of receives that wait for their turn. It names each sender in turn.

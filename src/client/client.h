@@ -85,6 +85,7 @@ class Client final : private CallEngine::Driver {
   void set_weight(Membership& membership, Weight weight);
   Duration timeout_of(const Membership& membership);
   void set_timeout(Membership& membership, Duration timeout);
+  void set_unreachable_timeout(Membership& membership, Duration timeout);
   void abort(Membership& membership, const Error& error);
   void leave(Membership& membership);
 
@@ -121,6 +122,7 @@ class Client final : private CallEngine::Driver {
   Result<int> find_host(std::string_view name, Duration timeout);
   Result<int> find_sender(const Membership& membership, uint32_t tag);
 
+  Result<bool> is_cut_off(Duration timeout);
   Result<bool> has_left(const Membership& membership, int rank);
   Result<bool> offer_send(Membership& membership, int receiver, bool announces);
 
@@ -175,6 +177,7 @@ class Client final : private CallEngine::Driver {
   Status meet_daemon();
   void accept(const Welcome& welcome);
   void run_watchdog();
+  void log_notice();
   void wake_keeper();
   void tend_link(Instant now);
   void reintroduce();
@@ -244,6 +247,7 @@ class Client final : private CallEngine::Driver {
   std::optional<Instant> silent_since_;
   std::optional<Instant> lost_at_;  // The daemon, and none that has come since has answered.
   uint64_t heartbeat_ = 0;
+  uint64_t notices_ = 0;
   uint64_t messages_read_ = 0;
   uint64_t read_before_welcome_ = 0;  // By earlier daemons.
   std::thread watchdog_;

@@ -41,6 +41,7 @@ struct Membership {
 
   // Under the client's lock.
   Duration timeout{};
+  Duration unreachable_timeout = Duration::max();
   bool is_admitted = false;
   bool has_left = false;
   std::list<Extent> borrowed;  // `peers`, in a node that can be handed on without allocating.

@@ -50,6 +50,7 @@ struct Operation {
   uint64_t number = 0;  // As in Submit.
   uint64_t place = 0;   // Among all the client's calls, while it is in a queue.
   Weight weight = kDefaultWeight;
+  Duration unreachable_timeout = Duration::max();
   std::vector<Incarnation> answer;  // The input of a roll call.
   Loan loan;
   enum class Room { kUnsought, kRefused, kLent } room = Room::kUnsought;

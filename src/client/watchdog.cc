@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdio>
 #include <cstdlib>
 #include <future>
 #include <thread>
@@ -182,7 +183,17 @@ void Client::run_watchdog() {
     eventfd_t rings = 0;
     if (awaited[1].revents != 0) eventfd_read(doorbell_.get(), &rings);
     watch_daemon();
+    log_notice();
     lock.lock();
+  }
+}
+
+// Not under the lock, since standard error may block.
+void Client::log_notice() {
+  const SlotTable& table = arena_.table();
+  if (const uint64_t count = table.notices; std::exchange(notices_, count) < count) {
+    dprintf(STDERR_FILENO, "weft: %.*s\n", static_cast<int>(table.notice.size()),
+            table.notice.data());
   }
 }
 

@@ -55,6 +55,7 @@ enum class MessageKind : uint32_t {
   kFindFileFailure,
   kReviewTimeouts,
   kAskForVote,
+  kSendEcho,
   kWelcome = kHello - 1,
 };
 
@@ -262,6 +263,13 @@ struct OfferSend {
 // Asks for the number of a host. Tail: its name.
 struct FindHost {
   MessageKind kind = MessageKind::kFindHost;
+  uint32_t slot = 0;
+};
+
+// Has the host send a packet to itself, by way of its leaf. The answer is a number that changes
+// whenever one has come back.
+struct SendEcho {
+  MessageKind kind = MessageKind::kSendEcho;
   uint32_t slot = 0;
 };
 

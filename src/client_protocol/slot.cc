@@ -11,6 +11,7 @@ void Slot::clear() {
   progress_owner_ = 0;
   receiver_key_ = 0;
   hold_ = 0;
+  suspect_lasted_ms_.store(0, std::memory_order_relaxed);
   timeout_behind_ms = 0;
   found = -1;
   state_ = kPending;
@@ -19,6 +20,16 @@ void Slot::clear() {
 void Slot::let_timeout_run() {
   uint32_t held = kHeld;
   hold_.compare_exchange_strong(held, kHoldEnded);
+}
+
+void Slot::set_unreachable_timeout(Duration timeout) {
+  unreachable_timeout_ms_.store(timeout == Duration::max() ? 0 : timeout / 1ms,
+                                std::memory_order_release);
+}
+
+Duration Slot::unreachable_timeout() const {
+  const Duration timeout = unreachable_timeout_ms_.load() * 1ms;
+  return timeout == 0s ? Duration::max() : timeout;
 }
 
 bool Slot::take_end_of_hold() {
@@ -31,10 +42,20 @@ std::optional<uint64_t> Slot::receiver_key() const {
   return stored == 0 ? std::nullopt : std::optional(stored - 1);
 }
 
-std::optional<uint16_t> Slot::lost_peer() const {
-  const int32_t stored = found;
-  if (stored < kLostPeerMark) return std::nullopt;
-  return static_cast<uint16_t>(stored - kLostPeerMark);
+std::optional<Suspect> Slot::suspect() const {
+  const uint32_t word = suspect_;
+  const Suspect suspect{static_cast<HostId>(word), static_cast<Symptom>(word >> 16),
+                        suspect_lasted_ms_.load() * 1ms};
+  const bool is_valid = suspect.lasted > 0s && suspect.symptom <= Symptom::kRestarting;
+  return is_valid ? std::optional(suspect) : std::nullopt;
+}
+
+void Slot::set_suspect(const std::optional<Suspect>& suspect) {
+  suspect_lasted_ms_ = 0;
+  if (suspect) {
+    suspect_ = static_cast<uint32_t>(suspect->symptom) << 16 | suspect->host;
+    suspect_lasted_ms_ = std::clamp<int64_t>(suspect->lasted / 1ms, 1, UINT32_MAX);
+  }
 }
 
 std::optional<LastProgress> Slot::last_progress(uint64_t owner, Instant now) const {
@@ -80,6 +101,11 @@ Status Slot::outcome() const {
 void SlotTable::announce(uint32_t slot) {
   announced[slot / 64] |= uint64_t{1} << slot % 64;
   doorbell.ring(Doorbell::conclusion_of(slot) | Doorbell::kAnyConclusion);
+}
+
+void SlotTable::post_notice(std::string_view line) {
+  notice[line.copy(notice.data(), notice.size() - 1)] = '\0';
+  ++notices;
 }
 
 void SlotTable::conclude(uint32_t slot, const Status& status) {

@@ -14,6 +14,7 @@
 #include "core/base/last_progress.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
+#include "core/wire/suspect.h"
 
 namespace weft::clients {
 
@@ -86,10 +87,9 @@ class Slot {
   std::optional<LastProgress> last_progress(uint64_t owner, Instant now) const;
   void set_last_progress(uint64_t owner, const LastProgress& last);
 
-  // LastProgress::lost_peer, for an operation of a group. That asks no question, so `found` is
-  // free.
-  std::optional<uint16_t> lost_peer() const;
-  void set_lost_peer(std::optional<uint16_t> peer) { found = peer ? kLostPeerMark + *peer : -1; }
+  // Likewise: Request::suspect.
+  std::optional<Suspect> suspect() const;
+  void set_suspect(const std::optional<Suspect>& suspect);
 
   // By the library. While a message's timeout is held it does not run, and once it is let go it
   // runs from the beginning.
@@ -99,6 +99,10 @@ class Slot {
   // By the library: the shortest timeout of the calls that wait there behind this one, if it is
   // shorter than this one's. Otherwise 0.
   std::atomic<uint32_t> timeout_behind_ms;
+
+  // By the library, before it submits an operation: as in Request.
+  void set_unreachable_timeout(Duration timeout);
+  Duration unreachable_timeout() const;
 
   // By the daemon. take_end_of_hold() is true once after each hold.
   bool is_timeout_held() const { return hold_ == kHeld; }
@@ -132,13 +136,14 @@ class Slot {
   static constexpr uint32_t kHeld = 1;
   static constexpr uint32_t kHoldEnded = 2;
 
-  static constexpr int32_t kLostPeerMark = 1 << 24;  // Above any host or rank that is found.
-
   static bool is_final(uint32_t state) { return state != kPending && state != kClaimed; }
   bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }
 
   std::atomic<uint32_t> state_;
-  std::array<char, 904> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::array<char, 892> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::atomic<uint32_t> unreachable_timeout_ms_;  // 0 if there is none.
+  std::atomic<uint32_t> suspect_;                 // Its symptom above its host.
+  std::atomic<uint32_t> suspect_lasted_ms_;       // 0 if there is none.
   std::atomic<uint32_t> hold_;
 
   SourceStamp source_;
@@ -190,6 +195,8 @@ struct SlotTable {
   void announce(uint32_t slot);
   void conclude(uint32_t slot, const Status& status);  // And announces it.
 
+  void post_notice(std::string_view line);
+
   // By the library. Visits the slots below `end` that were announced since it last did, but for
   // those of files. If `visit` throws, some are not visited until they are announced again.
   template <typename Visit>
@@ -217,6 +224,11 @@ struct SlotTable {
   std::array<std::atomic<uint64_t>, kSlots / 64> announced;  // A bit for each slot.
   std::array<SendNotes, kFileSlots> sends;
   std::array<char, 256> device;  // See weft_link_device. Written with host_name.
+
+  // By the daemon: its latest line for the application's log, and then how many there have been.
+  std::array<char, 400> notice;
+  std::atomic<uint64_t> notices;
+
   alignas(4096) std::array<Slot, kSlots> slots;
   MessageRing messages;
 };

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdint>
-#include <optional>
 
 #include "core/base/time.h"
 
@@ -18,10 +16,6 @@ struct LastProgress {
   Instant at;
   Instant restarted_at;  // The first restart after `at`, if it is later than that.
 
-  // A host that had taken part, and has said since `at` that it knows nothing of the operation. The
-  // daemon under which the timeout runs out may have no time to ask.
-  std::optional<uint16_t> lost_peer;
-
   Instant counted_from() const { return std::max(at, restarted_at); }
 
   // False if this is not the first restart, and so puts nothing off.
@@ -33,10 +27,36 @@ struct LastProgress {
 
   // For an operation that is queued behind `other`, or is another rank's part of the same.
   void follow(const LastProgress& other) {
-    if (other.at > at || (other.at == at && other.lost_peer)) lost_peer = other.lost_peer;
     at = std::max(at, other.at);
     restarted_at = std::max(restarted_at, other.restarted_at);
   }
+};
+
+// When the first of a queue's calls times out. Each counts from its own progress, or from that of
+// any call before it.
+class QueueDeadline {
+ public:
+  // In the order of the queue. A timeout of Duration::max() never runs out.
+  void add(const LastProgress& own, Duration timeout) {
+    so_far_.follow(own);
+    if (timeout != Duration::max() && so_far_.counted_from() + timeout < at()) {
+      last_progress_ = so_far_;
+      timeout_ = timeout;
+    }
+  }
+
+  Instant at() const {
+    return timeout_ == Duration::max() ? kNever : last_progress_.counted_from() + timeout_;
+  }
+
+  // Of the call that times out then.
+  const LastProgress& last_progress() const { return last_progress_; }
+  Duration timeout() const { return timeout_; }
+
+ private:
+  LastProgress so_far_;
+  LastProgress last_progress_;
+  Duration timeout_ = Duration::max();
 };
 
 }  // namespace weft

@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "core/files/absence.h"
 #include "core/files/file_context.h"
 #include "core/files/file_request.h"
 #include "core/files/messages.pb.h"
-#include "core/transport/absence.h"
 
 namespace weft {
 

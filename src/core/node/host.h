@@ -86,9 +86,10 @@ class Host : private Reporter {
   void on_failure(std::function<void(GroupId)> listener) {
     transport_.on_failure(std::move(listener));
   }
-  void watch_for_call(const OperationId& call, Duration timeout, const LastProgress& last,
-                      Instant now) {
-    transport_.watch_for_call(call, timeout, last, now);
+  void send_echo(Instant now) { transport_.send_echo(now); }
+  const LiveHosts& liveness() const { return transport_.liveness(); }
+  void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now) {
+    transport_.watch_for_calls(in_queue, calls, now);
   }
   std::optional<Completion> take_completion();
 

@@ -8,6 +8,7 @@
 #include "core/steering/planes.h"
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
+#include "core/transport/live_hosts.h"
 #include "core/transport/receive_queue.h"
 #include "core/transport/request.h"
 #include "core/transport/side_lanes.h"
@@ -44,6 +45,8 @@ struct Context {
 
   std::array<std::vector<Receipt>, kMostPorts>
       receipts_by_plane;  // Of the acknowledgement in hand.
+
+  LiveHosts liveness{self};  // Only the first lane asks.
 
   Tickets tickets_given;  // By this lane's receivers.
   Tickets tickets_held;   // For its senders.

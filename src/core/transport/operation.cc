@@ -16,41 +16,16 @@ constexpr size_t kMostOpenedAhead = 512;
 // Local work is done in turns of this many slots, with packets in between.
 constexpr int kLocalSlotsPerTurn = 64;
 
-// A stalled operation asks after all its peers this often in a timeout, to learn whom to name.
-constexpr int kRollCalls = 8;
-constexpr int kQueriesPerRollCall = 4;  // To a peer that does not answer.
-
-// A roll call also finds that a rank has gone, or that the news of a failure was missed. That must
-// not take minutes because the timeout is half an hour.
-constexpr Duration kLongestBetweenRollCalls = 1s;
-
-// It asks this many of the peers that it waits for whether anything advances, and others next time.
-constexpr size_t kMostAskedAtOnce = 32;
-
 // When all hosts stall together, the first to give up spares the rest their broadcasts. So each
 // shortens its timeout by a random part, up to this.
 constexpr double kTimeoutSpread = 0.01;
 
-// Those who can name a culprit give up a little sooner, so that everyone hears that name rather
-// than the name of a neighbour who was only waiting too.
-constexpr double kPatienceWithACulprit = 0.97;
-
-// News of progress is dated early by one query's trip at each host that passes it on, so a long
-// chain would cut a short timeout shorter. Hosts allow for that, by up to this part of the timeout.
-constexpr double kMostMisdating = 0.025;
-
 // A sender that starts to wait is looked at within this time, and says when to look again.
 constexpr int kRoundTripsUntilReview = 2;
 
-// The margins by which hosts give up in turn need not be minutes because the timeout is long.
-Duration shortened(Duration timeout, double part) {
-  const Duration scaled_part = std::min<Duration>(timeout, 12s);
-  return timeout - scaled_part + scaled(scaled_part, part);
-}
-
 }  // namespace
 
-Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Warnings& warnings,
+Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, StallNews& news,
                      Request request, Instant now)
     : context_(context),
       streams_(streams),
@@ -58,20 +33,13 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, War
       request_(std::move(request)),
       saved_(request_.schedule.incoming.size()),
       senders_(saved_.size()),
-      warnings_(warnings),
       progress_(request_.timeout, request_.last_progress.value_or(LastProgress{now})),
-      absence_(request_.timeout),
-      submitted_at_(now),
-      roll_call_at_(now),
-      own_timeout_(shortened(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
-      timeout_(own_timeout_),
-      deadline_(std::max(now, progress_.idle_since() + timeout_)) {
+      watch_(context, news, request_, now),
+      retried_at_(now),
+      timeout_(QueueWatch::shortened(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
+      deadline_(watch_.next_look()) {
   // Before any stream looks, so that none can wait unpolled.
   awaits_input_ = request_.storage->awaits_input();
-  if (request_.last_progress) lost_peer_ = request_.last_progress->lost_peer;
-  // One that is resumed asks soon what it has missed, for its peers have been waiting meanwhile.
-  roll_call_at_ = std::clamp(now - between_roll_calls() + between_queries(),
-                             std::min(progress_.here(), now), now);
   for (const auto* each_way : {&request_.schedule.outgoing, &request_.schedule.incoming}) {
     for (const Stream& stream : *each_way) {
       bytes_in_all_ += stream.length(context.settings.slot_bytes());
@@ -336,12 +304,6 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
   const bool is_first_answer = !sender.has_started();
   const Result<bool> has_advanced = sender.receive(ack, now);
   if (!has_advanced) return has_advanced.error();
-  if (sender.is_finished() ||
-      (ack.standing == Ack::Standing::kOpen && !sender.is_unknown_there())) {
-    note_ranks_present(sender.peer());
-  } else if (!request_.is_file() && sender.is_forgotten_there()) {
-    warnings_.lost_peers().note_lost(sender.peer(), now);
-  }
   if (*has_advanced) {
     // The first answer says how far the stream has come, which an earlier daemon may have known.
     const bool is_news =
@@ -387,73 +349,38 @@ Use Operation::why_it_declined(Instant now) {
   return Use::kIdle;
 }
 
-Duration Operation::misdating() const {
-  return std::min(std::ssize(request_.hosts) * context_.timing.round_trip / 2,
-                  scaled(timeout_, kMostMisdating));
-}
-
-bool Operation::watch_for_call_behind(Duration timeout, const LastProgress& last, Instant now) {
-  if (timeout < own_timeout_) progress_.hear(last);
-  timeout = std::min(timeout, own_timeout_);
-  if (std::exchange(timeout_, timeout) == timeout) return false;
-  absence_ = Absence(timeout);
-  deadline_ = std::min(deadline_, now);
-  return true;
-}
-
-// An acknowledgement of new data is progress for its sender, but only if it arrives. So its leaving
-// counts only on a choked link, where a query that would find that out may never leave.
-void Operation::count_late_acks_of(const Operation& slice, Instant now) {
-  if (!outbox_.is_backlogged(now) && !slice.outbox_.is_backlogged(now)) return;
-  for (const Receiver& receiver : slice.receivers_) {
-    progress_.hear(std::min(receiver.news_sent_at(), now));
-  }
-}
-
-Status Operation::watch_timeout(Instant now) {
+void Operation::gather_progress(Instant now) {
   if (request_.requesters != nullptr && request_.requesters->puts_off_timeout(now)) {
     progress_.wait_afresh(now);
   }
-  if (now - progress_.idle_since() > timeout_ / 2) {
-    count_late_acks_of(*this, now);
-    follow_slices(now);
-  }
-  absence_.note_timer(deadline_, now);
-  absence_.count_from(progress_.idle_since(), now);
-
-  const Instant stalled_at = progress_.idle_since() + misdating();
-  const Instant name_at = stalled_at + shortened(timeout_, kPatienceWithACulprit);
-  const Instant give_up_at = stalled_at + timeout_;
-  if (now >= name_at) {
-    const std::vector<Suspect> found = suspects(now);
-    if (!found.empty() || now >= give_up_at) return explain_timeout(found, now);
-  }
-  deadline_ = now < name_at ? name_at : give_up_at;
-  return {};
+  for_each_slice([&](const Operation& slice) {
+    // Slices tell of their progress by themselves, but not of its last trifle.
+    progress_.advance(std::max(std::min(slice.progress_.here(), now), progress_.here()));
+    // An acknowledgement of new data is progress for its sender, but only if it arrives. So its
+    // leaving counts only on a choked link, where a query that would find that out may never leave.
+    if (outbox_.is_backlogged(now) || slice.outbox_.is_backlogged(now)) {
+      for (const Receiver& receiver : slice.receivers_) {
+        progress_.hear(std::min(receiver.news_sent_at(), now));
+      }
+    }
+  });
 }
 
-Status Operation::expire(Instant now) {
-  if (now < deadline_) return {};
-  if (request_.is_on_side_lane) {
-    deadline_ = kNever;
-  } else if (Status alive = watch_timeout(now); !alive) {
-    return alive;
-  }
-  if (!started_) return {};
+void Operation::expire(Instant now) {
+  if (now < deadline_) return;
+  deadline_ = kNever;
+  if (!started_) return;
 
   if (awaits_input_) poll_input(now);
   if (has_local_work_) deadline_ = now;
-  const bool is_roll_call = now >= std::max(progress_.here(), roll_call_at_) + between_roll_calls();
-  if (is_roll_call) {
-    roll_call_at_ = now;
-    if (!request_.is_on_side_lane) ask_about_progress(now);
+  const bool is_retry = now >= std::max(progress_.here(), retried_at_) + between_retries();
+  if (is_retry) {
+    retried_at_ = now;
     answer_opens_again(now);
     for (const auto& sender : senders_) sender->report_any_stall(now);
     is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
   }
-  if (now >= ask_again_at_) ask_again(now);
-  deadline_ = std::min(deadline_, ask_again_at_);
-  deadline_ = std::min(deadline_, std::max(progress_.here(), roll_call_at_) + between_roll_calls());
+  wake_by(std::max(progress_.here(), retried_at_) + between_retries());
 
   // On a link that control packets fill, an open is unanswered because it has not left yet. To
   // repeat it would lengthen the queue without end, and keep all data behind it.
@@ -461,7 +388,7 @@ Status Operation::expire(Instant now) {
   const Instant repeat_at = outbox_.is_backlogged(now) ? now + round_trip : now;
   for (const auto& sender : senders_) {
     const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
-    if (is_roll_call || now >= due_at()) {
+    if (is_retry || now >= due_at()) {
       outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
       if (!outbox_.is_backlogged(now)) {
         for (Packet& scout : sender->take_round_of_search(now)) outbox_.push(std::move(scout));
@@ -470,12 +397,11 @@ Status Operation::expire(Instant now) {
     deadline_ = std::min(deadline_, due_at());
   }
   open_more_senders(now);
-  return {};
 }
 
 // A peer that asks long before this host would have has a shorter timeout, which must be met too.
 bool Operation::note_query(Instant now) {
-  if (now - progress_.here() > timeout_ / (2 * kRollCalls)) return false;
+  if (now - progress_.here() > timeout_ / 16) return false;
   is_starved_ = std::ranges::any_of(senders_, &Sender::has_data_to_send);
   return !request_.schedule.outgoing.empty();
 }
@@ -499,14 +425,14 @@ bool Operation::reopen_to(HostId peer, Instant now) {
 void Operation::answer_opens_again(Instant now) {
   if (outbox_.is_backlogged(now)) return;
   for (Receiver& receiver : receivers_) {
-    if (receiver.may_have_lost_answer() && receiver.heard_at < now - between_roll_calls()) {
+    if (receiver.may_have_lost_answer() && receiver.heard_at < now - between_retries()) {
       outbox_.push_latest(receiver.make_ack(now), request_.id);
     }
   }
 }
 
 void Operation::hurry_opens(Instant now) {
-  if (!outbox_.is_backlogged(now) || now < progress_.here() + between_roll_calls()) return;
+  if (!outbox_.is_backlogged(now) || now < progress_.here() + between_retries()) return;
   for (const auto& sender : senders_) {
     if (!sender->has_started()) {
       outbox_.hurry_open(sender->peer(), sender->stream_id(), request_.id);
@@ -523,60 +449,53 @@ void Operation::send(Packet packet, HostId peer, const OperationId& subject) {
   outbox_.push_latest(std::move(packet), subject);
 }
 
-void Operation::ask_about_progress(Instant now) {
-  std::vector<HostId> peers = awaited_peers();
-  // Each host goes round in an order of its own, so that every peer is asked by some however many
-  // there are, and news spreads from wherever it is.
-  std::ranges::sort(peers, {}, [&](HostId peer) { return mix(context_.self, peer); });
-  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
-  const Packet query = ProgressQuery{request_.id.group, request_.id.sequence, now}.to_packet();
-  for (size_t asked = 0; asked < std::min(peers.size(), kMostAskedAtOnce); ++asked) {
-    const HostId peer = peers[peers_asked_++ % peers.size()];
-    send(query, peer, request_.id);
-    unanswered_since_.try_emplace(peer, now);
-  }
-  ask_again_at_ = now + between_queries();
+AwaitedPeers Operation::awaited_peers() const {
+  AwaitedPeers peers;
+  for_each_slice([&](const Operation& slice) {
+    if (slice.dissenter_) peers[*slice.dissenter_].disagrees = true;
+    for (const Receiver& receiver : slice.receivers_) {
+      if (!receiver.is_finished()) peers[receiver.peer()].owes_data = true;
+    }
+    for (const auto& sender : slice.senders_) {
+      AwaitedPeer& peer = peers[sender->peer()];
+      peer.has_forgotten |= sender->is_forgotten_there();
+      peer.ignores_opens |= sender->is_unanswered() || sender->is_unknown_there();
+      peer.has_no_path |= sender->has_no_path();
+      peer.lacks_data |= sender->has_data_outstanding();
+    }
+  });
+  peers.erase(context_.self);
+  return peers;
 }
 
-Duration Operation::between_roll_calls() const {
-  return std::max(std::min(timeout_ / kRollCalls, kLongestBetweenRollCalls),
-                  context_.timing.fabric_return());
-}
+OperationReport Operation::report(Instant now) const {
+  OperationReport report{.id = request_.id,
+                         .description = request_.description,
+                         .since_progress = std::max(now - progress_.anywhere(), Duration())};
+  const auto slot_bytes = static_cast<int>(context_.slot_bytes);
+  uint64_t bytes_left = 0;
+  for_each_slice([&](const Operation& slice) {
+    report.since_progress =
+        std::clamp(now - slice.progress_.here(), Duration(), report.since_progress);
+    for (const Stream& stream : slice.request_.schedule.outgoing) {
+      bytes_left += stream.length(slot_bytes);
+    }
+    bytes_left -= slice.slots_sent_ * slot_bytes;
+    for (const auto& sender : slice.senders_) bytes_left -= sender->slots_received() * slot_bytes;
+    for (const Receiver& receiver : slice.receivers_) {
+      bytes_left += (receiver.slots() - receiver.slots_received()) * slot_bytes;
+    }
+  });
+  report.bytes_in_all = bytes_in_all_;
+  report.bytes_done = bytes_in_all_ - bytes_left;
 
-Duration Operation::between_queries() const {
-  return std::max(timeout_ / (kRollCalls * kQueriesPerRollCall), context_.timing.fabric_return());
-}
-
-// Two lost packets would otherwise make a peer the culprit.
-void Operation::ask_again(Instant now) {
-  ask_again_at_ = kNever;
-  if (progress_.here() > roll_call_at_) return;
-  const Packet query = ProgressQuery{request_.id.group, request_.id.sequence, now}.to_packet();
-  size_t asked = 0;
-  for (const HostId peer : awaited_peers()) {
-    if (asked == kMostAskedAtOnce || !unanswered_since_.contains(peer)) continue;
-    ++asked;
-    if (!outbox_.is_backlogged(now)) send(query, peer, request_.id);
-  }
-  if (asked > 0) ask_again_at_ = now + between_queries();
-}
-
-void Operation::note_answer_from(HostId peer, Instant asked_at, Instant now) {
-  note_ranks_present(peer);
-  const auto is_old = [&](const auto& answer) { return answer.second < now - timeout_ / 2; };
-  if (is_cut_off(now) && std::ranges::all_of(answered_at_, is_old)) back_in_touch_at_ = now;
-  Instant& latest = answered_at_.try_emplace(peer, asked_at).first->second;
-  latest = std::max(latest, asked_at);
-  const auto open = unanswered_since_.find(peer);
-  if (open != unanswered_since_.end() && open->second <= asked_at) unanswered_since_.erase(open);
-}
-
-// A rank that is stopped while its daemon restarts seems lost, until it resumes the operation.
-void Operation::note_ranks_present(HostId peer) {
-  warnings_.lost_peers().note_present(peer);
-  if (lost_peer_ != peer || request_.is_on_side_lane) return;
-  lost_peer_.reset();
-  if (request_.forget_lost_peer) request_.forget_lost_peer(peer);
+  const AwaitedPeers peers = awaited_peers();
+  for (const auto& [host, peer] : peers) report.waiting_for.push_back(host);
+  std::ranges::stable_sort(report.waiting_for, std::greater(), [&](HostId host) {
+    const AwaitedPeer& peer = peers.at(host);
+    return std::pair(peer.ignores_opens || watch_.suspects(host), peer.owes_data);
+  });
+  return report;
 }
 
 void Operation::report_progress(Instant now, bool is_last) {

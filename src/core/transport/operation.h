@@ -7,14 +7,13 @@
 #include <utility>
 #include <vector>
 
-#include "core/transport/absence.h"
 #include "core/transport/line.h"
 #include "core/transport/outbox.h"
 #include "core/transport/progress.h"
+#include "core/transport/queue_watch.h"
 #include "core/transport/receiver.h"
 #include "core/transport/senders.h"
 #include "core/transport/stream_table.h"
-#include "core/transport/warnings.h"
 
 namespace weft {
 
@@ -22,8 +21,8 @@ namespace weft {
 class Operation {
  public:
   // Hands the side lanes their slices, if the schedule has any.
-  // `warnings` are those of its group, and must outlive it.
-  Operation(Context& context, StreamTable& streams, Outbox& outbox, Warnings& warnings,
+  // `news` is that of its group, and must outlive it.
+  Operation(Context& context, StreamTable& streams, Outbox& outbox, StallNews& news,
             Request request, Instant now);
   ~Operation();
   Operation(const Operation&) = delete;
@@ -46,18 +45,15 @@ class Operation {
   Instant deadline() const { return deadline_; }
   Instant timer_at = kNever;  // The deadline under which the transport has filed it.
 
-  // An error if it has been without progress for too long.
-  Status expire(Instant now);
+  void wake_by(Instant at) { deadline_ = std::min(deadline_, at); }
+  void expire(Instant now);
 
-  // Keeps to `timeout` in place of its own, if that is shorter, for a call that waits behind it and
-  // last got anywhere at `last`. Returns whether that changes anything.
-  bool watch_for_call_behind(Duration timeout, const LastProgress& last, Instant now);
+  // Of use only while it is the first of its queue, on the first lane.
+  QueueWatch& watch() { return watch_; }
 
-  // The error for a request behind it whose timeout has run out first.
-  Error give_up(Instant now) const { return explain_timeout(suspects(now), now); }
-
-  // By how much the news of progress that it has may be dated too early.
-  Duration misdating() const;
+  // Brings its progress up to date, for a look at its queue's deadline.
+  void gather_progress(Instant now);
+  Duration timeout() const { return timeout_; }
 
   // Copies and reductions on this host. A turn does only a part, and expire() is due while any is
   // left.
@@ -74,19 +70,8 @@ class Operation {
   // Sends the opens that `peer` has not accepted, if their next turn is far off. False if none is.
   bool reopen_to(HostId peer, Instant now);
 
-  // Who holds it up, if it has stalled for half its timeout and can tell.
-  std::optional<Warning> find_hold_up(Instant now);
-
-  // What the group should now be told about this stall, if anything.
-  std::optional<Warning> warning_due(Instant now);
-
-  // Its last warning, if that is to go to this host once more because its echo is missing.
-  std::optional<Warning> echo_due(Instant now);
-
-  // A host that has lost its ranks, if the group should now be told although this has not stalled.
-  std::optional<HostId> news_of_loss_due(Instant now);
-
   Progress& progress() { return progress_; }
+  const Progress& progress() const { return progress_; }
 
   // Keeps its progress, and tells the hosts that have asked. `is_last` is for when it has finished.
   void report_progress(Instant now, bool is_last = false);
@@ -106,8 +91,10 @@ class Operation {
   std::optional<Relief> find_better_plan() const;
   bool has_reported_finish = false;  // For a side lane's slice that may yet be given another plan.
 
-  bool awaits_bytes_from(HostId peer) const;
-  void note_answer_from(HostId peer, Instant asked_at, Instant now);
+  AwaitedPeers awaited_peers() const;
+
+  void send(Packet packet, HostId peer, const OperationId& subject);
+  const Outbox& outbox() const { return outbox_; }
 
   // On a link that control packets fill, lets the opens that it has long waited for go first.
   void hurry_opens(Instant now);
@@ -125,15 +112,6 @@ class Operation {
   OperationReport report(Instant now) const;
 
  private:
-  // A peer that holds the operation up through a fault of its own, rather than by waiting in turn.
-  struct Suspect {
-    HostId host;
-    ErrorCode code;
-    const char* symptom;
-    bool may_be_held_up = false;   // Its ranks may only be waiting in another operation.
-    bool ignores_queries = false;  // Nothing else speaks against it.
-  };
-
   // Nearly every packet leaves it waiting for the same stream as before, and need not look at it.
   struct LocalWork {
     Receiver* receiver;
@@ -146,10 +124,6 @@ class Operation {
   void for_each_slice(const std::function<void(const Operation&)>& visit) const;
 
   void hand_out_slices(Instant now);
-  void follow_slices(Instant now);
-  std::optional<Warning> look_for_hold_up(Instant now) const;
-  void count_late_acks_of(const Operation& slice, Instant now);
-  Status watch_timeout(Instant now);
 
   // Where in the tensor this host has yet to do a reduction that no other does, so that no host can
   // have the whole result.
@@ -159,36 +133,9 @@ class Operation {
   std::optional<uint64_t> announced_id(Receiver& receiver, uint64_t sender_id);
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
-  void ask_about_progress(Instant now);
-  void ask_again(Instant now);
   void answer_opens_again(Instant now);
-  Duration between_roll_calls() const;
-  Duration between_queries() const;
-  void send(Packet packet, HostId peer, const OperationId& subject);
+  Duration between_retries() const { return QueueWatch::round_for(timeout_, context_); }
   Receiver* find_receiver(HostId peer, uint16_t ordinal);
-  std::vector<Suspect> suspects(Instant now) const;
-  std::vector<Suspect> suspects_in(const Operation& slice, Instant now) const;
-  bool is_waiting_too(HostId peer, Instant now) const;
-  bool answers_opens(HostId peer) const;
-  bool denies_it(HostId peer) const;
-  bool has_answered_mostly(HostId peer, Instant now) const;
-  bool came_late(const Suspect& suspect, Instant now) const;
-  bool is_silent_by_itself(const std::vector<Suspect>& suspects, Instant now) const;
-  std::vector<HostId> awaited_peers() const;
-  std::vector<HostId> peers_awaited_here() const;
-  std::optional<Warning> find_cable_that_swallows_data(Instant now) const;
-  bool is_forgotten_by(HostId peer) const;
-  void note_ranks_present(HostId peer);
-  std::optional<HostId> peer_lost_before_restart() const;
-  std::string explain_cut(HostId peer) const;
-  bool hears_no_peer(Instant now) const;
-  bool is_cut_off(Instant now) const;
-  bool was_out_of_touch(const std::vector<Suspect>& suspects, Instant now) const;
-  bool is_named_by_others(HostId peer, Instant now) const;
-  Error blame(HostId awaited, ErrorCode code, std::string message, Instant now) const;
-  Error explain_why_unstarted(const std::string& stalled) const;
-  Error explain_wait_for(HostId peer, const std::string& stalled, Instant now) const;
-  Error explain_timeout(const std::vector<Suspect>& suspects, Instant now) const;
 
   Context& context_;
   StreamTable& streams_;
@@ -220,23 +167,11 @@ class Operation {
   // have. So a rank and its successor under the same group id cannot each reach some of them.
   std::vector<HostId> strangers_;
 
-  Warnings& warnings_;
-  std::optional<Warning> hold_up_;   // As last found.
-  std::optional<HostId> lost_peer_;  // As last kept, by this daemon or an earlier.
-  Instant echo_asked_at_ = Instant::min();
-  Instant hold_up_found_at_ = Instant::min();
   Progress progress_;
-  Absence absence_;
-  size_t peers_asked_ = 0;
-  std::map<HostId, Instant> unanswered_since_;  // The first query that a peer has left open.
-  std::map<HostId, Instant> answered_at_;      // When the last query that it has answered was sent.
-  Instant back_in_touch_at_ = Instant::min();  // The first answer after it was cut off.
-  Instant submitted_at_;
+  QueueWatch watch_;
   Instant started_at_;
-  Instant roll_call_at_;
-  Instant ask_again_at_ = kNever;
-  Duration own_timeout_;
-  Duration timeout_;  // Shorter while it watches for a call behind it.
+  Instant retried_at_;
+  Duration timeout_;
   Instant deadline_;
 };
 

@@ -49,15 +49,6 @@ Status Transport::count_complete_slices(Operation& operation, Instant now) {
   return claimed;
 }
 
-// Slices tell of their progress by themselves, but not of its last trifle.
-void Operation::follow_slices(Instant now) {
-  if (!has_slices()) return;
-  for_each_slice([&](const Operation& slice) {
-    progress_.advance(std::clamp(slice.progress_.here(), progress_.here(), now));
-    count_late_acks_of(slice, now);
-  });
-}
-
 void Transport::slice_ended(const Completion& completion, Instant now) {
   Operation* operation = find(completion.id);
   if (operation == nullptr) return;

@@ -33,11 +33,6 @@ class Progress {
   void advance(Instant now) { here_ = now; }
   void hear(Instant at) { anywhere_ = std::max(anywhere_, at); }
 
-  void hear(const LastProgress& last) {
-    hear(last.at);
-    restarted_at_ = std::max(restarted_at_, last.restarted_at);
-  }
-
   // As after a restart: this host waits afresh, and no peer is told of any progress.
   void wait_afresh(Instant now) { restarted_at_ = now; }
 
@@ -56,7 +51,6 @@ class Progress {
     return kept_ = anywhere();
   }
 
-  bool has_askers() const { return !askers_.empty(); }
   void add_asker(HostId host, const ProgressQuery& query, Instant now) {
     askers_[{host, query.sequence}] = {query, now};
   }
@@ -79,7 +73,7 @@ class Progress {
       asker.told = anywhere();
       send(key.first, ProgressReport{asker.query.group, asker.query.sequence,
                                      asker.query.sent_at + (anywhere() - asker.asked_at),
-                                     /*has_succeeded=*/false, asker.query.sent_at});
+                                     ProgressReport::Standing::kWaiting, asker.query.sent_at});
     }
   }
 

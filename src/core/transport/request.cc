@@ -19,16 +19,22 @@ std::string keeps_restarting(HostId host) {
   return fmt::format("the daemon of {} keeps restarting; see its log", host_name(host));
 }
 
-Error timed_out_among_restarts(std::string_view stalled, HostId self,
-                               std::optional<HostId> lost_peer) {
-  if (!lost_peer) {
-    return {ErrorCode::kTimedOut, fmt::format("{}: {}", stalled, keeps_restarting(self)), self};
-  }
-  return {
-      ErrorCode::kPeerLost,
-      fmt::format("{} ({}): {} has restarted and its ranks' memory is lost; form the group again",
-                  stalled, keeps_restarting(self), host_name(*lost_peer)),
-      *lost_peer};
+std::string describe(const Suspect& suspect) {
+  constexpr std::array kSymptoms = {
+      "has not started it, but is in other calls; check that its ranks make this one",
+      "has not started it; check that its ranks are alive and make this call",
+      "calls something else; make every rank call the same operations in order",
+      "has restarted and its ranks' memory is lost; form the group again",
+      "does not answer; check that its daemon runs and its link is up",
+      "is cut off; see weft status",
+      "has a cable that drops data, but not small packets; check its MTU",
+      "hears neither its peers nor its own echo; check its link",
+      "was out of touch with the fabric; check that the controller runs, and its link",
+      "was itself stopped; check what pauses or starves its daemon",
+      "has had no time to reach its peers"};
+  static_assert(kSymptoms.size() == static_cast<size_t>(Symptom::kRestarting) + 1);
+  return fmt::format("{} {}", host_name(suspect.host),
+                     kSymptoms.at(static_cast<size_t>(suspect.symptom)));
 }
 
 Error planned_differently(HostId peer, HostId self, const Request& request) {

@@ -18,6 +18,7 @@
 #include "core/transport/storage.h"
 #include "core/wire/packet.h"
 #include "core/wire/relief.h"
+#include "core/wire/suspect.h"
 
 namespace weft {
 
@@ -111,8 +112,9 @@ struct Request {
 
   std::vector<HostId> hosts;  // Everyone who is told if it fails here.
   Schedule schedule;
-  Storage* storage = nullptr;  // Must live until the completion has been taken.
-  Duration timeout = 10s;      // Without progress, here or where it waits.
+  Storage* storage = nullptr;                      // Must live until the completion has been taken.
+  Duration timeout = 10s;                          // Without progress, here or where it waits.
+  Duration unreachable_timeout = Duration::max();  // For a host that holds it up.
   Weight weight = kDefaultWeight;
   UserId user = kOperator;  // Whose share of the link it uses: see Turns.
 
@@ -132,9 +134,12 @@ struct Request {
   // daemon. `has_restarted_again` says that this daemon is not the first to start since then.
   std::optional<LastProgress> last_progress;
   std::function<void(Instant at)> keep_progress;
-  std::function<void(HostId peer)> keep_lost_peer;
-  std::function<void(HostId peer)> forget_lost_peer;  // Its ranks were only slow to come back.
   bool has_restarted_again = false;
+
+  // The same for who holds it up, since the daemon under which the timeout runs out may have no
+  // time to ask. Only the first of a queue is told, about once a second.
+  std::optional<Suspect> suspect;
+  std::function<void(const std::optional<Suspect>&)> keep_suspect;
 
   // Set by the transport, for the slices that it makes (side_lanes.h).
   bool is_on_side_lane = false;
@@ -144,15 +149,18 @@ struct Request {
   std::optional<OperationId> known_as;
 };
 
+// A daemon's restart is over sooner. With a round of queries before it, and one for the news to
+// spread, whoever waits for such a host still knows within 5 s.
+inline constexpr Duration kUntilUnreachable = 1500ms;
+
+// The host's name, what is wrong with it, and what to do.
+std::string describe(const Suspect& suspect);
+
 // The error for a group in which `host` has ranks other than those that began it.
 Error rejoined_with_old_id(HostId host);
 
 // Why an operation has timed out on a host that has restarted more than once since it advanced.
 std::string keeps_restarting(HostId host);
-
-// The error for that. `stalled` says what has timed out. A peer that was lost before is to blame.
-Error timed_out_among_restarts(std::string_view stalled, HostId self,
-                               std::optional<HostId> lost_peer);
 
 // The error for a call that both hosts make, but by plans that do not fit together.
 Error planned_differently(HostId peer, HostId self, const Request& request);

@@ -142,6 +142,7 @@ class Sender {
   struct Stall {
     Instant since;
     uint32_t answered_serial = 0;
+    PathId answered_path = kNoPath;
     int answers = 0;
     bool is_confirmed = false;  // By an answer since the last round of the search.
     bool owes_copy = false;

@@ -50,6 +50,7 @@ bool Sender::watch_for_stall(const Ack& ack, uint64_t slots, Instant now) {
   }
   if (ack.serial > stall_.answered_serial && has_data_outstanding()) {
     stall_.answered_serial = ack.serial;
+    if (ack.serial == serial_) stall_.answered_path = open_path_;
     stall_.is_confirmed = ++stall_.answers >= kAnswersInAStall;
     stall_.owes_copy = stall_.is_confirmed && is_urgent_copy_due(now);
   }
@@ -89,7 +90,8 @@ bool Sender::take_urgent_copy(Way& way, Packet& packet, Instant now) {
   packet.offset = missing.slot * context_.slot_bytes;
   packet.length = static_cast<uint16_t>(piece.length);
   packet.payload = request_.storage->read(piece.range, piece.at, piece.length);
-  was_last_lost ? way.address_urgent_again(packet) : way.address_urgent(packet);
+  // An open's path is known not to be dead, though it may pass only small packets.
+  way.address_urgent_by(packet, was_last_lost ? std::nullopt : std::optional(stall_.answered_path));
   ++context_.counters.data_packets;
   ++context_.counters.retransmitted_packets;
   context_.counters.bytes_sent += piece.length;

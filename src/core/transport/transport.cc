@@ -71,11 +71,17 @@ void Transport::submit(Request request, Instant now) {
   const OperationId id = request.id;
   if (Status checked = check(request); !checked) {
     superseded_.erase(id);
-    drop_unused_warnings(id.group);
+    drop_unused_news(id.group);
     return completions_.push({id, std::move(checked)});
   }
+  if (!request.last_progress) request.last_progress = {now};
+  if (const Operation* first = first_in_queue(id);
+      first != nullptr && request.timeout < first->request().timeout) {
+    const Duration round = QueueWatch::round_for(request.timeout, context_);
+    look_at_queue_by(id, std::max(now, request.last_progress->at + round));
+  }
   if (!superseded_.contains(id) && must_queue(request)) {
-    enqueue(std::move(request), now);
+    queued_.emplace(id, std::move(request));
   } else {
     admit(std::move(request), now);
   }
@@ -85,12 +91,12 @@ void Transport::admit(Request request, Instant now) {
   const OperationId id = request.id;
   const auto earlier = superseded_.extract(id);
   // To change the plan is no progress, and must not put off the timeout.
-  if (earlier) request.last_progress = earlier.mapped().last();
+  if (earlier) request.last_progress = earlier.mapped().first.last();
   Outbox& outbox = outbox_of(request.user);
   auto& operation = operations_[id];
-  operation = std::make_unique<Operation>(context_, streams_, outbox, warnings_[id.group],
+  operation = std::make_unique<Operation>(context_, streams_, outbox, news_[id.group],
                                           std::move(request), now);
-  if (earlier) operation->progress() = earlier.mapped();  // With those who have asked about it.
+  if (earlier) std::tie(operation->progress(), operation->watch()) = earlier.mapped();
   set_timer(*operation);
   if (is_ready()) return start(*operation, now);
   waiting_.push_back(id);
@@ -173,10 +179,13 @@ void Transport::follow_up(Operation& operation, Instant now) {
   if (!request.is_file()) success_log_.append(id, request.own_incarnation());
   share_success(request);
   completions_.push({.id = id, .advanced_at = advanced_at});
-  const Duration timeout = request.timeout;
+  const Instant next_look = operation.watch().next_look();
   remove(operation);
-  if (queued_.first_from(start_of_queue(id)) != nullptr) {
-    ended_.emplace_back(id, timeout);
+  if (const Operation* first = first_in_queue(id); first != nullptr && id < first->request().id) {
+    look_at_queue_by(id, std::max(now, next_look));
+  }
+  if (!queued_.empty()) {
+    ended_.push_back(id);
     deadline_ = std::min(deadline_, now);
   }
 }
@@ -190,16 +199,16 @@ void Transport::remove(const Operation& operation) {
   if (!operation.has_started()) std::erase(waiting_, id);
   timers_.erase({operation.timer_at, id});
   operations_.erase(id);
-  drop_unused_warnings(id.group);
+  drop_unused_news(id.group);
 }
 
-// They outlast a change of plan, as the stall that they are about does.
-void Transport::drop_unused_warnings(GroupId group) {
+// It outlasts a change of plan, as the stall that it is about does.
+void Transport::drop_unused_news(GroupId group) {
   const auto has_any = [group](const auto& operations) {
     const auto first = operations.lower_bound({group, 0});
     return first != operations.end() && first->first.group == group;
   };
-  if (!has_any(operations_) && !has_any(superseded_)) warnings_.erase(group);
+  if (!has_any(operations_) && !has_any(superseded_)) news_.erase(group);
 }
 
 Operation* Transport::next_in_queue(const OperationId& id) const {
@@ -247,14 +256,18 @@ void Transport::fail(GroupId group, const Error& error, UserId user) {
     completions_.push({operation->request().id, error});
     remove(*operation);
   }
-  queued_.drop(group, [&](const OperationId& id) { completions_.push({id, error}); });
-  warnings_.erase(group);
+  for (auto next = queued_.lower_bound({group, 0});
+       next != queued_.end() && next->first.group == group; next = queued_.erase(next)) {
+    completions_.push({next->first, error});
+  }
+  news_.erase(group);
 }
 
 void Transport::forget(GroupId group) {
   for (const Operation* operation : operations_of(group)) remove(*operation);
-  queued_.drop(group, [](const OperationId&) {});
-  warnings_.erase(group);
+  queued_.erase(queued_.lower_bound({group, 0}), queued_.upper_bound({group, ~Sequence{0}}));
+  drop_superseded(group);
+  news_.erase(group);
   outcomes_.forget(group);
 }
 

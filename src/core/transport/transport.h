@@ -13,7 +13,6 @@
 #include "core/transport/operation.h"
 #include "core/transport/outcomes.h"
 #include "core/transport/port_queue.h"
-#include "core/transport/queued_requests.h"
 #include "core/transport/success_log.h"
 #include "core/transport/turns.h"
 #include "core/wire/arrival.h"
@@ -31,11 +30,10 @@ class Transport {
   // Every request leads to exactly one completion, unless its group is forgotten first.
   void submit(Request request, Instant now);
 
-  // For a call that cannot be submitted yet, and waits behind operations with longer timeouts. Only
-  // they can tell whether anything advances, so they fail the group when its timeout has run out.
-  // This replaces what was last said of the queue, so Duration::max() ends it.
-  void watch_for_call(const OperationId& call, Duration timeout, const LastProgress& last,
-                      Instant now);
+  // For the calls that cannot be submitted yet, and wait behind operations of this one's queue.
+  // Only those can tell whether anything advances. This replaces what was last said of the queue,
+  // and must be said again whenever one of them ends.
+  void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now);
   std::optional<Completion> take_completion() { return completions_.try_pop(); }
 
   // `user` need not be given for a group that has operations here.
@@ -68,6 +66,12 @@ class Transport {
   // For a rank that waits with no operation. The peer answers as if it waited in this one.
   void ask_whether_departed(const OperationId& id, HostId peer, Instant now, UserId user);
   const Departures& departed_elsewhere() const { return departed_elsewhere_; }
+
+  // Sends this host a packet by way of its leaf. If that comes back, it counts as an answer.
+  void send_echo(Instant now) {
+    send(ProgressQuery{.sent_at = now}.to_packet(), context_.self, OperationId());
+  }
+  const LiveHosts& liveness() const { return context_.liveness; }
 
   // Told of each group that fails, also of one that has no operation here. It must not call back.
   void on_failure(std::function<void(GroupId)> listener) { on_failure_ = std::move(listener); }
@@ -181,14 +185,6 @@ class Transport {
     int times_sent = 0;
   };
 
-  // What is under way before some place in a queue.
-  struct Ahead {
-    int under_way = 0;
-    Operation* watcher = nullptr;  // The first of those with the shortest timeout.
-    Duration shortest_timeout{};
-    Instant idle_since = Instant::min();
-  };
-
   bool next_burst(Port port, Instant now, Burst& burst);
   bool transmit_progress(Port port, Instant now, Burst& burst);
   bool transmit_data(Port port, Instant now, Burst& burst);
@@ -210,12 +206,10 @@ class Transport {
 
   Status check(const Request& request) const;
   bool must_queue(const Request& request) const;
-  Ahead ahead_of(const OperationId& id) const;
-  void enqueue(Request request, Instant now);
-  void admit_queued(const OperationId& id, Instant now);
   void dequeue(Instant now);
-  void find_watchers_behind(const OperationId& ended, Duration timeout, Instant now);
-  void expire_queued(Instant now);
+  Operation* first_in_queue(const OperationId& id) const;
+  void look_at_queue_by(const OperationId& id, Instant at);
+  Status watch_queue(Operation& first, Instant now);
   void admit(Request request, Instant now);
   void expire_queue(const OperationId& first, Instant now);
   void set_timer(Operation& operation);
@@ -235,16 +229,12 @@ class Transport {
   void drop_superseded(GroupId group);
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error, UserId user);
-  void drop_unused_warnings(GroupId group);
+  void drop_unused_news(GroupId group);
   void share_out_local_work(Instant now);
   void announce(Instant now);
-  void warn(Operation& operation, const Warning& warning);
-  void tell_of_loss(const Request& request, HostId lost);
   void receive_warning(const StallWarning& warning, HostId witness, Instant now);
-  void explain_stall(GroupId group, HostId asker, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);
   void receive_report(const ProgressReport& report, HostId peer, Instant now);
-  void report_wait_for_room(const ProgressQuery& query, HostId asker, Instant now);
   bool report_departure(const OperationId& id, HostId asker);
   void receive_departure(const OperationId& id, int rank, HostId peer, Instant now);
   Operation* next_in_queue(const OperationId& id) const;
@@ -262,18 +252,18 @@ class Transport {
   Departures departed_here_;
   Departures departed_elsewhere_;
 
-  std::map<GroupId, Warnings> warnings_;  // While the group has operations, or superseded ones.
+  std::map<GroupId, StallNews> news_;  // While the group has operations, or superseded ones.
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   std::set<std::pair<Instant, OperationId>> timers_;
   std::function<void(GroupId)> on_failure_;
   AbortListener on_abort_;
   WaitLookUp look_up_wait_;
-  QueuedRequests queued_;
-  std::vector<std::pair<OperationId, Duration>> ended_;  // Ahead of those, with their timeouts.
-  Turns turns_;                       // Those that have started and have something to send.
-  std::vector<OperationId> waiting_;  // For is_ready() or a newer path set, oldest first.
+  std::map<OperationId, Request> queued_;  // Too far back in their queues to be operations yet.
+  std::vector<OperationId> ended_;         // Ahead of those.
+  Turns turns_;                            // Those that have started and have something to send.
+  std::vector<OperationId> waiting_;       // For is_ready() or a newer path set, oldest first.
 
-  std::map<OperationId, Progress> superseded_;  // Until they are submitted again.
+  std::map<OperationId, std::pair<Progress, QueueWatch>> superseded_;  // Until submitted again.
   Instant review_plans_at_ = kNever;
 
   int bytes_owed_to_data_ = 0;  // In return for control packets that have filled the link.

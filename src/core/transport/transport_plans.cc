@@ -92,9 +92,9 @@ void Transport::review_plans(Instant now) {
 void Transport::supersede(Operation& operation, const Relief& greater) {
   const OperationId id = operation.request().id;
   const LanePass pass = begin_pass();
-  superseded_.insert_or_assign(id, operation.progress());
+  superseded_.insert_or_assign(id, std::pair(operation.progress(), operation.watch()));
   for_each_side_slice(operation, Instant::min(), [&](Transport& lane, Operation& slice, Instant) {
-    lane.superseded_.insert_or_assign(id, slice.progress());
+    lane.superseded_.insert_or_assign(id, std::pair(slice.progress(), slice.watch()));
   });
   completions_.push({id, Error{ErrorCode::kAborted, "its plan has been superseded"}, greater});
   remove(operation);

@@ -1,5 +1,5 @@
-// What the transport does about operations that do not advance: it answers progress queries, passes
-// on warnings of who holds a group up, and lets a starved operation send out of turn.
+// What the transport does about operations that do not advance: it answers progress queries, hears
+// warnings of who holds a group up, and lets a starved operation send out of turn.
 
 #include <algorithm>
 
@@ -8,68 +8,30 @@
 namespace weft {
 
 void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
-  const auto found = warnings_.find(warning.group);
-  if (found == warnings_.end()) return;
-  if (warning.cause == StallWarning::Cause::kLostRanks) {
-    found->second.lost_peers().hear(warning.culprit, now);
-  } else {
-    found->second.hear({witness, warning.culprit, warning.symptom, now});
-  }
-}
-
-// This host is not stalled, so it awaits no echo.
-void Transport::tell_of_loss(const Request& request, HostId lost) {
-  const Packet packet =
-      StallWarning{request.id.group, lost, LostPeers::kSymptom, StallWarning::Cause::kLostRanks}
-          .to_packet();
-  for (const HostId host : request.hosts) {
-    if (host != context_.self && host != lost) send(packet, host, request.id);
-  }
-}
-
-void Transport::warn(Operation& operation, const Warning& warning) {
-  const Request& request = operation.request();
-  warnings_.at(request.id.group).say(warning, operation.progress().idle_since());
-  const Packet packet =
-      StallWarning{request.id.group, warning.culprit, warning.symptom}.to_packet();
-  for (HostId host : request.hosts) send(packet, host, OperationId{request.id.group});
-}
-
-// The asker may have missed the warnings, or take this host for the culprit because its ranks wait
-// in another of the group's queues.
-void Transport::explain_stall(GroupId group, HostId asker, Instant now) {
-  // Each waiting operation brings queries, so an answer must not cost a look at them all. Those
-  // that are left out still warn by themselves.
-  constexpr int kMostLooks = 32;
-  constexpr int kMostLooksInAQueue = 4;
-  auto next = operations_.lower_bound({group, 0});
-  for (int looks = 0, in_queue = 0;
-       looks < kMostLooks && next != operations_.end() && next->first.group == group; ++looks) {
-    const OperationId id = next->first;
-    const std::optional<Warning> cause = next->second->find_hold_up(now);
-    next = ++in_queue < kMostLooksInAQueue ? std::next(next)
-                                           : operations_.upper_bound(end_of_queue(id));
-    if (next != operations_.end() && !are_in_one_queue(next->first, id)) in_queue = 0;
-    // Behind a wrong MTU the culprit itself asks, and cannot tell otherwise that it gets no data.
-    if (!cause || (cause->culprit == asker && !context_.steering.is_held_to_be_deaf(asker))) {
-      continue;
-    }
-    send(StallWarning{group, cause->culprit, cause->symptom}.to_packet(), asker,
-         OperationId{group});
-    return;
+  const auto news = news_.find(warning.group);
+  if (news != news_.end() && warning.suspect.host < context_.settings.shape.hosts()) {
+    std::erase_if(news->second.warnings, [&](const auto& each) {
+      return each.second.witness == witness &&
+             each.second.suspect.symptom == warning.suspect.symptom;
+    });
+    news->second.warnings[warning.suspect.host] = {warning.suspect, witness, now};
   }
 }
 
 // Of the operations up to the one asked about, that which advanced last answers. With none, this
 // host's ranks are late, and that is what a timeout is for, unless they wait for room.
 void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
-  const OperationId asked{query.group, query.sequence};
-  if (outcomes_.succeeded_for(asked)) {
-    send(ProgressReport{asked.group, asked.sequence, {}, /*has_succeeded=*/true, query.sent_at}
-             .to_packet(),
-         asker, asked);
-    return;
+  using enum ProgressReport::Standing;
+  if (asker == context_.self) {
+    return context_.liveness.note_answer(asker, std::min(query.sent_at, now));
   }
+  const OperationId asked{query.group, query.sequence};
+  const auto reply = [&](ProgressReport::Standing standing, Instant advanced_at, UserId user) {
+    send(ProgressReport{asked.group, asked.sequence, advanced_at, standing, query.sent_at}
+             .to_packet(),
+         asker, asked, user);
+  };
+  if (outcomes_.succeeded_for(asked)) return reply(kSucceeded, {}, kOperator);
   if (const Error* failure = outcomes_.failure_of(asked.group)) {
     send(Abort{asked.group, *failure}.to_packet(), asker, OperationId{asked.group});
     return;
@@ -77,10 +39,15 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   if (report_departure(asked, asker)) return;
   if (!operations_.contains(asked)) early_opens_.note_query(asked);
   const LanePass pass = begin_pass();
-  explain_stall(asked.group, asker, now);
   const auto first = operations_.lower_bound(start_of_queue(asked));
   if (first == operations_.end() || first->first > asked) {
-    return report_wait_for_room(query, asker, now);
+    // Like any answer it is dated too early, so hosts that wait in a circle still time out.
+    if (const auto wait = look_up_wait_ ? look_up_wait_(asked, now) : std::nullopt) {
+      return reply(kWaiting, query.sent_at + (wait->advanced_at - now), wait->user);
+    }
+    const auto news = news_.find(asked.group);
+    if (news != news_.end()) news->second.kept_waiting[asker] = now;
+    return reply(news != news_.end() ? kBusy : kAbsent, {}, kOperator);
   }
   if (first->first == asked) feed_if_asked_after(*first->second, now);
   if (Operation* operation = find(asked)) reopen_if_asked_after(*operation, asker, now);
@@ -95,29 +62,20 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   latest->report_progress(now);
 }
 
-// Like any answer it is dated too early, so hosts that wait in a circle still time out.
-void Transport::report_wait_for_room(const ProgressQuery& query, HostId asker, Instant now) {
-  const OperationId asked{query.group, query.sequence};
-  const std::optional<WaitForRoom> wait = look_up_wait_ ? look_up_wait_(asked, now) : std::nullopt;
-  if (!wait) return;
-  const ProgressReport report{asked.group, asked.sequence,
-                              query.sent_at + (wait->advanced_at - now),
-                              /*has_succeeded=*/false, query.sent_at};
-  send(report.to_packet(), asker, asked, wait->user);
-}
-
 void Transport::receive_report(const ProgressReport& report, HostId peer, Instant now) {
+  using enum ProgressReport::Standing;
   if (report.departed_rank) {
     return receive_departure({report.group, report.sequence}, *report.departed_rank, peer, now);
   }
+  context_.liveness.note_answer(peer, std::min(report.asked_at, now));
   const auto found = operations_.find({report.group, report.sequence});
   if (found == operations_.end()) return;
   Operation& operation = *found->second;
-  operation.note_answer_from(peer, std::min(report.asked_at, now), now);
-  if (!report.has_succeeded) {
+  if (report.asked_at <= now) operation.watch().note_answer(peer, report);
+  if (report.standing == kWaiting) {
     operation.progress().hear(std::min(report.advanced_at, now));
     operation.report_progress(now);
-  } else if (operation.awaits_bytes_from(peer)) {
+  } else if (report.standing == kSucceeded && operation.awaited_peers()[peer].owes_data) {
     // Its success says that all it sent was saved. So that went to other ranks, or another call.
     const Request& request = operation.request();
     abort(report.group, request.hosts, finished_without(peer, context_.self, request), now);

@@ -192,8 +192,8 @@ void Way::address_urgent(Packet& packet) {
 // A crawling path is suspended or failed for its long queue, so all paths in use may be ones that
 // pass only small packets. That queue does not hold up the priority class. A path that has failed
 // since it last delivered may really be dead, and gets no data while another has not failed.
-void Way::address_urgent_again(Packet& packet) {
-  const PathId path = destination_.delivered_by;
+void Way::address_urgent_by(Packet& packet, std::optional<PathId> wanted) {
+  const PathId path = wanted.value_or(destination_.delivered_by);
   const bool is_allowed = paths_ != nullptr && paths_->contains(path) &&
                           !paths_->is_drained(path) &&
                           (!paths_->is_failed(path) || destination_.delivered_though_failed ||

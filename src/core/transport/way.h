@@ -81,8 +81,8 @@ class Way {
   // For a packet of the priority class, which no window counts.
   void address_urgent(Packet& packet);
 
-  // The same for a full-size one, after another has been lost.
-  void address_urgent_again(Packet& packet);
+  // The same by this path if it may be used, or by the one that last delivered data.
+  void address_urgent_by(Packet& packet, std::optional<PathId> wanted);
 
   // The stream starts without a handshake, or its receiver has started or started again.
   void start_by_ticket(Instant now);

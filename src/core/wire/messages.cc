@@ -9,7 +9,7 @@ constexpr size_t kOpenBytes = 39;
 constexpr size_t kAckBytes = 34;
 constexpr size_t kReceiptBytes = 8;
 constexpr size_t kAbortBytes = 11;
-constexpr size_t kWarningBytes = 10;
+constexpr size_t kWarningBytes = 19;
 constexpr size_t kProgressBytes = 24;
 
 // An open's flags.
@@ -29,9 +29,8 @@ constexpr size_t kLongReceiptBytes = 10;
 constexpr PathId kShortSpinePaths = kPathMask + 1 - kMostPorts;  // The rest are within a rack.
 static_assert(Receipt::kMostPackets == kPathMask + 1);
 
-// A progress report's flags. The upper four bits are the highest of a rank that has gone.
-constexpr uint8_t kHasSucceeded = 1;
-constexpr uint8_t kHasDeparture = 2;
+// Above a progress report's standing. The upper four bits are the highest of a rank that has gone.
+constexpr uint8_t kHasDeparture = 4;
 constexpr int kHighRankShift = 4;
 
 // An acknowledgement's first byte has the standing, and says which optional fields follow.
@@ -273,13 +272,12 @@ std::optional<Abort> Abort::from(const Packet& packet) {
 }
 
 Packet StallWarning::to_packet() const {
-  const auto text = std::string_view(symptom).substr(0, Abort::kLongestMessage);
   Packet packet;
-  ByteWriter writer = start_body(packet, PacketKind::kWarning, kWarningBytes + text.size());
+  ByteWriter writer = start_body(packet, PacketKind::kWarning, kWarningBytes);
   writer.put(group);
-  writer.put<uint16_t>(culprit);
-  writer.put_text(text);
-  packet.stream_id = static_cast<uint64_t>(cause);
+  writer.put<uint16_t>(suspect.host);
+  writer.put(static_cast<uint8_t>(suspect.symptom));
+  writer.put(static_cast<uint64_t>(suspect.lasted.count()));
   return packet;
 }
 
@@ -287,12 +285,13 @@ std::optional<StallWarning> StallWarning::from(const Packet& packet) {
   ByteReader reader(packet.body());
   StallWarning warning;
   warning.group = reader.get<uint64_t>();
-  warning.culprit = reader.get<uint16_t>();
-  if (!reader.ok() || reader.left() > Abort::kLongestMessage) return std::nullopt;
-  if (packet.stream_id > static_cast<uint64_t>(Cause::kLostRanks)) return std::nullopt;
-  warning.cause = static_cast<Cause>(packet.stream_id);
-  warning.symptom = reader.get_rest_as_text();
-  return warning;
+  Suspect& suspect = warning.suspect;
+  suspect.host = reader.get<uint16_t>();
+  suspect.symptom = static_cast<Symptom>(reader.get<uint8_t>());
+  suspect.lasted = Duration(static_cast<int64_t>(reader.get<uint64_t>()));
+  const bool is_valid = reader.ok() && reader.left() == 0 &&
+                        suspect.symptom <= Symptom::kRestarting && suspect.lasted >= 0s;
+  return is_valid ? std::optional(warning) : std::nullopt;
 }
 
 Packet ProgressQuery::to_packet() const {
@@ -315,7 +314,7 @@ Packet ProgressReport::to_packet() const {
                                  kProgressBytes + 9 + (departed_rank ? sizeof(uint16_t) : 0));
   put_progress(writer, group, sequence, advanced_at);
   packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits_of(sequence);
-  writer.put<uint8_t>((has_succeeded ? kHasSucceeded : 0) | (departed_rank ? kHasDeparture : 0) |
+  writer.put<uint8_t>(static_cast<uint8_t>(standing) | (departed_rank ? kHasDeparture : 0) |
                       departed_rank.value_or(0) >> 16 << kHighRankShift);
   writer.put(static_cast<uint64_t>(asked_at.time_since_epoch().count()));
   if (departed_rank) writer.put(static_cast<uint16_t>(*departed_rank));
@@ -331,7 +330,7 @@ std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
     report->departed_rank = flags >> kHighRankShift << 16 | reader.get<uint16_t>();
   }
   if (!report || !reader.ok() || reader.left() != 0) return std::nullopt;
-  report->has_succeeded = (flags & kHasSucceeded) != 0;
+  report->standing = static_cast<Standing>(flags & kStandingMask);
   report->asked_at = Instant(Duration(asked_at));
   return report;
 }

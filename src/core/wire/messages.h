@@ -14,6 +14,7 @@
 #include "core/topology/node_id.h"
 #include "core/wire/packet.h"
 #include "core/wire/relief.h"
+#include "core/wire/suspect.h"
 
 // The bodies of the packets that have one, data apart. None is longer than 1,024 bytes or, if that
 // is more, a full payload. docs/wire-format.md has the layouts.
@@ -125,23 +126,17 @@ struct Abort {
   static std::optional<Abort> from(const Packet& packet);
 };
 
-// Half way to its timeout, a stalled host tells its group who holds it up.
+// A host tells its group who holds it up.
 struct StallWarning {
-  enum class Cause : uint8_t {
-    kStall,      // The sender waits for the culprit, or for a host that does.
-    kLostRanks,  // The culprit has restarted, and its ranks have stayed away.
-  };
-
   uint64_t group = 0;
-  HostId culprit = 0;
-  std::string symptom;  // Only for people to read.
-  Cause cause = Cause::kStall;
+  Suspect suspect;
 
   Packet to_packet() const;
   static std::optional<StallWarning> from(const Packet& packet);
 };
 
-// Asks when this operation, or one queued before it, last advanced.
+// Asks when this operation, or one queued before it, last advanced. A host that sends one to itself
+// only tests its cable.
 struct ProgressQuery {
   uint64_t group = 0;
   Sequence sequence = 0;
@@ -152,10 +147,17 @@ struct ProgressQuery {
 };
 
 struct ProgressReport {
+  enum class Standing : uint8_t {
+    kWaiting,    // The sender is in this operation, or in one queued before it.
+    kSucceeded,  // It is over there, so nothing more will be sent for it.
+    kBusy,       // The sender is only in other queues of the group.
+    kAbsent,     // It is in none.
+  };
+
   uint64_t group = 0;
   Sequence sequence = 0;
-  Instant advanced_at;         // On the asker's clock.
-  bool has_succeeded = false;  // The operation is over here, so nothing more will be sent for it.
+  Instant advanced_at;  // On the asker's clock.
+  Standing standing = Standing::kWaiting;
   Instant asked_at{};  // The query's `sent_at`, which a replayed report cannot make look recent.
 
   // The operation will never start here, since it needs this rank. Also the answer to an open.

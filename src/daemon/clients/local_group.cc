@@ -111,48 +111,28 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
   return again;
 }
 
-// A call that is not running has no timer in the transport. So the shortest timeout of those in the
-// queue of `sequence` is handed to the operations that run before it.
+// Calls that are not running are timed out by the operations that run before them.
 void LocalGroup::watch_waiting_calls(Sequence sequence, Instant now) {
-  if (!has_mixed_timeouts_) return;
-  OperationId call{id_, sequence};
-  Duration shortest = Duration::max();
-  LastProgress so_far;
-  LastProgress last;
-  const auto consider = [&](Sequence waiting, Duration timeout, const LastProgress& since) {
-    if (timeout_in_transport(timeout) >= shortest) return;
-    call.sequence = waiting;
-    shortest = timeout_in_transport(timeout);
-    last = since;
-  };
-  for (auto entry = operations_.lower_bound(start_of_queue(call).sequence);
-       entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
-    LocalOperation& operation = *entry->second.operation;
-    const bool counts = !operation.is_running() && !operation.puts_off_timeout(now);
-    so_far.follow(operation.last_progress());
-    if (counts) consider(entry->first, operation.timeout(), so_far);
-    if (const auto& behind = operation.find_call_behind(now)) {
-      LastProgress since = so_far;
-      since.follow({behind->first_seen_at});
-      consider(end_of_queue(call).sequence, behind->timeout, since);
-    }
+  if (has_mixed_timeouts_) {
+    const QueueDeadline calls = deadline_of_queue(sequence, now);
+    QueueDeadline lenient;
+    if (calls.at() != kNever)
+      lenient.add(calls.last_progress(), timeout_in_transport(calls.timeout()));
+    daemon_.host.watch_for_calls({id_, sequence}, lenient, now);
   }
-  daemon_.host.watch_for_call(call, shortest, last, now);
 }
 
-// For the first of a queue, while it cannot start. The calls behind it wait for the same cause.
-Instant LocalGroup::deadline_of_queue(Operations::iterator first, Instant now) {
-  Instant deadline = kNever;
-  LastProgress so_far;
-  for (auto entry = first;
-       entry != operations_.end() && queue_of(entry->first) == queue_of(first->first); ++entry) {
+// Of those calls in the queue of `sequence` that the transport has not been given.
+QueueDeadline LocalGroup::deadline_of_queue(Sequence sequence, Instant now) {
+  QueueDeadline deadline;
+  for (auto entry = operations_.lower_bound(start_of_queue({id_, sequence}).sequence);
+       entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
     LocalOperation& operation = *entry->second.operation;
-    if (entry != first && !operation.is_running() && operation.puts_off_timeout(now)) continue;
-    so_far.follow(operation.last_progress());
-    deadline = std::min(deadline, so_far.counted_from() + operation.timeout());
+    if (!operation.is_running() && operation.puts_off_timeout(now)) operation.note_progress({now});
+    deadline.add(operation.last_progress(),
+                 operation.is_running() ? Duration::max() : operation.timeout());
     if (const auto& behind = operation.find_call_behind(now)) {
-      const Instant since = std::max(so_far.counted_from(), behind->first_seen_at);
-      deadline = std::min(deadline, since + behind->timeout);
+      deadline.add({behind->first_seen_at}, behind->timeout);
     }
   }
   return deadline;
@@ -164,9 +144,9 @@ Result<Instant> LocalGroup::watch_wait_to_start(Operations::iterator first, Inst
   LocalOperation& operation = *first->second.operation;
   const bool is_being_planned = operation.plan() != nullptr;
   const Instant ahead = is_being_planned ? planner_.advanced_at() : operation.progress_of_others();
-  if (operation.puts_off_timeout(now)) operation.note_progress({now});
   if (ahead > operation.last_progress().at) operation.note_progress({std::min(ahead, now)});
-  const Instant deadline = deadline_of_queue(first, now) + (is_being_planned ? kLongestPlan : 0s);
+  const Instant deadline =
+      deadline_of_queue(first->first, now).at() + (is_being_planned ? kLongestPlan : 0s);
   if (now < deadline) return deadline;
   return Error{
       ErrorCode::kTimedOut,
@@ -240,7 +220,6 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   request->user = share_;
-  request->forget_lost_peer = [this, sequence](HostId peer) { forget_lost_peer(sequence, peer); };
   daemon_.host.submit(std::move(*request), now);
   answer_offer(sequence, now);
   return kNever;
@@ -263,14 +242,6 @@ Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, In
   entry->second.call_at = now + kCallPeriod;
   daemon_.host.ask_whether_departed(id, peer, now, share_);
   return false;
-}
-
-// The calls behind one have taken over what it had learnt, and may not be running to learn better.
-void LocalGroup::forget_lost_peer(Sequence sequence, HostId peer) {
-  for (auto entry = operations_.lower_bound(sequence);
-       entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
-    entry->second.operation->forget_lost_peer(peer);
-  }
 }
 
 // This host, if no other takes part.
@@ -568,8 +539,8 @@ Instant LocalGroup::expire(Instant now) {
       if (operation.is_running()) watch_waiting_calls(sequence, now);
       continue;
     }
-    if (operation.puts_off_timeout(now)) operation.note_progress({now});
-    const Instant deadline = is_first ? deadline_of_queue(each, now) : now + operation.timeout();
+    const Instant deadline =
+        is_first ? deadline_of_queue(sequence, now).at() : now + operation.timeout();
     if (is_first && deadline <= now) {
       fail({ErrorCode::kTimedOut,
             fmt::format(

@@ -108,14 +108,13 @@ class LocalGroup {
   using Operations = std::map<Sequence, Entry>;
 
   LastProgress progress_before(Sequence sequence) const;
-  void forget_lost_peer(Sequence sequence, HostId peer);
   Instant start_from(Sequence sequence, Instant now);
   Result<Instant> try_to_start(Operations::iterator entry, Instant now);
   Result<bool> take_room(Operations::iterator entry, bool is_first, Instant now);
   HostId peer_in(const Collective& collective) const;
   bool awaits_opening(Sequence sequence) const;
   void watch_waiting_calls(Sequence sequence, Instant now);
-  Instant deadline_of_queue(Operations::iterator first, Instant now);
+  QueueDeadline deadline_of_queue(Sequence sequence, Instant now);
   Result<Instant> watch_wait_to_start(Operations::iterator first, Instant now);
   Result<Relief> settle_relief(LocalOperation& operation) const;
   Status check_nobody_left(const LocalOperation& operation) const;

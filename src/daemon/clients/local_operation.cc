@@ -60,6 +60,7 @@ Status LocalOperation::add(Part part) {
   const std::string description = std::exchange(part.description, {});
   if (parts_.empty()) description_ = description;
   collective_.pair_counts.merge(part.pair_counts);
+  unreachable_timeout_ = std::min(unreachable_timeout_, part.reply.slot().unreachable_timeout());
   parts_.push_back(std::move(part));
   if (description != description_) {
     return Error{ErrorCode::kMismatch,
@@ -77,8 +78,8 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
   owner_ = mix(id.group, folded(id.sequence)) | 1;
   std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
   is_resumed_ |= kept.has_value();
-  const std::optional<HostId> lost_peer = parts_.back().reply.slot().lost_peer();
-  if (kept && std::ranges::count(roster_.hosts(), lost_peer) > 0) kept->lost_peer = lost_peer;
+  const std::optional<Suspect> suspect = parts_.back().reply.slot().suspect();
+  if (kept && suspect && std::ranges::count(roster_.hosts(), suspect->host) > 0) suspect_ = suspect;
   if (kept && puts_off_timeout(now)) {
     kept->restarted_at = now;
   } else if (kept) {
@@ -91,15 +92,20 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
 void LocalOperation::note_progress(const LastProgress& progress) {
   last_progress_.follow(progress);
   for (const Part& part : parts_) {
-    part.reply.slot().set_lost_peer(last_progress_.lost_peer);
     part.reply.slot().set_last_progress(owner_, last_progress_);
   }
 }
 
-void LocalOperation::forget_lost_peer(HostId peer) {
-  if (last_progress_.lost_peer != peer) return;
-  last_progress_.lost_peer.reset();
-  for (const Part& part : parts_) part.reply.slot().set_lost_peer(std::nullopt);
+void LocalOperation::keep_suspect(const std::optional<Suspect>& suspect) {
+  suspect_ = suspect;
+  for (const Part& part : parts_) part.reply.slot().set_suspect(suspect);
+  if (!suspect || !suspect->is_unreachable() || suspect->lasted < kUntilUnreachable) {
+    return logged_.reset();
+  }
+  if (std::exchange(logged_, suspect->host) == suspect->host) return;
+  const std::string line = fmt::format("\"{}\" waits for a host that is unreachable: {}",
+                                       description_, describe(*suspect));
+  for (const Part& part : parts_) part.reply.account().memory->table().post_notice(line);
 }
 
 // Not while it has room that another waits for, since only its timeout ends that wait.
@@ -145,10 +151,14 @@ bool LocalOperation::has_run() const {
 
 Status LocalOperation::check_restarts(Instant now) const {
   if (!has_restarted_again_ || now < last_progress_.counted_from() + timeout_) return {};
-  return timed_out_among_restarts(
-      fmt::format("{} made no progress on {} for {:.3g} s", description_, host_name(self_),
-                  to_seconds(now - last_progress_.at)),
-      self_, last_progress_.lost_peer);
+  const std::string stalled =
+      fmt::format("{} made no progress on {} for {:.3g} s: {}", description_, host_name(self_),
+                  to_seconds(now - last_progress_.at), keeps_restarting(self_));
+  if (!suspect_ || suspect_->symptom != Symptom::kLost) {
+    return Error{ErrorCode::kTimedOut, stalled, self_};
+  }
+  return Error{ErrorCode::kPeerLost, stalled + "; but first, " + describe(*suspect_),
+               suspect_->host};
 }
 
 Error LocalOperation::no_part_for(int rank) const {
@@ -229,6 +239,7 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
       .schedule = std::move(*schedule),
       .storage = storage_.get(),
       .timeout = timeout_in_transport(timeout_),
+      .unreachable_timeout = unreachable_timeout_,
       .weight = weight_,
       .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
       .advise_relief = advise_relief_,
@@ -240,9 +251,9 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
             note_progress({at});
             tell_those_without_room(at);
           },
-      .keep_lost_peer =
-          [this](HostId peer) { note_progress({.at = last_progress_.at, .lost_peer = peer}); },
       .has_restarted_again = has_restarted_again_,
+      .suspect = suspect_,
+      .keep_suspect = [this](const auto& suspect) { keep_suspect(suspect); },
       // Another plan's streams carry other bytes, and must not be seen to repeat this one's.
       .known_as = OperationId{mix(id.group, plan_->fingerprint), id.sequence}};
 }

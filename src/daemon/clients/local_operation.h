@@ -57,7 +57,6 @@ class LocalOperation final : public Requesters {
   // daemon.
   const LastProgress& last_progress() const { return last_progress_; }
   void note_progress(const LastProgress& progress);
-  void forget_lost_peer(HostId peer);
 
   // Whether it has been handed to the transport before, by this daemon or an earlier one.
   bool has_run() const;
@@ -139,6 +138,7 @@ class LocalOperation final : public Requesters {
   };
 
   Error no_part_for(int rank) const;
+  void keep_suspect(const std::optional<Suspect>& suspect);
   bool has_room(Claim claim);
   bool may_be_held() const;
   void set_blocked(bool is_blocked);
@@ -155,6 +155,7 @@ class LocalOperation final : public Requesters {
   const Roster& roster_;
   HostId self_;
   Duration timeout_;
+  Duration unreachable_timeout_ = Duration::max();
   std::optional<CallBehind> call_behind_;
   Weight weight_;
   std::string description_;
@@ -162,6 +163,8 @@ class LocalOperation final : public Requesters {
   std::vector<Part> parts_;
   uint64_t owner_ = 0;  // Of the last progress in the parts' slots.
   LastProgress last_progress_;
+  std::optional<Suspect> suspect_;
+  std::optional<HostId> logged_;  // The unreachable host that its ranks have been told of.
   bool is_resumed_ = false;
   bool has_restarted_again_ = false;
   bool has_lacked_room_ = false;

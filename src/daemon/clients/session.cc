@@ -90,6 +90,8 @@ bool Session::handle(Received& received, Instant now) {
       return find_host(message);
     case MessageKind::kOfferSend:
       return offer_send(message, now);
+    case MessageKind::kSendEcho:
+      return send_echo(message, now);
     default:
       return false;
   }
@@ -468,6 +470,17 @@ bool Session::find_host(std::string_view message) {
                     services_.daemon.name(), as_one_line(message.substr(0, kLongestName)))};
   }
   reply->conclude(status);
+  return true;
+}
+
+bool Session::send_echo(std::string_view message, Instant now) {
+  const std::optional<SendEcho> question = take<SendEcho>(message);
+  const std::optional<Reply> reply = Reply::open(account_, question ? question->slot : kNoSlot);
+  if (!reply) return false;
+  Host& host = services_.daemon.host;
+  host.send_echo(now);
+  reply->slot().found = static_cast<int32_t>(host.liveness().answers() & INT32_MAX);
+  reply->conclude({});
   return true;
 }
 

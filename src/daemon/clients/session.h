@@ -82,6 +82,7 @@ class Session {
   bool find_sender(std::string_view message, Instant now);
   bool offer_send(std::string_view message, Instant now);
   bool find_host(std::string_view message);
+  bool send_echo(std::string_view message, Instant now);
   bool order_file(Received& received, Instant now);
 
   Result<std::shared_ptr<ClientMemory>> map_memory(const Received& received);

@@ -74,7 +74,7 @@ TEST(LossyLink, IsNotBlamedForOneLostEcho) {
   hosts.loses = [&](const Packet& packet) {
     const bool is_to_itself =
         packet.source == NodeId::host(1) && packet.destination == packet.source;
-    return is_to_itself && packet.kind == PacketKind::kWarning && echoes++ == 0;
+    return is_to_itself && packet.kind == PacketKind::kProgressQuery && echoes++ == 0;
   };
   hosts.receive(0, 1, kMessage, kTimeout * 9 / 8);
   hosts.send(0, 1, {kMessage.group, 0}, kTimeout);

@@ -21,8 +21,7 @@ class Restarts : public testing::TestWithParam<int> {
     send_.schedule.outgoing = hosts_.streams(1, GetParam(), kSlots);
     send_.last_progress = {hosts_.now()};
     send_.keep_progress = [this](Instant at) { send_.last_progress->at = at; };
-    send_.keep_lost_peer = [this](HostId peer) { send_.last_progress->lost_peer = peer; };
-    send_.forget_lost_peer = [this](HostId) { send_.last_progress->lost_peer.reset(); };
+    send_.keep_suspect = [this](const auto& suspect) { send_.suspect = suspect; };
     hosts_.host(0).submit(send_, hosts_.now());
   }
 
@@ -107,7 +106,8 @@ TEST_P(Restarts, DoNotHideALostPeer) {
 
 TEST_P(Restarts, DoNotKeepAPeerLostThatHasComeBack) {
   const Request resumed = lose_receiver();
-  ASSERT_EQ(send_.last_progress->lost_peer, 1);
+  ASSERT_EQ(send_.suspect.value().host, 1);
+  ASSERT_EQ(send_.suspect.value().symptom, Symptom::kLost);
   hosts_.host(1).submit(resumed, hosts_.now());
   hosts_.run_for(kTimeout / 5);
   EXPECT_EQ(time_out_among_restarts(), ErrorCode::kTimedOut);

@@ -120,17 +120,19 @@ TEST(Messages, NameAnyOfAMillionRanks) {
   for (const auto rank : std::vector<std::optional<int>>{{}, 0, 65'535, 65'536, (1 << 20) - 1}) {
     const ProgressReport report = sent_and_read(ProgressReport{.departed_rank = rank});
     EXPECT_EQ(report.departed_rank, rank);
-    EXPECT_FALSE(report.has_succeeded);
+    EXPECT_EQ(report.standing, ProgressReport::Standing::kWaiting);
   }
 }
 
-TEST(StallWarning, HasItsCauseWhateverItsWords) {
-  for (const auto cause : {StallWarning::Cause::kStall, StallWarning::Cause::kLostRanks}) {
-    EXPECT_EQ(sent_and_read(StallWarning{.symptom = "is late", .cause = cause}).cause, cause);
+TEST(StallWarning, HasItsSuspectAndNoWords) {
+  for (const auto symptom : {Symptom::kBusy, Symptom::kLost, Symptom::kRestarting}) {
+    const Suspect read = sent_and_read(StallWarning{1, {7, symptom, 3s}}).suspect;
+    EXPECT_EQ(read.host, 7);
+    EXPECT_EQ(read.symptom, symptom);
+    EXPECT_EQ(read.lasted, 3s);
   }
-  Packet unknown = StallWarning{}.to_packet();
-  unknown.stream_id = 256;
-  EXPECT_FALSE(StallWarning::from(unknown));
+  EXPECT_FALSE(StallWarning::from(StallWarning{1, {7, static_cast<Symptom>(200)}}.to_packet()));
+  EXPECT_FALSE(StallWarning::from(StallWarning{1, {7, Symptom::kLost, -1s}}.to_packet()));
 }
 
 TEST(Notice, NamesItsPlane) {

@@ -1,0 +1,468 @@
+#include "core/transport/queue_watch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "core/transport/operation.h"
+
+namespace weft {
+namespace {
+
+using Standing = ProgressReport::Standing;
+
+constexpr int kRoundsPerTimeout = 8;
+constexpr int kQueriesPerRound = 4;  // To a host that does not answer.
+constexpr size_t kMostAskedAtOnce = 32;
+
+// A query also finds that a rank has gone, or that the news of a failure was missed. That must not
+// take minutes because the timeout is half an hour.
+constexpr Duration kLongestRound = 1s;
+
+constexpr int kRoundsBetweenWarnings = 2;
+constexpr int kRoundsOfAWarning = 4;
+
+// No fault that steering can mend keeps a host silent for so many round trips.
+constexpr int kRoundTripsUntilUnreachable = 100;
+
+// Those who see a suspect give up a little sooner, so that everyone hears its name even if their
+// warnings were lost.
+constexpr double kPatienceOfAWitness = 0.97;
+
+// News of progress is dated early by one query's trip at each host that passes it on, so a long
+// chain would cut a short timeout shorter. Hosts allow for that, by up to this part of the timeout.
+constexpr double kMostMisdating = 0.025;
+
+}  // namespace
+
+Duration QueueWatch::round_for(Duration timeout, const Context& context) {
+  // Hosts that stall together must not all warn at once.
+  const Duration longest = kLongestRound - static_cast<int>(mix(context.self) % 10'000) * 1us;
+  return std::max(std::min(timeout / kRoundsPerTimeout, longest), context.timing.fabric_return());
+}
+
+Duration QueueWatch::shortened(Duration timeout, double part) {
+  const Duration scaled_part = std::min<Duration>(timeout, 12s);
+  return timeout - scaled_part + scaled(scaled_part, part);
+}
+
+QueueWatch::QueueWatch(Context& context, StallNews& news, const Request& request, Instant now)
+    : context_(&context),
+      news_(&news),
+      timeout_(request.timeout),
+      unreachable_timeout_(request.unreachable_timeout),
+      own_{{context.self, Symptom::kRestarting}, context.self},
+      looked_at_(now),
+      in_touch_at_(now),
+      // One that is resumed asks soon what it has missed, but lets its opens go first.
+      round_at_(now - round() + between_queries()) {
+  const LastProgress last = request.last_progress.value_or(LastProgress{now});
+  idle_since_ = last.counted_from();
+  next_look_ = std::max(now, last.at + round());
+  next_look_ = std::min(next_look_, std::max(now, idle_since_ + timeout_ / 2));
+  if (request.has_restarted_again) {
+    // An earlier daemon was in touch for as long as it saw the suspect.
+    own_.in_all =
+        std::max<Duration>(now - idle_since_ - request.suspect.value_or(Suspect()).lasted, 0s);
+  }
+  if (request.suspect) {
+    news.warnings.try_emplace(request.suspect->host,
+                              StallNews::Warning{*request.suspect, context.self, now});
+  }
+}
+
+// It differs between hosts, so that of the many witnesses of a dead leaf, one warns first.
+Duration QueueWatch::between_queries() const {
+  const double spread = 1 + static_cast<double>(mix(context_->self) % 1024) / 4096;
+  return std::max(scaled(round(), spread / kQueriesPerRound), context_->timing.fabric_return());
+}
+
+Status QueueWatch::look(Operation& first, const QueueDeadline& deadline, Instant now) {
+  const Request& request = first.request();
+  timeout_ = deadline.timeout();
+  idle_since_ = deadline.last_progress().counted_from();
+  const AwaitedPeers awaited = first.awaited_peers();
+  observe(first, awaited, now);
+
+  const std::optional<Evidence> culprit = find_culprit(/*believes_warnings=*/true);
+  const bool is_known = culprit && certainty_of(*culprit) > Certainty::kPossible;
+  if (request.keep_suspect) {
+    request.keep_suspect(is_known ? std::optional(culprit->suspect) : std::nullopt);
+  }
+  const bool is_witness =
+      culprit && culprit->witness == context_->self && culprit->suspect.lasted > 0s;
+  const Duration misdating = std::min(std::ssize(request.hosts) * context_->timing.round_trip / 2,
+                                      scaled(timeout_, kMostMisdating));
+  const Instant name_at = idle_since_ + misdating + shortened(timeout_, kPatienceOfAWitness);
+  const Instant give_up_at = is_witness && is_known ? name_at : idle_since_ + misdating + timeout_;
+  if (now >= give_up_at || (is_known && culprit->suspect.is_unreachable() &&
+                            culprit->suspect.lasted >= unreachable_timeout_)) {
+    Error error = explain(first, awaited, now);
+    error.message = fmt::format(
+        "{} made no progress on {} for {:.3g} s{}: {}", request.description,
+        host_name(context_->self), to_seconds(now - idle_since_),
+        request.has_restarted_again ? " (" + keeps_restarting(context_->self) + ")" : "",
+        error.message);
+    return error;
+  }
+
+  next_look_ = std::min(now + round(), now < name_at ? name_at : give_up_at);
+  if (first.has_started()) {
+    ask(first, awaited, now);
+  }
+  // Not with a round, which all hosts that stalled together have at once.
+  if (is_witness && (now != round_at_ || between_queries() >= round())) {
+    warn(first, *culprit, now);
+  }
+  return {};
+}
+
+void QueueWatch::Evidence::add(std::optional<Symptom> symptom, Duration time) {
+  const bool was_unreachable = suspect.is_unreachable();
+  suspect.symptom = symptom.value_or(suspect.symptom);
+  if (!symptom || was_unreachable != suspect.is_unreachable()) {
+    suspect.lasted = {};
+  }
+  if (symptom) {
+    suspect.lasted += time;
+    in_all += time;
+  }
+}
+
+// On a link that control packets fill, an answer is overdue only once its query has left.
+bool QueueWatch::is_silent(const Operation& first, HostId host, Instant now) const {
+  return context_->liveness.silent_since(host) <=
+         first.outbox().sent_through(now) - between_queries();
+}
+
+// Charges the time since the last look to each host that now shows a symptom.
+void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, Instant now) {
+  const HostId self = context_->self;
+  const Duration late = now - std::min(first.timer_at, now);
+  const Duration stopped = late > between_queries() ? late : Duration();
+  const Duration time =
+      std::clamp<Duration>(now - std::exchange(looked_at_, now) - stopped, 1ns, round());
+  const bool has_asked = peers_asked_ > 0 && first.progress().here() <= round_at_;
+
+  std::optional<Symptom> own;
+  if (!first.has_started()) {
+    own = Symptom::kNotReady;
+  } else if (has_asked && is_silent(first, self, now)) {
+    own = Symptom::kNoEcho;
+  }
+  const bool is_in_touch = !own;
+  for (const auto& [host, streams] : awaited) {
+    if (streams.disagrees || streams.has_forgotten) {
+      peers_.try_emplace(host, Peer{{{host}, self}});
+    }
+  }
+  for (auto& [host, peer] : peers_) {
+    const auto streams = awaited.find(host);
+    if (!has_asked || streams == awaited.end()) {
+      peer = {peer.evidence};
+    }
+    if (streams == awaited.end()) {
+      peer.evidence.add(std::nullopt, time);
+    } else if (!peer.is_asked || !is_silent(first, host, now)) {
+      peer.evidence.add(symptom_in_answers(host, streams->second), time);
+    } else if (is_in_touch) {
+      peer.evidence.add(streams->second.has_forgotten ? Symptom::kLost : Symptom::kSilent, time);
+    }
+    Suspect& suspect = peer.evidence.suspect;
+    suspect.host = suspect.symptom == Symptom::kDropsData
+                       ? cable_that_drops_data(host).value_or(suspect.host)
+                       : host;
+    peer.evidence.in_all = std::min(peer.evidence.in_all, now - idle_since_);
+  }
+  own_.add(own, time);
+  if (stopped > 0s) {
+    own_.add(Symptom::kStopped, stopped);
+  } else if (is_in_touch) {
+    in_touch_at_ = now;
+  }
+  own_.in_all = std::min(own_.in_all, now - idle_since_);
+}
+
+// If both are held to be blackholed, the older verdict is the likelier to have outlasted its fault.
+std::optional<HostId> QueueWatch::cable_that_drops_data(HostId peer) const {
+  const Planes& steering = context_->steering;
+  const bool is_deaf = steering.is_held_to_be_deaf(peer);
+  if (steering.is_held_to_be_mute(context_->self) &&
+      (!is_deaf || steering.has_own_cable_failed_after(peer))) {
+    return context_->self;
+  }
+  return is_deaf ? std::optional(peer) : std::nullopt;
+}
+
+std::optional<Symptom> QueueWatch::symptom_in_answers(HostId host,
+                                                      const AwaitedPeer& streams) const {
+  const std::optional<Standing> standing = peers_.at(host).standing;
+  if (streams.disagrees) {
+    return Symptom::kMismatch;
+  }
+  if (standing == Standing::kWaiting) {
+    // A verdict may be stale, so it counts only if data that must cross that cable does not arrive.
+    if (streams.lacks_data && cable_that_drops_data(host)) {
+      return Symptom::kDropsData;
+    }
+    return streams.has_no_path ? std::optional(Symptom::kNoPath) : std::nullopt;
+  }
+  if (streams.has_forgotten) {
+    return Symptom::kLost;
+  }
+  if (standing == Standing::kAbsent) {
+    return Symptom::kAbsent;
+  }
+  return standing == Standing::kBusy ? std::optional(Symptom::kBusy) : std::nullopt;
+}
+
+void QueueWatch::ask(Operation& first, const AwaitedPeers& awaited, Instant now) {
+  const HostId self = context_->self;
+  const auto next_round = [&] { return std::max(first.progress().here(), round_at_) + round(); };
+  const bool is_round = now >= next_round();
+  const bool is_backlogged = first.outbox().is_backlogged(now);
+  std::vector<HostId> hosts;
+  if (is_round || now >= ask_again_at_) {
+    for (const auto& [host, peer] : peers_) {
+      if (peer.is_asked && context_->liveness.silent_since(host) != kNever) {
+        hosts.push_back(host);
+      }
+    }
+    ask_again_at_ = is_round || !hosts.empty() ? now + between_queries() : kNever;
+  }
+  if (is_round) {
+    round_at_ = now;
+    // Each host goes round in an order of its own, so that every peer is asked by some however many
+    // there are, and news spreads from wherever it is.
+    std::vector<HostId> others;
+    for (const auto& [host, streams] : awaited) {
+      if (!std::ranges::binary_search(hosts, host)) {
+        others.push_back(host);
+      }
+    }
+    std::ranges::sort(others, {}, [self](HostId host) { return mix(self, host); });
+    for (size_t count = std::min(others.size(), kMostAskedAtOnce); count > 0; --count) {
+      hosts.push_back(others[peers_asked_++ % others.size()]);
+    }
+  } else if (is_backlogged || hosts.size() > kMostAskedAtOnce) {
+    hosts.clear();
+  }
+  for (const HostId host : hosts) {
+    peers_.try_emplace(host, Peer{{{host}, self}}).first->second.is_asked = true;
+  }
+  if (!hosts.empty() && !is_backlogged) {
+    hosts.push_back(self);
+  }
+  for (const HostId host : hosts) {
+    // One echo that has yet to leave serves all queues.
+    const OperationId id = host == self ? OperationId() : first.request().id;
+    first.send(ProgressQuery{id.group, id.sequence, now}.to_packet(), host, id);
+    context_->liveness.note_query(host, now);
+  }
+  look_by(std::min(next_round(), ask_again_at_));
+}
+
+void QueueWatch::note_answer(HostId peer, const ProgressReport& report) {
+  const auto found = peers_.find(peer);
+  if (found != peers_.end() && report.asked_at >= found->second.answered) {
+    found->second.standing = report.standing;
+    found->second.answered = report.asked_at;
+  }
+}
+
+bool QueueWatch::suspects(HostId peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.evidence.suspect.lasted > 0s;
+}
+
+// Ranks that are late may be waiting in another group, for a host that is unreachable. But one that
+// has only lately become so did not cause the stall.
+QueueWatch::Certainty QueueWatch::certainty_of(const Evidence& evidence) const {
+  const Suspect& suspect = evidence.suspect;
+  if (suspect.lasted == 0s || suspect.symptom == Symptom::kBusy) {
+    return Certainty::kPossible;
+  }
+  if (suspect.symptom == Symptom::kLost || suspect.symptom == Symptom::kMismatch) {
+    return Certainty::kLost;
+  }
+  if (suspect.symptom == Symptom::kAbsent) {
+    return suspect.lasted >= round() ? Certainty::kLate : Certainty::kPossible;
+  }
+  const Duration long_enough = std::min(
+      std::max(kUntilUnreachable, kRoundTripsUntilUnreachable * context_->timing.round_trip),
+      unreachable_timeout_);
+  const bool is_long = suspect.lasted >= long_enough ||
+                       (suspect.lasted >= round() && evidence.in_all >= timeout_ / 2);
+  return is_long ? Certainty::kUnreachable : Certainty::kPossible;
+}
+
+// The surest suspect, and of those the one that has held the queue up for longest.
+std::optional<QueueWatch::Evidence> QueueWatch::find_culprit(bool believes_warnings) const {
+  const auto weight_of = [this](const Evidence& evidence) {
+    // A busy host's other calls have mostly been held up by the same cause as this one.
+    const int share = evidence.suspect.symptom == Symptom::kBusy ? kRoundsPerTimeout : 1;
+    return std::pair(certainty_of(evidence), evidence.in_all / share);
+  };
+  std::optional<Evidence> culprit;
+  const auto consider = [&](const Evidence& evidence) {
+    if ((evidence.suspect.lasted > 0s || evidence.in_all >= timeout_ / kRoundsPerTimeout) &&
+        (!culprit || weight_of(evidence) > weight_of(*culprit))) {
+      culprit = evidence;
+    }
+  };
+  consider(own_);
+  for (const auto& [host, peer] : peers_) {
+    consider(peer.evidence);
+  }
+  for (const auto& [host, warning] : news_->warnings) {
+    const auto peer = peers_.find(host);
+    const bool knows_better =
+        warning.witness == context_->self && (host == context_->self || suspects(host) ||
+                                              (peer != peers_.end() && peer->second.standing));
+    if (!believes_warnings || knows_better || warning.heard_at < idle_since_) {
+      continue;
+    }
+    Evidence told{warning.suspect, warning.witness,
+                  std::min(warning.suspect.lasted, warning.heard_at - idle_since_)};
+    if (warning.heard_at < in_touch_at_ - kRoundsOfAWarning * round()) {
+      told.suspect.lasted = {};
+    }
+    consider(told);
+  }
+  return culprit;
+}
+
+// An operation that needs lost ranks never ends, and keeps its own from their next calls. So the
+// group is told of those even while it advances, once they have had time to reconnect.
+void QueueWatch::warn(Operation& first, const Evidence& culprit, Instant now) {
+  const Suspect& suspect = culprit.suspect;
+  const Certainty certainty = certainty_of(culprit);
+  const bool is_lasting =
+      certainty == Certainty::kUnreachable ||
+      (certainty == Certainty::kLost && suspect.lasted >= kRoundsOfAWarning * round());
+  const bool is_seen_here = suspect.host == context_->self || suspects(suspect.host);
+  if (!is_seen_here || suspect.symptom == Symptom::kBusy || suspect.lasted < round() ||
+      (!is_lasting && now < idle_since_ + timeout_ / 2)) {
+    return;
+  }
+  for (const auto& [host, warning] : news_->warnings) {
+    // Another witness's evidence may trail this one's by a round, and still be as good.
+    const Evidence told{warning.suspect, warning.witness,
+                        std::min(warning.suspect.lasted, timeout_) + round()};
+    // A second verdict can move the blame from the peer's cable to this host's.
+    const bool is_outdated = warning.witness == suspect.host && host != suspect.host &&
+                             warning.suspect.symptom == suspect.symptom;
+    if (!is_outdated && warning.heard_at > now - kRoundsBetweenWarnings * round() &&
+        (host == suspect.host || certainty_of(told) >= certainty)) {
+      return;
+    }
+  }
+  news_->warnings[suspect.host] = {suspect, context_->self, now};
+  const GroupId group = first.request().id.group;
+  const Packet packet = StallWarning{group, suspect}.to_packet();
+  for (const HostId host : first.request().hosts) {
+    if (host != context_->self) {
+      first.send(packet, host, OperationId{group});
+    }
+  }
+}
+
+std::string QueueWatch::describe(const Suspect& suspect, HostId awaited) const {
+  const Planes& steering = context_->steering;
+  const bool is_self = suspect.host == context_->self;
+  std::string text = weft::describe(suspect);
+  if (is_self && (suspect.symptom == Symptom::kNoEcho || suspect.symptom == Symptom::kNotReady)) {
+    text += " to " + (steering.size() > 1 ? "each leaf" : steering.paths().own_leaf().name());
+  }
+  const HostId peer = is_self ? awaited : suspect.host;
+  if (suspect.symptom == Symptom::kDropsData && steering.is_held_to_be_deaf(peer) &&
+      steering.is_held_to_be_mute(context_->self)) {
+    text += fmt::format(", and that of {}, which failed earlier",
+                        host_name(is_self ? peer : context_->self));
+  }
+  const bool is_own_cable = is_self && suspect.symptom == Symptom::kDropsData;
+  const std::string cut =
+      suspect.is_unreachable() && suspect.symptom != Symptom::kLost
+          ? steering.explain_cut(is_own_cable ? suspect.host : peer, /*own_cable_works=*/!is_self)
+          : "";
+  if (cut.empty()) {
+    return text;
+  }
+  const bool is_cut_off = !is_self && suspect.symptom != Symptom::kDropsData;
+  return fmt::format("{}: {}", is_cut_off ? host_name(peer) + " is cut off" : text, cut);
+}
+
+Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, Instant now) const {
+  const HostId self = context_->self;
+  const std::optional<Evidence> culprit = find_culprit(/*believes_warnings=*/true);
+  if (!first.has_started() && culprit->suspect.host == self) {
+    return explain_why_unstarted(first);
+  }
+  if (awaited.empty()) {
+    return {ErrorCode::kTimedOut, "its storage does not save", self};
+  }
+  const HostId peer = std::ranges::max_element(awaited, {}, [](const auto& each) {
+                        return each.second.lacks_data;
+                      })->first;
+  Error error{ErrorCode::kTimedOut, "", peer};
+  const std::optional<Evidence> seen = find_culprit(/*believes_warnings=*/false);
+  if (seen) {
+    error.message = describe(seen->suspect, peer);
+    const auto streams = awaited.find(seen->suspect.host);
+    if (seen->suspect.symptom <= Symptom::kAbsent && streams != awaited.end() &&
+        !streams->second.ignores_opens) {
+      error.message.insert(host_name(streams->first).size(), " has sent nothing, and");
+    }
+  } else {
+    const std::string cut = context_->steering.explain_cut(peer, /*own_cable_works=*/false);
+    error.message =
+        fmt::format("it waits for {}, {}", host_name(peer),
+                    cut.empty() ? "which is itself waiting; see weft status" : "but " + cut);
+    // Nothing speaks against the peer if the only failed link is this host's own cable.
+    if (!cut.empty() && context_->steering.explain_cut(peer, /*own_cable_works=*/true).empty()) {
+      error.culprit = self;
+    }
+  }
+  if (!culprit) {
+    return error;
+  }
+  const Suspect& suspect = culprit->suspect;
+  error.culprit = suspect.host;
+  if (suspect.symptom == Symptom::kLost) {
+    error.code = ErrorCode::kPeerLost;
+  } else if (suspect.symptom == Symptom::kMismatch) {
+    error.code = ErrorCode::kMismatch;
+  }
+  if (!seen || seen->suspect.host != suspect.host || seen->suspect.symptom != suspect.symptom) {
+    error.message += fmt::format("; but first, {} is held up: {}", host_name(culprit->witness),
+                                 describe(suspect, peer));
+  } else if (const auto asked = news_->kept_waiting.find(suspect.host);
+             suspect.symptom == Symptom::kBusy && asked != news_->kept_waiting.end() &&
+             asked->second > now - kRoundsOfAWarning * round()) {
+    // The chain is a circle. Whoever has skipped a call came to its next one first.
+    error.message += fmt::format("; but first, {} is held up: {}", host_name(suspect.host),
+                                 weft::describe({self, Symptom::kBusy}));
+    error.culprit = self;
+  }
+  return error;
+}
+
+Error QueueWatch::explain_why_unstarted(const Operation& first) const {
+  const PathTable& paths = context_->steering.paths();
+  if (!paths.has_path_set()) {
+    return {ErrorCode::kUnavailable, "it has no path set; start the controller", context_->self};
+  }
+  if (const std::optional<HostId> peer = first.peer_beyond_path_set()) {
+    return {ErrorCode::kUnavailable,
+            fmt::format("its cabling plan, which may be old, lacks {}; start the controller",
+                        host_name(*peer)),
+            *peer};
+  }
+  return {ErrorCode::kUnavailable,
+          fmt::format("{} has not yet heard from any other; check its link to {}",
+                      host_name(context_->self), paths.own_leaf().name()),
+          context_->self};
+}
+
+}  // namespace weft

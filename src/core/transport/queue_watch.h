@@ -1,0 +1,111 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "core/transport/context.h"
+
+namespace weft {
+
+class Operation;
+
+// What an operation's unfinished streams know of the host at their other end.
+struct AwaitedPeer {
+  bool disagrees = false;
+  bool has_forgotten = false;  // It denies a stream that it had accepted.
+  bool ignores_opens = false;
+  bool has_no_path = false;
+  bool owes_data = false;
+  bool lacks_data = false;  // That has been sent to it.
+};
+using AwaitedPeers = std::map<HostId, AwaitedPeer>;
+
+// What other hosts have said of one group's stalls.
+struct StallNews {
+  struct Warning {
+    Suspect suspect;
+    HostId witness = 0;
+    Instant heard_at;
+  };
+  std::map<HostId, Warning> warnings;      // The latest against each host.
+  std::map<HostId, Instant> kept_waiting;  // Who has asked after a call not made here, and when.
+};
+
+// A queue's one timeout, which its first operation holds.
+//
+// While that is idle, it queries the peers that it waits for. One that answers that it waits too is
+// a link in a chain. Any other is the chain's end, and a suspect. The host that sees a suspect
+// warns the group, so every host's error can name the end of the chain and not a neighbour.
+class QueueWatch {
+ public:
+  // `news` is that of the request's group, and must outlive this.
+  QueueWatch(Context& context, StallNews& news, const Request& request, Instant now);
+
+  Instant next_look() const { return next_look_; }
+  void look_by(Instant at) { next_look_ = std::min(next_look_, at); }
+
+  // An error if the queue has waited for too long.
+  Status look(Operation& first, const QueueDeadline& deadline, Instant now);
+
+  void note_answer(HostId peer, const ProgressReport& report);
+  bool suspects(HostId peer) const;
+
+  // An idle operation asks and tries again this often.
+  static Duration round_for(Duration timeout, const Context& context);
+
+  // Cuts a timeout to this part of it, but never by minutes because it is long.
+  static Duration shortened(Duration timeout, double part);
+
+  QueueDeadline calls_behind;  // Those that the transport has not been given yet.
+
+ private:
+  struct Evidence {
+    Suspect suspect;
+    HostId witness = 0;
+    Duration in_all{};  // For how much of this stall, with any breaks.
+
+    void add(std::optional<Symptom> symptom, Duration time);
+  };
+
+  struct Peer {
+    Evidence evidence;
+    bool is_asked = false;  // Since the last progress here.
+    std::optional<ProgressReport::Standing> standing;
+    Instant answered = Instant::min();
+  };
+
+  enum class Certainty { kPossible, kLate, kUnreachable, kLost };
+
+  Duration round() const { return round_for(std::min(timeout_, unreachable_timeout_), *context_); }
+  Duration between_queries() const;
+  bool is_silent(const Operation& first, HostId host, Instant now) const;
+  void observe(const Operation& first, const AwaitedPeers& awaited, Instant now);
+  std::optional<HostId> cable_that_drops_data(HostId peer) const;
+  std::optional<Symptom> symptom_in_answers(HostId host, const AwaitedPeer& streams) const;
+  void ask(Operation& first, const AwaitedPeers& awaited, Instant now);
+  Certainty certainty_of(const Evidence& evidence) const;
+  std::optional<Evidence> find_culprit(bool believes_warnings) const;
+  void warn(Operation& first, const Evidence& culprit, Instant now);
+  std::string describe(const Suspect& suspect, HostId awaited) const;
+  Error explain(const Operation& first, const AwaitedPeers& awaited, Instant now) const;
+  Error explain_why_unstarted(const Operation& first) const;
+
+  Context* context_;
+  StallNews* news_;
+  Duration timeout_;
+  Duration unreachable_timeout_;
+  Instant idle_since_;
+
+  Evidence own_;
+  std::map<HostId, Peer> peers_;
+  size_t peers_asked_ = 0;
+
+  Instant looked_at_;
+  Instant in_touch_at_;  // The last look at which this host could have heard a warning.
+  Instant round_at_;
+  Instant ask_again_at_ = kNever;
+  Instant next_look_;
+};
+
+}  // namespace weft
