@@ -118,6 +118,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [native-nic](native-nic.md) | A short queue in the kernel keeps a real link busy, and where a daemon's time then goes. |
 | [kernel-switches](kernel-switches.md) | Namespaces that no crash can leave behind, faults that read the clock, and Debian's SRv6 as referee. |
 | [across-machines](across-machines.md) | The whole topology on 96 VMs: no cost grows with the fabric, and the VMs' own network gives way first. |
+| [two-planes-across-machines](two-planes-across-machines.md) | Whether a slow or dead leaf's machine still sets the pace. |
 | [measuring-real-runs](measuring-real-runs.md) | Measuring without flattering. |
 | [agent-tls](agent-tls.md) | TLS with a pre-shared key replaces a home-made authenticated channel. |
 | [simulator-speed](simulator-speed.md), [checking-without-payloads](checking-without-payloads.md) | Three billion packets, each checked. |

@@ -127,12 +127,8 @@ def test_status_names_a_dead_spine_though_no_switch_answers(make_fabric):
 
 @needs_root
 def test_batches_cross_whole_unless_a_link_is_faulty_and_have_right_checksums(make_fabric, library):
-    fabric = make_fabric("--switches", "kernel", "--unshaped", "--payload", "4096B")
     # Left to itself, a daemon sends batches only while its processor is the limit.
-    fabric.run("down")
-    cluster = fabric.directory / "cluster.toml"
-    cluster.write_text(cluster.read_text().replace("run_length = 0", "run_length = 8"))
-    fabric.up()
+    fabric = make_fabric("--switches", "kernel", "--unshaped", "--payload", "4096B", "--run-length", "8")
     leaf0, leaf1 = namespace_of(fabric, "leaf0"), namespace_of(fabric, "leaf1")
     host2 = namespace_of(fabric, "host2")
     leaf1.run("ethtool -K host2 tx off")
