@@ -1,6 +1,7 @@
 #include "core/collective/relief_choice.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "core/collective/chooser.h"
 #include "core/collective/grid.h"
@@ -43,10 +44,18 @@ Relief change_that_fits(const Relief& in_force, size_t epoch, int slices, HostRa
   }
 }
 
+std::vector<EpochPlan> epochs_of(const ReliefChoice& choice, const Relief& relief) {
+  return plan_epochs(choice.roster, relief,
+                     load_of(choice.collective, choice.roster, choice.settings),
+                     Costs::of(choice.settings));
+}
+
 // One host speaks for all, since many would each choose another slice and upset one another. The
 // one that has slowed most is the last to hold anything back. But if it has lost a port it cannot
-// tell who else has, so a sound one speaks, from its rack if possible.
-HostId proposer_for(const ReliefChoice& choice, const HostRates& assumed, const HostRates& rates) {
+// tell who else has, so a sound one speaks. It is of the same row if possible, since other rows run
+// ahead, and all that they had begun would have to end at the slow host's pace.
+HostId proposer_for(const ReliefChoice& choice, const Relief& in_force, const HostRates& rates) {
+  const HostRates assumed = in_force.rates(choice.roster.members());
   const std::vector<HostId> hosts = hosts_in_order(choice.roster);
   size_t worst = 0;
   std::vector<HostId> sound;
@@ -60,8 +69,14 @@ HostId proposer_for(const ReliefChoice& choice, const HostRates& assumed, const 
   };
   if (std::ranges::none_of(choice.links, is_its_dead_port)) return hosts[worst];
   const Shape& shape = choice.settings.shape;
-  return std::ranges::min(
-      sound, {}, [&](HostId host) { return shape.rack_of(host) != shape.rack_of(hosts[worst]); });
+  const std::vector<Row> rows = epochs_of(choice, in_force).back().grid.rows;
+  const auto sits_in = [&](HostId host, const Row& row) {
+    return std::ranges::count(row.members, choice.roster.member_at(host)) > 0;
+  };
+  const Row& row = *std::ranges::find_if(rows, std::bind_front(sits_in, hosts[worst]));
+  return std::ranges::min(sound, {}, [&](HostId host) {
+    return std::pair(!sits_in(host, row), shape.rack_of(host) != shape.rack_of(hosts[worst]));
+  });
 }
 
 // The relief under which the rest of the call should end soonest.
@@ -70,7 +85,7 @@ Relief quickest(const ReliefChoice& choice, const Relief& in_force, uint64_t byt
   const Roster& roster = choice.roster;
   const Load load = load_of(choice.collective, roster, choice.settings);
   const Costs costs = Costs::of(choice.settings);
-  const std::vector<EpochPlan> epochs = plan_epochs(roster, in_force, load, costs);
+  const std::vector<EpochPlan> epochs = epochs_of(choice, in_force);
   const auto current = std::ranges::upper_bound(epochs, bytes_reduced, {}, &EpochPlan::end);
   if (current == epochs.end()) return in_force;
 
@@ -126,7 +141,7 @@ Relief choose(const ReliefChoice& choice, const Relief& in_force, uint64_t bytes
   }
   if (has_parted) return change_that_fits(in_force, 0, 0, rates);
 
-  if (occasion == Occasion::kRevision && proposer_for(choice, assumed, rates) != choice.self) {
+  if (occasion == Occasion::kRevision && proposer_for(choice, in_force, rates) != choice.self) {
     return in_force;
   }
   return quickest(choice, in_force, bytes_reduced, rates);
