@@ -3,5 +3,29 @@
 **The question.** With one plane, 2,048 hosts on 225 VMs took 1.5 to 2.0 of their ideal, probably because one leaf's VM was starved. With two planes, does a slow or dead leaf's machine still set the pace?
 One machine cannot tell: there all nodes starve together, and none loses power alone.
 
-**The plan.** First an eighth of `run-planes-many-machines`, with the same load on each machine: 8 racks, a VM for each leaf, one for every 8 spines and one for every 16 hosts. That is enough to starve and kill a leaf's
+**The plan.** First an eighth of `run-planes-many-machines`: 8 racks, a VM for each leaf, one for every 8 spines and one for every 16 hosts. That is enough to starve and kill a leaf's
 machine on purpose, and to find how few cores will do. The whole scenario follows only if that keeps its limits.
+
+## An eighth, on 41 VMs of one core
+
+| run | steps, over the ideal | blame |
+|---|---|---|
+| as it is; a leaf dies in the third step | 1.14, 1.13, 1.45, 1.17, 1.23, 1.21 | exact |
+| six busy loops on another leaf's VM, which left its tunnel and switch a third of the time that they had used | 1.38, 1.22, 1.64, 1.52, 1.60, 1.58 | exact |
+
+So one slow leaf no longer sets the pace. Once a leaf of the other plane has died, two racks have only the slow one in common, and it does. Leaves' VMs were 60% busy, and hosts' 80%.
+In the whole scenario every byte crosses a spine, and here only an eighth did, so its switches get two cores each.
+
+## The step in which the leaf dies
+
+The rehearsal in simulation showed a cost that has nothing to do with machines. For one group of 64 hosts, each in a rack of its own:
+
+| the leaf dies after | 1 s | 5 s | 9 s | 14 s, of 18 |
+|---|---|---|---|---|
+| the group's first host proposes the change of plan | 1.38 | 1.50 | 1.40 | 1.53 |
+| a host of the slow one's row does (kept) | 1.28 | 1.47 | 1.37 | 1.45 |
+| that, and it goes back 2 slices of 64 | 1.28 | 1.43 | 1.34 | 1.41 |
+| that, and it goes back 4 | 1.28 | 1.40 | 1.32 | 1.34 |
+
+Too few slices was a wrong guess. A host with half its rate is fully busy even as a guest, so it never makes up for the 2.5 s until the verdict, nor for about 3 s after it in which it receives little.
+Going back is not kept, because it has not been measured on plans of 8 slices, where it would redo much more.
