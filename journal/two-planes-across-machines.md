@@ -29,3 +29,8 @@ The rehearsal in simulation showed a cost that has nothing to do with machines. 
 
 Too few slices was a wrong guess. A host with half its rate is fully busy even as a guest, so it never makes up for the 2.5 s until the verdict, nor for about 3 s after it in which it receives little.
 Going back is not kept, because it has not been measured on plans of 8 slices, where it would redo much more.
+
+## The whole scenario, on 321 VMs
+
+One run, with two cores for each switch and one for every 16 hosts: 1.194, 1.238, 1.592, 1.233, 1.246 and 1.233, where three quarters must keep 1.3 and all 1.6. Blame was exact, and no byte was wrong.
+The median VM was 78% busy, and the hypervisor withheld at most 0.3 cores from one. The run cost 65 core-hours, over half of them for starting the VMs. The third step has no margin, so another run may well miss.

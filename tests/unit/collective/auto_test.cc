@@ -277,6 +277,18 @@ TEST_F(ChooseRelief, LeavesAChangeInMidStepToOneHostWhichKeepsWhatIsDone) {
   }
 }
 
+TEST_F(ChooseRelief, HasANeighbourSpeakForAHostThatIsAloneInItsRack) {
+  settings_.shape = {64, 2, 1, 2};
+  roster_ = roster_of(first_hosts(64), settings_);
+  set_cable(44, 0, 1);
+  std::vector<HostId> speakers;
+  for (const HostId host : roster_.hosts()) {
+    view_.self = host;
+    if (!view_.revised({}, 1 << 27).empty()) speakers.push_back(host);
+  }
+  EXPECT_THAT(speakers, testing::ElementsAre(40));
+}
+
 TEST_F(ChooseRelief, AddsUpPortsAndFitsAnyNumberOfThemInAnOpen) {
   settings_.shape = {128, 128, 128, 4};
   roster_ = roster_of(first_hosts(16384), settings_);
