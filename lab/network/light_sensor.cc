@@ -3,13 +3,14 @@
 namespace weft {
 
 void LightSensor::set_faults(const InjectedFaults& faults) {
+  const auto is_own = [this](Link link) { return link.from == self_ || link.to == self_; };
   faults_.clear();
   for (const InjectedFault& injected : faults) {
-    if (!injected.takes_light()) continue;
+    if (!injected.takes_light() || std::ranges::none_of(injected.fault.links, is_own)) continue;
     faults_.push_back(injected);
     for (const Link link : injected.fault.links) {
       const bool is_new = std::ranges::find(told_, link, &LightChange::link) == told_.end();
-      if (is_new && (link.from == self_ || link.to == self_)) told_.push_back({link, true});
+      if (is_new && is_own(link)) told_.push_back({link, true});
     }
   }
   if (!told_.empty()) next_change_ = Instant{};

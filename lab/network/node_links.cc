@@ -20,6 +20,16 @@ NodeLinks::NodeLinks(const Settings& settings, NodeId self, uint64_t seed)
 }
 
 void NodeLinks::inject(int id, const Fault& fault, Instant origin) {
+  add(id, fault, origin);
+  spread_faults();
+}
+
+void NodeLinks::inject_all(std::span<const Fault> faults, Instant origin) {
+  for (int id = 0; id < std::ssize(faults); ++id) add(id, faults[id], origin);
+  spread_faults();
+}
+
+void NodeLinks::add(int id, const Fault& fault, Instant origin) {
   std::erase_if(faults_, [id](const InjectedFault& known) { return known.id == id; });
   if (faults_.size() == kMostFaults) {
     faults_.erase(std::ranges::min_element(faults_, {}, &InjectedFault::until));
@@ -29,7 +39,6 @@ void NodeLinks::inject(int id, const Fault& fault, Instant origin) {
     faults_.back().first_leaf = shape_.leaf_at(fault.node.index(), 0);
     faults_.back().leaves = shape_.leaves;
   }
-  spread_faults();
 }
 
 void NodeLinks::heal(int id, Instant now) {

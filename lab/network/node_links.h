@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "lab/network/light_sensor.h"
@@ -25,6 +26,7 @@ class NodeLinks {
   // Every node is given every fault, and heeds what concerns it. The fault's times count from
   // `origin`. It replaces any other of the same id.
   void inject(int id, const Fault& fault, Instant origin);
+  void inject_all(std::span<const Fault> faults, Instant origin);  // Their ids count from 0.
   void heal(int id, Instant now);
 
   const ShapedLink& port(Port port) const { return ports_[port].link; }
@@ -80,6 +82,7 @@ class NodeLinks {
     LoadMeter load;
   };
 
+  void add(int id, const Fault& fault, Instant origin);
   void spread_faults();
   Instant send_background_until(Port port, Instant time);
 

@@ -3,12 +3,14 @@
 namespace weft {
 
 void ReactionMeter::set_faults(const InjectedFaults& faults) {
-  faults_.clear();
+  on_nodes_.clear();
+  on_links_.clear();
+  by_link_.clear();
   is_suspect_.clear();
   for (const InjectedFault& injected : faults) {
     const Fault& fault = injected.fault;
     if (!fault.fails_links()) continue;
-    faults_.push_back(injected);
+    (fault.is_on_link() ? on_links_ : on_nodes_).push_back(injected);
     is_suspect_.resize(UINT16_MAX + 1);
     if (fault.node.is_switch()) is_suspect_[fault.node.bits()] = true;
     if (fault.node.is_plane()) {
@@ -17,16 +19,31 @@ void ReactionMeter::set_faults(const InjectedFaults& faults) {
     for (const Link link : fault.links) {
       if (link.from.is_host() && link.from != self_) continue;
       is_suspect_[(link.from.is_spine() ? link.from : link.to).bits()] = true;
+      if (link.to.is_spine() && link.from != shape_.neighbour(self_, shape_.plane_of(link.from))) {
+        continue;
+      }
+      by_link_.emplace_back(link.bits(), on_links_.size() - 1);
     }
   }
+  std::ranges::sort(by_link_);
 }
 
-bool ReactionMeter::is_on(const InjectedFault& injected, const Route& route) const {
+// It may visit a fault twice.
+template <typename Visit>
+void ReactionMeter::for_each_fault_on(const Route& route, Visit visit) const {
   const Link first = shape_.link_from(self_, route.plane);
   const Link last = shape_.link_from(route.destination, route.plane).reversed();
-  if (injected.covers(first) || injected.covers(last)) return true;
-  return route.spine.is_spine() &&
-         (injected.covers({first.to, route.spine}) || injected.covers({route.spine, last.from}));
+  const std::array<Link, 4> links = {first, last, Link{first.to, route.spine},
+                                     Link{route.spine, last.from}};
+  for (const Link link : std::span(links).first(route.spine.is_spine() ? 4 : 2)) {
+    for (const InjectedFault& injected : on_nodes_) {
+      if (injected.covers(link)) visit(injected);
+    }
+    for (auto entry = std::ranges::lower_bound(by_link_, link.bits(), {}, &Entry::first);
+         entry != by_link_.end() && entry->first == link.bits(); ++entry) {
+      visit(on_links_[entry->second]);
+    }
+  }
 }
 
 // With one plane there is no way round a host's link or a leaf.
@@ -38,10 +55,10 @@ bool ReactionMeter::is_unavoidable(const InjectedFault& injected) const {
 
 ReactionMeter::Health ReactionMeter::health_of(const Route& route, Instant now) const {
   Health health = Health::kHealthy;
-  for (const InjectedFault& injected : faults_) {
-    if (!injected.is_active(now) || is_unavoidable(injected) || !is_on(injected, route)) continue;
+  for_each_fault_on(route, [&](const InjectedFault& injected) {
+    if (!injected.is_active(now) || is_unavoidable(injected)) return;
     health = std::min(health, injected.fault.is_lossy() ? Health::kLossy : Health::kDead);
-  }
+  });
   return health;
 }
 
@@ -61,12 +78,12 @@ void ReactionMeter::note_near_fault(const Packet& packet, Instant now) {
   const auto& nodes = packet.segments.nodes;
   const Route route{shape_.plane_of(nodes[0]), nodes[1].is_spine() ? nodes[1] : NodeId(),
                     packet.destination};
-  for (const InjectedFault& injected : faults_) {
-    if (now >= injected.until || !is_on(injected, route)) continue;
+  for_each_fault_on(route, [&](const InjectedFault& injected) {
+    if (now >= injected.until) return;
     if (now < injected.at || (!is_unavoidable(injected) && has_better_than(route, now))) {
       last_packet_[injected.id] = std::max(last_packet_[injected.id], now);
     }
-  }
+  });
 }
 
 }  // namespace weft

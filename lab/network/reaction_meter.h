@@ -37,6 +37,8 @@ class ReactionMeter {
  private:
   enum class Health { kDead, kLossy, kHealthy };
 
+  using Entry = std::pair<uint32_t, uint32_t>;  // Link::bits(), and an index into on_links_.
+
   struct Route {
     int plane;
     NodeId spine;  // None within a rack.
@@ -44,7 +46,8 @@ class ReactionMeter {
   };
 
   void note_near_fault(const Packet& packet, Instant now);
-  bool is_on(const InjectedFault& injected, const Route& route) const;
+  template <typename Visit>
+  void for_each_fault_on(const Route& route, Visit visit) const;
   Health health_of(const Route& route, Instant now) const;
   bool has_better_than(const Route& route, Instant now) const;
   bool is_unavoidable(const InjectedFault& injected) const;
@@ -53,7 +56,9 @@ class ReactionMeter {
   std::vector<bool> is_suspect_;
   Shape shape_;
   NodeId self_;
-  InjectedFaults faults_;
+  InjectedFaults on_nodes_;
+  InjectedFaults on_links_;
+  std::vector<Entry> by_link_;  // Sorted.
   std::map<int, Instant> last_packet_;
 };
 

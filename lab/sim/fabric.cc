@@ -54,15 +54,14 @@ SimulatedNode& Fabric::node(NodeId node) {
   return *controller_;
 }
 
-void Fabric::inject(int id, const Fault& fault, Instant origin) {
-  if (fault.kind == FaultKind::kStale) {
-    stale_.push_back(InjectedFault::of(id, fault, origin));
-    return;
+void Fabric::inject(std::span<const Fault> faults, Instant origin) {
+  for (const Fault& fault : faults) {
+    if (fault.kind == FaultKind::kStale) stale_.push_back(InjectedFault::of(0, fault, origin));
+    if (fault.kind == FaultKind::kKill && fault.node.is_host()) {
+      for (SimulatedHost& each : hosts_) each.measure_resends();
+    }
   }
-  if (fault.kind == FaultKind::kKill && fault.node.is_host()) {
-    for (SimulatedHost& each : hosts_) each.measure_resends();
-  }
-  for (SimulatedNode* each : nodes_) each->inject(id, fault, origin);
+  for (SimulatedNode* each : nodes_) each->inject(faults, origin);
 }
 
 Instant Fabric::Side::next_event() const {

@@ -32,7 +32,7 @@ class Fabric {
   // When the next window will start: kNever if nothing is left to happen.
   Instant next_event() const { return std::min(leaves_.next_event(), others_.next_event()); }
 
-  void inject(int id, const Fault& fault, Instant origin);
+  void inject(std::span<const Fault> faults, Instant origin);
 
   // Runs the next window, and returns the endings that fell in it.
   const std::vector<Ending>& run_window();

@@ -75,14 +75,20 @@ void SimulatedNode::run(const Window& window) {
   wake_ = std::min({next_work, next_action_, inbox_.next_arrival()});
 }
 
-void SimulatedNode::inject(int id, const Fault& fault, Instant origin) {
-  if (!self_.is_controller()) links_.inject(id, fault, origin);
-  const Instant from = origin + fault.at;
-  const Instant until = InjectedFault::of(id, fault, origin).until;
-  if (fault.is_on_link() && (self_.is_switch() || links_.next_light_change() != kNever)) {
-    at(from, [] {});  // Wakes it for loss of light, or for background traffic.
+void SimulatedNode::inject(std::span<const Fault> faults, Instant origin) {
+  if (!self_.is_controller()) links_.inject_all(faults, origin);
+  for (const Fault& fault : faults) {
+    if (fault.is_on_link() && (self_.is_switch() || links_.next_light_change() != kNever)) {
+      at(origin + fault.at, [] {});  // Wakes it for loss of light, or for background traffic.
+    }
+    if (fault.strikes(self_, context_.settings.shape)) await(InjectedFault::of(0, fault, origin));
   }
-  if (!fault.strikes(self_, context_.settings.shape)) return;
+}
+
+void SimulatedNode::await(const InjectedFault& injected) {
+  const Fault& fault = injected.fault;
+  const Instant from = injected.at;
+  const Instant until = injected.until;
   if (fault.kind == FaultKind::kPause) {
     at(from, [this] { pause(); });
     if (until != kNever) at(until, [this] { resume(); });

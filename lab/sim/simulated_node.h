@@ -33,7 +33,7 @@ class SimulatedNode : public Observer {
   // Between windows, or from one of this node's own actions.
   void at(Instant time, Action action);
   void connect(Port port, SimulatedNode& neighbour);
-  void inject(int id, const Fault& fault, Instant origin);
+  void inject(std::span<const Fault> faults, Instant origin);
 
   // Only from one of this node's own actions.
   void start();
@@ -133,6 +133,7 @@ class SimulatedNode : public Observer {
   };
 
   void run(const Window& window);
+  void await(const InjectedFault& injected);
   void kill(const Fault& fault);
   void pause();
   void resume();

@@ -105,9 +105,7 @@ void Simulation::start_scenario() {
   for (const auto [from, to] : pictured_links(scenario_)) {
     fabric_.node(from).links().keep_history(context_.settings.shape.port_towards(from, to));
   }
-  for (int id = 0; id < std::ssize(scenario_.faults); ++id) {
-    fabric_.inject(id, scenario_.faults[id], origin_);
-  }
+  fabric_.inject(scenario_.faults, origin_);
   if (options_.watcher != nullptr) options_.watcher->fabric_up(origin_);
   for (int index = 0; index < std::ssize(scenario_.jobs); ++index) {
     jobs_.emplace_back(scenario_, index, fabric_, origin_);

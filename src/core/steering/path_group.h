@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,6 +9,7 @@
 
 #include "core/base/random.h"
 #include "core/health/link_table.h"
+#include "core/steering/by_path.h"
 #include "core/steering/grade.h"
 #include "core/steering/path_policy.h"
 #include "core/steering/path_report.h"
@@ -26,7 +28,7 @@ class PathGroup {
 
   // In the controller's order of preference.
   void set_paths(std::span<const Path> paths);
-  bool contains(PathId path) const { return path < states_.size() && states_[path].exists; }
+  bool contains(PathId path) const { return states_.has_room_for(path) && states_[path].exists; }
   std::span<const PathId> ids() const { return order_; }
   const Path& path(PathId path) const { return states_[path].path; }
 
@@ -136,17 +138,19 @@ class PathGroup {
     uint32_t lost_packets = 0;
     uint16_t references = 0;
     Condition condition = Condition::kHealthy;  // The worst of its links'.
-    bool exists = false;
-    bool drained = false;
-    bool in_doubt = false;
-    bool proven = false;
+    bool exists : 1 = false;
+    bool drained : 1 = false;
+    bool in_doubt : 1 = false;
+    bool proven : 1 = false;
     bool passed = false;         // The latest path check.
     uint8_t earlier_passes = 0;  // Of the checks before that one, without a break.
     bool suspended = false;
     bool set_aside = false;
-    std::optional<Silence> silence;
-    Instant suspended_at;
-    Instant scout_at = kNever;
+  };
+
+  struct Suspension {
+    Instant since;
+    Instant scout_at;
   };
 
   // Only paths of the best tier that there is are used. So nothing ever takes away the last path.
@@ -165,6 +169,7 @@ class PathGroup {
 
   std::optional<PathId> scout_suspended_path(Instant now);
   std::optional<PathId> take_turn_of_retries();
+  std::optional<Silence> silence_of(PathId path) const;
   PathStatus status_of(PathId path) const;
   void remove_drift();
   void select();
@@ -175,7 +180,9 @@ class PathGroup {
   std::unique_ptr<PathChooser> chooser_;
   SampleLine samples_;
 
-  std::vector<State> states_;  // By path.
+  ByPath<State> states_;
+  std::map<PathId, Silence> silences_;
+  std::map<PathId, Suspension> suspensions_;  // The latest of each path that has had one.
   std::vector<PathId> order_;
   std::vector<PathId> in_use_;
   std::vector<PathId> spares_;

@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace weft {
+namespace {
+
+constexpr size_t kRecordsWorthForgetting = 48;
+
+}  // namespace
 
 void Scoreboard::restart_at(uint64_t slot) {
   first_ = slot;
@@ -11,7 +16,7 @@ void Scoreboard::restart_at(uint64_t slot) {
   repeats_.clear();
   in_flight_ = arrived_beyond_gap_ = guesses_ = 0;
   in_plane_ = {};
-  paths_.resize(static_cast<size_t>(spines_ + 1) * planes_);
+  places_.resize(static_cast<size_t>(spines_ + 1) * planes_);
 }
 
 uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
@@ -35,8 +40,9 @@ uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
 }
 
 std::optional<Scoreboard::Sent> Scoreboard::take_last_on_a_path() {
-  for (PathRecord& record : paths_) {
-    const uint64_t slot = std::exchange(record.last_slot, kNoSlot);
+  for (const uint16_t place : places_) {
+    if (place == 0) continue;
+    const uint64_t slot = std::exchange(records_[place - 1].last_slot, kNoSlot);
     if (!holds(slot)) continue;
     const Entry& entry = entries_[slot - first_];
     if (entry.state == State::kInFlight) return Sent{slot, entry.path, entry.attempt};
@@ -77,6 +83,10 @@ void Scoreboard::apply(const Ack& ack) {
     --arrived_beyond_gap_;
   }
   first_ = std::max(first_, ack.received);
+  if (entries_.empty() && records_.size() > kRecordsWorthForgetting) {
+    records_.clear();
+    std::fill(places_.begin(), places_.end(), 0);
+  }
 
   uint64_t base = ack.received / 8 * 8;
   for (std::byte byte : ack.bitmap) {

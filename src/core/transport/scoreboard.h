@@ -130,7 +130,12 @@ class Scoreboard {
     uint64_t last_slot = kNoSlot;
   };
   PathRecord& record_of(PathId path) {
-    return paths_[is_within_rack(path) ? paths_.size() - 1 - (kNoPath - path) : path];
+    uint16_t& place = places_[is_within_rack(path) ? places_.size() - 1 - (kNoPath - path) : path];
+    if (place == 0) {
+      records_.emplace_back();
+      place = static_cast<uint16_t>(records_.size());
+    }
+    return records_[place - 1];
   }
   void count_in_flight(const Entry& entry, int packets) {
     in_flight_ += packets;
@@ -151,7 +156,12 @@ class Scoreboard {
 
   // When the latest-sent packet that is known to have arrived whole was sent.
   Instant newest_arrived_;
-  std::vector<PathRecord> paths_;  // The last are those within a rack.
+
+  // Most streams have far fewer packets in flight than there are paths. So only the paths that have
+  // been used since nothing was in flight have records.
+  std::vector<PathRecord> records_;
+  std::vector<uint16_t> places_;  // By path, those within a rack last: of its record, from 1.
+
   Instant answered_;
 
   int guesses_ = 0;

@@ -16,6 +16,7 @@
 #include <optional>
 #include <utility>
 
+#include "core/steering/by_path.h"
 #include "core/steering/policies/policies.h"
 
 namespace weft {
@@ -55,14 +56,15 @@ struct Gauge {
   float delay = 0;
   float weight = 0;
   float cap = 1;  // On a path's share, as a part of the busiest path's.
+};
 
-  // Of an uplink: the leaf on the way to which it last overflowed.
-  std::optional<LeafId> overflowed_to;
+struct UplinkGauge : Gauge {
+  std::optional<LeafId> overflowed_to;  // The leaf on the way to which it last overflowed.
 };
 
 class WeightedRotation final : public PathChooser {
  public:
-  WeightedRotation(const PolicyContext& context, LeafId leaf, std::map<Link, Gauge>& uplinks)
+  WeightedRotation(const PolicyContext& context, LeafId leaf, std::map<Link, UplinkGauge>& uplinks)
       : tuning_(context.settings.tuning),
         timing_(context.timing),
         random_(context.random),
@@ -70,16 +72,20 @@ class WeightedRotation final : public PathChooser {
         all_uplinks_(uplinks) {}
 
   void describe(std::span<const Path> paths) override {
+    gauges_.make_room_for(paths);
     for (const Path& path : paths) {
-      if (path.id >= gauges_.size()) gauges_.resize(path.id + 1);
       gauges_[path.id].uplink = &all_uplinks_[path.uplink()];
     }
   }
 
   void use(std::span<const PathId> in_use, std::span<const PathId> spares) override {
     std::vector<Turn> turns;
+    turns.reserve(in_use.size());
+    auto known = turns_.begin();
     for (PathId path : in_use) {
-      const auto known = std::ranges::find(turns_, path, &Turn::path);
+      // They mostly keep their order.
+      known = std::ranges::find(known, turns_.end(), path, &Turn::path);
+      if (known == turns_.end()) known = std::ranges::find(turns_, path, &Turn::path);
       turns.push_back(known != turns_.end() ? *known
                                             : Turn{path, 1, static_cast<float>(random_.unit())});
     }
@@ -178,10 +184,10 @@ class WeightedRotation final : public PathChooser {
   };
 
   struct Gauges {
-    Gauge* uplink = nullptr;  // Shared, as the uplink is, by all destinations.
+    UplinkGauge* uplink = nullptr;  // Shared, as the uplink is, by all destinations.
     Gauge onward;
-    Instant heeds_drops_at;
     float drop_rate = 0;  // The part of its latest packets that full queues have dropped.
+    Instant heeds_drops_at;
   };
 
   float weight_at(PathId path) const {
@@ -341,8 +347,8 @@ class WeightedRotation final : public PathChooser {
   const Timing& timing_;
   Random& random_;
   LeafId leaf_;
-  std::map<Link, Gauge>& all_uplinks_;
-  std::vector<Gauges> gauges_;  // By path.
+  std::map<Link, UplinkGauge>& all_uplinks_;
+  ByPath<Gauges> gauges_;
 
   std::vector<Turn> turns_;
   size_t next_ = 0;
@@ -368,7 +374,7 @@ class WeightedRotationPolicy final : public PathPolicy {
 
  private:
   PolicyContext context_;
-  std::map<Link, Gauge> uplinks_;
+  std::map<Link, UplinkGauge> uplinks_;
 };
 
 }  // namespace
