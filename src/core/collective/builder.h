@@ -16,6 +16,12 @@ inline Place output_at(uint64_t offset, uint64_t rank = Place::kEveryRank) {
   return Place{.offset = offset, .rank = rank, .buffer = Buffer::kOutput};
 }
 
+// For so many bytes of the tensor.
+inline Range range_sending(const Term& term, uint64_t bytes, unsigned widening) {
+  return Range{
+      .length = bytes << widening, .widening = widening, .from = term.place, .gates = {term.gate}};
+}
+
 // One end of a stream that is being planned: an outlet sends, and an inlet receives. It enters the
 // schedule with its first byte, so an algorithm need not care whether it has anything to move.
 struct Channel {

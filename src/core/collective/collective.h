@@ -89,6 +89,8 @@ struct Collective {
 
   // By rank. A call has its own rank's, and a plan needs those of all its host's ranks.
   std::map<int, PairCounts> pair_counts{};
+
+  bool operator==(const Collective&) const = default;
 };
 
 // Accepts any bits that a client sent. The functions below it, but for plan(), need a valid one.

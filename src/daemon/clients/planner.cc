@@ -11,6 +11,7 @@ namespace {
 // A schedule has a few ranges for each pair of a local rank and any rank. This many take about as
 // long to plan as a thread takes to wake.
 constexpr size_t kMostPairsPlannedAtOnce = 1024;
+constexpr size_t kMostCopiedAtOnce = 1 << 14;  // Of PlanCache::Plan::size.
 
 uint64_t fingerprint_of(const Schedule& schedule, int slot_bytes) {
   uint64_t fingerprint = mix(slot_bytes, schedule.scratch_bytes);
@@ -38,17 +39,24 @@ std::shared_ptr<PendingPlan> Planner::start(const Collective& collective,
                                             HostId self, const Settings& settings,
                                             const Relief& relief, Finish finish) {
   auto result = std::make_shared<PendingPlan>();
-  const auto job = [wanted = std::weak_ptr(result), collective, roster, self, &settings, relief,
-                    finish] {
-    if (const std::shared_ptr<PendingPlan> pending = wanted.lock()) {
-      const Result<Schedule>& schedule =
-          pending->schedule.emplace(plan(collective, *roster, self, settings, relief, finish));
-      if (schedule) pending->fingerprint = fingerprint_of(*schedule, settings.slot_bytes());
-      pending->is_ready = true;
+  const PlanCache::Key key{roster, collective, relief, finish};
+  const std::shared_ptr<const PlanCache::Plan> known = cache_.find(key);
+  const auto job = [this, wanted = std::weak_ptr(result), key, known, roster, self, &settings] {
+    const std::shared_ptr<PendingPlan> pending = wanted.lock();
+    if (pending == nullptr) return;
+    if (known != nullptr) {
+      pending->schedule = known->schedule;
+      pending->fingerprint = known->fingerprint;
+    } else if (const Result<Schedule>& schedule = pending->schedule.emplace(
+                   plan(key.collective, *roster, self, settings, key.relief, key.finish))) {
+      pending->fingerprint = fingerprint_of(*schedule, settings.slot_bytes());
+      cache_.offer(key, *schedule, pending->fingerprint);
     }
+    pending->is_ready = true;
   };
   const size_t pairs = roster->ranks_of(roster->member_at(self)).size() * roster->ranks();
-  if (collective.kind == CollectiveKind::kSend || pairs <= kMostPairsPlannedAtOnce) {
+  if (collective.kind == CollectiveKind::kSend || pairs <= kMostPairsPlannedAtOnce ||
+      (known != nullptr && known->size <= kMostCopiedAtOnce)) {
     job();
   } else {
     worker_.add([this, job] {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/collective/collective.h"
+#include "daemon/clients/plan_cache.h"
 #include "io/worker.h"
 
 namespace weft::clients {
@@ -23,7 +24,8 @@ struct PendingPlan {
 // 11 ms to plan, which is a thousand round trips in which no other job's packet would move.
 class Planner {
  public:
-  // The result is ready at once for a small group. Dropping it cancels a plan not yet begun.
+  // The result is ready at once for a small group, and for most calls that were made before.
+  // Dropping it cancels a plan not yet begun.
   std::shared_ptr<PendingPlan> start(const Collective& collective,
                                      const std::shared_ptr<const Roster>& roster, HostId self,
                                      const Settings& settings, const Relief& relief, Finish finish);
@@ -33,6 +35,7 @@ class Planner {
 
  private:
   std::atomic<Instant> advanced_at_{};
+  PlanCache cache_;
   Worker worker_{/*ends_when_idle=*/true};  // Each user has one, and users come and go.
 };
 

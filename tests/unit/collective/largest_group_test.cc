@@ -38,6 +38,16 @@ TEST_F(LargestGroup, UsesEveryLane) {
   }
 }
 
+TEST_F(LargestGroup, GathersSmallPartsInFewPackets) {
+  const Schedule schedule =
+      *plan({.kind = CollectiveKind::kAllGather, .count = 2}, roster, 5000, settings);
+  uint64_t packets = 0;
+  for (const Stream& stream : schedule.outgoing) {
+    packets += stream.length(settings.slot_bytes()) / settings.slot_bytes();
+  }
+  EXPECT_LT(packets, roster.ranks() / 32);
+}
+
 TEST_F(LargestGroup, KeepsTheMessagesOfAllPairsApart) {
   std::vector<uint64_t> words(SuccessLog::words_for(64));
   std::set<Sequence> queues;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 
 #include "core/collective/builder.h"
@@ -26,6 +27,28 @@ struct Planning {
   std::span<const int> own_ranks() const { return roster.ranks_of(roster.member_at(self)); }
 };
 
+// One stream each way with every member, begun at its first use. That from this host is local work.
+class MemberStreams {
+ public:
+  MemberStreams(Builder& builder, const Roster& roster) : builder_(builder), roster_(roster) {}
+
+  Outlet& to(int member) { return with(outlets_, member, &Builder::outlet_to); }
+  Inlet& from(int member) { return with(inlets_, member, &Builder::inlet_from); }
+
+ private:
+  template <typename End>
+  End& with(std::map<int, End>& ends, int member, End (Builder::*begin)(HostId)) {
+    const auto [entry, is_new] = ends.try_emplace(member);
+    if (is_new) entry->second = (builder_.*begin)(roster_.hosts()[member]);
+    return entry->second;
+  }
+
+  Builder& builder_;
+  const Roster& roster_;
+  std::map<int, Outlet> outlets_;
+  std::map<int, Inlet> inlets_;
+};
+
 // The narrowest form in which all hosts can send the reduction of their own ranks' inputs.
 inline unsigned input_widening(const Planning& planning) {
   const Collective& call = planning.collective;
@@ -42,6 +65,7 @@ bool usually_takes_two_levels(const Planning& planning);  // For `auto`.
 void plan_two_levels(const Planning& planning, const Relief& relief);
 void plan_stream_to_sponsor(const Planning& planning, const Relief& relief);
 void plan_reduce_scatter(const Planning& planning);
+bool plan_reduce_scatter_by_racks(const Planning& planning);  // False if it has no Relays.
 void plan_reduce(const Planning& planning);
 void plan_all_gather(const Planning& planning);
 void plan_broadcast(const Planning& planning);

@@ -1,8 +1,6 @@
 // The operations that are only transfers of S bytes from one rank to another, all in one step:
 // send, permutation and gather. Between ranks of one host a transfer is a copy.
 
-#include <map>
-
 #include "core/collective/operations/operations.h"
 
 namespace weft {
@@ -34,18 +32,15 @@ class Transfers {
     if (from_host == planning_.self) range.from = from;
     if (to_host == planning_.self) {
       range.to = to;
-      if (!inlets_.contains(from_host)) inlets_[from_host] = builder.inlet_from(from_host);
-      builder.add(inlets_[from_host], range, origin);
+      builder.add(streams_.from(roster.member_of(sender)), range, origin);
     } else {
-      if (!outlets_.contains(to_host)) outlets_[to_host] = builder.outlet_to(to_host);
-      builder.add(outlets_[to_host], range, origin);
+      builder.add(streams_.to(roster.member_of(receiver)), range, origin);
     }
   }
 
  private:
   const Planning& planning_;
-  std::map<HostId, Inlet> inlets_;
-  std::map<HostId, Outlet> outlets_;
+  MemberStreams streams_{planning_.builder, planning_.roster};
 };
 
 }  // namespace

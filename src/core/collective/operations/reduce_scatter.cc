@@ -1,7 +1,7 @@
 // Reduce-scatter and reduce. Each host owns a block of the tensor, and comes to hold its reduction.
 //
 // Small: the circulant pattern, in ceil(log2 N) rounds. Large: every host sends each other host its
-// block, which that one reduces all at once.
+// block, which that one reduces all at once. On several racks, see reduce_scatter_by_racks.cc.
 //
 // In a reduce-scatter a block is the parts of the host's ranks. In a reduce the owners pass their
 // results on to the root.
@@ -123,6 +123,7 @@ Targets reduce_blocks(const Planning& planning, const Ownership& ownership) {
 }  // namespace
 
 void plan_reduce_scatter(const Planning& planning) {
+  if (plan_reduce_scatter_by_racks(planning)) return;
   const Team team = Team::in_leaf_order(planning.roster, planning.self);
   const Parts parts(planning.collective, planning.roster);
   Ownership ownership{team, parts.by_hosts(team), parts.total_bytes(),

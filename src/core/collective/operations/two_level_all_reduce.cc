@@ -147,11 +147,7 @@ class TwoLevels {
 
   // Has `owner` reduce an extent. Returns the gate of the result.
   Gate hand_over(Peer& owner, Extent extent, Place from, Gate gate, unsigned widening) {
-    builder_.add(owner.operands_out,
-                 Range{.length = extent.length << widening,
-                       .widening = widening,
-                       .from = from,
-                       .gates = {gate}},
+    builder_.add(owner.operands_out, range_sending({from, gate}, extent.length, widening),
                  extent.offset);
     return builder_.add(owner.results_in,
                         Range{.length = extent.length, .to = output_at(extent.offset)},
