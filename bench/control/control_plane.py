@@ -39,7 +39,8 @@ LIMITS = {
     "page": ("s", 1, 0.25),
     "largest scrape": ("s", 1, 0.25),
     "memory": ("MB", 2000, 500),
-    "packet thread held by a drain": ("ms", 5, 1),
+    "packet thread held by a spine": ("ms", 5, 1),
+    "packet thread held by a plane": ("ms", 5, 1),
     "packet thread held by a cabling": ("ms", 5, 1),
 }
 
@@ -173,9 +174,9 @@ class Run:
     def give_orders(self) -> None:
         fabric = self.fabric
         fabric.longest_turn()  # No packet waits for a host's first config.
-        for order in ("drain", "spine-0-1"), ("drain", "plane2"), ("undrain", "plane2"):
-            self.time("drain", fabric.weft, *order, "--timeout", "100s")
-        self.note("packet thread held by a drain", fabric.longest_turn())
+        for verb, target, kind in ("drain", "spine-0-1", "spine"), ("drain", "plane2", "plane"), ("undrain", "plane2", "plane"):
+            self.time("drain", fabric.weft, verb, target, "--timeout", "100s")
+            self.note(f"packet thread held by a {kind}", fabric.longest_turn())
 
         fabric.redraw(('"leaf-3-1":"up1" -- "spine-3-1":"swp1"', ""))
         self.time("one cable removed", fabric.weft, "cabling", "apply", "--timeout", "100s")

@@ -41,6 +41,20 @@ std::pair<NodeId, uint64_t> term_of(NodeId controller, uint64_t serial) {
   return {controller, serial >> 32};
 }
 
+// A drained plane has 200,000, so they are not listed again for each config, nor for each of the
+// hosts that one thread runs.
+SharedArray<Link> drained_links(const std::set<Drain>& drains, const Shape& shape, int plane) {
+  struct Listed {
+    Shape shape;
+    std::set<Drain> drains;
+    SharedArray<Link> links;
+  };
+  thread_local std::array<Listed, Shape::kMostPlanes> by_plane;
+  Listed& last = by_plane[plane];
+  if (last.shape != shape || last.drains != drains) last = {shape, drains, links_of(drains, shape)};
+  return last.links;
+}
+
 }  // namespace
 
 ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t seed,
@@ -342,7 +356,7 @@ std::vector<PathSet> ControlClient::take_paths() {
     paths.protocol = config_.protocol;
     paths.members = config_.members;
     paths.may_be_old = may_be_old;
-    paths.drained = links_of(drains[map->plane], shape_);
+    paths.drained = drained_links(drains[map->plane], shape_, map->plane);
   }
   return sets;
 }

@@ -173,12 +173,15 @@ void find_unwell_links(const LeaderTerm& term, const std::map<NodeId, Instant>& 
 }
 
 void find_overfull_report(const LeaderTerm& term, Instant now, std::vector<Problem>& problems) {
+  const int64_t known = std::ranges::count_if(term.telemetry().links(), [](const auto& entry) {
+    return entry.second.state.condition != Condition::kHealthy;
+  });
   for (const NodeId host : term.poller().hosts()) {
-    const uint32_t links = term.telemetry().node(host).telemetry.unwell_links_left_out();
-    if (links == 0 || term.liveness(host).is_silent(now)) continue;
+    const int64_t links = term.telemetry().node(host).telemetry.unwell_links() - known;
+    if (links <= 0 || term.liveness(host).is_silent(now)) continue;
     problems.push_back({ProblemKind::kFailedLink, "links",
-                        fmt::format("{} knows of {} more faulty links than fit in its report, so "
-                                    "some may be missing here",
+                        fmt::format("{} knows of {} more faulty links than are listed here, which "
+                                    "did not fit in its report",
                                     host.name(), links)});
     return;
   }

@@ -12,10 +12,10 @@ namespace {
 
 // In order. There are too many to sort on a host's packet thread.
 void add_links_of_plane(int plane, const Shape& shape, std::vector<Link>& links) {
-  links.reserve(links.size() + size_t{2} * (shape.leaves * shape.spines + shape.hosts()));
+  auto next =
+      links.insert(links.end(), size_t{2} * (shape.leaves * shape.spines + shape.hosts()), Link());
   const auto add = [&](NodeId from, NodeId first, int count) {
-    for (int at = 0; at < count; ++at)
-      links.push_back({from, NodeId::from_bits(first.bits() + at)});
+    for (int at = 0; at < count; ++at) *next++ = {from, NodeId::from_bits(first.bits() + at)};
   };
   for (const NodeId node : shape.switches_of(NodeId::plane(plane))) {
     const SwitchPorts ports = shape.ports_of(node);
@@ -23,7 +23,7 @@ void add_links_of_plane(int plane, const Shape& shape, std::vector<Link>& links)
     add(node, ports.first_below, ports.below);
   }
   for (int host = 0; host < shape.hosts(); ++host) {
-    links.push_back(shape.link_from(NodeId::host(host), plane));
+    *next++ = shape.link_from(NodeId::host(host), plane);
   }
 }
 

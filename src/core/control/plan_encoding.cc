@@ -153,13 +153,24 @@ bool read_cables(const pb::PathPlan::Cables& in, const Shape& shape, PathPlan& p
   return true;
 }
 
+// Adds `before`, letter by letter, or takes it away. Names and addresses that count upwards then
+// all look alike, and deflate to a tenth.
+std::string shifted(std::string text, std::string_view before, int sign) {
+  for (size_t at = 0; at < std::min(text.size(), before.size()); ++at) {
+    text[at] = static_cast<char>(text[at] + sign * before[at]);
+  }
+  return text;
+}
+
 void write_names(const Labels& labels, pb::PathPlan::Names& out) {
   uint32_t last = 0;
+  Label before;
   for (const auto& [node, label] : labels) {
     out.add_node_steps(node.bits() - std::exchange(last, node.bits()));
-    out.add_names(label.name);
-    out.add_addresses(label.address);
+    out.add_names(shifted(label.name, before.name, -1));
+    out.add_addresses(shifted(label.address, before.address, -1));
     out.add_first_names(label.first_name);
+    before = label;
   }
 }
 
@@ -172,10 +183,13 @@ std::optional<Labels> read_names(const pb::PathPlan::Part& part, const Shape& sh
     return std::nullopt;
   }
   Labels labels;
+  Label label;
   uint32_t bits = 0;
   for (int at = 0; at < count; ++at) {
     bits += in.node_steps(at);
-    labels[read_node(bits)] = {in.names(at), in.addresses(at), in.first_names(at)};
+    label = {shifted(in.names(at), label.name, 1), shifted(in.addresses(at), label.address, 1),
+             in.first_names(at)};
+    labels[read_node(bits)] = label;
   }
   if (!are_valid_labels(labels, shape)) return std::nullopt;
   return labels;

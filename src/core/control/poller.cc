@@ -102,7 +102,8 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   state.plan_digest = answer.plan_digest();
   note_parts(state.plan_digest, {answer.plan_parts().begin(), answer.plan_parts().end()});
   state.protocols = read_protocols(answer.protocols());
-  state.key = answer.has_host_key() ? std::optional(answer.host_key()) : std::nullopt;
+  state.is_another_host =
+      answer.has_host_key() && answer.host_key() != publisher_.topology().label_of(node).key();
   if (state.heard && can_join(node)) publisher_.admit(node.index());
   choose_protocol();
   if (!state.protocols.overlaps(acceptable_protocols())) refused_.insert(node);
@@ -156,11 +157,6 @@ ProtocolRange Poller::acceptable_protocols() const {
   const ProtocolRange protocols = publisher_.protocols();
   const uint8_t chosen = publisher_.draft().protocol;
   return chosen == 0 ? protocols : ProtocolRange{chosen, chosen};
-}
-
-bool Poller::is_another_host(NodeId node) const {
-  const std::optional<HostKey>& key = state_of(node).key;
-  return key && *key != publisher_.topology().label_of(node).key();
 }
 
 // A fabric moves to a newer protocol only once every host of the plan, even one that has not joined

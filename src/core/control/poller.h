@@ -24,8 +24,8 @@ struct PollState {
   bool has_shown_config = false;  // In any incarnation, even if only that it has none.
   uint64_t version = 0;
   uint64_t plan_digest = 0;
-  ProtocolRange protocols;     // That it speaks.
-  std::optional<HostKey> key;  // Who it says that it is, once it has said.
+  ProtocolRange protocols;       // That it speaks.
+  bool is_another_host = false;  // By who it says that it is.
   Liveness liveness;
 
   bool owed_config = false;        // It has said hello, and will go on until it is sent one.
@@ -71,7 +71,7 @@ class Poller {
   }
 
   // Whether what answers has this number only in some other cabling.
-  bool is_another_host(NodeId node) const;
+  bool is_another_host(NodeId node) const { return state_of(node).is_another_host; }
 
   // The publisher has published a new version.
   void distribute(Instant now);

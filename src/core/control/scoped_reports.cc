@@ -32,7 +32,9 @@ void report_links(std::span<const LinkState> states, HostId self,
       return std::tuple(!is_own(state), !is_unwell(state), mix(state.link.bits(), self));
     });
     telemetry.set_has_more_links(true);
-    telemetry.set_unwell_links_left_out(std::count_if(rest, wanted.end(), is_unwell));
+    if (std::any_of(rest, wanted.end(), is_unwell)) {
+      telemetry.set_unwell_links(std::ranges::count_if(states, is_unwell));
+    }
     wanted.resize(kMostLinkStates);
   }
   for (const LinkState& state : wanted) {

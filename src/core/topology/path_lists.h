@@ -47,6 +47,8 @@ struct PlaneMap {
 struct PathChanges {
   Bitmap leaves;
   Bitmap spines;
+  bool are_only_drains = false;
+  bool drains_all = false;  // Every link of the plane is now drained.
 
   bool includes(const Path& path) const;
 };

@@ -44,6 +44,14 @@ Census PathSet::census(HostId self) const {
 PathChanges PathSet::changes_since(const PathSet& before, HostId self) const {
   PathChanges changes = to_leaf.changes_since(before.to_leaf);
   if (drained == before.drained) return changes;
+  changes.are_only_drains = changes.spines.none();
+  const size_t all = size_t{2} * (map->shape.leaves * map->shape.spines + map->shape.hosts());
+  changes.drains_all = drained.size() == all;
+  if (changes.drains_all || before.drained.size() == all) {
+    changes.leaves.set();
+    changes.spines.set();
+    return changes;
+  }
   std::vector<Link> links;
   std::ranges::set_symmetric_difference(drained, before.drained, std::back_inserter(links));
   for (const auto [from, to] : links) {

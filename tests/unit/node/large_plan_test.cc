@@ -143,6 +143,18 @@ TEST(HeldPlan, GivesEachHostThePlannersPathsAndIsShared) {
   }
 }
 
+TEST(HeldPlan, NamesThatCountUpwardsTakeUnderAByteEach) {
+  Topology topology = Topology::fully_cabled(kThousand);
+  for (int host = 0; host < kThousand.hosts(); ++host) {
+    topology.set_label(NodeId::host(host),
+                       {"gpu-" + std::to_string(1000 + host) + ".hall-b.example.com",
+                        "10.0." + std::to_string(host / 256) + "." + std::to_string(host % 256)});
+  }
+  const std::string bytes = write_plan(make_plan(topology, kThousand), kThousand);
+  EXPECT_LT(bytes.size(), kThousand.hosts());
+  EXPECT_TRUE(read_plan(bytes, kThousand)->labels == topology.labels());
+}
+
 TEST(HeldPlan, TheCablesOfTheLargestFabricFitOnePage) {
   constexpr Shape kShape{.leaves = 128, .spines = 128, .hosts_per_leaf = 128, .planes = 4};
   EXPECT_LT(write_plan(make_plan(Topology::fully_cabled(kShape), kShape), kShape).size(),
