@@ -66,14 +66,18 @@ bool OperatorApi::wait_until(Duration timeout,
   }
 }
 
-// However many nodes there are, it gives up only once the round has stopped advancing.
-void OperatorApi::refresh() {
+std::vector<NodeId> OperatorApi::ask_for_reports() {
   std::vector<NodeId> nodes;
   static_cast<void>(with_term([&](LeaderTerm& term, Instant now) {
     term.refresh(now);
     nodes = term.expected_nodes();
     return Status();
   }));
+  return nodes;
+}
+
+// However many nodes there are, it gives up only once the round has stopped advancing.
+void OperatorApi::await_reports(const std::vector<NodeId>& nodes) {
   auto next = nodes.begin();
   const auto has_advanced = [&](const LeaderTerm& term, Instant now) {
     const auto is_awaited = [&](NodeId node) {
@@ -81,7 +85,7 @@ void OperatorApi::refresh() {
              !term.liveness(node).is_silent(now);
     };
     const auto before = std::exchange(next, std::find_if(next, nodes.end(), is_awaited));
-    return next != before;
+    return next != before || next == nodes.end();
   };
   while (wait_until(kAnswerTimeout, has_advanced) && next != nodes.end()) {
     sleep_until(clock_now() + kBetweenLooks);
@@ -246,6 +250,9 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
 }
 
 Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
+  // Which hosts are running, and which paths remain, must be known afresh. They answer while the
+  // file is being read.
+  const std::vector<NodeId> asked = request.force ? std::vector<NodeId>() : ask_for_reports();
   const Result<Cabling> cabling = driver_.cluster().read_cabling();
   if (!cabling) return cabling.error();
   if (cabling->digest() != request.digest) {
@@ -254,9 +261,8 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
                              "machine, and try again",
                              driver_.self().name(), driver_.cluster().directory().string())};
   }
-  // Which hosts are running, and which paths remain, must be known afresh.
   const Instant limit = clock_now() + request.timeout;
-  if (!request.force) refresh();
+  await_reports(asked);
   if (!request.force && !request.ignores_silent) {
     bool is_abandoned = false;
     wait_until(limit - clock_now(), [&](const LeaderTerm& term, Instant now) {

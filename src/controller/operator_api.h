@@ -85,7 +85,9 @@ class OperatorApi {
   // Fails on a standby, and on a controller that has not caught up.
   Status with_term(const Task& task);
   bool wait_until(Duration timeout, const std::function<bool(const LeaderTerm&, Instant)>& done);
-  void refresh();
+  void refresh() { await_reports(ask_for_reports()); }
+  std::vector<NodeId> ask_for_reports();
+  void await_reports(const std::vector<NodeId>& nodes);
   void refresh_for_status();
   bool is_watching() const;
   Status await_confirmation(const Order& order, Duration timeout, const IsAbandoned& is_abandoned,
