@@ -38,6 +38,15 @@ Traffic as uplinks times destinations would be small, but would show load on a d
 Polls were 50 us apart, which is 0.8 s a round. They now have a window. Three things were quadratic or nearly: the choice of protocol looked at every host for each answer, `std::vector<bool>` is compared bit by bit,
 and addresses were compared as text. The history of loads would have grown to 940 MB.
 
+## What failed, and what is left
+
+Deflate alone left names that count upwards at several bytes each, and `is_in_sync` looked up a name for every host. On four busy cores the first plan took 32 s, and 6.4 with differences between names and that answer kept.
+The stand-ins first sampled 65,000 links for each report and greeted each other, which starved them, so that they really were silent.
+
+**Missed:** a drain of a spine or a plane holds a packet thread for 5 to 14 ms, against a limit of 5. A plane took 30 while its links' states were read again.
+What remains, by reading, is `PathGroup::review` and `select` in each lane's group for every leaf. A group could instead take in drains at its next use, since that needs no link table.
+`weft init` and `cabling update` take 7 s or more at this size, much of it in `LineFinder::find`. With 64 leaves and 256 spines the timed runs were cut off at 75 s, before they printed their figures.
+
 ## The two mistakes that go unnoticed
 
 Neither is mended. Disks of 0.1 with new secrets and no `id` are byte for byte those of a fabric of 0.1 whose secrets were replaced, which must keep its records.

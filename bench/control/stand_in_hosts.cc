@@ -141,8 +141,9 @@ class StandIn final : private Reporter {
       finished.set_age_seconds(static_cast<float>(back * kStepSeconds));
       pb::Telemetry::Awaited& peer = *open.add_waiting_for();
       peer.set_host(known_.hosts[mix(self_.bits(), back) % known_.hosts.size()].index());
-      for (int rank = 0; rank < kRanksOnHost; ++rank)
+      for (int rank = 0; rank < kRanksOnHost; ++rank) {
         peer.add_ranks(peer.host() * kRanksOnHost + rank);
+      }
     }
   }
 

@@ -108,8 +108,9 @@ PathPlan::Leaf PathPlan::usual_square(LeafId leaf, const Shape& shape) const {
   Leaf square;
   for (auto route = std::ranges::lower_bound(routes, shape.spine_at(plane, 0), {}, &Route::id);
        route != routes.end() && route->id < shape.spine_at(plane + 1, 0); ++route) {
-    if (route->reaches[rack])
+    if (route->reaches[rack]) {
       square.routes.push_back(static_cast<uint16_t>(route - routes.begin()));
+    }
   }
   Random random(leaf);
   square.first_row.resize(square.routes.size());

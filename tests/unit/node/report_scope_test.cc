@@ -61,9 +61,11 @@ TEST_F(SharesTest, WhatAllHostsHaveForgottenIsForgotten) {
 
 TEST_F(SharesTest, AReportThatIsCutSaysSo) {
   start(dead_uplinks(1000), /*step=*/kShape.hosts());
-  EXPECT_THAT(diagnose(network.term(), network.now),
-              testing::Contains(
-                  testing::Field(&Problem::text, testing::HasSubstr("232 more faulty links"))));
+  const size_t missing = 1000 - network.term().telemetry().links().size();
+  EXPECT_THAT(
+      diagnose(network.term(), network.now),
+      testing::Contains(testing::Field(
+          &Problem::text, testing::HasSubstr(std::to_string(missing) + " more faulty links"))));
 }
 
 TEST(TrafficSample, GivesEachLinkItsOwnOnAverageAndABusyOneExactly) {
