@@ -59,7 +59,7 @@ WEFT_API void weft_disconnect(weft_client* client);
 
 /* For a process that may end without weft_disconnect, because another thread is still in a call or
  * buffers are still in use. Its ranks then count as having left, and not as dead. Groups with
- * unfinished operations are aborted, and no more operations can be started in any. Nothing is
+ * unfinished operations fare as in weft_group_destroy, and no more can be started. Nothing is
  * freed, and it never waits for the daemon. */
 WEFT_API weft_status weft_prepare_exit(weft_client* client);
 
@@ -175,9 +175,9 @@ WEFT_API weft_status weft_group_has_left(weft_group* group, int rank, int* has_l
 WEFT_API void weft_group_abort(weft_group* group, const char* reason);
 
 /* Leaves. Ranks that are still finishing are not disturbed, unless this one has unfinished
- * operations, in which case the group is aborted. An operation that it never started fails the
- * group with WEFT_PEER_LOST, naming it. A process that ends without leaving counts as dead: the
- * other ranks get that error at once. NULL is allowed. */
+ * sends or collectives, in which case the group is aborted. Its receives end with WEFT_ABORTED. A
+ * call that still needs it fails the group with WEFT_PEER_LOST, naming it. A process that ends
+ * without leaving counts as dead: the other ranks get that error at once. NULL is allowed. */
 WEFT_API void weft_group_destroy(weft_group* group);
 
 /* ---- Requests ------------------------------------------------------------------------------ */

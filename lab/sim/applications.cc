@@ -74,15 +74,6 @@ bool Applications::awaits_opening(const Running& running) const {
 }
 
 void Applications::submit_to(Host& host, Instant now) {
-  if (std::exchange(must_replay_successes_, false)) {
-    for (const auto& [group, member] : members_) {
-      for (const auto& [incarnation, sequences] : member->succeeded) {
-        for (const auto& [first, last] : sequences.runs()) {
-          host.recall_completed(group, incarnation, first, last);
-        }
-      }
-    }
-  }
   for (const OperationId& id : std::exchange(unsubmitted_, {})) {
     const auto found = running_.find(id);
     if (found->second.has_ended) {
@@ -220,10 +211,6 @@ void Applications::complete(const Completion& completion, Instant now) {
   if (context_.watcher != nullptr) context_.watcher->completed(self_, completion, now);
   const auto found = running_.find(completion.id);
   WEFT_CHECK(found != running_.end());
-  if (const Running& running = found->second; completion.status) {
-    const Sequence sequence = completion.id.sequence;
-    running.member->succeeded[running.participants->own_incarnation()].add(sequence, sequence);
-  }
   if (found->second.task->collective.kind == CollectiveKind::kRollCall && !completion.status) {
     found->second.member->refusal = completion.status.error();
   }
@@ -243,7 +230,6 @@ void Applications::end(Running& running, Status status, Instant now) {
 }
 
 void Applications::daemon_died() {
-  must_replay_successes_ = true;
   unsubmitted_.clear();
   for (const auto& [id, running] : running_) unsubmitted_.push_back(id);
   // The library repeats requests in the order of their calls, which matters among those to one

@@ -4,7 +4,6 @@
 #include <memory>
 #include <vector>
 
-#include "core/base/sequence_set.h"
 #include "core/collective/rank_records.h"
 #include "core/node/host.h"
 #include "lab/sim/memory_disk.h"
@@ -49,7 +48,6 @@ class Applications {
   struct Member {
     Incarnation incarnation = 0;
     std::map<int, std::vector<uint64_t>> peers;  // What each rank remembers of the others.
-    std::map<Incarnation, SequenceSet> succeeded;
     bool has_roll_call = false;    // Only the soak's groups may have one.
     std::optional<Error> refusal;  // If that has failed.
 
@@ -96,7 +94,6 @@ class Applications {
   std::map<GroupId, std::shared_ptr<Member>> members_;
   uint64_t members_made_ = 0;
   uint64_t submissions_ = 0;
-  bool must_replay_successes_ = false;
 };
 
 }  // namespace weft::sim

@@ -186,7 +186,12 @@ void SimulatedHost::create_machine(uint64_t seed) {
                                  calendar);
   links_.forget_light();
   host_->on_failure([this](GroupId group) { voters_.hear_of_failure(group, now_); });
-  host_->keep_successes_in(SuccessLog(successes_, self_.index()));
+  const auto grow = [this](size_t words) {
+    record_words_.resize(std::max(words, record_words_.size()));
+    return std::span(record_words_);
+  };
+  records_ = RecordTable(grow(RecordTable::kRowWords), self_.index(), grow);
+  host_->keep_successes_in(records_);
   tell_driver_state();
 }
 
@@ -204,7 +209,7 @@ void SimulatedHost::destroy_machine(const Fault& fault) {
   if (!fault.application) return;
   applications_.lose_memory(now_);
   voters_.lose_memory(now_);
-  successes_.fill(0);
+  record_words_.clear();
   Random random(mix(self_.bits(), now_.time_since_epoch().count()));
   disk_.cut_power(random);
 }

@@ -21,6 +21,7 @@ class SimulatedHost final : public SimulatedNode {
   // Null while it is dead.
   Host* machine() { return host_.get(); }
 
+  RecordTable& records() { return records_; }
   MemoryDisk& disk() { return disk_; }
   Duration wall_clock_error() const { return wall_clock_error_; }  // Since it last started.
   uint64_t disks_replaced() const { return disks_replaced_; }
@@ -72,7 +73,8 @@ class SimulatedHost final : public SimulatedNode {
   MemoryDisk::Snapshot old_disk_;
   uint64_t disks_replaced_ = 0;
   Duration wall_clock_error_{};
-  std::array<uint64_t, SuccessLog::words_for(64)> successes_{};  // Survives all but a power cut.
+  std::vector<uint64_t> record_words_;  // They survive all but a power cut.
+  RecordTable records_;
   std::unique_ptr<Host> host_;
   PlaneSet may_have_packet_;  // By port.
   Instant deadline_ = kNever;

@@ -87,13 +87,9 @@ Result<Arena> Arena::create() {
     return system_error("cannot make shared memory");
   }
   Arena arena(std::move(file));
-  for (const auto [offset, bytes] :
-       {Extent{0, kTableBytes}, Extent{kFailureNotesOffset, kFailureNotesBytes}}) {
-    const Status mapped = arena.map(arena.blocks_.emplace(offset, Block{bytes}).first);
-    if (!mapped) return mapped.error();
-  }
+  const Status mapped = arena.map(arena.blocks_.emplace(0, Block{kTableBytes}).first);
+  if (!mapped) return mapped.error();
   arena.table_ = reinterpret_cast<SlotTable*>(arena.address_of(0));
-  arena.failure_notes_ = reinterpret_cast<FailureNotes*>(arena.address_of(kFailureNotesOffset));
   // The daemon writes to this page before its welcome, and would count a hole against a tenant.
   arena.table().must_allocate_loans = 0;
   return arena;
@@ -426,10 +422,6 @@ Status Arena::commit(Extent extent) {
 
 Status Arena::commit_slot(uint32_t slot) {
   return commit({0, SlotTable::kSlotsOffset + (slot + 1) * sizeof(Slot)});
-}
-
-Status Arena::commit_failure_notes(size_t members) {
-  return commit({kFailureNotesOffset, FailureNotes::bytes_for(members)});
 }
 
 // A block that the process may not have as private memory stays shared. Only what operations use

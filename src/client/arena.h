@@ -25,7 +25,6 @@ class Arena {
   int descriptor() const { return file_->get(); }
   const std::shared_ptr<const Descriptor>& file() const { return file_; }
   SlotTable& table() const { return *table_; }
-  const FailureNotes& failure_notes() const { return *failure_notes_; }
 
   // The application's buffers. One that may hold anything is a spare block, and becomes one again.
   enum class Contents : uint8_t { kZeros, kAnything };
@@ -66,7 +65,6 @@ class Arena {
   // has only a share of what counts against the daemon. For the operator these do nothing.
   Status commit(Extent extent);
   Status commit_slot(uint32_t slot);
-  Status commit_failure_notes(size_t members);
 
   // For when the daemon has stopped answering in mid-operation: were it to wake, it would send
   // whatever the inputs then held. From now on it sees nothing that the application writes to these
@@ -129,7 +127,6 @@ class Arena {
   std::shared_ptr<const Descriptor> file_;
   Mappings mappings_;
   SlotTable* table_ = nullptr;
-  const FailureNotes* failure_notes_ = nullptr;
   bool never_overcommits_;
   Blocks blocks_;
   // The blocks that are lent in parts, and the size of each part. Both by offset.

@@ -392,14 +392,15 @@ void CallEngine::hold_timeout(Operation& call, bool is_held, Instant now) {
   advance(now);
 }
 
-bool CallEngine::has_unfinished(const Membership& membership) const {
-  if (membership.requests == 0) return false;
+std::vector<Operation*> CallEngine::unfinished_in(const Membership& membership) const {
+  if (membership.requests == 0) return {};
   const auto is_unfinished = [&](const Operation* each) {
     return each->membership.get() == &membership && each->sequence &&
            !requests_.slot_of(*each).is_concluded();
   };
-  return !queues_.waiting_in(membership).empty() ||
-         std::ranges::any_of(requests_.with_slots(), is_unfinished);
+  std::vector<Operation*> calls = queues_.waiting_in(membership);
+  std::ranges::copy_if(requests_.with_slots(), std::back_inserter(calls), is_unfinished);
+  return calls;
 }
 
 void CallEngine::stop_copying_slices(const Membership& membership) {

@@ -63,7 +63,7 @@ class CallEngine {
   // Ends the calls of a group that has failed, unless they have begun or must end after one that
   // has.
   void drop_waiting(const Membership& membership);
-  bool has_unfinished(const Membership& membership) const;
+  std::vector<Operation*> unfinished_in(const Membership& membership) const;
   std::set<int> senders_awaited(const Membership& membership, uint32_t tag) const {
     return queues_.senders_awaited(membership, tag);
   }

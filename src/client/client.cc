@@ -72,6 +72,11 @@ std::string encode_join(const Membership& membership, uint32_t slot, Extent reco
                        membership.hosts.size() * sizeof(HostId)});
 }
 
+std::string encode_abort(const Membership& failed) {
+  const auto kind = failed.fails_alone ? MessageKind::kWithdrawReceives : MessageKind::kAbort;
+  return encode(Abort{kind, failed.failure->code, failed.number}, failed.failure->message);
+}
+
 void Client::name_job(std::string_view name) {
   const std::lock_guard lock(mutex_);
   job_ = name.substr(0, kLongestJobName);
@@ -137,9 +142,6 @@ Result<Operation*> Client::begin_join(const GroupKey& key, int rank, std::vector
 
   const std::lock_guard lock(mutex_);
   if (broken_) return *broken_;
-  if (Status made = arena_.commit_failure_notes(memberships_.size() + 1); !made) {
-    return made.error();
-  }
   reuse_records();
   membership->borrowed.emplace_back();
   const auto peers = arena_.borrow_mapped(MemberRecord::bytes_for(membership->roster));
@@ -243,9 +245,9 @@ void Client::abort(Membership& membership, const Error& error) {
 void Client::fail(Membership& membership, const Error& error) {
   if (!membership.failure) {
     membership.failure = error;
-    send({encode(Abort{.code = error.code, .member = membership.number}, error.message)});
+    send({encode_abort(membership)});
     // A join that fails may be tried again, so its group has not failed.
-    if (membership.is_admitted) {
+    if (membership.is_admitted && !membership.fails_alone) {
       append_abort(link_.abort_log(), {membership.key, membership.roster.hosts(), error});
     }
   }
@@ -264,7 +266,11 @@ void Client::leave(Membership& membership) {
 }
 
 void Client::abort_if_unfinished(Membership& membership) {
-  if (!calls_.has_unfinished(membership)) return;
+  const std::vector<Operation*> unfinished = calls_.unfinished_in(membership);
+  if (unfinished.empty()) return;
+  if (!membership.failure) {
+    membership.fails_alone = std::ranges::all_of(unfinished, [](const Operation* each) { return each->call.receives; });
+  }
   fail(membership,
        {ErrorCode::kAborted, fmt::format("rank {} on {} left its group with operations unfinished",
                                          membership.rank, name_)});
@@ -282,7 +288,7 @@ void Client::depart(Membership& membership, std::unique_lock<std::mutex>& lock) 
   departed_.push_back({.number = membership.number,
                        .member = {membership.key, membership.rank},
                        .succeeded = membership.succeeded});
-  if (membership.failure && membership.is_admitted) {
+  if (membership.failure && membership.is_admitted && !membership.fails_alone) {
     departed_.back().failure = membership.failure;
     departed_.back().join = encode_join(membership, kNoSlot, {});
   }

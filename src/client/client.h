@@ -254,6 +254,7 @@ class Client final : private CallEngine::Driver {
   AtExit at_exit_{[this] { report_lost_sends_at_exit(); }};
 };
 
+std::string encode_abort(const Membership& failed);
 std::string encode_join(const Membership& membership, uint32_t slot, Extent record);
 
 }  // namespace weft::clients

@@ -51,6 +51,7 @@ struct Membership {
   Weight weight = kDefaultWeight;
   Successes succeeded;
   std::optional<Error> failure;
+  bool fails_alone = false;  // It has left with only receives unfinished, so its group goes on.
   uint64_t first_failed_collective = UINT64_MAX;
   // By the hash of their ranks. The greatest stands for all that follow it.
   std::map<uint64_t, std::set<uint64_t>> unused_subset_numbers;

@@ -83,6 +83,7 @@ Result<std::shared_ptr<Membership>> Client::join_successor(const Membership& par
   if (!rank) return Error{ErrorCode::kExcluded, "the group has gone on without this rank"};
   const auto hand_down = [&](Membership& heir) {
     heir.weight = parent.weight;
+    heir.unreachable_timeout = parent.unreachable_timeout;
     heir.steps = heir.steps_before = first_step_after(decided);
     return membership::inherit(parent.roster, parent.record.voter, heir.roster, heir.record.voter);
   };

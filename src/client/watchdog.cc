@@ -256,10 +256,6 @@ void Client::reintroduce() {
       succeeded_unheard.push_back(operation);
     }
   }
-  for (const auto& [number, error] : arena_.failure_notes().read()) {
-    const auto member = memberships_.find(number);
-    if (member != memberships_.end() && !member->second->failure) member->second->failure = error;
-  }
   const auto recall = [this](const GroupKey& key, const Successes& succeeded) {
     for (const auto& [incarnation, sequences] : succeeded) {
       for (const auto& [first, last] : sequences.runs()) {
@@ -274,9 +270,7 @@ void Client::reintroduce() {
     if (!membership->is_admitted) continue;
     link_.send({encode_join(*membership, kNoSlot, membership->peers)});
     recall(membership->key, membership->succeeded);
-    if (const std::optional<Error>& failure = membership->failure) {
-      link_.send({encode(Abort{.code = failure->code, .member = number}, failure->message)});
-    }
+    if (membership->failure) link_.send({encode_abort(*membership)});
   }
   for (const Departure& each : departed_) {
     recall(each.member.key, each.succeeded);

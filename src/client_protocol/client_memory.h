@@ -6,7 +6,6 @@
 #include <optional>
 #include <span>
 
-#include "client_protocol/failure_notes.h"
 #include "client_protocol/protocol.h"
 #include "client_protocol/slot.h"
 #include "core/base/result.h"
@@ -30,9 +29,6 @@ class ClientMemory {
 
   std::byte* base() const { return base_; }
   SlotTable& table() const { return *reinterpret_cast<SlotTable*>(base_); }
-  FailureNotes& failure_notes() const {
-    return *reinterpret_cast<FailureNotes*>(base_ + kFailureNotesOffset);
-  }
 
   // Nothing if any of it lies outside.
   std::optional<std::span<std::byte>> find(Extent extent) const;

@@ -56,6 +56,7 @@ enum class MessageKind : uint32_t {
   kReviewTimeouts,
   kAskForVote,
   kSendEcho,
+  kWithdrawReceives,
   kWelcome = kHello - 1,
 };
 
@@ -198,7 +199,7 @@ struct ReviewTimeouts {
   MemberNumber member = 0;
 };
 
-// Tail: the error's message.
+// With the kind kWithdrawReceives it ends only the member's receives. Tail: the error's message.
 struct Abort {
   MessageKind kind = MessageKind::kAbort;
   ErrorCode code = ErrorCode::kAborted;

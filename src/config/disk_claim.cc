@@ -21,7 +21,7 @@ constexpr const char* kOthersFolder = "other-fabrics";
 constexpr const char* kUnmarked = "unmarked";
 
 // A fabric's entries, by their names up to the first dot.
-constexpr std::string_view kNotes[] = {"successes", "failures", "ranks", "aborts"};
+constexpr std::string_view kNotes[] = {"memberships", "aborts"};
 constexpr std::string_view kRecords[] = {"path-set", "controller", "transfers"};
 constexpr std::string_view kDeliveries[] = {"received", "users"};
 

@@ -5,51 +5,14 @@
 #include <algorithm>
 
 #include "core/topology/planner.h"
-#include "daemon/mapped_words.h"
+#include "io/record_file.h"
 #include "daemon/sharing.h"
 
 namespace weft {
 namespace {
 
-// About one for each queue of operations, and as many as the groups that a host remembers once
-// their ranks have gone. Changing it moves the log's tails, so runs shrink to their first
-// operation.
-constexpr size_t kRunsLogged = 8192;
-
 // An operation that lasts longer gains little from being spared its wake-ups.
 constexpr Duration kLongestSmallOperation = 300us;
-
-// Without the file a peer may time out after a restart, or a tenant get a second share of memory.
-// That is no reason not to start.
-std::span<uint64_t> map_notes(const std::filesystem::path& path, size_t count) {
-  const Result<std::span<uint64_t>> words = map_words(path, count);
-  if (!words) spdlog::warn("event=no_restart_notes error=\"{}\"", words.error().message);
-  return words ? *words : std::span<uint64_t>();
-}
-
-clients::RankLedger::OpenVolume volumes_of_ledger(const std::filesystem::path& directory) {
-  return [directory](size_t number, bool may_be_new) {
-    const std::filesystem::path path =
-        directory / (number == 0 ? "ranks" : "ranks." + std::to_string(number));
-    std::error_code error;
-    if (!may_be_new && !std::filesystem::exists(path, error)) return std::span<uint64_t>();
-    return map_notes(path, clients::RankLedger::words_for(clients::RankLedger::kPlacesInVolume));
-  };
-}
-
-clients::FailureLog open_failure_log(const std::filesystem::path& path, HostId self) {
-  std::error_code error;
-  const size_t found = std::filesystem::file_size(path, error) / sizeof(uint64_t);
-  const size_t words =
-      std::clamp(error ? 0 : found, clients::FailureLog::kWords, clients::FailureLog::kMostWords);
-  return {map_notes(path, words), self, std::bind_front(map_notes, path)};
-}
-
-std::unique_ptr<clients::PresenceWatch> watch_presences(const std::filesystem::path& directory) {
-  auto watch = clients::PresenceWatch::open(directory);
-  if (!watch) spdlog::warn("event=no_restart_notes error=\"{}\"", watch.error().message);
-  return watch ? std::move(*watch) : nullptr;
-}
 
 void log_if_refused(const Host& host) {
   if (host.admissibility()) return;
@@ -87,9 +50,8 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   host.expect_plan(write_plan(make_plan(cluster.topology(), shape), shape));
   log_if_refused(host);  // Its saved path set may have shown that.
 
-  const std::filesystem::path directory = cluster.node_directory(NodeId::host(self));
-  host.keep_successes_in(
-      {map_notes(directory / "successes", SuccessLog::words_for(kRunsLogged)), self});
+  daemon->records_ = open_record_file(cluster.node_directory(NodeId::host(self)) / "memberships", self);
+  host.keep_successes_in(daemon->records_);
 
   std::optional<FabricKey> salt;
   if (cluster.plan().is_shared) {
@@ -100,22 +62,11 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
     }
     salt = *secret;
   }
-  auto presences = watch_presences(directory);  // Before any client can connect.
   auto server = clients::ClientServer::start(
       loop, {host, cluster.settings(), self, daemon->devices_.nics.front()->device()},
-      cluster.client_socket(self), salt);
+      daemon->records_, cluster.client_socket(self), salt);
   if (!server) return server.error();
   daemon->clients_ = std::move(*server);
-  daemon->clients_->keep_ranks_in(
-      {volumes_of_ledger(directory), std::move(presences), self, loop.refresh_now()},
-      directory / "aborts");
-  if (salt) {
-    daemon->clients_->keep_fills_in(
-        map_notes(directory / "fills", clients::HoleFiller::words_for_notes()));
-    daemon->clients_->keep_seats_in(
-        map_notes(directory / "seats", clients::ClientServer::words_for_seats()));
-  }
-  daemon->clients_->keep_failures_in(open_failure_log(directory / "failures", self));
   host.set_rank_directory(&daemon->clients_->groups());
 
   const Nic::LaneOpener open_nics = daemon->devices_.nics.front()->lane_opener(cluster);

@@ -46,6 +46,7 @@ class HostDaemon {
   EventLoop& loop_;
   Devices devices_;
   KeyWatch keys_;
+  RecordTable records_;
   Host host_;
   LinkDriver<Host> link_;
   std::unique_ptr<clients::ClientServer> clients_;

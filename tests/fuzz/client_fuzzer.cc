@@ -156,7 +156,9 @@ void fuzz(Input input) {
   TinyFabric fabric;
   const Daemon daemon{fabric.host(0), fabric.settings(), 0};
   Reclaimer reclaimer;
-  GroupTable groups(daemon);
+  std::vector<uint64_t> words(64 * RecordTable::kRowWords);
+  RecordTable records(words, 0);
+  GroupTable groups(daemon, records, nullptr, fabric.now());
   EventLoop loop;
   AbortLogs aborts;
   FileDispatcher files(loop, daemon, aborts);

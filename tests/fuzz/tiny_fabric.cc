@@ -60,7 +60,8 @@ void TinyFabric::start(NodeId node) {
   machine.daemon.reset();
   machine.daemon =
       std::make_unique<Host>(settings_, node.index(), ++lives_, observer, machine.disk, now_);
-  machine.daemon->keep_successes_in(SuccessLog(machine.successes, node.index()));
+  machine.records = RecordTable(machine.successes, node.index());
+  machine.daemon->keep_successes_in(machine.records);
   submit(node.index());
   if (node.index() != kFileSender || file_is_done_) return;
   note(machine.daemon->files().send(

@@ -69,7 +69,8 @@ class TinyFabric : private Observer {
     std::unique_ptr<MemoryStorage> storage;
     std::vector<uint64_t> peers;
     std::unique_ptr<Participants> participants;
-    std::array<uint64_t, SuccessLog::words_for(kRounds)> successes{};
+    std::array<uint64_t, (kRounds + 1) * RecordTable::kRowWords> successes{};
+    RecordTable records;
     std::unique_ptr<Host> daemon;
   };
 

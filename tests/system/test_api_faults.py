@@ -110,7 +110,7 @@ def test_a_rank_that_was_not_told_hears_from_one_that_was(fabric, library):
     assert untold.request(protocol.submit(4), 1) == protocol.SUCCEEDED and request.wait() == OK
     rank.leave()
 
-    fabric.socket(0).with_name("successes").unlink()
+    fabric.socket(0).with_name("memberships").unlink()
     restart(fabric, 0, "--disk", "empty")
     told.join(told.draw_id(), 0, [0])  # Returns once it has reconnected.
     untold = protocol.RawClient(fabric.socket(0), untold.file)

@@ -31,7 +31,7 @@ def crash(fabric, library, host, ranks, wipes):
     for rank in ranks:
         rank.client.close()
     if wipes:
-        fabric.socket(host).with_name("successes").unlink(missing_ok=True)
+        fabric.socket(host).with_name("memberships").unlink(missing_ok=True)
     fabric.run("fault", "heal")
     wait_for(lambda: status_of(lambda: library.connect(fabric.socket(host)).close() or OK) == OK)
 

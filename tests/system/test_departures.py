@@ -83,6 +83,24 @@ def test_those_who_do_not_need_it_go_on(fabric, library):
     wait_all([others[1].send(word(), 0), receiving])
 
 
+@pytest.mark.parametrize("disconnects", [False, True], ids=["leaves", "disconnects"])
+@pytest.mark.parametrize("hosts", [[0, 0, 0], [0, 1, 2]], ids=["one host", "three hosts"])
+def test_receives_that_it_has_posted_fail_only_those_who_send_to_it(fabric: Fabric, library: Library, hosts: list[int], disconnects: bool) -> None:
+    first, second, leaver = ranks = library.form(fabric, hosts, TIMEOUT)
+    posted = [leaver.receive(word(), 0) for _ in range(20)]
+    check_sum(ranks, 10)
+    if disconnects:
+        leaver.client.close()
+    else:
+        leaver.leave()
+        assert all(failure_of(each.wait).status == ABORTED for each in posted)
+    has_left = c_int()
+    wait_for(lambda: library.call("group_has_left", first.handle, 2, byref(has_left)) or has_left.value)
+    wait_all([first.send(word(), 1), second.receive(word(), 0)])
+    failure = failure_of(lambda: first.send(word(), 2).wait(SOON))
+    assert failure.status == PEER_LOST and "rank 2" in str(failure)
+
+
 def test_a_wait_for_any_sender_ends_when_all_have_left(fabric, library):
     server, *others = library.form(fabric, [0, 0, 1, 2], TIMEOUT)
     for each in others:

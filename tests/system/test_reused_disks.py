@@ -55,7 +55,7 @@ def test_a_new_fabric_starts_afresh_and_the_earlier_one_can_return(used: Fabric)
     used.up(*SHAPE)
     assert status_of(used)["drains"] == []
     assert not used.received(1, "weights").exists()
-    assert any(used.directory.glob("host0/other-fabrics/*/successes"))
+    assert any(used.directory.glob("host0/other-fabrics/*/memberships"))
     send(used, "later")
     assert used.received(1, "weights").read_text() == "later"
     used.run("down")

@@ -23,16 +23,17 @@ class ServedHost {
 
  private:
   struct Life {
-    explicit Life(const clients::Daemon& served_by) : daemon(served_by) {}
+    Life(const clients::Daemon& served_by, sim::SimulatedHost& host)
+ : daemon(served_by), groups(daemon, host.records(), nullptr, host.own_now()), next_expiry(host.own_now()) {}
 
     clients::Daemon daemon;
     clients::User user;
     clients::Reclaimer reclaimer;
-    clients::GroupTable groups{daemon};
+    clients::GroupTable groups;
     EventLoop loop;  // Never run: only files need it.
     clients::AbortLogs aborts;
     clients::FileDispatcher files{loop, daemon, aborts};
-    Instant next_expiry = kNever;
+    Instant next_expiry;
     std::list<clients::Session> sessions;
   };
 

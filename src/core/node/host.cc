@@ -192,6 +192,12 @@ void Host::submit(Request request, Instant now) {
   transport_.submit(std::move(request), now);
 }
 
+bool Host::withdraw(const OperationId& id, const Error& why, Instant now) {
+  if (!transport_.withdraw(id)) return false;
+  log_.end({id, why}, now);
+  return true;
+}
+
 std::optional<Completion> Host::take_completion() {
   std::optional<Completion> completion = transport_.take_completion();
   while (completion && files_.claim(*completion, last_event_)) {

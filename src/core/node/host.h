@@ -92,6 +92,7 @@ class Host : private Reporter {
     transport_.watch_for_calls(in_queue, calls, now);
   }
   std::optional<Completion> take_completion();
+  bool withdraw(const OperationId& id, const Error& why, Instant now);  // See Transport.
 
   // Durable transfers, which have completions of their own.
   FileService& files() { return files_; }
@@ -104,10 +105,6 @@ class Host : private Reporter {
              UserId user = kOperator);
 
   // For repeating a failure until every host has heard of it. See Transport.
-  void on_abort(Transport::AbortListener listener) { transport_.on_abort(std::move(listener)); }
-  void find_waits_by(Transport::WaitLookUp look_up) {
-    transport_.find_waits_by(std::move(look_up));
-  }
   void remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now, UserId user) {
     transport_.remind_of_failure(group, error, peer, now, user);
   }
@@ -118,16 +115,14 @@ class Host : private Reporter {
                         Sequence last_sequence);
 
   // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
-  void keep_successes_in(SuccessLog log) { transport_.keep_successes_in(std::move(log)); }
+  void keep_successes_in(RecordTable& table) { transport_.keep_successes_in(table); }
 
   // For a group that has ranks here, which must not be forgotten however many others there are.
   void keep_outcomes(GroupId group, bool is_kept) { transport_.keep_outcomes(group, is_kept); }
   const Outcomes& outcomes() const { return transport_.outcomes(); }
 
   // Ranks that have gone, and the question whether one has. See Transport.
-  Departures& departed_here() { return transport_.departed_here(); }
-  const Departures& departed_here() const { return transport_.departed_here(); }
-  const Departures& departed_elsewhere() const { return transport_.departed_elsewhere(); }
+  void set_rank_service(RankService* ranks) { transport_.set_rank_service(ranks); }
   void ask_whether_departed(const OperationId& id, HostId peer, Instant now,
                             UserId user = kOperator) {
     transport_.ask_whether_departed(id, peer, now, user);

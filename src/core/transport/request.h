@@ -34,6 +34,13 @@ struct OperationId {
   auto operator<=>(const OperationId&) const = default;
 };
 
+struct GroupRank {
+  GroupId group = 0;
+  int rank = 0;
+
+  auto operator<=>(const GroupRank&) const = default;
+};
+
 // A group's operations form queues, each started in order by every rank that has a part in it. The
 // collectives are one queue, and count from zero. The sends from one rank to another are a queue of
 // their own for each tag, since other ranks know nothing of them: its number lies above these bits.

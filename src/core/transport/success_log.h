@@ -1,80 +1,44 @@
 #pragma once
 
-#include <compare>
-#include <cstdint>
+#include <list>
 #include <map>
-#include <optional>
-#include <set>
-#include <span>
-#include <vector>
+#include <tuple>
 
+#include "core/base/record_table.h"
 #include "core/transport/request.h"
 
 namespace weft {
 
-// The operations that succeeded here, in memory that outlives the daemon.
+// The operations that succeeded here, for the next daemon. A peer that missed the last
+// acknowledgement asks again, and if the ranks have exited by then, nothing else knows the answer.
 //
-// A peer that missed the last acknowledgement asks again. If the ranks have exited by then, and the
-// daemon has restarted, nothing else knows the answer. An entry never becomes false, so an old or
-// an empty log is safe: it can only leave that peer with an error.
-//
-// An entry is a run of consecutive operations, so a queue needs only one however busy it is. When
-// the log is full, the run that has not grown for longest is forgotten.
-//
-// An entry answers for one host's number, so a host that has moved finds its log empty.
+// A record is a run of consecutive operations, so a queue needs only one however busy it is. Beyond
+// `most_runs`, the one that has not grown for longest is forgotten.
 class SuccessLog {
  public:
   struct Run {
+    static constexpr RecordTable::Kind kKind = RecordTable::Kind::kSuccesses;
     GroupId group = 0;
     Incarnation incarnation = 0;
     Sequence first = 0;
     Sequence last = 0;
   };
+  using Runs = std::list<std::pair<RecordTable::Row, Run>>;
 
-  static constexpr size_t words_for(size_t entries) {
-    return 1 + entries * (kHeadWords + kTailWords);
-  }
-
-  SuccessLog() = default;
-  SuccessLog(std::span<uint64_t> words, HostId self);
+  SuccessLog(RecordTable& table, size_t most_runs);
 
   void append(const OperationId& id, Incarnation incarnation);
-
-  // The oldest first. Leaves out what a crash has torn.
-  std::vector<Run> runs() const;
+  const Runs& runs() const { return runs_; }  // The oldest first.
 
  private:
-  // After a count of appends come all heads, then all tails. A head names a run's first operation:
-  // group, sequence, incarnation and checksum. A tail says how far the run extends, and when it
-  // last grew. A head whose tail is missing, or is another's, stands for one operation.
-  static constexpr size_t kHeadWords = 4;
-  static constexpr size_t kTailWords = 2;
+  using Start = std::tuple<GroupId, Incarnation, Sequence>;
 
-  struct Start {
-    GroupId group = 0;
-    Incarnation incarnation = 0;
-    Sequence sequence = 0;
+  void erase(Runs::iterator run);
 
-    auto operator<=>(const Start&) const = default;
-  };
-
-  std::optional<Run> read(size_t place) const;
-  size_t begin_run(const Start& start);
-  bool extend(size_t place, Sequence last);
-  void mark_as_latest(size_t place);
-  void release(size_t place);
-
-  uint64_t checksum(std::span<const uint64_t> head) const;
-  size_t capacity() const;
-  std::span<uint64_t> head(size_t place) const;
-  uint64_t& extent(size_t place) const;
-  uint64_t& grown_at(size_t place) const;
-
-  std::span<uint64_t> words_;
-  HostId self_ = 0;
-  std::map<Start, size_t> places_;
-  std::set<std::pair<uint64_t, size_t>> by_age_;
-  std::vector<size_t> free_;
+  RecordTable& table_;
+  size_t most_runs_;
+  Runs runs_;
+  std::map<Start, Runs::iterator> by_start_;
 };
 
 }  // namespace weft

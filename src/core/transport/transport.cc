@@ -176,7 +176,7 @@ void Transport::follow_up(Operation& operation, Instant now) {
   operation.report_progress(now, /*is_last=*/true);
   if (Operation* next = next_in_queue(id)) next->progress().follow(operation.progress());
   outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
-  if (!request.is_file()) success_log_.append(id, request.own_incarnation());
+  if (success_log_ && !request.is_file()) success_log_->append(id, request.own_incarnation());
   share_success(request);
   completions_.push({.id = id, .advanced_at = advanced_at});
   const Instant next_look = operation.watch().next_look();
@@ -235,7 +235,7 @@ void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Err
   }
   deadline_ = std::min(deadline_, now);
   fail(group, error, user);
-  if (on_abort_) on_abort_(group, context_.self, now);
+  if (ranks_ != nullptr) ranks_->note_abort(group, context_.self, now);
 }
 
 void Transport::remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now,
@@ -263,6 +263,12 @@ void Transport::fail(GroupId group, const Error& error, UserId user) {
   news_.erase(group);
 }
 
+bool Transport::withdraw(const OperationId& id) {
+  const Operation* operation = find(id);
+  if (operation != nullptr) remove(*operation);
+  return operation != nullptr || queued_.erase(id) > 0;
+}
+
 void Transport::forget(GroupId group) {
   for (const Operation* operation : operations_of(group)) remove(*operation);
   queued_.erase(queued_.lower_bound({group, 0}), queued_.upper_bound({group, ~Sequence{0}}));
@@ -288,9 +294,9 @@ void Transport::keep_outcomes(GroupId group, bool is_kept) {
       Instant::min(), [&](int, Transport& lane, Instant) { lane.keep_outcomes(group, is_kept); });
 }
 
-void Transport::keep_successes_in(SuccessLog log) {
-  success_log_ = std::move(log);
-  for (const SuccessLog::Run& run : success_log_.runs()) {
+void Transport::keep_successes_in(RecordTable& table) {
+  constexpr size_t kMostRuns = 8192;  // As many as the groups whose outcomes are remembered.
+  for (const auto& [row, run] : success_log_.emplace(table, kMostRuns).runs()) {
     recall_completed(run.group, run.incarnation, run.first, run.last);
   }
 }

@@ -8,11 +8,11 @@
 #include <span>
 #include <vector>
 
-#include "core/transport/departures.h"
 #include "core/transport/early_opens.h"
 #include "core/transport/operation.h"
 #include "core/transport/outcomes.h"
 #include "core/transport/port_queue.h"
+#include "core/transport/rank_service.h"
 #include "core/transport/success_log.h"
 #include "core/transport/turns.h"
 #include "core/wire/arrival.h"
@@ -40,11 +40,14 @@ class Transport {
   void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,
              UserId user = kOperator);
 
+  // Drops a request, with no completion and no harm to its group. False if it has already ended.
+  bool withdraw(const OperationId& id);
+
   // Drops a group's operations and records, here only, so that their ids can be submitted afresh.
   void forget(GroupId group);
   void recall_completed(GroupId group, Incarnation incarnation, Sequence first_sequence,
                         Sequence last_sequence);
-  void keep_successes_in(SuccessLog log);
+  void keep_successes_in(RecordTable& table);
   void keep_outcomes(GroupId group, bool is_kept);
   const Outcomes& outcomes() const { return outcomes_; }
   std::optional<HostId> caller_of(GroupId group) const { return early_opens_.caller_of(group); }
@@ -59,13 +62,10 @@ class Transport {
   bool is_awaited(const OperationId& id) const { return early_opens_.is_awaited(id); }
   void storage_advanced(const OperationId& id, Instant now);
 
-  // A rank of this host has gone. Whoever waits for it is told so when it next asks.
-  Departures& departed_here() { return departed_here_; }
-  const Departures& departed_here() const { return departed_here_; }
+  void set_rank_service(RankService* ranks) { ranks_ = ranks; }
 
   // For a rank that waits with no operation. The peer answers as if it waited in this one.
   void ask_whether_departed(const OperationId& id, HostId peer, Instant now, UserId user);
-  const Departures& departed_elsewhere() const { return departed_elsewhere_; }
 
   // Sends this host a packet by way of its leaf. If that comes back, it counts as an answer.
   void send_echo(Instant now) {
@@ -75,20 +75,6 @@ class Transport {
 
   // Told of each group that fails, also of one that has no operation here. It must not call back.
   void on_failure(std::function<void(GroupId)> listener) { on_failure_ = std::move(listener); }
-
-  // Told of each host that says that a group has failed: this one when it announces that, and any
-  // other whose announcement or answer arrives. It must not call back.
-  using AbortListener = std::function<void(GroupId, HostId from, Instant now)>;
-  void on_abort(AbortListener listener) { on_abort_ = std::move(listener); }
-
-  // An operation may wait outside the transport, for room that other groups' operations hold. Their
-  // progress is then its own, also for its peers. `look_up` must not call back.
-  struct WaitForRoom {
-    Instant advanced_at;
-    UserId user = kOperator;
-  };
-  using WaitLookUp = std::function<std::optional<WaitForRoom>(const OperationId&, Instant now)>;
-  void find_waits_by(WaitLookUp look_up) { look_up_wait_ = std::move(look_up); }
 
   // Tells `peer` once more, and asks it a question to which it then answers with the failure.
   void remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now, UserId user);
@@ -247,17 +233,14 @@ class Transport {
   std::map<UserId, Outbox> tenants_outboxes_;
   std::map<UserId, Outbox> tenants_answers_;  // To offers of files. `outbox_` serves them.
   Outcomes outcomes_;
-  SuccessLog success_log_;
+  std::optional<SuccessLog> success_log_;
   std::vector<std::pair<OperationId, Incarnation>> unshared_successes_;  // With the side lanes.
-  Departures departed_here_;
-  Departures departed_elsewhere_;
 
   std::map<GroupId, StallNews> news_;  // While the group has operations, or superseded ones.
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   std::set<std::pair<Instant, OperationId>> timers_;
   std::function<void(GroupId)> on_failure_;
-  AbortListener on_abort_;
-  WaitLookUp look_up_wait_;
+  RankService* ranks_ = nullptr;
   std::map<OperationId, Request> queued_;  // Too far back in their queues to be operations yet.
   std::vector<OperationId> ended_;         // Ahead of those.
   Turns turns_;                            // Those that have started and have something to send.

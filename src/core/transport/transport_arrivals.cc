@@ -30,7 +30,7 @@ void Transport::receive_control(const Packet& packet, Instant now) {
       return receive_open(packet, now);
     case PacketKind::kAbort:
       if (const auto abort = Abort::from(packet)) {
-        if (on_abort_) on_abort_(abort->group, source, now);
+        if (ranks_ != nullptr) ranks_->note_abort(abort->group, source, now);
         return fail(abort->group, abort->error, user_of(abort->group));
       }
       break;

@@ -23,7 +23,7 @@ void Transport::ask_whether_departed(const OperationId& id, HostId peer, Instant
 
 // For an operation that has neither succeeded here nor failed.
 bool Transport::report_departure(const OperationId& id, HostId asker) {
-  const std::optional<int> rank = departed_here_.find_needed_by(id);
+  const std::optional<int> rank = ranks_ != nullptr ? ranks_->departed_rank_needed_by(id) : std::nullopt;
   if (!rank || operations_.contains(id)) return false;
   send(
       ProgressReport{.group = id.group, .sequence = id.sequence, .departed_rank = rank}.to_packet(),
@@ -32,7 +32,7 @@ bool Transport::report_departure(const OperationId& id, HostId asker) {
 }
 
 void Transport::receive_departure(const OperationId& id, int rank, HostId peer, Instant now) {
-  departed_elsewhere_.record({id.group, rank});
+  if (ranks_ != nullptr) ranks_->note_departure_elsewhere({id.group, rank});
   if (const Operation* operation = find(id)) {
     const Request& request = operation->request();
     abort(id.group, request.hosts, left_without_starting(rank, peer, request.description), now);

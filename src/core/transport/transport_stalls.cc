@@ -42,7 +42,7 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   const auto first = operations_.lower_bound(start_of_queue(asked));
   if (first == operations_.end() || first->first > asked) {
     // Like any answer it is dated too early, so hosts that wait in a circle still time out.
-    if (const auto wait = look_up_wait_ ? look_up_wait_(asked, now) : std::nullopt) {
+    if (const auto wait = ranks_ != nullptr ? ranks_->wait_for_room(asked, now) : std::nullopt) {
       return reply(kWaiting, query.sent_at + (wait->advanced_at - now), wait->user);
     }
     const auto news = news_.find(asked.group);

@@ -25,7 +25,7 @@ constexpr size_t kFirstClients = 8;
 constexpr size_t kOperatorsClients = 16;
 
 // After a restart. Clients try every 50 ms, so this is ample even on a machine that is overloaded.
-constexpr Duration kLongestKeptSeat = 30s;
+constexpr Duration kLongestReservation = 30s;
 
 // Two for each client, and as many again are left for files.
 constexpr size_t kDescriptorsPerPlace = 4;
@@ -58,9 +58,10 @@ void grow_descriptor_table(const Descriptor& any, bool is_shared) {
 
 }  // namespace
 
-Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const Daemon& daemon,
+Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const Daemon& daemon, RecordTable& records,
                                                           const std::filesystem::path& socket,
                                                           const std::optional<FabricKey>& salt) {
+  auto presences = PresenceWatch::open(socket.parent_path());  // Before any client can connect.
   Result<Descriptor> listener = listen_at(socket);
   if (!listener) {
     return Error{ErrorCode::kUnavailable, fmt::format("{} cannot listen for applications at {}",
@@ -71,10 +72,10 @@ Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const
   }
   grow_descriptor_table(*listener, salt.has_value());
   return std::unique_ptr<ClientServer>(
-      new ClientServer(loop, daemon, socket, std::move(*listener), salt));
+      new ClientServer(loop, daemon, records, std::move(presences), socket, std::move(*listener), salt));
 }
 
-ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesystem::path path,
+ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& records, std::unique_ptr<PresenceWatch> presences, std::filesystem::path path,
                            Descriptor listener, const std::optional<FabricKey>& salt)
     : loop_(loop),
       daemon_(daemon),
@@ -85,21 +86,32 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
       listener_rest_(loop, [this] { listener_watch_.change(EPOLLIN); }),
       resumption_(loop, [this] { resume_clients(); }),
       salt_(salt),
-      end_of_kept_seats_(loop, [this] { seats_.stop_keeping(); }),
+      places_(records),
+      end_of_reservations_(loop, [this] { places_.stop_reserving(); }),
       door_(loop, path_),
-      groups_(daemon_),
+      groups_(daemon_, records, std::move(presences), loop.refresh_now()),
       files_(loop, daemon_, aborts_),
       expiry_(loop, [this] { expire(); }),
       buffer_(new char[kLongestMessage]) {
   loop.set_memory_poller({[this] { return poll_rings(); }, [this] { stop_polling(); }});
-  if (!salt_) return;
+  if (salt_) prepare_for_tenants();
+  if (places_.vacant() > 0) end_of_reservations_.set(loop.refresh_now() + kLongestReservation);
+  aborts_.keep_in(path_.parent_path() / "aborts");
+  for (const auto& [id, send] : aborts_.take_lost_sends()) {
+    if (id == kOperator || salt_) files_.record_loss(user_with(id), send, loop_.now());
+  }
+  expire();
+}
+
+void ClientServer::prepare_for_tenants() {
   subordinate_ids_ = std::make_shared<SubordinateIds>();
-  daemon_.host.files().set_shares([ids = subordinate_ids_, &loop](UserId user) {
+  daemon_.host.files().set_shares([ids = subordinate_ids_, &loop = loop_](UserId user) {
     if (user != kOperator) ids->refresh(loop.now());
     return ids->share_of(user);
   });
-  if (auto holes = HoleFiller::start(loop, [this] { stop_overdrawn_clients(); })) {
+  if (auto holes = HoleFiller::start(loop_, [this] { stop_overdrawn_clients(); })) {
     holes_ = std::move(*holes);
+    holes_->keep_count_in(path_.parent_path() / "fills");
   } else {
     spdlog::warn("tenants can have any amount of memory charged to this daemon: {}",
                  holes.error().message);
@@ -109,29 +121,6 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, std::filesyste
 ClientServer::~ClientServer() {
   loop_.set_memory_poller({});
   unlink(path_.c_str());
-}
-
-void ClientServer::keep_failures_in(FailureLog log) {
-  groups_.keep_failures_in(std::move(log), loop_.now());
-  expire();
-}
-
-void ClientServer::keep_ranks_in(RankLedger ledger, const std::filesystem::path& aborts) {
-  aborts_.keep_in(aborts);
-  for (const auto& [id, send] : aborts_.take_lost_sends()) {
-    if (id == kOperator || salt_) files_.record_loss(user_with(id), send, loop_.now());
-  }
-  groups_.keep_ranks_in(std::move(ledger));
-  expire();
-}
-
-void ClientServer::keep_seats_in(std::span<uint64_t> words) {
-  seats_ = SeatNotes(words);
-  if (seats_.vacant() > 0) end_of_kept_seats_.set(loop_.refresh_now() + kLongestKeptSeat);
-}
-
-size_t ClientServer::words_for_seats() {
-  return kMostClients + kMostReservedClients;
 }
 
 void ClientServer::deliver_completions(Instant now) {
@@ -174,7 +163,7 @@ bool ClientServer::accept_client() {
     if (user && (*user)->is_tenant()) door_.bar_if_stuck(**user);
     return false;
   }
-  seats_.note_arrival((*user)->share_id());
+  if (salt_) places_.note_arrival((*user)->share_id());
   Connection& connection = connections_[socket.get()];
   if ((*user)->is_tenant()) connection.kept = Kept((*user)->id(), socket, Kept::Kind::kOwnSocket);
   connection.session = std::make_unique<Session>(
@@ -211,8 +200,8 @@ std::shared_ptr<Share> ClientServer::share_of(UserId tenant) {
 }
 
 Status ClientServer::check_room_for(const User& user) const {
-  if (user.seats() < seats_.kept_for(user.share_id())) return {};
-  const size_t taken = connections_.size() + seats_.vacant();
+  if (user.seats() < places_.reserved_for(user.share_id())) return {};
+  const size_t taken = connections_.size() + places_.vacant();
   const auto fits_in = [&](size_t places) {
     return is_within_share(user.id(), user.seats(), places - std::min(places, taken));
   };
@@ -335,7 +324,7 @@ void ClientServer::resume_clients() {
 
 void ClientServer::drop(Session& session) {
   session.close(loop_.now());
-  seats_.note_departure(session.user().share_id());
+  if (salt_) places_.note_departure(session.user().share_id());
   Descriptor socket = session.take_socket();
   polled_.erase(socket.get());
   auto connection = connections_.extract(socket.get());

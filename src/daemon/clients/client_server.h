@@ -6,7 +6,7 @@
 
 #include "daemon/clients/door.h"
 #include "daemon/clients/keeper.h"
-#include "daemon/clients/seat_notes.h"
+#include "daemon/clients/reserved_places.h"
 #include "daemon/clients/session.h"
 #include "io/event_loop.h"
 #include "io/subordinate_ids.h"
@@ -19,25 +19,12 @@ namespace weft::clients {
 // It keeps nothing on disk. Destroying it fails no group: the clients wait for the next daemon.
 class ClientServer {
  public:
-  // With a salt it serves tenants too: see User.
-  static Result<std::unique_ptr<ClientServer>> start(EventLoop& loop, const Daemon& daemon,
+  // It goes on from what the last daemon and its clients have left in `records`, and beside the
+  // socket. With a salt it serves tenants too: see User.
+  static Result<std::unique_ptr<ClientServer>> start(EventLoop& loop, const Daemon& daemon, RecordTable& records,
                                                      const std::filesystem::path& socket,
                                                      const std::optional<FabricKey>& salt);
   ~ClientServer();
-
-  // Reads the last daemon's ledger, and the aborts that its ranks have left, and goes on with both.
-  void keep_ranks_in(RankLedger ledger, const std::filesystem::path& aborts);
-  // Likewise its log of failures.
-  void keep_failures_in(FailureLog log);
-
-  // The same for its count of the holes that it has filled in tenants' memory.
-  void keep_fills_in(std::span<uint64_t> words) {
-    if (holes_ != nullptr) holes_->keep_notes_in(words);
-  }
-
-  // The same for its count of each user's clients. Only before any has connected.
-  void keep_seats_in(std::span<uint64_t> words);
-  static size_t words_for_seats();
 
   void deliver_completions(Instant now);
 
@@ -54,9 +41,10 @@ class ClientServer {
     uint32_t events = 0;           // That it is watched for.
   };
 
-  ClientServer(EventLoop& loop, const Daemon& daemon, std::filesystem::path path,
+  ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& records, std::unique_ptr<PresenceWatch> presences, std::filesystem::path path,
                Descriptor listener, const std::optional<FabricKey>& salt);
 
+  void prepare_for_tenants();
   void accept_clients();
   bool accept_client();
   Result<User*> identify(int socket);
@@ -91,8 +79,8 @@ class ClientServer {
   std::map<UserId, User> users_;
   std::map<UserId, std::shared_ptr<Share>> shares_;
   std::shared_ptr<SubordinateIds> subordinate_ids_;  // The host's file service has it too.
-  SeatNotes seats_;
-  Timer end_of_kept_seats_;
+  ReservedPlaces places_;
+  Timer end_of_reservations_;
   Door door_;
   Closer sockets_;                     // For connections that are no tenant's.
   std::unique_ptr<HoleFiller> holes_;  // Null if no tenant is served, or the system forbids it.

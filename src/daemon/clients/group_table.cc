@@ -11,7 +11,6 @@ namespace {
 
 // A group with no rank present is kept for a while, for a rank that is late to hear how it ended.
 constexpr size_t kMostIdleGroups = 128;
-constexpr size_t kMostUses = 1 << 16;
 
 Error already_used(int64_t rank, const Daemon& daemon) {
   return {ErrorCode::kInvalid,
@@ -29,24 +28,18 @@ Error other_roster(const Daemon& daemon) {
 
 }  // namespace
 
-GroupTable::GroupTable(const Daemon& daemon)
-    : daemon_(daemon), reminders_(daemon.host, daemon.self) {
-  daemon_.host.on_failure([this](GroupId group) { newly_failed_.push_back(group); });
-  daemon_.host.on_abort(std::bind_front(&GroupTable::note_abort, this));
-  daemon_.host.find_waits_by([this](const OperationId& id, Instant now) {
-    const auto entry = groups_.find(id.group);
-    return entry != groups_.end() ? entry->second.group->wait_for_room(id, now) : std::nullopt;
-  });
+GroupTable::GroupTable(const Daemon& daemon, RecordTable& records,
+                       std::unique_ptr<PresenceWatch> presences, Instant now)
+    : daemon_(daemon), memberships_(records, std::move(presences), now),
+      failures_(daemon.host, records, memberships_) {
+  failures_.read_table(now);
+  daemon_.host.on_failure([this](GroupId id) { note_failure(id); });
+  daemon_.host.set_rank_service(this);
 }
 
 GroupTable::~GroupTable() {
   daemon_.host.on_failure(nullptr);
-  daemon_.host.on_abort(nullptr);
-  daemon_.host.find_waits_by(nullptr);
-}
-
-void GroupTable::keep_failures_in(FailureLog log, Instant now) {
-  reminders_.keep_in(std::move(log), daemon_.settings.shape.hosts(), now);
+  daemon_.host.set_rank_service(nullptr);
 }
 
 Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,
@@ -67,72 +60,62 @@ Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const
              known->second.group->roster().hash() != roster->hash()) {
     return other_roster(daemon_);
   }
-  if (Status recorded = record_use(own, id, *roster, join); !recorded) return recorded.error();
+  const auto rank = static_cast<int>(join.rank);
+  const auto admission = memberships_.join({id, rank}, roster->hash(), user.id(), owner);
+  if (admission == MembershipTable::Admission::kOtherRoster) return other_roster(daemon_);
+  if (admission == MembershipTable::Admission::kUsedBefore) return already_used(rank, daemon_);
+  failures_.restore(id, now);
 
   Entry& entry = groups_[id];
   if (entry.group == nullptr) {
-    entry.group = std::make_unique<LocalGroup>(daemon_, own.planner, id,
+    entry.group = std::make_unique<LocalGroup>(daemon_, memberships_, own.planner, id,
                                                user.group_id(key_of_successor(join.key)),
                                                user.share_id(), std::move(*roster));
     entry.user = user.id();
     daemon_.host.keep_outcomes(id, true);
   }
-  if (!entry.group->admit(static_cast<int>(join.rank))) return already_used(join.rank, daemon_);
+  entry.group->admit(rank);
   own.vacant.erase(std::exchange(entry.last_join, ++joins_));
-  ledger_.note_present({id, static_cast<int>(join.rank)}, owner);
   return entry.group.get();
 }
 
 void GroupTable::leave(LocalGroup& group, int rank, Instant now) {
-  record_departure({group.id(), rank});
+  record_departure({group.id(), rank}, groups_.at(group.id()).user);
   group.leave(rank, now);
   votes_.detach(group, rank, now);
   note_if_vacant(group);
 }
 
 void GroupTable::lose(LocalGroup& group, int rank, Instant now) {
-  record_departure({group.id(), rank});
+  record_departure({group.id(), rank}, groups_.at(group.id()).user);
   group.lose(rank, now);
   votes_.detach(group, rank, now);
   note_if_vacant(group);
 }
 
-void GroupTable::miss(const GroupRank& rank, Instant now) {
+void GroupTable::miss(const GroupRank& rank, UserId user, Instant now) {
   const auto entry = groups_.find(rank.group);
   // A successor under the old id is refused by its peers, who say why.
   if (entry != groups_.end() && entry->second.group->has(rank.rank)) return;
-  record_departure(rank);
+  record_departure(rank, user);
   if (entry == groups_.end()) return;
   entry->second.group->miss(rank.rank, now);
   votes_.detach(*entry->second.group, rank.rank, now);
 }
 
-void GroupTable::record_departure(const GroupRank& rank) {
-  ledger_.note_gone(rank);
-  daemon_.host.departed_here().record(rank);
-  // It is kept for as long as the id is, so that no user pushes out another's.
-  const auto entry = groups_.find(rank.group);
-  if (entry == groups_.end()) return;
-  const std::map<GroupId, Use>& uses = users_[entry->second.user].uses;
-  if (const auto use = uses.find(rank.group);
-      use != uses.end() && use->second.ranks.contains(rank.rank)) {
-    daemon_.host.departed_here().keep(rank);
-  }
+void GroupTable::record_departure(const GroupRank& rank, UserId user) {
+  memberships_.note_gone(rank, user);
+  failures_.drop_if_unneeded(rank.group);
 }
 
-Status GroupTable::record_use(UserState& own, GroupId id, const Roster& roster, const Join& join) {
-  if (own.uses.size() >= kMostUses) {
-    const GroupId oldest = own.uses_by_age.pop();
-    own.uses.erase(oldest);
-    daemon_.host.departed_here().stop_keeping(oldest);
-  }
-  const auto [use, is_new] = own.uses.try_emplace(id, Use{roster.hash()});
-  if (is_new) own.uses_by_age.push(id);
-  if (use->second.roster_hash != roster.hash()) return other_roster(daemon_);
-  if (!use->second.ranks.insert(static_cast<int>(join.rank)).second) {
-    return already_used(join.rank, daemon_);
-  }
-  return {};
+void GroupTable::note_departure_elsewhere(const GroupRank& rank) {
+  const auto entry = groups_.find(rank.group);
+  if (entry != groups_.end()) entry->second.group->note_departure_elsewhere(rank.rank);
+}
+
+std::optional<RankService::WaitForRoom> GroupTable::wait_for_room(const OperationId& id, Instant now) {
+  const auto entry = groups_.find(id.group);
+  return entry != groups_.end() ? entry->second.group->wait_for_room(id, now) : std::nullopt;
 }
 
 void GroupTable::note_if_vacant(const LocalGroup& group) {
@@ -190,13 +173,24 @@ Instant GroupTable::complete(const Completion& completion, Instant now) {
   return entry != groups_.end() ? entry->second.group->complete(completion, now) : kNever;
 }
 
+void GroupTable::note_failure(GroupId id) {
+  newly_failed_.push_back(id);
+  votes_.note_failure(id);
+  const Outcomes& outcomes = daemon_.host.outcomes();
+  failures_.keep(id, *outcomes.failure_of(id), outcomes.user_of_failed(id));
+}
+
 void GroupTable::note_abort(GroupId id, HostId from, Instant now) {
-  if (from != daemon_.self) return reminders_.note_heard(id, from);
-  const auto entry = groups_.find(id);
-  const Error* failure = daemon_.host.outcomes().failure_of(id);
-  if (entry == groups_.end() || failure == nullptr) return;
-  const LocalGroup& group = *entry->second.group;
-  reminders_.add(id, group.roster().hosts(), *failure, group.share(), now);
+  if (from != daemon_.self) return failures_.note_heard(id, from);
+  if (const auto entry = groups_.find(id); entry != groups_.end()) {
+    const LocalGroup& group = *entry->second.group;
+    adopt_failure(id, group.roster().hosts(), *daemon_.host.outcomes().failure_of(id), group.share(), now);
+  }
+}
+
+void GroupTable::adopt_failure(GroupId id, std::vector<HostId> hosts, const Error& error, UserId share, Instant now) {
+  std::erase_if(hosts, [this](HostId host) { return host == daemon_.self || host >= daemon_.settings.shape.hosts(); });
+  failures_.remind(id, hosts, error, share, now);
 }
 
 Instant GroupTable::take_completions(Instant now) {
@@ -210,18 +204,20 @@ Instant GroupTable::take_completions(Instant now) {
   }
   votes_.hand_out_outcomes(now);
   if (votes_.has_standing_calls_due()) due = now;
-  return std::min(due, reminders_.deadline());
+  return std::min(due, failures_.deadline());
 }
 
-Instant GroupTable::expire(Instant now, const RankLedger::OnVanished& on_vanished) {
-  for (const GroupRank& rank : ledger_.take_gone(now, on_vanished)) {
-    miss(rank, now);
-    // There may be more than the latest departures hold. Only an earlier daemon's are given here.
-    if (daemon_.host.departed_here().contains(rank)) daemon_.host.departed_here().keep(rank);
+Instant GroupTable::expire(Instant now, const OnVanished& on_vanished) {
+  const std::vector<MembershipTable::Record> gone = memberships_.look_for_gone(now);
+  std::set<GroupId> vanished;
+  for (const MembershipTable::Record& rank : gone) {
+    if (rank.has_gone == 0) vanished.insert(rank.group);
   }
-  reminders_.expire(now);
+  if (on_vanished && !vanished.empty()) on_vanished(vanished);
+  for (const MembershipTable::Record& rank : gone) miss(rank.name(), rank.user, now);
+  failures_.expire(now);
   votes_.make_standing_calls(now);
-  Instant next = std::min(ledger_.deadline(), reminders_.deadline());
+  Instant next = std::min(memberships_.deadline(), failures_.deadline());
   for (auto id = busy_.begin(); id != busy_.end();) {
     LocalGroup& group = *groups_.at(*id).group;
     next = std::min(next, group.expire(now));

@@ -5,24 +5,20 @@
 #include <set>
 #include <span>
 
-#include "core/base/ring.h"
-#include "daemon/clients/failure_reminders.h"
+#include "daemon/clients/group_failures.h"
 #include "daemon/clients/local_group.h"
-#include "daemon/clients/rank_ledger.h"
 #include "daemon/clients/user.h"
 #include "daemon/clients/vote_requests.h"
 
 namespace weft::clients {
 
 // The groups that have ranks on this host, and the memory of those that had.
-class GroupTable : public RankDirectory {
+class GroupTable : public RankDirectory, private RankService {
  public:
-  explicit GroupTable(const Daemon& daemon);
+  // Takes over what the last daemon has left in `records`. `presences` may be null.
+  GroupTable(const Daemon& daemon, RecordTable& records, std::unique_ptr<PresenceWatch> presences, Instant now);
   GroupTable(const GroupTable&) = delete;
   ~GroupTable() override;
-
-  void keep_ranks_in(RankLedger ledger) { ledger_ = std::move(ledger); }
-  void keep_failures_in(FailureLog log, Instant now);
 
   // The group stays for as long as the rank is present.
   Result<LocalGroup*> join(const User& user, const Owner& owner, const Join& join,
@@ -30,7 +26,7 @@ class GroupTable : public RankDirectory {
   void leave(LocalGroup& group, int rank, Instant now);
   void lose(LocalGroup& group, int rank, Instant now);
   // For a rank that this daemon has never served.
-  void miss(const GroupRank& rank, Instant now);
+  void miss(const GroupRank& rank, UserId user, Instant now);
 
   VoteRequests& votes() { return votes_; }
 
@@ -48,16 +44,15 @@ class GroupTable : public RankDirectory {
   // Returns when expire() is next due.
   Instant take_completions(Instant now);
 
-  // Returns when to call it next.
-  Instant expire(Instant now, const RankLedger::OnVanished& on_vanished);
+  // Returns when to call it next. `on_vanished` hears of the groups of ranks that no daemon saw go.
+  using OnVanished = std::function<void(const std::set<GroupId>&)>;
+  Instant expire(Instant now, const OnVanished& on_vanished);
 
   // Whether each rank of an earlier daemon has come back, or is known to have gone.
-  bool knows_all_ranks() const { return ledger_.deadline() == kNever; }
+  bool knows_all_ranks() const { return memberships_.deadline() == kNever; }
 
   // For a group that may have no rank here any more.
-  void adopt_failure(FailureLog::Record failure, Instant now) {
-    reminders_.adopt(std::move(failure), daemon_.settings.shape.hosts(), now);
-  }
+  void adopt_failure(GroupId id, std::vector<HostId> hosts, const Error& error, UserId share, Instant now);
 
   std::vector<Gathering> gatherings(Instant now) const override;
   std::vector<int> ranks_on(GroupId group, HostId host) const override;
@@ -70,35 +65,30 @@ class GroupTable : public RankDirectory {
     uint64_t last_join = 0;
   };
 
-  // Far smaller than a group, so kept for far longer: its id must not be used again.
-  struct Use {
-    uint64_t roster_hash = 0;
-    std::set<int> ranks;
-  };
-
   // Kept apart, so that no user pushes out another's records, or keeps its plans waiting.
   struct UserState {
     Planner planner;
-    std::map<GroupId, Use> uses;
-    Ring<GroupId> uses_by_age;
     std::map<uint64_t, GroupId, std::greater<>> vacant;  // With no rank present, by last join.
   };
 
-  Status record_use(UserState& own, GroupId id, const Roster& roster, const Join& join);
   void note_if_vacant(const LocalGroup& group);
   void forget_idle_groups(UserState& own);
-  void record_departure(const GroupRank& rank);
-  void note_abort(GroupId id, HostId from, Instant now);
+  void record_departure(const GroupRank& rank, UserId user);
+  void note_failure(GroupId id);
+  void note_abort(GroupId id, HostId from, Instant now) override;
+  void note_departure_elsewhere(const GroupRank& rank) override;
+  std::optional<WaitForRoom> wait_for_room(const OperationId& id, Instant now) override;
+  std::optional<int> departed_rank_needed_by(const OperationId& id) const override { return memberships_.find_gone(id); }
 
   const Daemon& daemon_;
-  FailureReminders reminders_;
+  MembershipTable memberships_;
+  GroupFailures failures_;
   VoteRequests votes_{daemon_};
   std::map<UserId, UserState> users_;
   std::map<GroupId, Entry> groups_;  // Up to a million, so nothing may walk them all.
   std::set<GroupId> busy_;           // All that have operations, and some that had.
   std::vector<GroupId> newly_failed_;
   uint64_t joins_ = 0;
-  RankLedger ledger_;
 };
 
 }  // namespace weft::clients

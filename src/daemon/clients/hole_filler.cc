@@ -21,7 +21,7 @@
 #include <utility>
 
 #include "core/base/random.h"
-#include "daemon/clients/fill_notes.h"
+#include "io/record_file.h"
 #include "io/thread.h"
 
 namespace weft::clients {
@@ -104,24 +104,29 @@ class HoleFiller::Ledger {
     int watch = -1;  // Without one its end goes unseen, and it counts for good.
     int mappings = 0;
     uint64_t bytes = 0;
-    std::map<uint64_t, FillNotes::Place> pieces;  // By their offsets.
+    std::map<uint64_t, RecordTable::Row> pieces;  // By their offsets.
   };
 
   int ends() const { return inotify_.get(); }
 
-  void keep_notes_in(std::span<uint64_t> words) {
+  // Such a piece stays with its tenant when the daemon ends.
+  struct FilledPiece {
+    static constexpr RecordTable::Kind kKind = RecordTable::Kind::kFilledPiece;
+    uint64_t memory = 0;  // Tells it from all other memory since the machine started.
+    UserId share = kOperator;
+    uint64_t offset = 0;
+  };
+
+  void keep_count_in(RecordTable records) {
     const std::lock_guard lock(mutex_);
-    notes_ = FillNotes(words);
-    for (size_t place = 0; place < notes_.places(); ++place) {
-      const std::optional<FillNotes::Note> note = notes_.read(place);
-      if (!note) continue;
-      std::shared_ptr<File>& file = inherited_[note->memory];
-      if (file == nullptr) file = make_file(note->memory, note->share);
-      const uint64_t offset = note->piece * kPieceBytes;
-      if (offset < kClientMemoryBytes && file->pieces.emplace(offset, place).second) {
+    records_ = std::move(records);
+    for (const auto& [row, piece] : records_.read<FilledPiece>()) {
+      std::shared_ptr<File>& file = inherited_[piece.memory];
+      if (file == nullptr) file = make_file(piece.memory, piece.share);
+      if (file->pieces.emplace(piece.offset, row).second) {
         count(*file, cost_of_next_piece(*file));
       } else {
-        notes_.erase(place);
+        records_.erase(row);
       }
     }
     for (const auto& [identity, file] : inherited_) shares_[file->share].inherited += file->bytes;
@@ -188,7 +193,7 @@ class HoleFiller::Ledger {
     note_recent(faults, {&file, base, piece});
     if (file.pieces.contains(piece)) return {end};
     file.pieces[piece] =
-        notes_.add({file.identity, file.share, static_cast<uint32_t>(piece / kPieceBytes)});
+        records_.add(FilledPiece{file.identity, file.share, piece});
     return {end, !take(file, cost_of_next_piece(file))};
   }
 
@@ -269,7 +274,7 @@ class HoleFiller::Ledger {
       const auto ended = watched_.extract(event.wd);
       if (!ended) continue;
       File& file = *ended.mapped();
-      for (const auto& [offset, place] : std::exchange(file.pieces, {})) notes_.erase(place);
+      for (const auto& [offset, row] : std::exchange(file.pieces, {})) records_.erase(row);
       give_back(file, file.bytes);
       if (file.is_overdrawn) --shares_[file.share].overdrawn_files;
     }
@@ -285,7 +290,7 @@ class HoleFiller::Ledger {
   std::map<int, std::shared_ptr<File>> watched_;
   // By identity. An earlier daemon has filled them, and they have not been lent to this one.
   std::map<uint64_t, std::shared_ptr<File>> inherited_;
-  FillNotes notes_;
+  RecordTable records_;
   std::deque<RecentPiece> recent_;  // Those of the latest faults, oldest first. All of them count.
 };
 
@@ -316,15 +321,11 @@ HoleFiller::~HoleFiller() {
   thread_.join();
 }
 
-void HoleFiller::keep_notes_in(std::span<uint64_t> words) {
-  ledger_->keep_notes_in(words);
-}
-
-// For twice as much as all shares, since a share is overdrawn before its client is stopped.
-size_t HoleFiller::words_for_notes() {
-  constexpr size_t kFewestPlaces = 4096;
-  const uint64_t bytes = std::min(most_resident_bytes(), bytes_of_machine());
-  return FillNotes::words_for(std::max<size_t>(kFewestPlaces, bytes / kPieceBytes));
+// The kernel draws a new boot id each time that the machine starts, which frees all memory.
+void HoleFiller::keep_count_in(const std::filesystem::path& path) {
+  uint64_t boot_id = 0;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> std::hex >> boot_id;
+  ledger_->keep_count_in(open_record_file(path, boot_id));
 }
 
 Error HoleFiller::overdraft(UserId user) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <span>
@@ -40,9 +41,8 @@ class HoleFiller {
                                                    std::function<void()> on_overdraft);
   ~HoleFiller();
 
-  // Takes over an earlier daemon's count from `words`, and keeps its own there. Before any adopt().
-  void keep_notes_in(std::span<uint64_t> words);
-  static size_t words_for_notes();
+  // Takes over an earlier daemon's count from this file, and keeps its own there. Before any adopt().
+  void keep_count_in(const std::filesystem::path& path);
 
   // Before the memory is touched. Fails while any of this share's is overdrawn, since each new
   // client could pass the share a little further. `memory` must stay mapped until the result is

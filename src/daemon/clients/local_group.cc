@@ -35,14 +35,8 @@ Error name_ranks(Error error, const Roster& roster) {
 
 }  // namespace
 
-bool LocalGroup::admit(int rank) {
-  return !departed_.contains(rank) && present_.insert(rank).second;
-}
-
 void LocalGroup::leave(int rank, Instant now) {
   present_.erase(rank);
-  failure_listeners_.erase(rank);
-  departed_.insert(rank);
   miss(rank, now);
 }
 
@@ -62,8 +56,6 @@ void LocalGroup::miss(int rank, Instant now) {
 
 void LocalGroup::lose(int rank, Instant now) {
   present_.erase(rank);
-  failure_listeners_.erase(rank);
-  departed_.insert(rank);
   fail(rank_lost(rank, daemon_.self), now);
 }
 
@@ -83,6 +75,9 @@ Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant 
     part.reply.conclude(*failure_);
     return kNever;
   }
+
+  // Its rank has left meanwhile, and its next messages say so.
+  if (part.receives && part.reply.slot().is_taken_back()) return kNever;
 
   const Duration timeout = std::chrono::milliseconds(submit.timeout_ms);
   if (!first_timeout_) first_timeout_ = timeout;
@@ -159,7 +154,7 @@ Result<Instant> LocalGroup::watch_wait_to_start(Operations::iterator first, Inst
 }
 
 // Once that work has stopped this host is silent again, so that its peers' timeouts name it.
-std::optional<Transport::WaitForRoom> LocalGroup::wait_for_room(const OperationId& id,
+std::optional<RankService::WaitForRoom> LocalGroup::wait_for_room(const OperationId& id,
                                                                 Instant now) {
   const auto first = operations_.lower_bound(start_of_queue(id).sequence);
   if (first == operations_.end() || first->first > id.sequence) return std::nullopt;
@@ -294,20 +289,16 @@ Result<Relief> LocalGroup::settle_relief(LocalOperation& operation) const {
 }
 
 Status LocalGroup::check_nobody_left(const LocalOperation& operation) const {
-  if (departed_.empty() && !daemon_.host.departed_here().find_needed_by({id_, 0})) return {};
+  if (!has_lost_ranks()) return {};
   for (const int rank : operation.missing_ranks()) {
     if (has_gone(rank)) return left_without_starting(rank, daemon_.self, operation.description());
   }
   return {};
 }
 
-bool LocalGroup::has_gone(int rank) const {
-  return departed_.contains(rank) || daemon_.host.departed_here().contains({id_, rank});
-}
-
 Status LocalGroup::check_nobody_waits_elsewhere() const {
   for (const Sequence sequence : daemon_.host.awaited_operations(id_)) {
-    const std::optional<int> rank = daemon_.host.departed_here().find_needed_by({id_, sequence});
+    const std::optional<int> rank = memberships_.find_gone({id_, sequence});
     if (!rank || operations_.contains(sequence) ||
         daemon_.host.outcomes().succeeded_for({id_, sequence})) {
       continue;
@@ -329,7 +320,7 @@ Status LocalGroup::check_a_sender_remains(int receiver, Instant now) {
   int& other = first_remaining_elsewhere_;
   for (; other < roster_->ranks(); ++other) {
     if (roster_->host_of(other) == daemon_.self) continue;
-    if (!daemon_.host.departed_elsewhere().contains({id_, other})) break;
+    if (!departed_elsewhere_.contains(other)) break;
     ask_after_it_at_ = now;
   }
   if (other < roster_->ranks()) {
@@ -386,7 +377,7 @@ Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
   hear_of_failure(now);
   if (failure_) return *failure_;
   if (roster_->host_of(rank) == daemon_.self) return has_gone(rank);
-  if (daemon_.host.departed_elsewhere().contains({id_, rank})) return true;
+  if (departed_elsewhere_.contains(rank)) return true;
   if (now >= questions_renewed_at_) {
     questions_renewed_at_ = now + kGatheringCheckPeriod;
     questions_left_ = kMostQuestionsInPeriod;
@@ -475,8 +466,18 @@ LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry
 void LocalGroup::fail(const Error& error, Instant now) {
   hear_of_failure(now);
   if (failure_) return;
-  record_failure(error, now);
   daemon_.host.abort(id_, roster_->hosts(), error, now, share_);
+  record_failure(error, now);
+}
+
+void LocalGroup::withdraw_receives(int rank, const Error& error, Instant now) {
+  for (auto entry = operations_.lower_bound(kFirstSendSequence); entry != operations_.end();) {
+    const LocalOperation& operation = *entry->second.operation;
+    const bool is_own = receiving_rank(entry->first) == rank && operation.has_part_of(rank);
+    if (is_own && operation.has_part_of(sending_rank(entry->first))) return fail(error, now);
+    const bool ends = is_own && (!operation.is_running() || daemon_.host.withdraw({id_, entry->first}, error, now));
+    entry = ends ? conclude(entry, error, now) : std::next(entry);
+  }
 }
 
 // The transport reports a failure only to the operations that it has been given.
@@ -485,12 +486,6 @@ void LocalGroup::hear_of_failure(Instant now) {
   if (const Error* failure = daemon_.host.outcomes().failure_of(id_)) {
     record_failure(name_ranks(*failure, *roster_), now);
   }
-}
-
-void LocalGroup::tell_of_failure(int rank, FailureListener listener, Instant now) {
-  hear_of_failure(now);
-  if (failure_) return listener(*failure_);
-  failure_listeners_[rank] = std::move(listener);
 }
 
 void LocalGroup::record_failure(const Error& error, Instant now) {
@@ -503,7 +498,6 @@ void LocalGroup::record_failure(const Error& error, Instant now) {
     failure_->message = fmt::format("\"{}\" could not begin, since the group's ranks never met: {}",
                                     first->second.operation->description(), error.message);
   }
-  for (const auto& [rank, listener] : std::exchange(failure_listeners_, {})) listener(*failure_);
   for (auto entry = operations_.begin(); entry != operations_.end();) {
     const bool is_running = entry->second.operation->is_running();
     entry = is_running ? std::next(entry) : conclude(entry, *failure_, now);

@@ -8,6 +8,7 @@
 
 #include "core/node/host.h"
 #include "daemon/clients/local_operation.h"
+#include "daemon/clients/membership_table.h"
 
 namespace weft::clients {
 
@@ -27,9 +28,10 @@ struct Daemon {
 // A group, as one host sees it: which of its ranks are here, and their unfinished operations.
 class LocalGroup {
  public:
-  LocalGroup(const Daemon& daemon, Planner& planner, GroupId id, GroupId successor, UserId share,
+  LocalGroup(const Daemon& daemon, const MembershipTable& memberships, Planner& planner, GroupId id, GroupId successor, UserId share,
              Roster roster)
       : daemon_(daemon),
+        memberships_(memberships),
         planner_(planner),
         id_(id),
         successor_(successor),
@@ -47,14 +49,18 @@ class LocalGroup {
     if (!name.empty()) job_ = name;
   }
 
-  // Ranks. `rank` is one of this host's. Returns false if it is here, or has been.
-  bool admit(int rank);
+  // Ranks. `rank` is one of this host's.
+  void admit(int rank) { present_.insert(rank); }
   void leave(int rank, Instant now);
   void lose(int rank, Instant now);
   // It went while the daemon was down, or before.
   void miss(int rank, Instant now);
+  void note_departure_elsewhere(int rank) {
+    if (rank < roster_->ranks()) departed_elsewhere_.insert(rank);
+  }
+  bool has_lost_ranks() const { return memberships_.find_gone({id_, 0}).has_value(); }
   bool has(int rank) const { return present_.contains(rank); }
-  bool has_gone(int rank) const;
+  bool has_gone(int rank) const { return memberships_.has_gone({id_, rank}); }
 
   // Operations. `submit` has been validated against the roster. add() and complete() return when
   // expire() is next due.
@@ -76,12 +82,11 @@ class LocalGroup {
   // Tells every host. Operations that are running end when the transport has let go of them.
   void fail(const Error& error, Instant now);
 
+  // Ends the receives of a rank that is leaving. That fails only those who send to it.
+  void withdraw_receives(int rank, const Error& error, Instant now);
+
   // Takes over a failure that the transport has recorded, if any.
   void hear_of_failure(Instant now);
-
-  // While `rank` is here, `listener` is told of the group's failure, before any operation is.
-  using FailureListener = std::function<void(const Error&)>;
-  void tell_of_failure(int rank, FailureListener listener, Instant now);
 
   // Starts operations whose turn has come, and fails the group if one has waited too long for a
   // local rank, a plan or room. Returns when to ask next.
@@ -90,7 +95,7 @@ class LocalGroup {
   Instant review_timeouts(Instant now);
 
   // If `id`, or the first of its queue, waits for room behind work that advances.
-  std::optional<Transport::WaitForRoom> wait_for_room(const OperationId& id, Instant now);
+  std::optional<RankService::WaitForRoom> wait_for_room(const OperationId& id, Instant now);
 
   bool has_ranks() const { return !present_.empty(); }
   bool has_operations() const { return !operations_.empty(); }
@@ -127,6 +132,7 @@ class LocalGroup {
   void record_failure(const Error& error, Instant now);
 
   const Daemon& daemon_;
+  const MembershipTable& memberships_;
   Planner& planner_;
   GroupId id_;
   GroupId successor_;
@@ -134,8 +140,7 @@ class LocalGroup {
   std::shared_ptr<const Roster> roster_;  // Shared with the planner's thread.
   std::string job_;
   std::set<int> present_;
-  std::map<int, FailureListener> failure_listeners_;  // By rank.
-  std::set<int> departed_;
+  std::set<int> departed_elsewhere_;
   Operations operations_;
   // By queue, when the last ended of the operations that an earlier daemon had. After a restart
   // that can be before the next has been read again from its client.

@@ -1,16 +1,18 @@
 #include "daemon/clients/presence_watch.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 namespace weft::clients {
 
-Result<std::unique_ptr<PresenceWatch>> PresenceWatch::open(const std::filesystem::path& directory) {
+std::unique_ptr<PresenceWatch> PresenceWatch::open(const std::filesystem::path& directory) {
   constexpr mode_t kReadableByAll = 0644;  // Who can reach it is up to the folder.
   const std::filesystem::path path = directory / kPresenceFile;
   Descriptor file(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!file.is_open() || fchmod(file.get(), kReadableByAll) != 0) {
-    return system_error("cannot open " + path.string());
+    spdlog::warn(R"(event=no_restart_notes error="{}")", system_error("cannot open " + path.string()).message);
+    return nullptr;
   }
   return std::unique_ptr<PresenceWatch>(new PresenceWatch(std::move(file)));
 }

@@ -14,8 +14,8 @@ namespace weft::clients {
 // make that slow by taking very many.
 class PresenceWatch {
  public:
-  // Makes the file if it is missing. It must outlive the daemon, as the clients' locks do.
-  static Result<std::unique_ptr<PresenceWatch>> open(const std::filesystem::path& directory);
+  // Makes the file if it is missing, and gives null if it cannot.
+  static std::unique_ptr<PresenceWatch> open(const std::filesystem::path& directory);
 
   uint64_t identity() const { return identity_; }
 

@@ -73,6 +73,7 @@ bool Session::handle(Received& received, Instant now) {
     case MessageKind::kReviewTimeouts:
       return review_timeouts(message, now);
     case MessageKind::kAbort:
+    case MessageKind::kWithdrawReceives:
       return abort(message, now);
     case MessageKind::kLeave:
       return leave(message, now);
@@ -123,7 +124,6 @@ void Session::close(Instant now) {
 }
 
 void Session::refund(const Member& member) {
-  if (member.failure_note) spare_notes_.push_back(*member.failure_note);
   ++account_->budget->members;
   account_->budget->roster_ranks += member.group->roster().ranks();
 }
@@ -224,9 +224,6 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant n
   --budget.members;
   budget.roster_ranks -= std::ssize(hosts);
   attach_record(**group, join, now);
-  (*group)->tell_of_failure(
-      static_cast<int>(join.rank),
-      [this, number = join.member](const Error& error) { note_failure(number, error); }, now);
   return {};
 }
 
@@ -240,15 +237,6 @@ void Session::attach_record(const LocalGroup& group, const Join& join, Instant n
   const auto rank = static_cast<int>(join.rank);
   services_.groups.votes().attach(
       group, MemberRecord::in(memory->data(), group.roster(), rank, join.incarnation), now);
-}
-
-void Session::note_failure(MemberNumber number, const Error& error) {
-  services_.groups.votes().note_failure(
-      {members_.at(number).group->id(), members_.at(number).rank});
-  if (spare_notes_.empty()) spare_notes_.push_back(notes_made_++);
-  members_.at(number).failure_note = spare_notes_.back();
-  account_->memory->failure_notes().write(spare_notes_.back(), number, error);
-  spare_notes_.pop_back();
 }
 
 bool Session::recall(std::string_view message, Instant now) {
@@ -340,7 +328,9 @@ bool Session::abort(std::string_view message, Instant now) {
   const std::optional<Abort> abort = take<Abort>(message);
   if (!abort || abort->code > ErrorCode::kStorage) return false;
   if (const auto member = members_.find(abort->member); member != members_.end()) {
-    member->second.group->fail({abort->code, as_one_line(message.substr(0, kLongestReason))}, now);
+    const auto [group, rank] = member->second;
+    const Error error{abort->code, as_one_line(message.substr(0, kLongestReason))};
+    abort->kind == MessageKind::kAbort ? group->fail(error, now) : group->withdraw_receives(rank, error, now);
   }
   return true;
 }
@@ -356,7 +346,7 @@ bool Session::leave(std::string_view message, Instant now) {
         --account_->budget->recalls < -kSpareRecallsForDepartures) {
       return false;
     }
-    services_.groups.miss({user_.group_id(former->key), static_cast<int>(former->rank)}, now);
+    services_.groups.miss({user_.group_id(former->key), static_cast<int>(former->rank)}, user_.id(), now);
   }
   return true;
 }

@@ -65,7 +65,6 @@ class Session {
   struct Member {
     LocalGroup* group = nullptr;
     int rank = 0;
-    std::optional<uint32_t> failure_note;  // Its place, once the group has failed.
   };
 
   MessageRing& ring() const { return account_->memory->table().messages; }
@@ -89,7 +88,6 @@ class Session {
   bool is_overdrawn() const { return standing_ != nullptr && standing_->is_overdrawn; }
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
   void attach_record(const LocalGroup& group, const Join& join, Instant now);
-  void note_failure(MemberNumber number, const Error& error);
   void refund(const Member& member);
 
   Descriptor socket_;
@@ -100,8 +98,6 @@ class Session {
   std::shared_ptr<const HoleFiller::Standing> standing_;  // Only a tenant's has one.
   Owner owner_;
   std::map<MemberNumber, Member> members_;
-  uint32_t notes_made_ = 0;
-  std::vector<uint32_t> spare_notes_;  // Places whose members have left.
   std::string job_;
 };
 

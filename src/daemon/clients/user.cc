@@ -32,8 +32,6 @@ constexpr Budget kTenantBudget{.members = 8192,
                                .reserved_ranges = (1 << 21) + kRangesForAwaited,
                                .ranges_for_awaited = kRangesForAwaited};
 
-static_assert(std::max(kClientBudget.members, kTenantBudget.members) <= FailureNotes::kPlaces);
-
 constexpr Duration kLongestBurst = 10ms;
 
 }  // namespace

@@ -18,8 +18,9 @@ Status status_of(const membership::Outcome& outcome) {
 void VoteRequests::attach(const LocalGroup& group, const MemberRecord& record, Instant now) {
   daemon_.host.membership().attach(group.for_votes(), record.voter);
   voters_[{group.id(), record.voter.record.rank}] = {record.standing_call};
+  if (daemon_.host.outcomes().failure_of(group.id()) != nullptr) note_failure(group.id());
   // These went before this daemon knew the group.
-  if (!daemon_.host.departed_here().find_needed_by({group.id(), 0})) return;
+  if (!group.has_lost_ranks()) return;
   for (const int rank : group.roster().ranks_of(group.roster().member_at(daemon_.self))) {
     if (!group.has(rank) && group.has_gone(rank)) detach(group, rank, now);
   }
@@ -58,6 +59,12 @@ void VoteRequests::end_if_interrupted(const GroupRank& rank) {
   std::unique_ptr<Request>& request = voter->second.request;
   if (request && request->reply.slot().found == AskForVote::kInterrupted) {
     std::exchange(request, {})->reply.conclude(AskForVote::interruption());
+  }
+}
+
+void VoteRequests::note_failure(GroupId group) {
+  for (auto each = voters_.lower_bound({group, 0}); each != voters_.end() && each->first.group == group; ++each) {
+    newly_failed_.push_back(each->first);
   }
 }
 

@@ -22,8 +22,8 @@ class VoteRequests {
   void ask(const GroupRank& rank, membership::Call call, Reply reply, Instant now);
   void end_if_interrupted(const GroupRank& rank);
 
-  // The rank's group has failed. Its standing call is made later, once the failure has been told.
-  void note_failure(const GroupRank& rank) { newly_failed_.push_back(rank); }
+  // Its ranks' standing calls are made later, once the failure has been told.
+  void note_failure(GroupId group);
   bool has_standing_calls_due() const { return !newly_failed_.empty(); }
   void make_standing_calls(Instant now);
 

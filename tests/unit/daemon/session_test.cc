@@ -38,7 +38,8 @@ class SessionTest : public testing::Test {
   std::shared_ptr<Share> share = std::make_shared<Share>(kTenant);
   User user{kTenant, FabricKey(), share};
   Reclaimer reclaimer;
-  GroupTable groups{daemon};
+  RecordTable records;
+  GroupTable groups{daemon, records, nullptr, fabric.now()};
   EventLoop loop;
   AbortLogs aborts;
   FileDispatcher files{loop, daemon, aborts};

@@ -1,0 +1,139 @@
+#include "daemon/clients/membership_table.h"
+
+#include <algorithm>
+#include <climits>
+
+#include "io/process.h"
+
+namespace weft::clients {
+namespace {
+
+// The first look waits too, so that the ranks which live on have said by then what had succeeded.
+constexpr Duration kBetweenLooks = 500ms;
+
+// So many groups are remembered for each user once their ranks have gone, and so many such ranks
+// for the next daemon. Whoever waits for one that is forgotten times out.
+constexpr size_t kMostGone = 1 << 16;
+
+}  // namespace
+
+MembershipTable::MembershipTable(RecordTable& table, std::unique_ptr<PresenceWatch> presences,
+                                 Instant now)
+    : table_(table),
+      presences_(std::move(presences)),
+      pid_namespace_(own_pid_namespace()),
+      awaited_(table.read<Record>()),
+      next_look_(now + kBetweenLooks) {
+  for (auto& [row, record] : awaited_) {
+    if (record.has_gone != 0) rows_of_gone_.push(row);
+    if (record.pid_namespace != pid_namespace_) record.process = 0;
+    if (presences_ == nullptr || record.presence.file != presences_->identity()) {
+      record.presence = {};
+    }
+  }
+  std::ranges::sort(awaited_, {}, [](const auto& each) { return each.second.name(); });
+  test_locks();
+}
+
+MembershipTable::Admission MembershipTable::join(const GroupRank& rank, uint64_t roster_hash,
+                                                 UserId user, const Owner& owner) {
+  const auto end = members_.upper_bound({rank.group, INT_MAX});
+  const auto earlier = std::find_if(members_.lower_bound({rank.group, 0}), end,
+                                    [](const auto& each) { return each.second.roster_hash; });
+  if (earlier != end && earlier->second.roster_hash != roster_hash) return Admission::kOtherRoster;
+  Member& member = members_[rank];
+  if (std::exchange(member.roster_hash, roster_hash)) return Admission::kUsedBefore;
+  member.row = table_.add(
+      Record{rank.group, rank.rank, user, 0, owner.process, pid_namespace_, owner.presence});
+  stop_awaiting(rank);
+  return Admission::kAdmitted;
+}
+
+void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
+  Member& member = members_[rank];
+  const size_t place = first_awaited_from(rank);
+  const bool is_on_record = place < awaited_.size() && awaited_[place].second.name() == rank &&
+                            awaited_[place].second.has_gone != 0;
+  const bool is_news = !std::exchange(member.has_gone, true);
+  if (is_news && !is_on_record) {
+    rows_of_gone_.push(table_.add(Record{rank.group, rank.rank, user, /*has_gone=*/1}));
+  }
+  while (rows_of_gone_.size() > kMostGone) table_.erase(rows_of_gone_.pop());
+  table_.erase(std::exchange(member.row, RecordTable::kNoRow));
+  stop_awaiting(rank);
+
+  Ring<GroupId>& vacant = vacant_[user];
+  if (is_news && !has_ranks(rank.group)) vacant.push(rank.group);
+  if (vacant.size() <= kMostGone) return;
+  if (const GroupId oldest = vacant.pop(); !has_ranks(oldest)) {
+    members_.erase(members_.lower_bound({oldest, 0}), members_.upper_bound({oldest, INT_MAX}));
+  }
+}
+
+size_t MembershipTable::first_awaited_from(const GroupRank& rank) const {
+  const auto name_of = [](const auto& each) { return each.second.name(); };
+  return std::ranges::lower_bound(awaited_, rank, {}, name_of) - awaited_.begin();
+}
+
+void MembershipTable::stop_awaiting(const GroupRank& rank) {
+  for (auto& [row, record] : std::span(awaited_).subspan(first_awaited_from(rank))) {
+    if (record.name() != rank) break;
+    if (record.has_gone == 0) table_.erase(row);
+    row = RecordTable::kNoRow;
+  }
+}
+
+bool MembershipTable::has_gone(const GroupRank& rank) const {
+  const auto found = members_.find(rank);
+  return found != members_.end() && found->second.has_gone;
+}
+
+std::optional<int> MembershipTable::find_gone(const OperationId& id) const {
+  if (id.sequence >= kFirstSendSequence) {
+    for (const int rank : {sending_rank(id.sequence), receiving_rank(id.sequence)}) {
+      if (has_gone({id.group, rank})) return rank;
+    }
+    return std::nullopt;
+  }
+  for (auto each = members_.lower_bound({id.group, 0});
+       each != members_.end() && each->first.group == id.group; ++each) {
+    if (each->second.has_gone) return each->first.rank;
+  }
+  return std::nullopt;
+}
+
+bool MembershipTable::has_ranks(GroupId group) const {
+  for (const auto& [row, record] : std::span(awaited_).subspan(first_awaited_from({group, 0}))) {
+    if (record.group != group) break;
+    if (record.has_gone == 0 && row != RecordTable::kNoRow) return true;
+  }
+  return std::any_of(members_.lower_bound({group, 0}), members_.upper_bound({group, INT_MAX}),
+                     [](const auto& each) { return !each.second.has_gone; });
+}
+
+std::vector<MembershipTable::Record> MembershipTable::look_for_gone(Instant now) {
+  std::vector<Record> gone;
+  if (now < deadline()) return gone;
+  next_look_ = now + kBetweenLooks;
+  std::erase_if(awaited_, [](const auto& each) { return each.first == RecordTable::kNoRow; });
+  const std::set<uint64_t> unlocked = test_locks();
+  std::map<pid_t, bool> has_ended{{0, false}};
+  for (const auto& [row, record] : awaited_) {
+    const auto [verdict, is_new] = has_ended.try_emplace(record.process);
+    if (is_new) verdict->second = has_process_ended(record.process);
+    if (record.has_gone != 0 || verdict->second || unlocked.contains(record.presence.byte)) {
+      gone.push_back(record);
+    }
+  }
+  return gone;
+}
+
+std::set<uint64_t> MembershipTable::test_locks() {
+  std::set<uint64_t> bytes;
+  for (const auto& [row, record] : awaited_) {
+    if (record.presence.byte != 0) bytes.insert(record.presence.byte);
+  }
+  return presences_ != nullptr ? presences_->test(std::move(bytes)) : bytes;
+}
+
+}  // namespace weft::clients
