@@ -48,8 +48,8 @@ class Applications {
   struct Member {
     Incarnation incarnation = 0;
     std::map<int, std::vector<uint64_t>> peers;  // What each rank remembers of the others.
-    bool has_roll_call = false;    // Only the soak's groups may have one.
-    std::optional<Error> refusal;  // If that has failed.
+    bool has_roll_call = false;                  // Only the soak's groups may have one.
+    std::optional<Error> refusal;                // If that has failed.
 
     RankRecord record_of(int rank, const Roster& roster);
   };

@@ -269,7 +269,8 @@ void Client::abort_if_unfinished(Membership& membership) {
   const std::vector<Operation*> unfinished = calls_.unfinished_in(membership);
   if (unfinished.empty()) return;
   if (!membership.failure) {
-    membership.fails_alone = std::ranges::all_of(unfinished, [](const Operation* each) { return each->call.receives; });
+    membership.fails_alone =
+        std::ranges::all_of(unfinished, [](const Operation* each) { return each->call.receives; });
   }
   fail(membership,
        {ErrorCode::kAborted, fmt::format("rank {} on {} left its group with operations unfinished",
@@ -429,12 +430,12 @@ void Client::watch_more_often(Duration timeout) {
   const Duration tick = std::max<Duration>(timeout / 16, 10ms);
   if (tick >= tick_) return;
   tick_ = tick;
-  wake_keeper();
+  wake_watchdog();
 }
 
 void Client::send(Outgoing message) {
   link_.send(std::move(message));
-  if (link_.has_backlog()) wake_keeper();
+  if (link_.has_backlog()) wake_watchdog();
 }
 
 }  // namespace weft::clients

@@ -178,7 +178,7 @@ class Client final : private CallEngine::Driver {
   void accept(const Welcome& welcome);
   void run_watchdog();
   void log_notice();
-  void wake_keeper();
+  void wake_watchdog();
   void tend_link(Instant now);
   void reintroduce();
   void repeat_announcements();
@@ -188,7 +188,7 @@ class Client final : private CallEngine::Driver {
   void declare_all_left();
   uint64_t messages_unread() const;
   bool is_about_to_give_up(Instant now);
-  bool needs_this_client(const Operation& operation, bool may_bequeath);
+  bool needs_this_client(const Operation& operation, bool may_detach);
   bool hand_over_files();
   std::optional<Error> failure_of_send(const Operation& operation) const;
   std::vector<Error> take_failures_of_sends(Outcome outcome);

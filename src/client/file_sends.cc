@@ -131,25 +131,25 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, So
     slot_of(**taken).found = kPlaceWanted;
     arena_.table().sends[order.slot].offset_in_log = 0;
     arena_.table().sends[order.slot].ordered_at = (*taken)->started;
-    if (!std::exchange(awaits_places_, true)) wake_keeper();
+    if (!std::exchange(awaits_places_, true)) wake_watchdog();
   }
   launch(**taken, {encode(order, name), std::move(source.file)});
   return taken;
 }
 
 // A send goes on without us once the daemon has journaled it. An order in a frozen daemon's
-// socket is rather bequeathed to that daemon than waited for until the watchdog takes it back.
-bool Client::needs_this_client(const Operation& operation, bool may_bequeath) {
+// socket is rather left to that daemon than waited for until the watchdog takes it back.
+bool Client::needs_this_client(const Operation& operation, bool may_detach) {
   if (!link_.is_up()) return true;
   int32_t place = slot_of(operation).found;
-  if (place != kPlaceTaken && place != kPlaceBequeathed) {
-    if (place == kPlaceAwaited || place == kPlaceOffered || !may_bequeath) return true;
-    if (!slot_of(operation).found.compare_exchange_strong(place, kPlaceBequeathed)) return true;
+  if (place != kPlaceTaken && place != kPlaceDetached) {
+    if (place == kPlaceAwaited || place == kPlaceOffered || !may_detach) return true;
+    if (!slot_of(operation).found.compare_exchange_strong(place, kPlaceDetached)) return true;
   }
   SendNotes& notes = arena_.table().sends[operation.slot];
   log_unless_settled(operation, notes, link_.abort_log());
   // The log is not synced, so only the daemon's journal outlasts a power cut.
-  return place == kPlaceTaken && notes.offset_in_log != SendNotes::kSettled && !may_bequeath &&
+  return place == kPlaceTaken && notes.offset_in_log != SendNotes::kSettled && !may_detach &&
          !operation.is_left_to_daemon;
 }
 
@@ -168,13 +168,13 @@ void Client::claim_places() {
 
 // Returns whether no send needs this client any more.
 bool Client::hand_over_files() {
-  const bool may_bequeath = is_about_to_give_up(clock_now());
+  const bool may_detach = is_about_to_give_up(clock_now());
   const std::set<const Descriptor*> unsent = link_.attachments_in_backlog();
   bool is_done = true;
   for (Operation* operation : requests_.unfinished()) {
     if (!operation->sends_file()) continue;
     const bool is_needed = unsent.contains(operation->message.attachment.get()) ||
-                           needs_this_client(*operation, may_bequeath);
+                           needs_this_client(*operation, may_detach);
     operation->is_left_to_daemon = !is_needed;
     is_done &= !is_needed;
   }

@@ -102,7 +102,7 @@ Client::~Client() {
   await_delivery_of_files(kNever);
   lock.lock();
   is_stopping_ = true;
-  wake_keeper();
+  wake_watchdog();
   lock.unlock();
   if (watchdog_.joinable()) watchdog_.join();
   if (link_.is_up()) declare_all_left();
@@ -167,7 +167,7 @@ uint64_t Client::messages_unread() const {
   return link_.messages_sent() - (arena_.table().messages_read - read_before_welcome_);
 }
 
-void Client::wake_keeper() {
+void Client::wake_watchdog() {
   eventfd_write(doorbell_.get(), 1);
 }
 
@@ -256,24 +256,24 @@ void Client::reintroduce() {
       succeeded_unheard.push_back(operation);
     }
   }
-  const auto recall = [this](const GroupKey& key, const Successes& succeeded) {
+  const auto restore = [this](const GroupKey& key, const Successes& succeeded) {
     for (const auto& [incarnation, sequences] : succeeded) {
       for (const auto& [first, last] : sequences.runs()) {
-        link_.send({encode(Recall{.key = key,
-                                  .incarnation = incarnation,
-                                  .first_sequence = first,
-                                  .last_sequence = last})});
+        link_.send({encode(PastSuccesses{.key = key,
+                                         .incarnation = incarnation,
+                                         .first_sequence = first,
+                                         .last_sequence = last})});
       }
     }
   };
   for (const auto& [number, membership] : memberships_) {
     if (!membership->is_admitted) continue;
     link_.send({encode_join(*membership, kNoSlot, membership->peers)});
-    recall(membership->key, membership->succeeded);
+    restore(membership->key, membership->succeeded);
     if (membership->failure) link_.send({encode_abort(*membership)});
   }
   for (const Departure& each : departed_) {
-    recall(each.member.key, each.succeeded);
+    restore(each.member.key, each.succeeded);
     if (each.failure) {
       link_.send({each.join});
       link_.send({encode(Abort{.code = each.failure->code, .member = each.number},

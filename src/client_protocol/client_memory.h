@@ -44,8 +44,8 @@ struct Budget {
   int64_t members = 0;       // Ranks in groups.
   int64_t roster_ranks = 0;  // The sizes of those groups, added up.
   int64_t requests = 0;
-  int64_t operations = 0;  // In the transport. The ranks of a host make one of a collective.
-  int64_t recalls = 0;     // These are never given back.
+  int64_t operations = 0;      // In the transport. The ranks of a host make one of a collective.
+  int64_t past_successes = 0;  // These are never given back.
   int64_t planned_ranges = 0;
 
   // What of those two is kept for operations that are the first of their queues.
@@ -65,7 +65,7 @@ struct Account {
   std::shared_ptr<Budget> budget;
   uint32_t free_file_slots = kFileSlots;
   uint32_t free_other_slots = kSlots - kFileSlots;
-  bool has_just_bequeathed = false;  // Its last message left the daemon a descriptor to keep.
+  bool has_just_detached = false;  // Its last message left the daemon a descriptor to keep.
 
   uint32_t& free_slots_like(uint32_t slot) {
     return slot < kFileSlots ? free_file_slots : free_other_slots;

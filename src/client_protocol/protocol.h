@@ -41,7 +41,7 @@ enum class MessageKind : uint32_t {
   kRefusal,
   kPing,
   kJoin,
-  kRecall,
+  kPastSuccesses,
   kSubmit,
   kAbort,
   kLeave,
@@ -154,8 +154,8 @@ struct AskForVote {
 };
 
 // These operations of a group had succeeded before the daemon restarted.
-struct Recall {
-  MessageKind kind = MessageKind::kRecall;
+struct PastSuccesses {
+  MessageKind kind = MessageKind::kPastSuccesses;
   GroupKey key{};
   Incarnation incarnation = 0;  // As their slots named it.
   Sequence first_sequence = 0;

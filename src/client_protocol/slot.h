@@ -26,7 +26,7 @@ enum FilePlace : int32_t {
   kPlaceOffered,        // By the daemon: give the order again.
   kPlaceClaimed,        // By the library, as it does so.
   kPlaceTaken,          // By the daemon: the send goes on without the client.
-  kPlaceBequeathed,     // By the library, to a frozen daemon: the order may not be given again.
+  kPlaceDetached,       // By the library, to a frozen daemon: the order may not be given again.
 };
 
 // A file as it was when the application sent it. Only bytes with this digest are saved. The version

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "core/topology/planner.h"
-#include "io/record_file.h"
 #include "daemon/sharing.h"
+#include "io/record_file.h"
 
 namespace weft {
 namespace {
@@ -50,7 +50,8 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   host.expect_plan(write_plan(make_plan(cluster.topology(), shape), shape));
   log_if_refused(host);  // Its saved path set may have shown that.
 
-  daemon->records_ = open_record_file(cluster.node_directory(NodeId::host(self)) / "memberships", self);
+  daemon->records_ =
+      open_record_file(cluster.node_directory(NodeId::host(self)) / "memberships", self);
   host.keep_successes_in(daemon->records_);
 
   std::optional<FabricKey> salt;

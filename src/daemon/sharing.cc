@@ -6,7 +6,7 @@
 #include "config/node_directory.h"
 #include "core/control/durable_control_client.h"
 #include "core/files/receiver_layout.h"
-#include "daemon/clients/keeper.h"
+#include "daemon/clients/closer_process.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
 
@@ -67,8 +67,8 @@ Status open_to_tenants(const Cluster& cluster, NodeId host) {
   return make_folder(cluster.node_directory(host), kPassable);
 }
 
-void start_keeper_if_shared(const Cluster& cluster) {
-  if (cluster.plan().is_shared) clients::start_keeper();
+void start_closer_process_if_shared(const Cluster& cluster) {
+  if (cluster.plan().is_shared) clients::start_closer_process();
 }
 
 }  // namespace weft

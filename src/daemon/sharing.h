@@ -14,7 +14,7 @@ Result<std::unique_ptr<Disk>> open_disk_of(const Cluster& cluster, NodeId host);
 // Lets tenants pass through a host's directory, to its socket and their files.
 Status open_to_tenants(const Cluster& cluster, NodeId host);
 
-// Before the process has threads: see clients/keeper.h.
-void start_keeper_if_shared(const Cluster& cluster);
+// Before the process has threads: see clients/closer_process.h.
+void start_closer_process_if_shared(const Cluster& cluster);
 
 }  // namespace weft

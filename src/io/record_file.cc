@@ -19,9 +19,12 @@ std::span<uint64_t> map_words(const std::filesystem::path& path, size_t count) {
   const Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   // The space is reserved now, since a store to a page for which there is none is a fatal signal.
   if (file.is_open()) errno = posix_fallocate(file.get(), 0, static_cast<off_t>(bytes));
-  void* const words = errno == 0 ? mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0) : MAP_FAILED;
+  void* const words = errno == 0
+                          ? mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)
+                          : MAP_FAILED;
   if (words != MAP_FAILED) return {static_cast<uint64_t*>(words), count};
-  spdlog::warn(R"(event=no_restart_notes error="{}")", system_error("cannot map " + path.string()).message);
+  spdlog::warn(R"(event=no_restart_notes error="{}")",
+               system_error("cannot map " + path.string()).message);
   return {};
 }
 

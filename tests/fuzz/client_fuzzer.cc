@@ -92,10 +92,10 @@ std::string any_message(Input& input) {
     case 2:
       return encode(clients::Abort{.code = input.number<ErrorCode>(), .member = input.below(2)});
     case 3:
-      return encode(Recall{.key = key,
-                           .incarnation = quantity(input),
-                           .first_sequence = quantity(input),
-                           .last_sequence = quantity(input)});
+      return encode(PastSuccesses{.key = key,
+                                  .incarnation = quantity(input),
+                                  .first_sequence = quantity(input),
+                                  .last_sequence = quantity(input)});
     case 4:
       return encode(static_cast<uint32_t>(MessageKind::kHello) + uint32_t{input.number<uint8_t>()},
                     input.text(input.below(40)));

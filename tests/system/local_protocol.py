@@ -9,14 +9,14 @@ import struct
 from fabrics import PATIENCE, wait_for
 
 FINISH_ALONE = 0
-WELCOME, HELLO, REFUSAL, PING, JOIN, RECALL, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
+WELCOME, HELLO, REFUSAL, PING, JOIN, PAST_SUCCESSES, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
     0x77656674 - 1, 0x77656674 + 10)
 VERSION = 5
 SLOTS, NO_SLOT = 34 * 1024, 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
 PENDING, SUCCEEDED, TIMED_OUT, CLAIMED = 0, 1, 5, 0x100
-AWAITS_PLACE, BEQUEATHED = -99, -95
+AWAITS_PLACE, DETACHED = -99, -95
 PEERS, INPUT, OUTPUT, WORKSPACE = (3 << 19, 2 << 20, 3 << 20, 4 << 20)
 
 
@@ -65,9 +65,9 @@ class Memory:
         digest = _xxh3(content, ctypes.c_size_t(len(content)))
         struct.pack_into("Q16s", self.bytes, self._slot(slot) + 968, len(content), bytes(digest))
 
-    def bequeath(self, slot):
+    def detach(self, slot):
         """As the library marks a send of a file that it leaves to a frozen daemon."""
-        struct.pack_into("i", self.bytes, self._slot(slot) + 20, BEQUEATHED)
+        struct.pack_into("i", self.bytes, self._slot(slot) + 20, DETACHED)
 
     def message(self, slot):
         return self.bytes[self._slot(slot) + 52:self._slot(slot + 1)].split(b"\0")[0].decode()

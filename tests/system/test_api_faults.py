@@ -149,7 +149,7 @@ def test_a_rank_that_was_not_told_needs_nobody_else(library, tmp_path):
         memory.mark_succeeded(struct.unpack_from("II", next_of(memory, protocol.SUBMIT))[1])
         connection.close()
         connection, memory = greet()
-        assert struct.unpack("I4x16x8x4Q", next_of(memory, protocol.RECALL))[1:] == (0, 0, 0, 0)
+        assert struct.unpack("I4x16x8x4Q", next_of(memory, protocol.PAST_SUCCESSES))[1:] == (0, 0, 0, 0)
         assert outcome.result(PATIENCE) == OK
 
 

@@ -78,7 +78,7 @@ def test_damaged_messages_and_scribbled_memory(fabric):
                                      kind=chance.randrange(9), receives=chance.randrange(2),
                                      extents=(INPUT, 1 << 20, OUTPUT, 1 << 20, WORKSPACE, 1 << 20))
                      for number in range(3)]
-        messages += [struct.pack("I4x16sQQ8xQ8x", protocol.RECALL, key, 1, 0, chance.randrange(3)),
+        messages += [struct.pack("I4x16sQQ8xQ8x", protocol.PAST_SUCCESSES, key, 1, 0, chance.randrange(3)),
                      struct.pack("IIQII", protocol.FILE, 5, 1, 2, 100) + b"name",
                      struct.pack("II16s", protocol.FIND_CALLER, 6, key),
                      struct.pack("IBQ", protocol.ABORT, 5, 1) + b"why",

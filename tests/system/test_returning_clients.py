@@ -39,7 +39,7 @@ def restart_host1(fabric):
 
 
 def welcome_of_host1(fabric):
-    """Empty if none comes. The last daemon's keeper may still hold its listener, which then accepts nobody."""
+    """Empty if none comes. The last daemon's closer process may still hold its listener, which then accepts nobody."""
     try:
         with connection_of(0, fabric, 1) as connection, protocol.make_memory() as memory:
             socket.send_fds(connection, [struct.pack("II", protocol.HELLO, protocol.VERSION)], [memory.fileno()])

@@ -108,7 +108,7 @@ def test_a_descriptor_that_never_closes_does_not_outlive_the_daemon_with_its_por
         wait_for(lambda: fabric.pid("host1") not in (None, old), "a new daemon")
 
 
-def test_the_keeper_lets_go_of_nothing_until_the_daemon_has_ended(fabric):
+def test_the_closer_process_lets_go_of_nothing_until_the_daemon_has_ended(fabric):
     """Or the last close could be the daemon's. Here the operator, whom nothing keeps, makes its end last."""
     old, operator, client = fabric.pid("host1"), raw_client(fabric, 0, 1), raw_client(fabric, host=1)
     reader, writer = os.pipe()

@@ -13,8 +13,8 @@ ServedHost::ServedHost(sim::SimulatedHost& host, const Settings& settings)
 
 ServedHost::Life* ServedHost::life() {
   if (life_ == nullptr && host_.machine() != nullptr) {
-    life_ =
-        std::make_unique<Life>(clients::Daemon{*host_.machine(), settings_, host_.id().index()}, host_);
+    life_ = std::make_unique<Life>(clients::Daemon{*host_.machine(), settings_, host_.id().index()},
+                                   host_);
   }
   return life_.get();
 }

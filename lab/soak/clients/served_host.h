@@ -24,7 +24,9 @@ class ServedHost {
  private:
   struct Life {
     Life(const clients::Daemon& served_by, sim::SimulatedHost& host)
- : daemon(served_by), groups(daemon, host.records(), nullptr, host.own_now()), next_expiry(host.own_now()) {}
+        : daemon(served_by),
+          groups(daemon, host.records(), nullptr, host.own_now()),
+          next_expiry(host.own_now()) {}
 
     clients::Daemon daemon;
     clients::User user;

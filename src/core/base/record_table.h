@@ -67,7 +67,9 @@ class RecordTable {
   void take_over(std::span<uint64_t> words);
   std::span<uint64_t> words_of(Row row) const { return words_.subspan(row * kRowWords, kRowWords); }
   uint64_t checksum(Row row) const;
-  bool is_in_use(Row row) const { return words_of(row)[0] != 0 && words_of(row)[0] == checksum(row); }
+  bool is_in_use(Row row) const {
+    return words_of(row)[0] != 0 && words_of(row)[0] == checksum(row);
+  }
 
   std::span<uint64_t> words_;
   uint64_t owner_ = 0;

@@ -229,9 +229,9 @@ void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& e
   transport_.abort(group, hosts, error, now, user);
 }
 
-void Host::recall_completed(GroupId group, Incarnation incarnation, Sequence first_sequence,
-                            Sequence last_sequence) {
-  transport_.recall_completed(group, incarnation, first_sequence, last_sequence);
+void Host::restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
+                             Sequence last_sequence) {
+  transport_.restore_successes(group, incarnation, first_sequence, last_sequence);
 }
 
 std::vector<PathReport> Host::paths_to(LeafId leaf) const {

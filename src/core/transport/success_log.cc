@@ -18,7 +18,8 @@ void SuccessLog::append(const OperationId& id, Incarnation incarnation) {
   auto grown = after != by_start_.begin() ? std::prev(after)->second : runs_.end();
   if (grown == runs_.end() || grown->second.group != id.group ||
       grown->second.incarnation != incarnation || grown->second.last + 1 < id.sequence) {
-    grown = runs_.emplace(runs_.end(), RecordTable::kNoRow, Run{id.group, incarnation, id.sequence});
+    grown =
+        runs_.emplace(runs_.end(), RecordTable::kNoRow, Run{id.group, incarnation, id.sequence});
     by_start_.emplace(start, grown);
   }
   runs_.splice(runs_.end(), runs_, grown);

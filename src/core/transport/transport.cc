@@ -277,13 +277,13 @@ void Transport::forget(GroupId group) {
   outcomes_.forget(group);
 }
 
-void Transport::recall_completed(GroupId group, Incarnation incarnation, Sequence first_sequence,
-                                 Sequence last_sequence) {
+void Transport::restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
+                                  Sequence last_sequence) {
   if (first_sequence > last_sequence) return;
   outcomes_.record_success(group, incarnation, first_sequence, last_sequence);
   if (context_.side_lanes == nullptr) return;
   context_.side_lanes->for_each(Instant::min(), [&](int, Transport& lane, Instant) {
-    lane.recall_completed(group, incarnation, first_sequence, last_sequence);
+    lane.restore_successes(group, incarnation, first_sequence, last_sequence);
   });
 }
 
@@ -297,7 +297,7 @@ void Transport::keep_outcomes(GroupId group, bool is_kept) {
 void Transport::keep_successes_in(RecordTable& table) {
   constexpr size_t kMostRuns = 8192;  // As many as the groups whose outcomes are remembered.
   for (const auto& [row, run] : success_log_.emplace(table, kMostRuns).runs()) {
-    recall_completed(run.group, run.incarnation, run.first, run.last);
+    restore_successes(run.group, run.incarnation, run.first, run.last);
   }
 }
 

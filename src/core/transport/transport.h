@@ -45,8 +45,8 @@ class Transport {
 
   // Drops a group's operations and records, here only, so that their ids can be submitted afresh.
   void forget(GroupId group);
-  void recall_completed(GroupId group, Incarnation incarnation, Sequence first_sequence,
-                        Sequence last_sequence);
+  void restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
+                         Sequence last_sequence);
   void keep_successes_in(RecordTable& table);
   void keep_outcomes(GroupId group, bool is_kept);
   const Outcomes& outcomes() const { return outcomes_; }

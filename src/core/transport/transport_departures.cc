@@ -23,7 +23,8 @@ void Transport::ask_whether_departed(const OperationId& id, HostId peer, Instant
 
 // For an operation that has neither succeeded here nor failed.
 bool Transport::report_departure(const OperationId& id, HostId asker) {
-  const std::optional<int> rank = ranks_ != nullptr ? ranks_->departed_rank_needed_by(id) : std::nullopt;
+  const std::optional<int> rank =
+      ranks_ != nullptr ? ranks_->departed_rank_needed_by(id) : std::nullopt;
   if (!rank || operations_.contains(id)) return false;
   send(
       ProgressReport{.group = id.group, .sequence = id.sequence, .departed_rank = rank}.to_packet(),

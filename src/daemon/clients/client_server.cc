@@ -58,7 +58,8 @@ void grow_descriptor_table(const Descriptor& any, bool is_shared) {
 
 }  // namespace
 
-Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const Daemon& daemon, RecordTable& records,
+Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const Daemon& daemon,
+                                                          RecordTable& records,
                                                           const std::filesystem::path& socket,
                                                           const std::optional<FabricKey>& salt) {
   auto presences = PresenceWatch::open(socket.parent_path());  // Before any client can connect.
@@ -71,11 +72,12 @@ Result<std::unique_ptr<ClientServer>> ClientServer::start(EventLoop& loop, const
     return system_error("cannot share " + socket.string());
   }
   grow_descriptor_table(*listener, salt.has_value());
-  return std::unique_ptr<ClientServer>(
-      new ClientServer(loop, daemon, records, std::move(presences), socket, std::move(*listener), salt));
+  return std::unique_ptr<ClientServer>(new ClientServer(loop, daemon, records, std::move(presences),
+                                                        socket, std::move(*listener), salt));
 }
 
-ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& records, std::unique_ptr<PresenceWatch> presences, std::filesystem::path path,
+ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& records,
+                           std::unique_ptr<PresenceWatch> presences, std::filesystem::path path,
                            Descriptor listener, const std::optional<FabricKey>& salt)
     : loop_(loop),
       daemon_(daemon),
@@ -88,7 +90,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& r
       salt_(salt),
       places_(records),
       end_of_reservations_(loop, [this] { places_.stop_reserving(); }),
-      door_(loop, path_),
+      access_(loop, path_),
       groups_(daemon_, records, std::move(presences), loop.refresh_now()),
       files_(loop, daemon_, aborts_),
       expiry_(loop, [this] { expire(); }),
@@ -160,7 +162,7 @@ bool ClientServer::accept_client() {
   if (const Status room = user ? check_room_for(**user) : user.error(); !room) {
     turn_away(socket.get(), room.error().message);
     hang_up(std::move(socket), user ? *user : nullptr);
-    if (user && (*user)->is_tenant()) door_.bar_if_stuck(**user);
+    if (user && (*user)->is_tenant()) access_.bar_if_stuck(**user);
     return false;
   }
   if (salt_) places_.note_arrival((*user)->share_id());
@@ -200,26 +202,26 @@ std::shared_ptr<Share> ClientServer::share_of(UserId tenant) {
 }
 
 Status ClientServer::check_room_for(const User& user) const {
-  if (user.seats() < places_.reserved_for(user.share_id())) return {};
+  if (user.places() < places_.reserved_for(user.share_id())) return {};
   const size_t taken = connections_.size() + places_.vacant();
   const auto fits_in = [&](size_t places) {
-    return is_within_share(user.id(), user.seats(), places - std::min(places, taken));
+    return is_within_share(user.id(), user.places(), places - std::min(places, taken));
   };
   if (fits_in(kMostClients)) return {};
   if (salt_) {
     const size_t places = count_shared_places();
-    if (!user.is_tenant() && user.seats() < kMostClients && fits_in(places)) return {};
+    if (!user.is_tenant() && user.places() < kMostClients && fits_in(places)) return {};
     // Of half of the places a tenant gets only one, so that the most users find one.
     const size_t for_jobs =
         std::max(places / 2, kMostClients + kLeastReservedClients - kOperatorsClients);
-    if (user.is_tenant() && user.seats() < kFirstClients &&
-        fits_in(user.seats() == 0 ? places - kOperatorsClients : for_jobs)) {
+    if (user.is_tenant() && user.places() < kFirstClients &&
+        fits_in(user.places() == 0 ? places - kOperatorsClients : for_jobs)) {
       return {};
     }
   }
   return Error{ErrorCode::kUnavailable,
                user.is_tenant() ? fmt::format("user {} has {} clients already, which is its share",
-                                              user.id(), user.seats())
+                                              user.id(), user.places())
                                 : fmt::format("it has {} clients already", kMostClients)};
 }
 
@@ -329,15 +331,15 @@ void ClientServer::drop(Session& session) {
   polled_.erase(socket.get());
   auto connection = connections_.extract(socket.get());
   connection.mapped().watch.reset();
-  hang_up(std::move(socket), &session.user(), std::move(connection.mapped().kept), session.seat());
+  hang_up(std::move(socket), &session.user(), std::move(connection.mapped().kept), session.place());
 }
 
 // The client hears of it at once. Closing may take long, since unread messages can hold files, so a
-// tenant's connection is closed by its own threads, and keeps its seat until then.
-void ClientServer::hang_up(Descriptor socket, const User* user, Kept kept, Seat seat) {
+// tenant's connection is closed by its own threads, and keeps its place until then.
+void ClientServer::hang_up(Descriptor socket, const User* user, Kept kept, ClientPlace place) {
   shutdown(socket.get(), SHUT_RDWR);
   if (user == nullptr || !user->is_tenant()) return sockets_.close(std::move(socket));
-  user->closer().close(std::move(socket), std::move(kept), std::move(seat));
+  user->closer().close(std::move(socket), std::move(kept), std::move(place));
 }
 
 void ClientServer::stop_overdrawn_clients() {
@@ -362,7 +364,7 @@ void ClientServer::pass_on_aborts(const std::set<GroupId>& groups) {
       const User& user = user_with(id);
       const GroupId group = user.group_id(abort.key);
       if (!groups.contains(group)) continue;
-      groups_.adopt_failure({group, std::move(abort.hosts), abort.error, user.share_id()},
+      groups_.adopt_failure(group, std::move(abort.hosts), abort.error, user.share_id(),
                             loop_.now());
     }
   }

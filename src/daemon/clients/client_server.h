@@ -4,10 +4,10 @@
 #include <map>
 #include <memory>
 
-#include "daemon/clients/door.h"
-#include "daemon/clients/keeper.h"
+#include "daemon/clients/closer_process.h"
 #include "daemon/clients/reserved_places.h"
 #include "daemon/clients/session.h"
+#include "daemon/clients/socket_access.h"
 #include "io/event_loop.h"
 #include "io/subordinate_ids.h"
 
@@ -21,7 +21,8 @@ class ClientServer {
  public:
   // It goes on from what the last daemon and its clients have left in `records`, and beside the
   // socket. With a salt it serves tenants too: see User.
-  static Result<std::unique_ptr<ClientServer>> start(EventLoop& loop, const Daemon& daemon, RecordTable& records,
+  static Result<std::unique_ptr<ClientServer>> start(EventLoop& loop, const Daemon& daemon,
+                                                     RecordTable& records,
                                                      const std::filesystem::path& socket,
                                                      const std::optional<FabricKey>& salt);
   ~ClientServer();
@@ -41,7 +42,8 @@ class ClientServer {
     uint32_t events = 0;           // That it is watched for.
   };
 
-  ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& records, std::unique_ptr<PresenceWatch> presences, std::filesystem::path path,
+  ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& records,
+               std::unique_ptr<PresenceWatch> presences, std::filesystem::path path,
                Descriptor listener, const std::optional<FabricKey>& salt);
 
   void prepare_for_tenants();
@@ -61,7 +63,7 @@ class ClientServer {
   void pause(Connection& connection);
   void resume_clients();
   void drop(Session& session);
-  void hang_up(Descriptor socket, const User* user, Kept kept = {}, Seat seat = {});
+  void hang_up(Descriptor socket, const User* user, Kept kept = {}, ClientPlace place = {});
   void expire();
   void pass_on_aborts(const std::set<GroupId>& groups);
   void stop_overdrawn_clients();
@@ -81,7 +83,7 @@ class ClientServer {
   std::shared_ptr<SubordinateIds> subordinate_ids_;  // The host's file service has it too.
   ReservedPlaces places_;
   Timer end_of_reservations_;
-  Door door_;
+  SocketAccess access_;
   Closer sockets_;                     // For connections that are no tenant's.
   std::unique_ptr<HoleFiller> holes_;  // Null if no tenant is served, or the system forbids it.
   Reclaimer reclaimer_;

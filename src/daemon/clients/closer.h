@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "daemon/clients/keeper.h"
+#include "daemon/clients/closer_process.h"
 #include "io/descriptor.h"
 #include "io/disk/thread_pool.h"
 
@@ -25,10 +25,11 @@ class Closer {
  public:
   Closer() = default;  // The operator's.
 
-  // A tenant's leaves the last close to the keeper, and waits for it.
+  // A tenant's leaves the last close to the closer process, and waits for it.
   explicit Closer(UserId tenant) : user_(tenant), threads_(1, kMostClosingThreads) {}
 
-  // `kept` is the keeper's hold on it, if there is one already. `held` lives until it is closed.
+  // `kept` is the closer process's hold on it, if there is one already. `held` lives until it is
+  // closed.
   void close(Descriptor descriptor, Kept kept = {}, std::shared_ptr<const void> held = {}) const;
 
   // A descriptor that is closed here once the last copy of the result is gone.
@@ -38,7 +39,8 @@ class Closer {
   size_t waiting() const { return counts_->waiting; }
   size_t shared() const { return counts_->shared; }
 
-  // The descriptors that all users' shared files take. A tenant's take a second for the keeper.
+  // The descriptors that all users' shared files take. A tenant's take a second for the closer
+  // process.
   static size_t descriptors_shared_by_all();
 
  private:

@@ -102,7 +102,7 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
 bool is_offer_open(const Slot& slot) {
   const int32_t place = slot.found;
   return !slot.is_concluded() &&
-         (place == kPlaceOffered || place == kPlaceClaimed || place == kPlaceBequeathed);
+         (place == kPlaceOffered || place == kPlaceClaimed || place == kPlaceDetached);
 }
 
 Error lost_with_client(const Daemon& daemon, const std::string& name) {
@@ -136,7 +136,7 @@ FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon, AbortLogs&
 
 // They must not use up the daemon's descriptors, since the kernel drops one that arrives when there
 // is none left. A tenant could mark all its orders so, and must not stop others' for good.
-bool FileDispatcher::has_room_for_bequests(const User& user) {
+bool FileDispatcher::has_room_for_detached(const User& user) {
   const size_t own = user.closer().shared();
   if (own == 0) return true;
   if (user.is_tenant() && own >= 2 * FileService::kMostTransfers) return false;
@@ -216,10 +216,10 @@ void FileDispatcher::join_line(const User& user, FileRequest request, Descriptor
   if (line_.empty()) line_timer_.set(now + kLineCheckPeriod);
   const int32_t place = reply.slot().found.exchange(kPlaceAwaited);
   std::shared_ptr<Descriptor> kept;
-  if (place == kPlaceBequeathed) {
-    reply.account().has_just_bequeathed = true;
+  if (place == kPlaceDetached) {
+    reply.account().has_just_detached = true;
     kept = user.closer().share(std::move(source));
-    reply.slot().found = kPlaceBequeathed;
+    reply.slot().found = kPlaceDetached;
   }
   // One that was offered a place, and found it taken, keeps its turn.
   line_.insert(was_offered ? line_.begin() : line_.end(),
@@ -382,7 +382,7 @@ void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
   hand_out_completions();
   request.caller = ++last_caller_;
   const bool is_send = request.action == FileAction::kSend;
-  const bool was_left = is_send && (!request.is_awaited || reply.slot().found == kPlaceBequeathed);
+  const bool was_left = is_send && (!request.is_awaited || reply.slot().found == kPlaceDetached);
   request.is_late = was_left && reply.send_notes().ordered_at.load() <= now - request.timeout;
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
     return is_send ? fail_send(request, reply, taken.error(), now) : reply.conclude(taken);

@@ -34,9 +34,9 @@ class FileDispatcher {
   // Records the failure of a send that was left to an earlier daemon.
   void record_loss(const User& user, const LeftSend& send, Instant now) const;
 
-  // A bequeathed order that finds no place is always kept, with its descriptor, since nobody is
+  // A detached order that finds no place is always kept, with its descriptor, since nobody is
   // left to give it again. To bound those, its client must not be read while this is false.
-  static bool has_room_for_bequests(const User& user);
+  static bool has_room_for_detached(const User& user);
 
   // The client has gone. Its transfers go on, but not those whose descriptors it has kept. The
   // failures that it has not seen are recorded.

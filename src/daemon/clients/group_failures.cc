@@ -69,7 +69,7 @@ void GroupFailures::keep(GroupId group, const Error& error, UserId share) {
 }
 
 void GroupFailures::remind(GroupId group, std::span<const HostId> unheard, const Error& error,
-                         UserId share, Instant now, Instant until) {
+                           UserId share, Instant now, Instant until) {
   if (peers_.empty()) next_round_ = now + kRoundPeriod;
   Failure& failure = failures_.try_emplace(group, Failure{error}).first->second;
   if (failure.unheard == 0) failure.share = share;

@@ -24,7 +24,7 @@ class GroupFailures {
 
   // `share` pays for the reminders to the `unheard`.
   void remind(GroupId group, std::span<const HostId> unheard, const Error& error, UserId share,
-            Instant now, Instant until = kNever);
+              Instant now, Instant until = kNever);
 
   // Tells the transport, for those who ask, if the group has failed. That is announced to nobody,
   // since thousands at once would delay sound work.

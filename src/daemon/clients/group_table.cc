@@ -30,7 +30,8 @@ Error other_roster(const Daemon& daemon) {
 
 GroupTable::GroupTable(const Daemon& daemon, RecordTable& records,
                        std::unique_ptr<PresenceWatch> presences, Instant now)
-    : daemon_(daemon), memberships_(records, std::move(presences), now),
+    : daemon_(daemon),
+      memberships_(records, std::move(presences), now),
       failures_(daemon.host, records, memberships_) {
   failures_.read_table(now);
   daemon_.host.on_failure([this](GroupId id) { note_failure(id); });
@@ -43,7 +44,7 @@ GroupTable::~GroupTable() {
 }
 
 Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,
-                                     std::span<const HostId> hosts) {
+                                     std::span<const HostId> hosts, Instant now) {
   Result<Roster> roster = Roster::make(hosts, daemon_.settings.shape, round_trip_in(join.key));
   if (!roster) return roster.error();
   if (join.rank < 0 || join.rank >= roster->ranks() || hosts[join.rank] != daemon_.self) {
@@ -113,7 +114,8 @@ void GroupTable::note_departure_elsewhere(const GroupRank& rank) {
   if (entry != groups_.end()) entry->second.group->note_departure_elsewhere(rank.rank);
 }
 
-std::optional<RankService::WaitForRoom> GroupTable::wait_for_room(const OperationId& id, Instant now) {
+std::optional<RankService::WaitForRoom> GroupTable::wait_for_room(const OperationId& id,
+                                                                  Instant now) {
   const auto entry = groups_.find(id.group);
   return entry != groups_.end() ? entry->second.group->wait_for_room(id, now) : std::nullopt;
 }
@@ -157,14 +159,14 @@ Instant GroupTable::add(LocalGroup& group, const Submit& submit, Finish finish, 
   return group.add(submit, finish, std::move(part), now);
 }
 
-void GroupTable::keep_recalled(const User& user, const Recall& recall) {
-  daemon_.host.recall_completed(user.group_id(recall.key), recall.incarnation,
-                                recall.first_sequence, recall.last_sequence);
+void GroupTable::keep_successes(const User& user, const PastSuccesses& past) {
+  daemon_.host.restore_successes(user.group_id(past.key), past.incarnation, past.first_sequence,
+                                 past.last_sequence);
 }
 
-void GroupTable::recall(const User& user, const Recall& recall, Instant now) {
-  if (const auto entry = groups_.find(user.group_id(recall.key)); entry != groups_.end()) {
-    entry->second.group->recall(recall, now);
+void GroupTable::restore(const User& user, const PastSuccesses& past, Instant now) {
+  if (const auto entry = groups_.find(user.group_id(past.key)); entry != groups_.end()) {
+    entry->second.group->restore(past, now);
   }
 }
 
@@ -184,12 +186,16 @@ void GroupTable::note_abort(GroupId id, HostId from, Instant now) {
   if (from != daemon_.self) return failures_.note_heard(id, from);
   if (const auto entry = groups_.find(id); entry != groups_.end()) {
     const LocalGroup& group = *entry->second.group;
-    adopt_failure(id, group.roster().hosts(), *daemon_.host.outcomes().failure_of(id), group.share(), now);
+    adopt_failure(id, group.roster().hosts(), *daemon_.host.outcomes().failure_of(id),
+                  group.share(), now);
   }
 }
 
-void GroupTable::adopt_failure(GroupId id, std::vector<HostId> hosts, const Error& error, UserId share, Instant now) {
-  std::erase_if(hosts, [this](HostId host) { return host == daemon_.self || host >= daemon_.settings.shape.hosts(); });
+void GroupTable::adopt_failure(GroupId id, std::vector<HostId> hosts, const Error& error,
+                               UserId share, Instant now) {
+  std::erase_if(hosts, [this](HostId host) {
+    return host == daemon_.self || host >= daemon_.settings.shape.hosts();
+  });
   failures_.remind(id, hosts, error, share, now);
 }
 

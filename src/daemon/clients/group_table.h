@@ -16,13 +16,14 @@ namespace weft::clients {
 class GroupTable : public RankDirectory, private RankService {
  public:
   // Takes over what the last daemon has left in `records`. `presences` may be null.
-  GroupTable(const Daemon& daemon, RecordTable& records, std::unique_ptr<PresenceWatch> presences, Instant now);
+  GroupTable(const Daemon& daemon, RecordTable& records, std::unique_ptr<PresenceWatch> presences,
+             Instant now);
   GroupTable(const GroupTable&) = delete;
   ~GroupTable() override;
 
   // The group stays for as long as the rank is present.
   Result<LocalGroup*> join(const User& user, const Owner& owner, const Join& join,
-                           std::span<const HostId> hosts);
+                           std::span<const HostId> hosts, Instant now);
   void leave(LocalGroup& group, int rank, Instant now);
   void lose(LocalGroup& group, int rank, Instant now);
   // For a rank that this daemon has never served.
@@ -36,8 +37,8 @@ class GroupTable : public RankDirectory, private RankService {
   Instant add(LocalGroup& group, const Submit& submit, Finish finish, Part part, Instant now);
 
   // The first keeps a success for the ranks that ask later. The second ends what waits for it now.
-  void keep_recalled(const User& user, const Recall& recall);
-  void recall(const User& user, const Recall& recall, Instant now);
+  void keep_successes(const User& user, const PastSuccesses& past);
+  void restore(const User& user, const PastSuccesses& past, Instant now);
   Instant complete(const Completion& completion, Instant now);
 
   // All that the host has, and the failures of groups that have no operation in the transport.
@@ -52,7 +53,8 @@ class GroupTable : public RankDirectory, private RankService {
   bool knows_all_ranks() const { return memberships_.deadline() == kNever; }
 
   // For a group that may have no rank here any more.
-  void adopt_failure(GroupId id, std::vector<HostId> hosts, const Error& error, UserId share, Instant now);
+  void adopt_failure(GroupId id, std::vector<HostId> hosts, const Error& error, UserId share,
+                     Instant now);
 
   std::vector<Gathering> gatherings(Instant now) const override;
   std::vector<int> ranks_on(GroupId group, HostId host) const override;
@@ -78,7 +80,9 @@ class GroupTable : public RankDirectory, private RankService {
   void note_abort(GroupId id, HostId from, Instant now) override;
   void note_departure_elsewhere(const GroupRank& rank) override;
   std::optional<WaitForRoom> wait_for_room(const OperationId& id, Instant now) override;
-  std::optional<int> departed_rank_needed_by(const OperationId& id) const override { return memberships_.find_gone(id); }
+  std::optional<int> departed_rank_needed_by(const OperationId& id) const override {
+    return memberships_.find_gone(id);
+  }
 
   const Daemon& daemon_;
   MembershipTable memberships_;

@@ -192,8 +192,7 @@ class HoleFiller::Ledger {
     }
     note_recent(faults, {&file, base, piece});
     if (file.pieces.contains(piece)) return {end};
-    file.pieces[piece] =
-        records_.add(FilledPiece{file.identity, file.share, piece});
+    file.pieces[piece] = records_.add(FilledPiece{file.identity, file.share, piece});
     return {end, !take(file, cost_of_next_piece(file))};
   }
 

@@ -41,7 +41,8 @@ class HoleFiller {
                                                    std::function<void()> on_overdraft);
   ~HoleFiller();
 
-  // Takes over an earlier daemon's count from this file, and keeps its own there. Before any adopt().
+  // Takes over an earlier daemon's count from this file, and keeps its own there. Before any
+  // adopt().
   void keep_count_in(const std::filesystem::path& path);
 
   // Before the memory is touched. Fails while any of this share's is overdrawn, since each new

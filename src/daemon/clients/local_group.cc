@@ -155,14 +155,14 @@ Result<Instant> LocalGroup::watch_wait_to_start(Operations::iterator first, Inst
 
 // Once that work has stopped this host is silent again, so that its peers' timeouts name it.
 std::optional<RankService::WaitForRoom> LocalGroup::wait_for_room(const OperationId& id,
-                                                                Instant now) {
+                                                                  Instant now) {
   const auto first = operations_.lower_bound(start_of_queue(id).sequence);
   if (first == operations_.end() || first->first > id.sequence) return std::nullopt;
   LocalOperation& operation = *first->second.operation;
   if (!operation.is_blocked()) return std::nullopt;
   const Instant ahead = std::min(operation.progress_of_others(), now);
   if (ahead < now - operation.timeout() / 2) return std::nullopt;
-  return Transport::WaitForRoom{ahead, share_};
+  return RankService::WaitForRoom{ahead, share_};
 }
 
 // Starts as many as it can of the queue's operations from `sequence` on. Returns when to try again.
@@ -407,18 +407,18 @@ Instant LocalGroup::complete(const Completion& completion, Instant now) {
   return again;
 }
 
-void LocalGroup::recall(const Recall& recall, Instant now) {
-  auto entry = operations_.lower_bound(recall.first_sequence);
-  while (entry != operations_.end() && entry->first <= recall.last_sequence) {
+void LocalGroup::restore(const PastSuccesses& past, Instant now) {
+  auto entry = operations_.lower_bound(past.first_sequence);
+  while (entry != operations_.end() && entry->first <= past.last_sequence) {
     const LocalOperation& operation = *entry->second.operation;
-    if (!operation.has_only_parts_of(recall.incarnation)) {
+    if (!operation.has_only_parts_of(past.incarnation)) {
       return fail(rejoined_with_old_id(daemon_.self), now);
     }
     entry = operation.is_running() ? std::next(entry) : conclude(entry, {}, now);
   }
   // If that leaves a plan to wait for, the next regular check finds it.
-  start_from(recall.first_sequence, now);
-  watch_waiting_calls(recall.first_sequence, now);
+  start_from(past.first_sequence, now);
+  watch_waiting_calls(past.first_sequence, now);
 }
 
 Result<int> LocalGroup::next_sender_to(int rank, uint32_t tag, Instant now) {
@@ -475,7 +475,8 @@ void LocalGroup::withdraw_receives(int rank, const Error& error, Instant now) {
     const LocalOperation& operation = *entry->second.operation;
     const bool is_own = receiving_rank(entry->first) == rank && operation.has_part_of(rank);
     if (is_own && operation.has_part_of(sending_rank(entry->first))) return fail(error, now);
-    const bool ends = is_own && (!operation.is_running() || daemon_.host.withdraw({id_, entry->first}, error, now));
+    const bool ends = is_own && (!operation.is_running() ||
+                                 daemon_.host.withdraw({id_, entry->first}, error, now));
     entry = ends ? conclude(entry, error, now) : std::next(entry);
   }
 }

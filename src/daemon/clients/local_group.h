@@ -28,8 +28,8 @@ struct Daemon {
 // A group, as one host sees it: which of its ranks are here, and their unfinished operations.
 class LocalGroup {
  public:
-  LocalGroup(const Daemon& daemon, const MembershipTable& memberships, Planner& planner, GroupId id, GroupId successor, UserId share,
-             Roster roster)
+  LocalGroup(const Daemon& daemon, const MembershipTable& memberships, Planner& planner, GroupId id,
+             GroupId successor, UserId share, Roster roster)
       : daemon_(daemon),
         memberships_(memberships),
         planner_(planner),
@@ -66,7 +66,7 @@ class LocalGroup {
   // expire() is next due.
   Instant add(const Submit& submit, Finish finish, Part part, Instant now);
   Instant complete(const Completion& completion, Instant now);
-  void recall(const Recall& recall, Instant now);
+  void restore(const PastSuccesses& past, Instant now);
 
   // A rank whose send to `rank` no receive has met, or -1. Senders are named in rotation, so that
   // one that always has a send waiting cannot keep the others out.

@@ -15,6 +15,9 @@ constexpr Duration kBetweenLooks = 500ms;
 // for the next daemon. Whoever waits for one that is forgotten times out.
 constexpr size_t kMostGone = 1 << 16;
 
+// No host has so many in a group, but a client could claim that they had left, to slow each search.
+constexpr int kMostRanksHere = 2048;
+
 }  // namespace
 
 MembershipTable::MembershipTable(RecordTable& table, std::unique_ptr<PresenceWatch> presences,
@@ -50,6 +53,11 @@ MembershipTable::Admission MembershipTable::join(const GroupRank& rank, uint64_t
 }
 
 void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
+  if (!members_.contains(rank) &&
+      std::distance(members_.lower_bound({rank.group, 0}),
+                    members_.upper_bound({rank.group, INT_MAX})) >= kMostRanksHere) {
+    return stop_awaiting(rank);
+  }
   Member& member = members_[rank];
   const size_t place = first_awaited_from(rank);
   const bool is_on_record = place < awaited_.size() && awaited_[place].second.name() == rank &&

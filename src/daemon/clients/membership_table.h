@@ -46,7 +46,7 @@ class MembershipTable {
 
   bool has_gone(const GroupRank& rank) const;
   std::optional<int> find_gone(const OperationId& id) const;  // One that has a part in it.
-  bool has_ranks(GroupId group) const;  // That are here, or may come back.
+  bool has_ranks(GroupId group) const;                        // That are here, or may come back.
 
   // Earlier daemons' ranks that will never come back, until note_gone() has been told of each.
   std::vector<Record> look_for_gone(Instant now);

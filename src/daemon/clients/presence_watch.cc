@@ -11,7 +11,8 @@ std::unique_ptr<PresenceWatch> PresenceWatch::open(const std::filesystem::path& 
   const std::filesystem::path path = directory / kPresenceFile;
   Descriptor file(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!file.is_open() || fchmod(file.get(), kReadableByAll) != 0) {
-    spdlog::warn(R"(event=no_restart_notes error="{}")", system_error("cannot open " + path.string()).message);
+    spdlog::warn(R"(event=no_restart_notes error="{}")",
+                 system_error("cannot open " + path.string()).message);
     return nullptr;
   }
   return std::unique_ptr<PresenceWatch>(new PresenceWatch(std::move(file)));

@@ -2,12 +2,13 @@
 
 namespace weft::clients {
 
-std::shared_ptr<ClientMemory> Reclaimer::adopt(std::shared_ptr<ClientMemory> memory, Seat seat) {
+std::shared_ptr<ClientMemory> Reclaimer::adopt(std::shared_ptr<ClientMemory> memory,
+                                               ClientPlace place) {
   ClientMemory* const address = memory.get();
   return {address,
-          [state = state_, owner = std::move(memory), seat = std::move(seat)](ClientMemory*) {
+          [state = state_, owner = std::move(memory), place = std::move(place)](ClientMemory*) {
             ++state->mappings_waiting;
-            state->unmapper.add([&waiting = state->mappings_waiting, owner, seat] {
+            state->unmapper.add([&waiting = state->mappings_waiting, owner, place] {
               owner->unmap_gradually();
               --waiting;
               return true;

@@ -13,9 +13,9 @@ namespace weft::clients {
 // go of it pays for freeing it.
 class Reclaimer {
  public:
-  // The same memory, unmapped in the background once every copy of the result is gone. The seat
+  // The same memory, unmapped in the background once every copy of the result is gone. The place
   // stays taken until then.
-  std::shared_ptr<ClientMemory> adopt(std::shared_ptr<ClientMemory> memory, Seat seat);
+  std::shared_ptr<ClientMemory> adopt(std::shared_ptr<ClientMemory> memory, ClientPlace place);
 
   // What has been let go of and is not yet unmapped. Callers keep this bounded.
   size_t mappings_waiting() const { return state_->mappings_waiting; }

@@ -20,7 +20,7 @@ namespace {
 constexpr int kMostUnreadWelcomes = 16;
 
 // Twice what 256 clients remember, so that departures are heard however many successes came first.
-constexpr int64_t kSpareRecallsForDepartures = 1 << 17;
+constexpr int64_t kSpareForDepartures = 1 << 17;
 
 Error out_of_descriptors(const Daemon& daemon) {
   return {ErrorCode::kUnavailable,
@@ -56,7 +56,7 @@ bool Session::handle(Received& received, Instant now) {
   const std::string_view message = received.message;
   if (account_ == nullptr) return greet(received);
   ++account_->memory->table().messages_read;
-  account_->has_just_bequeathed = false;
+  account_->has_just_detached = false;
   std::string_view front = message;
   switch (take<MessageKind>(front).value_or(MessageKind::kHello)) {
     case MessageKind::kPing:
@@ -66,8 +66,8 @@ bool Session::handle(Received& received, Instant now) {
       return name_job(front);
     case MessageKind::kJoin:
       return join(message, now);
-    case MessageKind::kRecall:
-      return recall(message, now);
+    case MessageKind::kPastSuccesses:
+      return restore(message, now);
     case MessageKind::kSubmit:
       return submit(message, now);
     case MessageKind::kReviewTimeouts:
@@ -99,8 +99,8 @@ bool Session::handle(Received& received, Instant now) {
 }
 
 bool Session::must_wait_for_room() const {
-  return account_ != nullptr && account_->has_just_bequeathed &&
-         !FileDispatcher::has_room_for_bequests(user_);
+  return account_ != nullptr && account_->has_just_detached &&
+         !FileDispatcher::has_room_for_detached(user_);
 }
 
 void Session::close(Instant now) {
@@ -139,7 +139,7 @@ Result<std::shared_ptr<ClientMemory>> Session::map_memory(const Received& receiv
   if (received.lost_attachment) return out_of_descriptors(services_.daemon);
   Result<std::shared_ptr<ClientMemory>> mapped = ClientMemory::map(received.attachment.get());
   if (!mapped) return mapped;
-  std::shared_ptr<ClientMemory> memory = services_.reclaimer.adopt(std::move(*mapped), seat_);
+  std::shared_ptr<ClientMemory> memory = services_.reclaimer.adopt(std::move(*mapped), place_);
   if (!user_.is_tenant() || services_.holes == nullptr) return memory;
   const Result<HoleFiller::Adopted> adopted =
       services_.holes->adopt(std::move(memory), received.attachment.get(), user_.share_id());
@@ -217,7 +217,7 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant n
                  fmt::format("this {} is in too many groups: destroy those that it no longer uses",
                              user_.is_tenant() ? "user" : "client")};
   }
-  Result<LocalGroup*> group = services_.groups.join(user_, owner_, join, hosts);
+  Result<LocalGroup*> group = services_.groups.join(user_, owner_, join, hosts, now);
   if (!group) return group.error();
   (*group)->name_job(job_);
   members_[join.member] = {*group, static_cast<int>(join.rank)};
@@ -239,17 +239,17 @@ void Session::attach_record(const LocalGroup& group, const Join& join, Instant n
       group, MemberRecord::in(memory->data(), group.roster(), rank, join.incarnation), now);
 }
 
-bool Session::recall(std::string_view message, Instant now) {
-  const std::optional<Recall> recall = take<Recall>(message);
-  if (!recall || recall->first_sequence > recall->last_sequence) return false;
+bool Session::restore(std::string_view message, Instant now) {
+  const std::optional<PastSuccesses> past = take<PastSuccesses>(message);
+  if (!past || past->first_sequence > past->last_sequence) return false;
   // An honest client can pass the budget too. What is not kept can only turn an answer into a
   // timeout, for an operation that the restart caught between its ranks' ends.
-  int64_t& room = account_->budget->recalls;
+  int64_t& room = account_->budget->past_successes;
   if (room > 0) {
-    services_.groups.keep_recalled(user_, *recall);
-    if (--room == 0) spdlog::warn("event=recalls_exhausted user={}", user_.id());
+    services_.groups.keep_successes(user_, *past);
+    if (--room == 0) spdlog::warn("event=past_successes_exhausted user={}", user_.id());
   }
-  services_.groups.recall(user_, *recall, now);
+  services_.groups.restore(user_, *past, now);
   return true;
 }
 
@@ -330,7 +330,8 @@ bool Session::abort(std::string_view message, Instant now) {
   if (const auto member = members_.find(abort->member); member != members_.end()) {
     const auto [group, rank] = member->second;
     const Error error{abort->code, as_one_line(message.substr(0, kLongestReason))};
-    abort->kind == MessageKind::kAbort ? group->fail(error, now) : group->withdraw_receives(rank, error, now);
+    abort->kind == MessageKind::kAbort ? group->fail(error, now)
+                                       : group->withdraw_receives(rank, error, now);
   }
   return true;
 }
@@ -343,10 +344,11 @@ bool Session::leave(std::string_view message, Instant now) {
     services_.groups.leave(*member.mapped().group, member.mapped().rank, now);
   } else if (const std::optional<FormerMember> former = take<FormerMember>(message)) {
     if (former->rank < 0 || former->rank >= kMostRanks ||
-        --account_->budget->recalls < -kSpareRecallsForDepartures) {
+        --account_->budget->past_successes < -kSpareForDepartures) {
       return false;
     }
-    services_.groups.miss({user_.group_id(former->key), static_cast<int>(former->rank)}, user_.id(), now);
+    services_.groups.miss({user_.group_id(former->key), static_cast<int>(former->rank)}, user_.id(),
+                          now);
   }
   return true;
 }

@@ -29,10 +29,10 @@ class Session {
   };
 
   Session(Descriptor socket, User& user, const Services& services)
-      : socket_(std::move(socket)), user_(user), seat_(user.take_seat()), services_(services) {}
+      : socket_(std::move(socket)), user_(user), place_(user.take_place()), services_(services) {}
 
   User& user() const { return user_; }
-  const Seat& seat() const { return seat_; }
+  const ClientPlace& place() const { return place_; }
   int socket() const { return socket_.get(); }
   Descriptor take_socket() { return std::move(socket_); }
 
@@ -71,7 +71,7 @@ class Session {
   bool greet(const Received& received);
   bool name_job(std::string_view name);
   bool join(std::string_view message, Instant now);
-  bool recall(std::string_view message, Instant now);
+  bool restore(std::string_view message, Instant now);
   bool submit(std::string_view message, Instant now);
   bool review_timeouts(std::string_view message, Instant now);
   bool abort(std::string_view message, Instant now);
@@ -92,7 +92,7 @@ class Session {
 
   Descriptor socket_;
   User& user_;
-  Seat seat_;
+  ClientPlace place_;
   Services services_;
   std::shared_ptr<Account> account_;                      // None before the greeting.
   std::shared_ptr<const HoleFiller::Standing> standing_;  // Only a tenant's has one.

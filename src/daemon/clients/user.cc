@@ -8,12 +8,12 @@
 namespace weft::clients {
 namespace {
 
-// Roughly 50 MB of rosters, 100 MB of recalled outcomes and 100 MB of schedules.
+// Roughly 50 MB of rosters, 100 MB of restored outcomes and 100 MB of schedules.
 constexpr Budget kClientBudget{.members = 4096,
                                .roster_ranks = 1 << 22,
                                .requests = kSlots,
                                .operations = 1024,
-                               .recalls = 1 << 20,
+                               .past_successes = 1 << 20,
                                .planned_ranges = 1 << 21};
 
 // Two all-to-alls of 16,384 ranks.
@@ -26,7 +26,7 @@ constexpr Budget kTenantBudget{.members = 8192,
                                .roster_ranks = 1 << 24,
                                .requests = 8192,
                                .operations = 2048,
-                               .recalls = 1 << 20,
+                               .past_successes = 1 << 20,
                                .planned_ranges = (1 << 22) + kRangesForAwaited,
                                .reserved_operations = 512,
                                .reserved_ranges = (1 << 21) + kRangesForAwaited,

@@ -12,7 +12,7 @@
 namespace weft::clients {
 
 // One of the daemon's places for a client, taken for as long as any copy of this exists.
-using Seat = std::shared_ptr<const void>;
+using ClientPlace = std::shared_ptr<const void>;
 
 // What all the clients of the operator, or of one tenant, together hold. The ids that one user was
 // given for its containers have one share among them.
@@ -21,7 +21,7 @@ struct Share {
   explicit Share(UserId tenant);
 
   UserId id = kOperator;  // One of the ids that have it, which stands for all.
-  Seat seats = std::make_shared<char>();
+  ClientPlace places = std::make_shared<char>();
   std::shared_ptr<Budget> budget;
   Closer closer;
   Instant resumes_at{};
@@ -46,8 +46,8 @@ class User {
   GroupId group_id(const GroupKey& key) const;
   TransferId transfer_id(uint64_t identity) const;
 
-  Seat take_seat() const { return std::make_shared<Seat>(share_->seats); }
-  size_t seats() const { return share_->seats.use_count() - 1; }
+  ClientPlace take_place() const { return std::make_shared<ClientPlace>(share_->places); }
+  size_t places() const { return share_->places.use_count() - 1; }
 
   // Each of the operator's clients has its own. A tenant's clients share one.
   std::shared_ptr<Budget> budget_for_client() const;

@@ -63,7 +63,8 @@ void VoteRequests::end_if_interrupted(const GroupRank& rank) {
 }
 
 void VoteRequests::note_failure(GroupId group) {
-  for (auto each = voters_.lower_bound({group, 0}); each != voters_.end() && each->first.group == group; ++each) {
+  for (auto each = voters_.lower_bound({group, 0});
+       each != voters_.end() && each->first.group == group; ++each) {
     newly_failed_.push_back(each->first);
   }
 }

@@ -48,10 +48,10 @@ class SessionTest : public testing::Test {
   std::unique_ptr<Session> session;
 };
 
-TEST_F(SessionTest, RecallsBeyondTheBudgetAreNotKeptButTheirClientIs) {
-  share->budget->recalls = 2;
+TEST_F(SessionTest, PastSuccessesBeyondTheBudgetAreNotKeptButTheirClientIs) {
+  share->budget->past_successes = 2;
   for (uint64_t sequence = 0; sequence < 4; ++sequence) {
-    EXPECT_TRUE(say(encode(Recall{
+    EXPECT_TRUE(say(encode(PastSuccesses{
         .key = kKey, .incarnation = 1, .first_sequence = sequence, .last_sequence = sequence})));
     const auto kept = daemon.host.outcomes().succeeded_for({user.group_id(kKey), sequence});
     EXPECT_EQ(kept.has_value(), sequence < 2);

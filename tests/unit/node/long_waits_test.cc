@@ -20,7 +20,7 @@ TEST(ALongJob, SurvivesALostLastAcknowledgementOnASideLane) {
   // A rank that has sent to many others: each leaves a run of its own.
   for (uint64_t queue = 0; queue < 65'000; ++queue) {
     const uint64_t sequence = message(0, kQueues + 1 + queue).sequence;
-    hosts.host(1).recall_completed(1, RankMemory().own_incarnation(), sequence, sequence);
+    hosts.host(1).restore_successes(1, RankMemory().own_incarnation(), sequence, sequence);
   }
   for (uint64_t number = 0; number < 2 * kAtOnce; ++number) {
     for (uint64_t queue = 1; queue <= kQueues; ++queue) {

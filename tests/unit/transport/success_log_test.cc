@@ -14,7 +14,9 @@ namespace {
 using testing::ElementsAre;
 
 // One row is spare, for a run that is being replaced.
-constexpr size_t words_for(size_t runs) { return (runs + 1) * RecordTable::kRowWords; }
+constexpr size_t words_for(size_t runs) {
+  return (runs + 1) * RecordTable::kRowWords;
+}
 
 struct OneDaemonsLog {
   OneDaemonsLog(std::span<uint64_t> words, HostId self)
@@ -46,7 +48,8 @@ TEST(SuccessLog, KeepsTheLatestAcrossRestarts) {
 TEST(SuccessLog, KeepsTagsApart) {
   std::array<uint64_t, words_for(2)> words{};
   for (const uint32_t tag : {0, 1, INT32_MAX}) {
-    for (const uint64_t number : {5, 6}) OneDaemonsLog(words, 0).append({7, with_tag(number, tag)}, 9);
+    for (const uint64_t number : {5, 6})
+      OneDaemonsLog(words, 0).append({7, with_tag(number, tag)}, 9);
   }
   std::vector<Sequence> ends;
   for (const auto& [row, run] : OneDaemonsLog(words, 0).runs())

@@ -12,9 +12,9 @@ namespace weft::clients {
 // Keeps tenants from connecting while too many of their descriptors will not close. Even a
 // connection that is turned away must be closed, and may hold another such descriptor, so only the
 // kernel can refuse one at no cost: by the access control list of the socket.
-class Door {
+class SocketAccess {
  public:
-  Door(EventLoop& loop, std::filesystem::path socket)
+  SocketAccess(EventLoop& loop, std::filesystem::path socket)
       : loop_(loop), socket_(std::move(socket)), review_(loop, [this] { review(); }) {}
 
   // After turning the user away. It must outlive this.

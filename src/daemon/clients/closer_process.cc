@@ -1,4 +1,4 @@
-#include "daemon/clients/keeper.h"
+#include "daemon/clients/closer_process.h"
 
 #include <poll.h>
 #include <sys/prctl.h>
@@ -27,7 +27,8 @@ struct Order {
   Kept::Kind kind = Kept::Kind::kTenantsFile;
 };
 
-int orders_to_keeper = -1;  // Set before there are threads, and open until the process ends.
+int orders_to_closer_process =
+    -1;  // Set before there are threads, and open until the process ends.
 
 std::array<Descriptor, 2> make_line() {
   int ends[2] = {-1, -1};
@@ -36,7 +37,7 @@ std::array<Descriptor, 2> make_line() {
 }
 
 // A process that is ending takes hold again, for a moment, of each descriptor that its event loop
-// watched. If the keeper let go just then, the last close would be the daemon's after all.
+// watched. If the closer process let go just then, the last close would be the daemon's after all.
 class DaemonsEnd {
  public:
   explicit DaemonsEnd(pid_t daemon)
@@ -63,9 +64,9 @@ class DaemonsEnd {
   Descriptor process_;
 };
 
-class Keeper {
+class CloserProcess {
  public:
-  Keeper(int orders, pid_t daemon)
+  CloserProcess(int orders, pid_t daemon)
       : orders_(orders),
         daemons_end_(daemon),
         watch_(loop_, orders, [this](uint32_t) { take_order(); }) {}
@@ -88,7 +89,8 @@ class Keeper {
   static void hang_up(const Held& held) {
     if (held.order.kind != Kept::Kind::kOwnSocket) return;
     shutdown(held.descriptor.get(), SHUT_RDWR);
-    // If it is the listener, clients may wait in its queue. The keeper's end closes their sockets.
+    // If it is the listener, clients may wait in its queue. The closer process's end closes their
+    // sockets.
     for (int client = 0; (client = accept(held.descriptor.get(), nullptr, nullptr)) >= 0;) {
       shutdown(client, SHUT_RDWR);
     }
@@ -128,17 +130,17 @@ class Keeper {
 };
 
 // It may outlive the daemon by any time, so it keeps nothing of the daemon's open, not even a log.
-[[noreturn]] void become_keeper(int orders, pid_t daemon) {
-  prctl(PR_SET_NAME, "weft-keeper");
+[[noreturn]] void become_closer_process(int orders, pid_t daemon) {
+  prctl(PR_SET_NAME, "weft-closer");
   for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) std::signal(signal, SIG_IGN);
   if (orders > 0) close_range(0, orders - 1, 0);
   close_range(orders + 1, ~0U, 0);
-  Keeper(orders, daemon).run();
+  CloserProcess(orders, daemon).run();
 }
 
 }  // namespace
 
-void start_keeper() {
+void start_closer_process() {
   raise_descriptor_limit();
   std::array<Descriptor, 2> ends = make_line();
   if (!ends[0].is_open()) return;
@@ -148,16 +150,17 @@ void start_keeper() {
   const pid_t child = fork();
   if (child == 0) {
     ends[0] = Descriptor();
-    become_keeper(ends[1].get(), daemon);
+    become_closer_process(ends[1].get(), daemon);
   }
-  if (child > 0) orders_to_keeper = ends[0].release();
+  if (child > 0) orders_to_closer_process = ends[0].release();
 }
 
 Kept::Kept(UserId user, const Descriptor& descriptor, Kind kind) {
-  if (orders_to_keeper < 0) return;
+  if (orders_to_closer_process < 0) return;
   std::array<Descriptor, 2> ends = make_line();
   if (send_message(ends[0].get(), ".", descriptor.get()) == Transfer::kDone &&
-      send_message(orders_to_keeper, encode(Order{user, kind}), ends[1].get()) == Transfer::kDone) {
+      send_message(orders_to_closer_process, encode(Order{user, kind}), ends[1].get()) ==
+          Transfer::kDone) {
     line_ = std::move(ends[0]);
   }
 }
@@ -173,9 +176,9 @@ void Kept::release() {
 Kept Kept::patiently(UserId user, const Descriptor& descriptor) {
   constexpr int kMostAttempts = 100;
   Kept kept;
-  for (int attempt = 0; attempt < kMostAttempts && orders_to_keeper >= 0; ++attempt) {
+  for (int attempt = 0; attempt < kMostAttempts && orders_to_closer_process >= 0; ++attempt) {
     kept = Kept(user, descriptor, Kind::kTenantsFile);
-    pollfd room{.fd = orders_to_keeper, .events = POLLOUT};
+    pollfd room{.fd = orders_to_closer_process, .events = POLLOUT};
     if (!kept.is_empty() || poll(&room, 1, 100) < 0 || (room.revents & POLLHUP) != 0) break;
   }
   return kept;

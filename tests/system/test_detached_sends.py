@@ -14,7 +14,7 @@ from test_tenants import ALICE, fabric, file_of, folder, raw_client, received  #
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
 
-def bequeath(clients, orders, source):
+def detach(clients, orders, source):
     # The kernel counts descriptors in flight against this limit.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with open(source, "rb") as file:
@@ -24,7 +24,7 @@ def bequeath(clients, orders, source):
             client.socket.setblocking(True)  # With a timeout, Python fills only a quarter of it.
             for slot in orders:
                 client.memory.describe_source(slot, content)
-                client.memory.bequeath(slot)
+                client.memory.detach(slot)
                 transfer = number * len(orders) + slot
                 order = struct.pack("IIQII", protocol.FILE, slot, transfer, 3, 1_800_000)
                 socket.send_fds(client.socket, [order + b"%d" % transfer], [file.fileno()])
@@ -36,14 +36,14 @@ def count_read(clients, orders):
 
 
 @pytest.mark.parametrize("user, limit", [(ALICE, None), (ALICE, 2200), (0, 2200)])
-def test_bequeathed_sends_for_which_there_is_no_room_wait_in_their_sockets(fabric, folder, user, limit):
+def test_detached_sends_for_which_there_is_no_room_wait_in_their_sockets(fabric, folder, user, limit):
     """Their clients have gone. A user may take half of the daemon's descriptors, and a tenant's files take two."""
     clients, orders = [raw_client(fabric, user) for _ in range(9)], range(250)
     if limit:
         resource.prlimit(fabric.pid("host0"), resource.RLIMIT_NOFILE, (limit, limit))
     limit, _ = resource.prlimit(fabric.pid("host0"), resource.RLIMIT_NOFILE)
     fabric.run("fault", "pause", "host3")
-    bequeath(clients, orders, file_of(user, folder, b"x"))
+    detach(clients, orders, file_of(user, folder, b"x"))
     room = limit // 2 if user == 0 else min(limit // 4, 2048)
     wait_for(lambda: count_read(clients, orders) >= room, "the orders to be read")
     time.sleep(0.5)
@@ -61,7 +61,7 @@ def test_nor_do_several_tenants_together_use_up_the_daemons_descriptors(fabric, 
     clients = [raw_client(fabric, tenant) for tenant in tenants for _ in range(3)]
     resource.prlimit(fabric.pid("host0"), resource.RLIMIT_NOFILE, (4400, 4400))
     fabric.run("fault", "pause", "host3")
-    bequeath(clients, orders, file_of(ALICE, folder, b"x"))
+    detach(clients, orders, file_of(ALICE, folder, b"x"))
     wait_for(lambda: count_read(clients, orders) >= 1100, "the orders to be read")
     time.sleep(2)
     assert not any(client.memory.outcome(slot) for client in clients for slot in orders)

@@ -1,4 +1,4 @@
-#include "daemon/clients/door.h"
+#include "daemon/clients/socket_access.h"
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -14,7 +14,7 @@ constexpr Duration kReviewPeriod = 250ms;
 
 }  // namespace
 
-void Door::bar_if_stuck(const User& user) {
+void SocketAccess::bar_if_stuck(const User& user) {
   if (user.closer().waiting() < kStuckWhenBarred || !barred_.emplace(user.id(), &user).second) {
     return;
   }
@@ -24,7 +24,7 @@ void Door::bar_if_stuck(const User& user) {
   write_list();
 }
 
-void Door::review() {
+void SocketAccess::review() {
   const auto has_caught_up = [](const auto& entry) {
     return entry.second->closer().waiting() < kStuckWhenBarred / 2;
   };
@@ -32,7 +32,7 @@ void Door::review() {
   if (!barred_.empty()) review_.set(loop_.now() + kReviewPeriod);
 }
 
-void Door::write_list() {
+void SocketAccess::write_list() {
   std::string list = "u::rw-,g::rw-,m::rw-,o::rw-";
   for (const auto& [id, user] : barred_) list += fmt::format(",u:{}:---", id);
   writer_.add([socket = socket_, list] {
