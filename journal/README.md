@@ -48,6 +48,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [client-waiting-and-copies](client-waiting-and-copies.md) | How a rank waits, and how its bytes are copied. |
 | [one-queue-for-each-group](one-queue-for-each-group.md) | Calls wait in their client, and take effect as if in their order. |
 | [the-ring-and-the-clients-soak](the-ring-and-the-clients-soak.md) | Requests go through shared memory, the soak runs the library, and why the side files stay. |
+| [one-timeout-for-each-queue](one-timeout-for-each-queue.md) | Every query is answered, and the culprit is whoever has held the queue up for longest. |
+| [one-table-outlives-the-daemon](one-table-outlives-the-daemon.md) | One format of checksummed rows replaces five, and what could not go with them. |
 | [uneven-calls-and-tags](uneven-calls-and-tags.md) | The two ends of a stream compare its counts, and a tag is part of the sequence. |
 | [copies-and-memory](copies-and-memory.md) | Ordinary memory is copied slice by slice beside the transfer, and idle pages are freed. |
 | [python-binding](python-binding.md), [nccl-plugin](nccl-plugin.md) | Fitting PyTorch and NCCL onto the C API. |

@@ -9,7 +9,7 @@ or (4) died while its own did. `connect` and `accept` blocked while the daemon w
 2. A listener knows no roster, so its daemon knew nothing of it. It now joins a second group at once, in which the sender waits for a message that never comes (`plugins/nccl/presence.h`).
 3. The news of a death is sent four times in 84 round trips, and the first roll call came after 225 s. Roll calls are now at most a second apart.
 4. The new daemon could not tell a dead rank from a late one. A mapped file beside the socket now says which process each rank belongs to, and which ranks
-   have gone (`src/daemon/clients/rank_ledger.h`). A rank that left while no daemon ran says so when its client reconnects.
+   have gone (`src/daemon/clients/membership_table.h`). A rank that left while no daemon ran says so when its client reconnects.
    To call a rank dead because it has not reconnected after some seconds would fail a job whose process was merely stopped.
 
 Calls that wait for the daemon now run on threads of their own (`plugins/nccl/errand.h`), and `connect` and `accept` ask to be called again.

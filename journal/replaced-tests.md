@@ -582,6 +582,14 @@ All are due. They are as strict, but for these.
 | `LossyLink.IsNotBlamedForOneLostEcho` | the echo was a warning | it drops the first query to itself |
 | `Restarts.*` | the two callbacks for a lost peer | one for the suspect, with the same assertions |
 
+## One table that outlives the daemon
+
+| test | what has gone | in its place |
+|---|---|---|
+| `RankLedgerTest.*`, `FailureLog.*` | those two formats | `NextDaemon.*` asks the same of the table. It now remembers 65,536 departures and not 8,192, so it is asked to stop growing there. A full log no longer starts again |
+| `SuccessLog.NeverReportsADamagedEntry`, `TakesAHeadWithoutItsTail...` | heads and tails | damage to any word loses the run or nothing, and a death at any store leaves the old run or the new |
+| `SeatNotesTest`, `test_bequests.py`, and three tests that name the file `successes` | names | the same under the new names |
+
 ## Batches across kernel switches
 
 `test_batches_cross_whole_unless_a_link_is_faulty_and_have_right_checksums` took it for granted that a daemon sends batches in its first all-reduce. Since copies run beside the transfer, that daemon

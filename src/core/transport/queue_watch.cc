@@ -61,10 +61,9 @@ QueueWatch::QueueWatch(Context& context, StallNews& news, const Request& request
   idle_since_ = last.counted_from();
   next_look_ = std::max(now, last.at + round());
   next_look_ = std::min(next_look_, std::max(now, idle_since_ + timeout_ / 2));
-  if (request.has_restarted_again) {
-    // An earlier daemon was in touch for as long as it saw the suspect.
-    own_.in_all =
-        std::max<Duration>(now - idle_since_ - request.suspect.value_or(Suspect()).lasted, 0s);
+  // The restarts are no cause of the stall if an earlier daemon has found another.
+  if (request.has_restarted_again && !request.suspect) {
+    own_.in_all = now - idle_since_;
   }
   if (request.suspect) {
     news.warnings.try_emplace(request.suspect->host,

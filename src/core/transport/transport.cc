@@ -265,8 +265,11 @@ void Transport::fail(GroupId group, const Error& error, UserId user) {
 
 bool Transport::withdraw(const OperationId& id) {
   const Operation* operation = find(id);
-  if (operation != nullptr) remove(*operation);
-  return operation != nullptr || queued_.erase(id) > 0;
+  if (operation == nullptr) return queued_.erase(id) > 0;
+  // Its sender is in the middle of it, and must hear why it has ended.
+  if (operation->report(operation->progress().anywhere()).bytes_done > 0) return false;
+  remove(*operation);
+  return true;
 }
 
 void Transport::forget(GroupId group) {

@@ -27,8 +27,7 @@ struct Order {
   Kept::Kind kind = Kept::Kind::kTenantsFile;
 };
 
-int orders_to_closer_process =
-    -1;  // Set before there are threads, and open until the process ends.
+int order_socket = -1;  // Set before there are threads, and open until the process ends.
 
 std::array<Descriptor, 2> make_line() {
   int ends[2] = {-1, -1};
@@ -152,15 +151,14 @@ void start_closer_process() {
     ends[0] = Descriptor();
     become_closer_process(ends[1].get(), daemon);
   }
-  if (child > 0) orders_to_closer_process = ends[0].release();
+  if (child > 0) order_socket = ends[0].release();
 }
 
 Kept::Kept(UserId user, const Descriptor& descriptor, Kind kind) {
-  if (orders_to_closer_process < 0) return;
+  if (order_socket < 0) return;
   std::array<Descriptor, 2> ends = make_line();
   if (send_message(ends[0].get(), ".", descriptor.get()) == Transfer::kDone &&
-      send_message(orders_to_closer_process, encode(Order{user, kind}), ends[1].get()) ==
-          Transfer::kDone) {
+      send_message(order_socket, encode(Order{user, kind}), ends[1].get()) == Transfer::kDone) {
     line_ = std::move(ends[0]);
   }
 }
@@ -176,9 +174,9 @@ void Kept::release() {
 Kept Kept::patiently(UserId user, const Descriptor& descriptor) {
   constexpr int kMostAttempts = 100;
   Kept kept;
-  for (int attempt = 0; attempt < kMostAttempts && orders_to_closer_process >= 0; ++attempt) {
+  for (int attempt = 0; attempt < kMostAttempts && order_socket >= 0; ++attempt) {
     kept = Kept(user, descriptor, Kind::kTenantsFile);
-    pollfd room{.fd = orders_to_closer_process, .events = POLLOUT};
+    pollfd room{.fd = order_socket, .events = POLLOUT};
     if (!kept.is_empty() || poll(&room, 1, 100) < 0 || (room.revents & POLLHUP) != 0) break;
   }
   return kept;

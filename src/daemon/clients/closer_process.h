@@ -3,7 +3,7 @@
 #include "core/base/users.h"
 #include "io/descriptor.h"
 
-// The closer process is a small process beside a shared daemon, which holds a second reference to
+// The closer process runs beside a shared daemon, and holds a second reference to
 // whatever tenants can put descriptors in. So the last close is the closer process's, and never the
 // daemon's.
 //

@@ -473,11 +473,16 @@ void LocalGroup::fail(const Error& error, Instant now) {
 void LocalGroup::withdraw_receives(int rank, const Error& error, Instant now) {
   for (auto entry = operations_.lower_bound(kFirstSendSequence); entry != operations_.end();) {
     const LocalOperation& operation = *entry->second.operation;
-    const bool is_own = receiving_rank(entry->first) == rank && operation.has_part_of(rank);
-    if (is_own && operation.has_part_of(sending_rank(entry->first))) return fail(error, now);
-    const bool ends = is_own && (!operation.is_running() ||
-                                 daemon_.host.withdraw({id_, entry->first}, error, now));
-    entry = ends ? conclude(entry, error, now) : std::next(entry);
+    const OperationId id{id_, entry->first};
+    if (receiving_rank(id.sequence) != rank || !operation.has_part_of(rank) ||
+        daemon_.host.outcomes().succeeded_for(id)) {
+      ++entry;
+    } else if (!operation.has_part_of(sending_rank(id.sequence)) &&
+               (!operation.is_running() || daemon_.host.withdraw(id, error, now))) {
+      entry = conclude(entry, error, now);
+    } else {
+      return fail(error, now);
+    }
   }
 }
 
