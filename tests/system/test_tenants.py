@@ -104,7 +104,7 @@ def check_alice_is_served(fabric, connect, folder):
 
 
 def test_secrets_stay_out_of_reach(fabric):
-    for name in "key", "token", "salt", "host0/successes":
+    for name in "key", "token", "salt", "host0/memberships":
         assert (fabric.directory / name).exists()
         assert not succeeds_as(MALLORY, "cat", fabric.directory / name)
 

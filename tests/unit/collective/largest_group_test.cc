@@ -49,7 +49,8 @@ TEST_F(LargestGroup, GathersSmallPartsInFewPackets) {
 }
 
 TEST_F(LargestGroup, KeepsTheMessagesOfAllPairsApart) {
-  std::vector<uint64_t> words(SuccessLog::words_for(64));
+  std::vector<uint64_t> words(64 * RecordTable::kRowWords);
+  RecordTable table(words, 0);
   std::set<Sequence> queues;
   for (const int sender : {0, 65535, 65536, 131071}) {
     for (const int receiver : {0, 65535, 65536, 131071}) {
@@ -57,8 +58,8 @@ TEST_F(LargestGroup, KeepsTheMessagesOfAllPairsApart) {
       EXPECT_EQ(sending_rank(sequence), sender);
       EXPECT_EQ(receiving_rank(sequence), receiver);
       EXPECT_TRUE(queues.insert(queue_of(sequence)).second);
-      SuccessLog(words, 0).append({1, sequence}, 9);
-      EXPECT_EQ(SuccessLog(words, 0).runs().back().last, sequence);
+      SuccessLog(table, 64).append({1, sequence}, 9);
+      EXPECT_EQ(SuccessLog(table, 64).runs().back().second.last, sequence);
     }
   }
 }

@@ -165,6 +165,14 @@ TEST(Soak, BelievesNoAccusationByAHostWhoseCableHasFailed) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+TEST(Soak, NamesTheHostThatHeldTheQueueUpBeforeALaterFault) {
+  for (const Plan& plan :
+       {draw_plan(441817584), draw_plan(441821968), draw_plan_with_small_costs(441305250)}) {
+    const std::optional<Violation> violation = run_plan(plan).violation;
+    EXPECT_FALSE(violation) << violation->what;
+  }
+}
+
 TEST(Soak, LetsAnOperationsLastAcknowledgementOvertakeOpensOnAChokedLink) {
   const std::optional<Violation> violation = run_plan(draw_plan(31006)).violation;
   EXPECT_FALSE(violation) << violation->what;
