@@ -15,6 +15,7 @@ the queue's one deadline (`QueueDeadline`, which the daemon uses too), and charg
 **What failed.**
 - Witnesses warned at their rounds, which all hosts that stalled together have at once: 40 of them made 62 broadcasts. They now warn between rounds, at a time that differs by host, and make under 20.
 - Time charged to a peer's cable stayed there when a later verdict moved the blame to this host's own. It now belongs to the pair.
+- A peer that had denied a stream stayed lost when it fell silent. Two of 4,000 fresh seeds with short timeouts then called a host lost that was only out of reach. A denial now counts only while opens are answered.
 - Seed 28028 then timed out needlessly: three repeats in a row took a dead path that had no label yet, while opens were answered by another. The first urgent copy now takes the path of the last answered open.
 
 **Result.** 439 lines fewer in the transport and the daemon's service to clients, with the new features. The wrong culprits 441305250, 441817584, 441821968 and `--combined` 2227 pass, as do 441302686 and `--combined` 2656. Some of that may be chance, since other packets are sent.

@@ -160,7 +160,8 @@ WEFT_API weft_status weft_group_set_timeout(weft_group* group, double timeout_se
 /* For a job that can go on without a host. Operations that are started afterwards fail once a host
  * that holds them up has been unreachable for so long, however long their timeout. The error names
  * it, and is WEFT_TIMED_OUT, or WEFT_PEER_LOST if it is back without its ranks. Ranks that are only
- * late still get the whole timeout. 0, the default, sets no such limit. Subsets inherit it.
+ * late still get the whole timeout. 0, the default, sets no such limit, and any other is at least
+ * a second. Subsets and successors inherit it.
  *
  * With or without this, a process that waits for such a host names it on standard error in 5 s. */
 WEFT_API weft_status weft_group_set_unreachable_timeout(weft_group* group, double seconds);

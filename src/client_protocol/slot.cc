@@ -27,9 +27,10 @@ void Slot::set_unreachable_timeout(Duration timeout) {
                                 std::memory_order_release);
 }
 
+// It sets how often a peer is asked, and never runs out for one that is only late.
 Duration Slot::unreachable_timeout() const {
   const Duration timeout = unreachable_timeout_ms_.load() * 1ms;
-  return timeout == 0s ? Duration::max() : timeout;
+  return timeout == 0s ? Duration::max() : std::max(timeout, kShortestTimeoutToHold);
 }
 
 bool Slot::take_end_of_hold() {

@@ -458,7 +458,7 @@ AwaitedPeers Operation::awaited_peers() const {
     }
     for (const auto& sender : slice.senders_) {
       AwaitedPeer& peer = peers[sender->peer()];
-      peer.has_forgotten |= sender->is_forgotten_there();
+      peer.has_forgotten |= sender->is_forgotten_there() && !sender->is_unanswered();
       peer.ignores_opens |= sender->is_unanswered() || sender->is_unknown_there();
       peer.has_no_path |= sender->has_no_path();
       peer.lacks_data |= sender->has_data_outstanding();

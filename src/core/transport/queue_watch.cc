@@ -166,7 +166,7 @@ void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, In
     } else if (!peer.is_asked || !is_silent(first, host, now)) {
       peer.evidence.add(symptom_in_answers(host, streams->second), time);
     } else if (is_in_touch) {
-      peer.evidence.add(streams->second.has_forgotten ? Symptom::kLost : Symptom::kSilent, time);
+      peer.evidence.add(Symptom::kSilent, time);
     }
     Suspect& suspect = peer.evidence.suspect;
     suspect.host = suspect.symptom == Symptom::kDropsData

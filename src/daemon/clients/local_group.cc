@@ -111,8 +111,9 @@ void LocalGroup::watch_waiting_calls(Sequence sequence, Instant now) {
   if (has_mixed_timeouts_) {
     const QueueDeadline calls = deadline_of_queue(sequence, now);
     QueueDeadline lenient;
-    if (calls.at() != kNever)
+    if (calls.at() != kNever) {
       lenient.add(calls.last_progress(), timeout_in_transport(calls.timeout()));
+    }
     daemon_.host.watch_for_calls({id_, sequence}, lenient, now);
   }
 }

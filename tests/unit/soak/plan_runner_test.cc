@@ -173,6 +173,11 @@ TEST(Soak, NamesTheHostThatHeldTheQueueUpBeforeALaterFault) {
   }
 }
 
+TEST(Soak, CallsNoHostLostThatFellSilentAfterOneDenial) {
+  const std::optional<Violation> violation = run_plan(draw_plan(553003545)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, LetsAnOperationsLastAcknowledgementOvertakeOpensOnAChokedLink) {
   const std::optional<Violation> violation = run_plan(draw_plan(31006)).violation;
   EXPECT_FALSE(violation) << violation->what;
