@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "core/base/trial.h"
 #include "core/settings/driver_state.h"
 #include "core/topology/shape.h"
 #include "daemon/nic.h"
@@ -48,7 +47,7 @@ class LinkDriver {
  private:
   // After this many for each port the NICs are read again, where news of a failed link may be
   // waiting.
-  const int kMostPacketsPerPoll = xenv("X_TURN", 64);
+  static constexpr int kMostPacketsPerPoll = 60;
   static constexpr int kRunsPerPoll = 8;
 
   // After a stall such news may wait behind a socket full of data, which is far more than a NIC
@@ -86,7 +85,7 @@ class LinkDriver {
     const int in_message = nic.fixed_run_length() > 0 ? run : nic.packets_per_message();
     const uint64_t overflows = discards_of(nics_).socket_overflows;
     return {
-        .burst_length = kMostPacketsPerPoll,
+        .burst_length = std::max({governor_.run_length(), in_message, nic.least_burst_length()}),
         .run_length = run,
         .packets_per_message = in_message,
         .is_busy = std::max(governor_.run_length(), run) > 1,

@@ -41,7 +41,7 @@ void FramePool::take_back_all(HostId host) {
   for (const Buffer& buffer : buffers_) take_back(host, buffer.number);
 }
 
-[[gnu::target("prfchw")]] void FramePool::fetch(const FrameSlot& slot) const {
+void FramePool::fetch(const FrameSlot& slot) const {
   if (slot.buffer >= buffers_.size()) return;
   __builtin_prefetch(memory_->frame_in(slot.buffer), 1);
   __builtin_prefetch(memory_->frame_in(slot.buffer) + kCacheLine, 1);

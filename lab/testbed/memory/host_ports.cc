@@ -158,10 +158,9 @@ Instant HostPorts::collect_at_rate(HostId host, PlaneNetwork& network, Instant n
 void HostPorts::collect_frames(Lane& lane, bypass::TrafficClass traffic_class, size_t most,
                                PlaneNetwork& network, Instant earliest) {
   const std::span slots = lane.rings->sent[traffic_class].pop(std::span(slots_).first(most));
-  size_t ahead = 0;
+  for (const FrameSlot& slot : slots) lane.pool->fetch(slot);
   for (const FrameSlot& slot : slots) {
-    while (ahead < slots.size() && &slots[ahead] < &slot + 10) lane.pool->fetch(slots[ahead++]);
-    lane.has_sent = true; extern long g_frames; ++g_frames;
+    lane.has_sent = true;
     Packet packet;
     if (!lane.pool->take(lane.host, slot, packet)) continue;
     network.send(lane.host, std::move(packet), slot.time, std::max(slot.time, earliest));

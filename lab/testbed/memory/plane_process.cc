@@ -9,7 +9,6 @@
 
 namespace weft {
 
-long g_frames;
 Status run_plane(const Cluster& cluster, NodeId self) {
   const std::vector<NodeId> local = processes_of(cluster, 0);
   const auto tables = SharedTables::attach(Descriptor(kInheritedDescriptor), local.size());
@@ -45,9 +44,6 @@ Status run_plane(const Cluster& cluster, NodeId self) {
     const Instant next_frame = ports.collect(network, now);
     network.run_until(now);
     ports.flush();
-    static Duration busy; static long turns; extern long g_frames; static long seen;
-    if (std::exchange(seen, g_frames) != g_frames) busy += clock_now() - now, ++turns;
-    if (g_frames > 50000) fprintf(stderr, "STAT %ldns %ld/t\n", busy / 1ns / g_frames, g_frames / turns), busy = {}, turns = seen = g_frames = 0;
     if (stats.version_applied != version) {
       stats.measured.take(network.measures(now));
       stats.version_applied = version;

@@ -1,7 +1,6 @@
 #include "core/base/cache.h"
 
 #include <cstring>
-#include "core/base/trial.h"
 
 #if defined(__x86_64__)
 #include <emmintrin.h>
@@ -11,7 +10,6 @@ namespace weft {
 
 void copy_slot(std::byte* to, const std::byte* from, size_t bytes, [[maybe_unused]] Stores stores) {
   size_t at = 0;
-  if (g_pending.on && bytes == 8896) { g_pending.all[g_pending.tail++ % 64] = {to, from, nullptr}; return; }
 #if defined(__x86_64__)
   if (streams(stores, to, bytes)) {
     for (; at < bytes; at += kCacheLine) {

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <bit>
-#include "core/base/trial.h"
 
 #define WEFT_AVX2_INLINE [[gnu::target("avx2,f16c"), gnu::always_inline]] inline
 
@@ -253,8 +252,6 @@ bool QuickSum::operator()(std::span<const Partial> operands, std::byte* to, size
       !std::ranges::all_of(operands, is_plain) || !__builtin_cpu_supports("avx2")) {
     return false;
   }
-  if (g_pending.on && bytes == 8896) { g_pending.all[g_pending.tail++ % 64] = {to, operands[0].bytes, operands[1].bytes}; return true; }
-  static const int cached = xenv("X_CACHED", 0); if (cached) stores = Stores::kCached;
   const Target target{to, bytes, stores, spare_binades};
   switch (element) {
     case Element::kFloat32:

@@ -5,8 +5,6 @@
 #include <algorithm>
 
 #include "core/base/cache.h"
-#include "core/base/trial.h"
-#include "core/collective/quick_sum.h"
 
 namespace weft::bypass {
 namespace {
@@ -15,9 +13,7 @@ namespace {
 constexpr int kMostReadsAtOnce = 3;
 
 // A frame is stamped before it is handed over, so a longer wait would pass for a queue on its path.
-int env(const char* n, int d) { return getenv(n) ? atoi(getenv(n)) : d; }
-const int kPeriod = env("X_PERIOD", 10000), kFramesPerDoorbell = env("X_BELL", 8), kBatch = env("X_RX", 8), kCopy = env("X_COPY", 1);
-thread_local Duration t_tag, t_write, t_send, t_bell; thread_local int n_data, n_other, n_vain, n_sleep, n_turn;
+constexpr int kFramesPerDoorbell = 8;
 
 constexpr Duration kRetryFullQueue = 10us;
 
@@ -68,19 +64,14 @@ void BypassNic::receive(const Receiver& receiver) {
       fetch_lines(frame.bytes.data(), 0, sizeof(EthernetHeader) + kHeaderBytes);
     }
     const Instant now = loop_.refresh_now();
-    static const int fuse = xenv("X_FUSE", 0); g_pending.on = fuse;
     for (size_t index = 0; index < frames.size(); ++index) {
       const std::byte* next = index + 1 < frames.size() ? frames[index + 1].bytes.data() : nullptr;
       Packet packet;
       if (!read_frame(frames[index].bytes, next, lane_, *decoder_, packet)) continue;
       last_arrival_ = std::clamp(frames[index].arrived_at, last_arrival_, now);
       arrivals_.add({last_arrival_, std::move(packet)});
-      if (index % kBatch == size_t(kBatch - 1)) { auto t = clock_now(); arrivals_.hand_to(receiver); auto d = clock_now() - t; t_write += d; t_tag -= d; }
     }
-    auto t = clock_now(); t_tag += t - now; arrivals_.hand_to(receiver); g_pending.on = false;
-    while (g_pending.head != g_pending.tail) { auto p = g_pending.all[g_pending.head++ % 64];
-      if (p.second) QuickSum{Element::kFloat32, Reduction::kSum}(std::array<Partial, 2>{{{p.first}, {p.second}}}, p.to, 8896, Stores::kStreaming); else copy_slot(p.to, p.first, 8896, Stores::kStreaming); }
-    finish_streaming(); t_write += clock_now() - t;
+    arrivals_.hand_to(receiver);
     queues_->release();
     missed_ = queues_->missed();
     if (std::ssize(frames) < kMostFramesAtOnce) return;
@@ -92,7 +83,6 @@ void BypassNic::receive(const Receiver& receiver) {
 void BypassNic::send(const Burst& burst, Instant start) {
   has_worked_ = true;
   if (port_.gateway) ethernet_.destination = port_.gateway->address();
-  auto t0 = clock_now();
   const std::optional<Rate> rate = pacer_.rate();
   const Duration each = rate ? rate->time_for(burst.first().link_bytes()) : Duration();
   const auto now = [this] { return std::max(loop_.now(), handed_over_at_); };
@@ -105,10 +95,6 @@ void BypassNic::send(const Burst& burst, Instant start) {
     departure += each;
     add(packet);
   });
-  t_send += clock_now() - t0;
-  (burst.first().kind == PacketKind::kData ? n_data : n_other) += burst.size();
-  if (n_data > kPeriod) { fprintf(stderr, "STAT %ld %ld %ld v%d s%d\n", t_tag / 1ns / n_data, t_write / 1ns / n_data, t_send / 1ns / n_data, n_vain, n_sleep);
-   t_tag = t_write = t_send = {}; n_data = n_other = n_vain = n_sleep = n_turn = 0; }
 }
 
 void BypassNic::add(const Packet& packet) {
@@ -124,7 +110,6 @@ void BypassNic::add(const Packet& packet) {
 
 bool BypassNic::hand_over() {
   added_ = 0;
-  if (kCopy == 2) finish_streaming();
   handed_over_at_ = clock_now();
   if (handed_over_at_ > pacer_.held_since(loop_.now()) + kLongestHold) {
     queues_->drop_unsent(kDataClass);
@@ -153,13 +138,13 @@ Instant BypassNic::next_poll() {
   if (!has_worked && awaits_interrupt_) return kNever;
   if (!has_worked && now < poll_budget_.grant(std::min(idle_since_, now))) {
     idle_since_ = std::min(idle_since_, now);
-    ++n_vain; sched_yield();  // Whoever is to send the next frame may need this very core.
+    sched_yield();  // Whoever is to send the next frame may need this very core.
     return now;
   }
   if (const Instant since = std::exchange(idle_since_, kNever); since != kNever) {
     poll_budget_.note_poll(since, now, has_worked);
   }
-  awaits_interrupt_ = !has_worked; n_sleep += !has_worked; n_turn += has_worked;
+  awaits_interrupt_ = !has_worked;
   queues_->set_interrupt(awaits_interrupt_);
   return now;  // A frame may have come just before the interrupt was turned on.
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "config/key_watch.h"
-#include "core/base/trial.h"
 #include "core/settings/driver_state.h"
 #include "daemon/arrival_batch.h"
 #include "daemon/bypass/adapter.h"
@@ -41,7 +40,7 @@ class BypassNic final : public Nic {
   std::string device() const override { return port_.device; }
   int fixed_run_length() const override { return 1; }
   int least_burst_length() const override { return kLongestBurst; }
-  int receive_capacity() const override { static const int c = xenv("X_CAP", 1024); return c; }
+  int receive_capacity() const override { return kReceiveSlots; }
   Discards discards() const override {
     return Discards{.socket_overflows = missed_} += codec_.discards();
   }

@@ -53,12 +53,7 @@ Result<std::unique_ptr<LinkMemory>> LinkMemory::map(const Descriptor& file, int 
   void* start = mmap(nullptr, memory->size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
                      file.get(), 0);
   if (start == MAP_FAILED) return system_error("cannot map the switches' memory");
-  if (getenv("X_HUGE")) {
-    char* room = (char*)mmap(nullptr, memory->size() + (2 << 20), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    start = mmap(room + (-(uintptr_t)room & ((2 << 20) - 1)), memory->size(), 3, MAP_SHARED | MAP_FIXED, file.get(), 0);
-    madvise(start, 48 << 20, 23);
-    if (getenv("X_HUGE")[0] == '2' && madvise(start, 48 << 20, 25)) perror("NOHUGE");
-  }
+  madvise(start, memory->size(), MADV_DONTDUMP);
   memory->start_ = static_cast<std::byte*>(start);
   return memory;
 }

@@ -15,7 +15,6 @@
 #include <utility>
 
 #include "core/base/cache.h"
-#include "core/base/trial.h"
 #include "core/wire/gmac_engine.h"
 
 #define WEFT_GMAC_INLINE [[gnu::target(WEFT_GMAC_TARGET), gnu::always_inline]] inline
@@ -158,13 +157,7 @@ class ClmulGmac final : public Gmac::Engine {
       body = body.subspan(taken);
     }
     if (const size_t vectors = body.size() / sizeof(Vector); vectors > 0) {
-      static const int mode = getenv("X_COPY") ? atoi(getenv("X_COPY")) : 3;
-      if (!side.copy && body.size() == 8896 && g_pending.head != g_pending.tail) {
-        const Pending p = g_pending.all[g_pending.head++ % 64];
-        hash = p.second ? absorb_vectors(hash, Reader<6>{body.data(), side, p}, vectors) : absorb_vectors(hash, Reader<4>{body.data(), side, p}, vectors);
-      } else if (static const int own = xenv("X_OWN", 0); own && !side.copy) hash = absorb_vectors(hash, Reader<8>{body.data(), side}, vectors); else
-      hash = side.copy && vectors > 32 && mode == 2 ? absorb_vectors(hash, Reader<2>{body.data(), side}, vectors) :
-       side.copy && mode == 3 ? absorb_vectors(hash, Reader<3>{body.data(), side}, vectors) : side.copy != nullptr ? absorb_vectors(hash, Reader<true>{body.data(), side}, vectors)
+      hash = side.copy != nullptr ? absorb_vectors(hash, Reader<true>{body.data(), side}, vectors)
                                   : absorb_vectors(hash, Reader<false>{body.data(), side}, vectors);
       if (side.copy != nullptr) side.copy += vectors * sizeof(Vector);
     }
@@ -198,25 +191,16 @@ class ClmulGmac final : public Gmac::Engine {
   };
 
   // Reads each of a body's vectors once, and does the side work that goes with it.
-  template <int kCopies>
+  template <bool kCopies>
   struct Reader {
     const std::byte* bytes;
     SideWork side;
-    Pending p;
 
     WEFT_GMAC_INLINE Vector at(size_t offset) const {
-      if constexpr (kCopies == 8) asm volatile("prefetchw %0" ::"m"(side.upcoming[offset])); else fetch_line(side.upcoming, offset);
+      fetch_line(side.upcoming, offset);
       Vector blocks;
       std::memcpy(&blocks, bytes + offset, sizeof(blocks));
-      if constexpr (kCopies == 4 || kCopies == 6) {
-        typedef float F __attribute__((vector_size(sizeof(Vector))));
-        F a, b; std::memcpy(&a, p.first + offset, sizeof a);
-        if constexpr (kCopies == 6) { fetch_line(p.second, offset + 4096); std::memcpy(&b, p.second + offset, sizeof b); a += b; }
-        asm volatile("vmovntdq %1, %0" : "=m"(*reinterpret_cast<Vector*>(p.to + offset)) : "v"(a));
-      }
-      if constexpr (kCopies == 3) asm volatile("prefetchw %0" ::"m"(side.copy[offset + 1024]));
-      if constexpr (kCopies & 1) std::memcpy(side.copy + offset, &blocks, sizeof(blocks));
-      if constexpr (kCopies == 2) asm volatile("vmovntdq %1, %0" : "=m"(*reinterpret_cast<Vector*>(side.copy + offset)) : "v"(blocks));
+      if constexpr (kCopies) std::memcpy(side.copy + offset, &blocks, sizeof(blocks));
       return load_reversed<Width>(&blocks);
     }
   };
