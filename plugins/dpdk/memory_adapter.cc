@@ -4,8 +4,6 @@
 // that move the frames, and with pools whose buffers are the link's.
 #include <fmt/core.h>
 
-#include <deque>
-
 #include "daemon/bypass/memory_end.h"
 #include "plugins/dpdk/ethdev.h"
 
@@ -23,9 +21,12 @@ struct LanePool {
   std::vector<rte_mbuf*> mbufs;
   MemoryEnd* end = nullptr;
 
-  static LanePool& of(const rte_mempool* pool) {
-    return *static_cast<LanePool*>(pool->pool_config);
+  static int make(rte_mempool* pool) {
+    pool->pool_data = new LanePool;
+    return 0;
   }
+
+  static LanePool& of(const rte_mempool* pool) { return *static_cast<LanePool*>(pool->pool_data); }
 
   rte_mbuf* wrap(std::byte* frame) {
     rte_mbuf* mbuf = mbufs.back();
@@ -50,7 +51,8 @@ struct LanePool {
   static int get(rte_mempool* pool, void** objects, unsigned count) {
     LanePool& self = of(pool);
     for (unsigned index = 0; index < count; ++index) {
-      std::byte* frame = self.mbufs.empty() ? nullptr : self.end->take_buffer();
+      std::byte* frame =
+          self.end == nullptr || self.mbufs.empty() ? nullptr : self.end->take_buffer();
       if (frame == nullptr) return put(pool, objects, index) - ENOBUFS;
       objects[index] = self.wrap(frame);
     }
@@ -60,7 +62,8 @@ struct LanePool {
 
 const rte_mempool_ops kPoolOperations = {
     .name = "weft",
-    .alloc = [](rte_mempool*) { return 0; },
+    .alloc = LanePool::make,
+    .free = [](rte_mempool* pool) { delete static_cast<LanePool*>(pool->pool_data); },
     .enqueue = LanePool::put,
     .dequeue = LanePool::get,
     .get_count = [](const rte_mempool* pool) -> unsigned {
@@ -81,10 +84,13 @@ class MemoryQueues final : public EthdevQueues {
     connect_send_queue<kPriorityClass>();
   }
 
+  ~MemoryQueues() override { pool_.end = nullptr; }
+
   void set_interrupt(bool is_on) override {
     if (std::exchange(interrupts_, is_on) != is_on) end_->set_interrupt(is_on);
   }
   bool has_carrier() const override { return end_->has_carrier(); }
+  bool waits_for_link() const override { return end_->is_backed_up(); }
   uint64_t missed() const override { return end_->missed(); }
 
  private:
@@ -156,8 +162,8 @@ class MemoryAdapter final : public EthdevAdapter {
                                  sizeof(sizes), SOCKET_ID_ANY, RTE_MEMPOOL_F_NO_IOVA_CONTIG);
     Status status = add_pool(pool);
     if (status) {
-      status = check(rte_mempool_set_ops_byname(pool, kPoolOperations.name, &lanes_.emplace_back()),
-                     "make a pool for");
+      status =
+          check(rte_mempool_set_ops_byname(pool, kPoolOperations.name, nullptr), "make a pool for");
     }
     if (status) status = check(rte_mempool_populate_default(pool), "fill a pool for");
     if (!status) return status;
@@ -169,7 +175,6 @@ class MemoryAdapter final : public EthdevAdapter {
   MemoryPlace place_;
   int mtu_;
   Instant deadline_ = clock_now() + kPatienceAtStart;
-  std::deque<LanePool> lanes_;
 };
 
 }  // namespace

@@ -66,8 +66,10 @@ class LinkDriver {
     const Instant idle_since = std::exchange(turn_ended_at_, clock_now());
     const Instant idle_until =
         std::max(idle_since, std::min(std::exchange(first_arrival_, kNever), began));
-    // Only the NIC of a fast link leaves its runs to us.
-    if (nics_.front()->fixed_run_length() == 0 && nics_.front()->packets_per_message() > 1) {
+    // Only the NIC of a fast link leaves its runs to us, or always wants bursts.
+    const Nic& nic = *nics_.front();
+    if ((nic.fixed_run_length() == 0 && nic.packets_per_message() > 1) ||
+        nic.least_burst_length() > 1) {
       governor_.note_wait(idle_until - idle_since, began - idle_until);
     }
     governor_.note_turn(began, turn_ended_at_, packets);

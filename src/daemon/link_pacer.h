@@ -9,6 +9,12 @@
 
 namespace weft {
 
+// On links this fast the processor sets the pace, so packets are sent in groups to spare it.
+inline bool has_fast_links(const ClusterPlan& plan) {
+  constexpr double kLeastBitsPerSecond = 8.5e9;
+  return !plan.network.shaped || 8 * plan.settings.link_rate.bytes_in(1s) >= kLeastBitsPerSecond;
+}
+
 // Holds one lane to its port's rate. A process cannot wake in time for every packet, so it keeps a
 // short queue in the kernel or the adapter, and works out from the rate how long that queue is.
 class LinkPacer {

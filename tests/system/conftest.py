@@ -6,19 +6,14 @@ from fabrics import Fabric
 from product import switches  # A fixture.
 
 
-@pytest.fixture(scope="session", autouse=True)
-def choose_nic(request: pytest.FixtureRequest) -> None:
-    Fabric.uses_dpdk = request.config.getoption("--dpdk")
-
-
 @pytest.fixture
-def make_fabric(program, tmp_path):
+def make_fabric(program, tmp_path, pytestconfig):
     """Brings up fabrics, given options of `weft up`, and takes them down after the test."""
     fabrics = []
 
     def make(*options, leaves=2, spines=2, hosts_per_leaf=2):
         fabrics.append(Fabric(program, tmp_path / f"fabric{len(fabrics)}"))
-        if Fabric.uses_dpdk and not {"--switches", "--nic"} & set(options):
+        if pytestconfig.getoption("--dpdk") and not {"--switches", "--nic"} & set(options):
             options += "--nic", "dpdk"
         fabrics[-1].up("--leaves", leaves, "--spines", spines, "--hosts-per-leaf", hosts_per_leaf,
                        *options)

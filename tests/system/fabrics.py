@@ -36,8 +36,6 @@ def make_like_an_old_release(directory: Path) -> None:
 
 
 class Fabric:
-    uses_dpdk = False  # For the fabrics of make_fabric and of scenarios.
-
     def __init__(self, program, directory):
         self.program = program
         self.directory = directory

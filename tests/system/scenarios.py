@@ -2,7 +2,7 @@
 import json
 import subprocess
 
-from fabrics import PATIENCE, Fabric
+from fabrics import PATIENCE
 
 SMALL = {"leaves": 2, "spines": 2, "hosts_per_leaf": 2, "link_rate": "50Mbps"}
 # About a quarter of a second a step. Only a hang should time out, even on two busy cores.
@@ -13,8 +13,6 @@ FILES = {"name": "files", "kind": "transfers", "durable": True, "count": 6, "min
 
 
 def write_scenario(folder, jobs, faults=(), **fabric):
-    if Fabric.uses_dpdk:
-        fabric.setdefault("switches", "memory")
     tables = [("[fabric]", SMALL | fabric), *(("[[job]]", job) for job in jobs),
               *(("[[fault]]", fault) for fault in faults)]
     path = folder / "scenario.toml"

@@ -1,4 +1,4 @@
-"""Daemons that bypass the kernel. `pytest --dpdk` runs the other system tests on them too."""
+"""Daemons that bypass the kernel. `pytest --dpdk` runs the other tests of faults on them too."""
 import json
 import os
 import re
@@ -75,6 +75,15 @@ def test_frozen_and_killed_daemons_hold_nobody_up_and_keep_no_buffer(make_fabric
         fabric.run("fault", "kill", f"host{host}")
     log = fabric.directory / "plane0/log"
     assert wait_for(lambda: re.findall(r"lanes_attached=0 buffers_in_use=(\d+)", log.read_text())) == ["0"]
+
+
+def test_a_daemon_stops_cleanly_under_load(fabric: Fabric) -> None:
+    with Job(fabric, STRIPED) as job:
+        before = fabric.pid("host1")
+        send_signal(fabric, "host1", signal.SIGTERM)
+        wait_for(lambda: fabric.pid("host1") not in (None, before), "a new daemon")
+        job.advance()
+    assert "host1 ended with status 0" in next(line for line in fabric.launcher.stdout if "ended" in line)
 
 
 def test_hosts_outlive_the_process_of_their_only_plane(make_fabric: MakeFabric) -> None:

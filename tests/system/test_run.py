@@ -13,8 +13,10 @@ from scenarios import FILES, TRAIN, outcomes, run_scenario, write_scenario
 
 
 @pytest.fixture
-def run(program, tmp_path):
+def run(program, tmp_path, pytestconfig):
     def write_and_run(jobs, faults=(), *options, status=0, **fabric):
+        if pytestconfig.getoption("--dpdk"):
+            fabric.setdefault("switches", "memory")
         scenario = write_scenario(tmp_path, jobs, faults, **fabric)
         return run_scenario(program, scenario, *options, status=status)
     return write_and_run

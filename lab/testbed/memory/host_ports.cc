@@ -36,6 +36,7 @@ HostPorts::HostPorts(EventLoop& loop, const ClusterPlan& plan)
     : loop_(loop),
       is_shaped_(plan.network.shaped),
       oldest_age_(UdpLink::oldest_age(plan.settings)),
+      long_wait_(bypass::kSendSlots * plan.settings.packet_time()),
       by_host_(plan.settings.shape.hosts(), std::vector<Lane*>(plan.settings.lanes)),
       slots_(2 * bypass::kReceiveSlots) {}
 
@@ -146,7 +147,14 @@ Instant HostPorts::collect_at_rate(HostId host, PlaneNetwork& network, Instant n
     const Head urgent = oldest(host, kPriorityClass);
     const Instant start = std::max(
         {network.free_at(host), std::min(data.sent_at, urgent.sent_at), now - oldest_age_});
-    if (start > now) return start;
+    if (start > now) {
+      const bool is_backed_up = data.sent_at < network.free_at(host) - long_wait_;
+      for (const Lane* lane : by_host_[host]) {
+        if (lane == nullptr || lane->rings->is_backed_up == is_backed_up) continue;
+        lane->rings->is_backed_up = is_backed_up;
+      }
+      return start;
+    }
     if (urgent.sent_at <= start) {
       collect_frames(*urgent.lane, kPriorityClass, 1, network, start);
     } else {
@@ -158,8 +166,12 @@ Instant HostPorts::collect_at_rate(HostId host, PlaneNetwork& network, Instant n
 void HostPorts::collect_frames(Lane& lane, bypass::TrafficClass traffic_class, size_t most,
                                PlaneNetwork& network, Instant earliest) {
   const std::span slots = lane.rings->sent[traffic_class].pop(std::span(slots_).first(most));
-  for (const FrameSlot& slot : slots) lane.pool->fetch(slot);
+  constexpr int kHeadersAhead = 10;
+  auto unfetched = slots.begin();
   for (const FrameSlot& slot : slots) {
+    while (unfetched != slots.end() && &*unfetched - &slot < kHeadersAhead) {
+      lane.pool->fetch(*unfetched++);
+    }
     lane.has_sent = true;
     Packet packet;
     if (!lane.pool->take(lane.host, slot, packet)) continue;

@@ -71,6 +71,7 @@ class HostPorts {
   EventLoop& loop_;
   bool is_shaped_;
   Duration oldest_age_;
+  Duration long_wait_;                             // For the link.
   std::vector<std::unique_ptr<FramePool>> pools_;  // By lane.
   Lanes lanes_;
   std::vector<Lane*> attached_;

@@ -9,7 +9,7 @@
 #include <fstream>
 
 #include "core/settings/timing.h"
-#include "daemon/native/native_nic.h"
+#include "daemon/link_pacer.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
 
@@ -168,8 +168,7 @@ int suitable_run_length(const ClusterPlan& plan, int cores) {
   constexpr Duration kCostOfAMessage = 80us;  // Through four shaped links.
   constexpr double kShareOfCores = 0.3;
   constexpr int kLongestHarmlessRun = 4;
-  if (plan.switches != SwitchKind::kKernel || !plan.network.shaped ||
-      NativeNic::groups_by_itself(plan)) {
+  if (plan.switches != SwitchKind::kKernel || !plan.network.shaped || has_fast_links(plan)) {
     return 0;
   }
   const double cores_needed = static_cast<double>(plan.settings.shape.hosts()) *

@@ -51,6 +51,9 @@ class FrameQueues {
 
   virtual bool has_carrier() const = 0;
 
+  // Whether a full send queue means that the link is slow, and not that a stand-in is late.
+  virtual bool waits_for_link() const { return true; }
+
   // How many frames have found no room in the queue.
   virtual uint64_t missed() const = 0;
 };

@@ -30,6 +30,7 @@ Result<Nics> BypassNic::open(EventLoop& loop, const Cluster& cluster, NodeId sel
     std::unique_ptr<BypassNic> nic(new BypassNic(loop, self, ports, port, lane, *keys));
     if (decoder == nullptr) decoder = &nic->codec_;
     nic->decoder_ = decoder;
+    nic->is_fast_ = has_fast_links(cluster.plan());
     nics.push_back(std::move(nic));
   }
   return nics;
@@ -105,7 +106,8 @@ void BypassNic::add(const Packet& packet) {
     return;
   }
   write_frame(ethernet_, packet, codec_, frame);
-  if (++added_ == kFramesPerDoorbell) hand_over();
+  // A train of probes goes as one, or the time taken to write it would pass for a slow link's.
+  if (++added_ >= kFramesPerDoorbell && packet.kind != PacketKind::kProbe) hand_over();
 }
 
 bool BypassNic::hand_over() {

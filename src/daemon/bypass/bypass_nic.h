@@ -35,11 +35,11 @@ class BypassNic final : public Nic {
   }
   void send(const Burst& burst, Instant start) override;
   Instant flush() override;
-  bool is_backed_up() const override { return pacer_.is_blocked(); }
+  bool is_backed_up() const override { return pacer_.is_blocked() && queues_->waits_for_link(); }
   bool is_dark() const override { return is_dark_; }
   std::string device() const override { return port_.device; }
   int fixed_run_length() const override { return 1; }
-  int least_burst_length() const override { return kLongestBurst; }
+  int least_burst_length() const override { return is_fast_ ? kLongestBurst : 1; }
   int receive_capacity() const override { return kReceiveSlots; }
   Discards discards() const override {
     return Discards{.socket_overflows = missed_} += codec_.discards();
@@ -63,6 +63,7 @@ class BypassNic final : public Nic {
   Codec codec_;
   Codec* decoder_ = &codec_;  // The first port's, so that no packet can be replayed at another.
   LinkPacer pacer_;
+  bool is_fast_ = false;
   EthernetHeader ethernet_;
   ArrivalBatch arrivals_;
   Instant last_arrival_{};

@@ -20,6 +20,7 @@ class MemoryEnd {
   MemoryEnd(EventLoop& loop, MemoryPlace place, int mtu, int lane, Instant deadline);
 
   bool has_carrier() const { return rings_ != nullptr; }
+  bool is_backed_up() const { return has_carrier() && rings_->is_backed_up; }
 
   // Room for a frame, or null. Each of these, and of the frames received, is sent or given back.
   std::byte* take_buffer();

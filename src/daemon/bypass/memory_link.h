@@ -105,6 +105,8 @@ struct LinkRings {
   WakeRequest wake_host;
   WakeRequest wake_plane;
   std::atomic<uint64_t> missed;  // Frames that found `received` full.
+  std::atomic<bool>
+      is_backed_up;  // When the plane last looked, frames had long waited for the link.
 };
 
 // The memory of one lane in one plane, as one process maps it.

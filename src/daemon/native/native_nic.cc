@@ -21,10 +21,6 @@ constexpr Duration kRetryFullSocket = 100us;
 
 constexpr Duration kComplaintPeriod = 10s;
 
-// On a link this fast the processor sets the pace, so packets are grouped by path to spare it. On a
-// slower one, a group would only be a burst for its path.
-constexpr double kLeastBitsPerSecondToGroup = 8.5e9;
-
 // How late the daemon's next wake can be.
 constexpr Duration kLateWake = 200us;
 
@@ -111,12 +107,7 @@ Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, 
 }
 
 bool NativeNic::may_group(const ClusterPlan& plan) {
-  return plan.network.offload && (plan.network.run_length > 1 || groups_by_itself(plan));
-}
-
-bool NativeNic::groups_by_itself(const ClusterPlan& plan) {
-  return !plan.network.shaped ||
-         8 * plan.settings.link_rate.bytes_in(1s) >= kLeastBitsPerSecondToGroup;
+  return plan.network.offload && (plan.network.run_length > 1 || has_fast_links(plan));
 }
 
 NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,

@@ -45,11 +45,9 @@ class NativeNic final : public Nic {
   // When a packet that is sent now will have waited out the kernel's queue.
   Instant next_departure() const { return pacer_.next_departure(loop_.now()); }
 
-  // Whether hosts may hand the kernel several packets as one.
+  // Whether hosts may hand the kernel several packets as one. On a slow link that would only be a
+  // burst for their path.
   static bool may_group(const ClusterPlan& plan);
-
-  // Whether they do so even if the plan sets no length of run.
-  static bool groups_by_itself(const ClusterPlan& plan);
 
  private:
   NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,

@@ -149,10 +149,16 @@ TEST_F(MemoryLinkTest, ASlowLinkFillsTheSendQueueAndThePriorityClassOvertakesIt)
   EXPECT_EQ(queued, kSendSlots);
   ASSERT_TRUE(send(kPriorityClass));
 
+  EXPECT_FALSE(ends_[0]->is_backed_up());  // So far the plane is only late.
+
   // Each takes 1.072 s on each of its two links.
   const Instant began = clock_now();
   for (Duration passed{}; passed < 5s; passed += 10ms) forward(began + passed);
   EXPECT_EQ(receive(), (std::vector{false, true, false}));  // The first had begun to leave.
+  for (Duration passed = 5s; passed < 250s; passed += 10ms) forward(began + passed);
+  EXPECT_FALSE(ends_[0]->is_backed_up());
+  forward(began + 3h);
+  EXPECT_TRUE(ends_[0]->is_backed_up());
 }
 
 }  // namespace
