@@ -8,6 +8,7 @@ namespace weft {
 
 using bypass::EthernetHeader;
 using bypass::FrameSlot;
+using bypass::kFrameHeaderBytes;
 
 Result<std::unique_ptr<FramePool>> FramePool::create(int hosts, int mtu) {
   Result<Descriptor> file = bypass::LinkMemory::create(hosts, mtu);
@@ -41,40 +42,30 @@ void FramePool::take_back_all(HostId host) {
   for (const Buffer& buffer : buffers_) take_back(host, buffer.number);
 }
 
-void FramePool::fetch(const FrameSlot& slot) const {
-  if (slot.buffer >= buffers_.size()) return;
-  __builtin_prefetch(memory_->frame_in(slot.buffer), 1);
-  __builtin_prefetch(memory_->frame_in(slot.buffer) + kCacheLine, 1);
-}
-
-bool FramePool::take(HostId host, const FrameSlot& slot, Packet& packet) {
-  if (!holds(host, slot.buffer)) return false;
-  const std::span<const std::byte> frame(memory_->frame_in(slot.buffer), slot.size);
-  if (frame.size() < sizeof(EthernetHeader) || frame.size() > memory_->longest_frame() ||
-      !parse_in_transit(frame.subspan(sizeof(EthernetHeader)), &buffers_[slot.buffer], packet)) {
+std::optional<Packet> FramePool::take(HostId host, const FrameSlot& slot) {
+  if (slot.size < kFrameHeaderBytes || slot.size > memory_->longest_frame()) {
     take_back(host, slot.buffer);
-    return false;
   }
-  buffers_[slot.buffer].holder = kNoHost;
-  return true;
+  if (!holds(host, slot.buffer)) return std::nullopt;
+  Buffer& buffer = buffers_[slot.buffer];
+  buffer.holder = kNoHost;
+  Packet packet = slot.to_packet();
+  packet.payload = Payload(memory_->frame_in(slot.buffer) + kFrameHeaderBytes, &buffer);
+  return packet;
 }
 
-std::optional<FrameSlot> FramePool::give(HostId host, const Packet& packet) {
-  size_t number = memory_->buffer_at(packet.payload.data() - kHeaderBytes);
+std::optional<FrameSlot> FramePool::give(HostId host, const Packet& packet, Instant time) {
+  const size_t number = memory_->buffer_at(packet.payload.data() - kHeaderBytes);
   if (number < buffers_.size() && !buffers_[number].is_shared()) {
     buffers_[number].holder = host;
-  } else if (const std::optional<FrameSlot> copy = lend(host)) {
-    number = copy->buffer;
-    std::byte* frame = memory_->frame_in(number);
-    store(EthernetHeader(), frame);
-    std::copy_n(packet.payload.data(), packet.length,
-                frame + sizeof(EthernetHeader) + kHeaderBytes);
-  } else {
-    return std::nullopt;
+    return FrameSlot::of(number, packet, time);
   }
-  store(header_in_transit(packet), memory_->frame_in(number) + sizeof(EthernetHeader));
-  return FrameSlot{static_cast<uint32_t>(number),
-                   static_cast<uint32_t>(bypass::frame_size(packet))};
+  const std::optional<FrameSlot> copy = lend(host);
+  if (!copy) return std::nullopt;
+  std::byte* frame = memory_->frame_in(copy->buffer);
+  store(EthernetHeader(), frame);
+  std::copy_n(packet.payload.data() - kHeaderBytes, packet.size(), frame + sizeof(EthernetHeader));
+  return FrameSlot::of(copy->buffer, packet, time);
 }
 
 }  // namespace weft

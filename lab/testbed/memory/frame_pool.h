@@ -15,7 +15,7 @@ class FramePool {
   static Result<std::unique_ptr<FramePool>> create(int hosts, int mtu);
 
   const Descriptor& file() const { return file_; }
-  bypass::LinkRings& rings(HostId host) const { return memory_->rings(host); }
+  const bypass::LinkMemory& memory() const { return *memory_; }
 
   // How many a host holds, with those in its rings, or that packets do.
   size_t in_use() const { return buffers_.size() - free_.size(); }
@@ -24,14 +24,11 @@ class FramePool {
   void take_back(HostId host, uint32_t buffer);
   void take_back_all(HostId host);
 
-  // Asks the cache for the header of a frame that take() is about to be given.
-  void fetch(const bypass::FrameSlot& slot) const;
-
-  // Takes a frame from a host, as a packet in transit. Returns false if there is none to forward.
-  bool take(HostId host, const bypass::FrameSlot& slot, Packet& packet);
+  // Takes a frame from a host, as a packet in transit, if it is one.
+  std::optional<Packet> take(HostId host, const bypass::FrameSlot& slot);
 
   // Gives a host a packet in transit, in its own buffer if no other packet shares that.
-  std::optional<bypass::FrameSlot> give(HostId host, const Packet& packet);
+  std::optional<bypass::FrameSlot> give(HostId host, const Packet& packet, Instant time);
 
  private:
   static constexpr int kNoHost = -1;

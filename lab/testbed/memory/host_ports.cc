@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "core/wire/bytes.h"
+#include "daemon/link_pacer.h"
 #include "daemon/udp/udp_link.h"
 #include "io/local_socket.h"
 #include "srv6/addresses.h"
@@ -21,6 +22,7 @@ Result<std::unique_ptr<HostPorts>> HostPorts::open(EventLoop& loop, const Cluste
   for (int lane = 0; lane < settings.lanes; ++lane) {
     auto pool = FramePool::create(settings.shape.hosts(), srv6::least_mtu(settings));
     if (!pool) return pool.error();
+    if (has_fast_links(cluster.plan())) (*pool)->memory().ask_for_huge_pages();
     ports->pools_.push_back(std::move(*pool));
   }
   Result<Descriptor> listener = clients::listen_at(bypass::socket_of_plane(cluster, plane));
@@ -72,7 +74,7 @@ bool HostPorts::attach(Lane& lane, std::string_view hello) {
   lane.host = static_cast<HostId>(who.host);
   lane.number = who.lane;
   lane.pool = pools_[who.lane].get();
-  lane.rings = std::construct_at(&lane.pool->rings(lane.host));
+  lane.rings = std::construct_at(&lane.pool->memory().rings(lane.host));
   by_host_[lane.host][lane.number] = attached_.emplace_back(&lane);
   exchange_buffers(lane);
   return clients::send_message(lane.socket.get(), "!", lane.pool->file().get()) ==
@@ -166,29 +168,18 @@ Instant HostPorts::collect_at_rate(HostId host, PlaneNetwork& network, Instant n
 void HostPorts::collect_frames(Lane& lane, bypass::TrafficClass traffic_class, size_t most,
                                PlaneNetwork& network, Instant earliest) {
   const std::span slots = lane.rings->sent[traffic_class].pop(std::span(slots_).first(most));
-  constexpr int kHeadersAhead = 10;
-  auto unfetched = slots.begin();
   for (const FrameSlot& slot : slots) {
-    while (unfetched != slots.end() && &*unfetched - &slot < kHeadersAhead) {
-      lane.pool->fetch(*unfetched++);
-    }
     lane.has_sent = true;
-    Packet packet;
-    if (!lane.pool->take(lane.host, slot, packet)) continue;
-    network.send(lane.host, std::move(packet), slot.time, std::max(slot.time, earliest));
+    if (std::optional<Packet> packet = lane.pool->take(lane.host, slot)) {
+      network.send(lane.host, std::move(*packet), slot.time, std::max(slot.time, earliest));
+    }
   }
 }
 
 void HostPorts::deliver(HostId host, const Packet& packet, Instant time) {
-  const std::span<const std::byte, kHeaderBytes> header(packet.payload.data() - kHeaderBytes,
-                                                        kHeaderBytes);
-  const size_t number = udp_destination(header) - size_t{kUdpPort};
-  Lane* lane = number < pools_.size() ? by_host_[host][number] : nullptr;
+  Lane* lane = packet.lane < pools_.size() ? by_host_[host][packet.lane] : nullptr;
   if (lane == nullptr) return;
-  if (std::optional<FrameSlot> slot = lane->pool->give(host, packet)) {
-    slot->time = time;
-    lane->arrived.push_back(*slot);
-  }
+  if (const auto slot = lane->pool->give(host, packet, time)) lane->arrived.push_back(*slot);
 }
 
 void HostPorts::flush() {

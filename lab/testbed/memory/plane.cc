@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/wire/bytes.h"
+#include "daemon/bypass/memory_link.h"
 #include "lab/network/transit.h"
 
 namespace weft {
@@ -26,6 +26,7 @@ std::span<const std::byte> whole(const Packet& packet, const Payload& joined) {
 // Returns false if the next node would drop what is left.
 bool flip(Packet& packet, int bit) {
   packet.payload = join(header_in_transit(packet), packet.body(), bit);
+  packet.lane = bypass::steered_lane(whole(packet, packet.payload).first<kHeaderBytes>());
   return read_network_fields(whole(packet, packet.payload).first<kIpv6Bytes>(), packet.size(),
                              packet);
 }
@@ -80,8 +81,7 @@ uint64_t PlaneNetwork::update_faults() {
 }
 
 void PlaneNetwork::send(HostId host, Packet&& packet, Instant sent_at, Instant start) {
-  // These two are for the faults' meters. No switch looks at them.
-  packet.kind = claimed_kind(whole(packet, packet.payload).first<kHeaderBytes>());
+  // For the faults' meters. No switch looks at it.
   for (const NodeId node : packet.segments.nodes) {
     if (node.is_host()) packet.destination = node;
   }

@@ -62,7 +62,7 @@ void BypassNic::receive(const Receiver& receiver) {
     if (frames.empty()) return;
     has_worked_ = true;
     for (const ReceivedFrame& frame : frames) {
-      fetch_lines(frame.bytes.data(), 0, sizeof(EthernetHeader) + kHeaderBytes);
+      fetch_lines(frame.bytes.data(), 0, kFrameHeaderBytes);
     }
     const Instant now = loop_.refresh_now();
     for (size_t index = 0; index < frames.size(); ++index) {

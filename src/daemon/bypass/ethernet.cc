@@ -15,8 +15,7 @@ bool read_frame(std::span<const std::byte> frame, const std::byte* next, int lan
                        load<EthernetHeader>(frame.data()).type == EthernetHeader::kIpv6;
   // The codec counts an empty packet as malformed.
   const std::span bytes = is_ipv6 ? frame.subspan(sizeof(EthernetHeader)) : frame.first(0);
-  const std::byte* upcoming =
-      next != nullptr ? next + sizeof(EthernetHeader) + kHeaderBytes : nullptr;
+  const std::byte* upcoming = next != nullptr ? next + kFrameHeaderBytes : nullptr;
   return codec.decode_from_adapter(bytes, lane, upcoming, packet) == Decoded::kAccepted;
 }
 

@@ -13,6 +13,8 @@ struct EthernetHeader {
   std::array<uint8_t, 2> type = kIpv6;
 };
 
+inline constexpr size_t kFrameHeaderBytes = sizeof(EthernetHeader) + kHeaderBytes;
+
 inline int frame_size(const Packet& packet) {
   return int{sizeof(EthernetHeader)} + packet.size();
 }

@@ -10,6 +10,17 @@ constexpr size_t kMostKept = kReceiveSlots / 2;  // Empty buffers.
 
 using Slots = std::array<FrameSlot, kMostFramesAtOnce>;
 
+FrameSlot describe(const MemoryEnd::Frame& frame, size_t buffer, Instant now) {
+  const std::span<const std::byte, kHeaderBytes> header(frame.bytes + sizeof(EthernetHeader),
+                                                        kHeaderBytes);
+  Packet packet{.kind = claimed_kind(header),
+                .lane = steered_lane(header),
+                .length = static_cast<uint16_t>(frame.size - kFrameHeaderBytes)};
+  const bool is_packet = frame.size >= kFrameHeaderBytes &&
+                         read_network_fields(header.first<kIpv6Bytes>(), packet.size(), packet);
+  return is_packet ? FrameSlot::of(buffer, packet, now) : FrameSlot{static_cast<uint32_t>(buffer)};
+}
+
 }  // namespace
 
 MemoryEnd::MemoryEnd(EventLoop& loop, MemoryPlace place, int mtu, int lane, Instant deadline)
@@ -89,7 +100,7 @@ size_t MemoryEnd::send(TrafficClass traffic_class, std::span<const Frame> frames
   Slots slots;
   const Instant now = clock_now();
   std::ranges::transform(frames, slots.begin(), [&](const Frame& frame) {
-    return FrameSlot{static_cast<uint32_t>(memory_->buffer_at(frame.bytes)), frame.size, now};
+    return describe(frame, memory_->buffer_at(frame.bytes), now);
   });
   const size_t sent = rings_->sent[traffic_class].push(std::span(slots).first(frames.size()));
   rings_->wake_plane.serve(socket_);
@@ -101,8 +112,14 @@ size_t MemoryEnd::receive(std::span<Frame> frames) {
   if (!has_carrier() || rings_->received.size() == 0) return 0;
   Slots slots;
   const std::span received = rings_->received.pop(std::span(slots).first(frames.size()));
+  for (const FrameSlot& slot : received) {
+    fetch_lines(memory_->frame_in(slot.buffer), 0, kFrameHeaderBytes);
+  }
   std::ranges::transform(received, frames.begin(), [this](const FrameSlot& slot) {
-    return Frame{memory_->frame_in(slot.buffer), slot.size, slot.time};
+    std::byte* bytes = memory_->frame_in(slot.buffer);
+    write_network_fields(slot.to_packet(), std::span<std::byte, kIpv6Bytes>(
+                                               bytes + sizeof(EthernetHeader), kIpv6Bytes));
+    return Frame{bytes, slot.size, slot.time};
   });
   lent_ += received.size();
   return received.size();

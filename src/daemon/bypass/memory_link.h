@@ -7,6 +7,7 @@
 #include "config/cluster.h"
 #include "core/base/cache.h"
 #include "daemon/bypass/adapter.h"
+#include "daemon/bypass/ethernet.h"
 
 // What stands in for an adapter and its cable, on switches of the kind `memory`.
 //
@@ -29,11 +30,44 @@ struct MemoryHello {
   uint32_t lane = 0;
 };
 
+// It has all that switches read or change of a frame. So the plane's process need not touch the
+// frame itself, which would cost it a miss of its cache and of its TLB.
 struct FrameSlot {
   uint32_t buffer = 0;
-  uint32_t size = 0;
-  Instant time;  // When the frame was sent, or when it arrived.
+  uint32_t size = 0;  // 0 if the buffer has no frame that a switch would forward.
+  Instant time;       // When the frame was sent, or when it arrived.
+  SegmentList segments;
+  uint8_t hop_limit = 0;
+  uint8_t traffic_class = 0;
+  uint8_t lane = 0;
+  PacketKind kind{};  // Only for the faults' meters.
+
+  static FrameSlot of(size_t buffer, const Packet& packet, Instant time) {
+    return {static_cast<uint32_t>(buffer),
+            static_cast<uint32_t>(frame_size(packet)),
+            time,
+            packet.segments,
+            packet.hop_limit,
+            packet.traffic_class_on_wire(),
+            packet.lane,
+            packet.kind};
+  }
+
+  // It has no payload.
+  Packet to_packet() const {
+    return {.segments = segments,
+            .hop_limit = hop_limit,
+            .traffic_class = traffic_class,
+            .kind = kind,
+            .lane = lane,
+            .length = static_cast<uint16_t>(size - kFrameHeaderBytes)};
+  }
 };
+
+// The lane to which an adapter would steer a packet: kLanesOnWire if there can be none.
+inline uint8_t steered_lane(std::span<const std::byte, kHeaderBytes> header) {
+  return std::min<unsigned>(udp_destination(header) - kUdpPort, kLanesOnWire);
+}
 
 // Zeroed memory is an empty one.
 template <uint32_t kSlots>
@@ -117,6 +151,10 @@ class LinkMemory {
   LinkMemory(const LinkMemory&) = delete;
   ~LinkMemory();
 
+  // Puts the buffers that are used first in huge pages, as an adapter's are, if the kernel has any
+  // to spare. They then take memory at once.
+  void ask_for_huge_pages() const;
+
   LinkRings& rings(HostId host) const { return reinterpret_cast<LinkRings*>(start_)[host]; }
 
   uint32_t buffers() const { return buffers_; }
@@ -135,7 +173,8 @@ class LinkMemory {
   LinkMemory(int hosts, int mtu);
   size_t size() const { return first_buffer_ + buffers_ * stride_; }
 
-  std::byte* start_ = nullptr;
+  void* reserved_ = nullptr;    // A huge page more than it needs...
+  std::byte* start_ = nullptr;  // ...so that it can begin at one.
   size_t first_buffer_;
   size_t stride_;
   uint32_t buffers_;
