@@ -55,6 +55,15 @@ class LinkPacer {
     return drained_at_ - time;
   }
 
+  // For packets that overtake the queue. This lane does not then wait for what others have put
+  // there, which would space a train of probes out as a slow link does.
+  Instant take_link_first(int link_bytes, Instant start, Instant now) {
+    const Instant own = std::max(drained_at_, now);
+    const Instant in_turn = take_link(link_bytes, start, now);
+    if (rate_) drained_at_ -= in_turn - own;
+    return now;
+  }
+
   // The queue is full, so the link is slower than its rate.
   bool is_blocked() const { return is_blocked_; }
   void unblock() { is_blocked_ = false; }

@@ -87,12 +87,12 @@ void BypassNic::send(const Burst& burst, Instant start) {
   const std::optional<Rate> rate = pacer_.rate();
   const Duration each = rate ? rate->time_for(burst.first().link_bytes()) : Duration();
   const auto now = [this] { return std::max(loop_.now(), handed_over_at_); };
-  Instant departure = pacer_.take_link(burst.link_bytes(), start, now());
+  Instant departure = burst.first().is_urgent()
+                          ? pacer_.take_link_first(burst.link_bytes(), start, now())
+                          : pacer_.take_link(burst.link_bytes(), start, now());
   burst.for_each_packet([&](Packet packet) {
     departure = std::max(departure, now());
-    if (packet.is_for_a_receiver()) {
-      packet.sent_at = Timestamp::of(packet.is_urgent() ? now() : departure);
-    }
+    if (packet.is_for_a_receiver()) packet.sent_at = Timestamp::of(departure);
     departure += each;
     add(packet);
   });
