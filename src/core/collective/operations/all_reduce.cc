@@ -99,6 +99,7 @@ unsigned widening_of_partials(const Planning& planning) {
 std::optional<SmallPlan> choose_rounds(const Planning& planning, const Costs& costs) {
   // Two levels take about so many latencies, with the opening of their streams.
   constexpr int kLatenciesOfTwoLevels = 5;
+  constexpr int kManyLeaves = 128;
   const unsigned widening = widening_of_partials(planning);
   if (widening > 0 && planning.bytes > kMostBytesWidened) return std::nullopt;
   const uint64_t bytes = planning.bytes << widening;
@@ -121,6 +122,14 @@ std::optional<SmallPlan> choose_rounds(const Planning& planning, const Costs& co
     if (is_small) return choose_small_plan(costs.quiet, bytes, hosts, leaves);
     // Where packets are dear, a stream to every host of the leaf needs several to pay for itself.
     if (leaves > 1 && !has_slot_for_each) return SmallPlan{Algorithm::kTwoLevel};
+  }
+  // The owner of a single slot would take it from every leaf in turn, and send it to each. On
+  // hundreds of leaves that outlasts both the tensor and the rounds that it saves.
+  const uint64_t through_column = 2ULL * leaves * costs.quiet.slot_bytes;
+  if (!is_small && widening == 0 &&
+      through_column > std::max(bytes, kLatenciesOfTwoLevels * costs.latency_bytes) &&
+      leaves >= kManyLeaves) {
+    return SmallPlan{Algorithm::kTwoLevel};
   }
   if (!is_small || (has_slot_for_each && hosts > 1 << kLatenciesOfTwoLevels)) return std::nullopt;
   return SmallPlan{choose_for_one_level(costs, hosts, bytes)};
