@@ -67,7 +67,7 @@ int Relays::relay_of(int member, int row) const {
 
 std::vector<int> Relays::mates_of(int member) const {
   std::vector<int> mates = members_of(row_of(member));
-  std::ranges::rotate(mates, std::ranges::find(mates, member) + 1);
+  std::rotate(mates.begin(), std::ranges::find(mates, member) + 1, mates.end());
   mates.pop_back();
   return mates;
 }
