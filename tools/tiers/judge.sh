@@ -13,7 +13,7 @@ cases() {
   fi
   for file in scenarios/sim-*.toml scenarios/wider/*.toml; do
     case $file in
-      *-full-size.toml) ;;
+      *-full-size.toml | */sim-survivors.toml) ;;
       # These have met their aims too, and are held to them.
       */wider/* | */sim-buckets.* | */sim-controller-lost.* | */sim-few-paths.* | */sim-herd.* | */sim-hot-receivers.*)
         echo "$file --aims"

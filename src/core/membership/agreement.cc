@@ -30,7 +30,7 @@ void Agreement::go_on(uint64_t held, Instant now) {
 
 void Agreement::withdraw() {
   ranks_ = Ranks::kLost;
-  proposer_.reset();
+  if (!vote_.decided) proposer_.reset();  // Otherwise it may have others yet to tell.
   deadline_ = kNever;
 }
 

@@ -12,13 +12,17 @@ using Kind = Message::Kind;
 Proposer::Proposer(const Terms& terms, Ballot ballot)
     : terms_(terms), ballot_(ballot), voters_(terms.members), awaited_(terms.members) {}
 
+bool Proposer::is_majority(const Tally& tally) const {
+  return tally.is_majority_of(terms_.members);
+}
+
 template <typename Predicate>
 bool Proposer::majority(Predicate counts) const {
   Tally tally;
   for (int member = 0; member < terms_.members; ++member) {
     if (counts(voters_[member])) tally.add(static_cast<Member>(member));
   }
-  return tally.is_majority_of(terms_.members);
+  return is_majority(tally);
 }
 
 Message Proposer::question_for(Member member) const {
@@ -51,7 +55,7 @@ void Proposer::receive(Member from, const Message& answer) {
     if (answer.kind != Kind::kAccepted || voter.answer >= Answer::kAccepted) return;
     voter.answer = Answer::kAccepted;
     acceptances_.add(from);
-    if (acceptances_.is_majority_of(terms_.members)) ask_all(Kind::kDecided);
+    if (is_majority(acceptances_)) ask_all(Kind::kDecided);
     return;
   }
 

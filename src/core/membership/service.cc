@@ -14,6 +14,7 @@ constexpr size_t kMostPacketsWaiting = 32;
 // Rounds are this much slower than the network allows, since a wait may last half an hour.
 constexpr int kRoundsPerTimeout = 128;
 constexpr Duration kLongestRest = 10ms;
+constexpr Duration kRestPerMember = 10us;  // Sockets take several for a question and its answer.
 
 // What is left to a host that has been silent for the whole timeout.
 constexpr int kTimeoutsPerLastChance = 16;
@@ -30,6 +31,10 @@ Member suspect_in(const Error* failure, const Roster& roster) {
                           failure->code == ErrorCode::kUnavailable;
   const int member = roster.member_at(*failure->culprit);
   return is_absence && member != Roster::kNoMember ? static_cast<Member>(member) : kNobody;
+}
+
+bool are_alike(const Roster& one, const Roster& other) {
+  return one.hash() == other.hash() && one.ranks() == other.ranks() && one.hosts() == other.hosts();
 }
 
 Error shrinking_on(HostId host) {
@@ -54,7 +59,7 @@ Service::Entry& Service::entry_for(const Group& group) {
     if (vote.has_ranks()) return found->second;
     std::erase(deserted_, group.id);
     ranks_of_deserted_ -= vote.group().roster->ranks();
-    if (vote.group().roster->hash() == group.roster->hash()) return found->second;
+    if (are_alike(*vote.group().roster, *group.roster)) return found->second;
     forget(group.id);
   }
   parent_of_[group.successor] = group.id;
@@ -125,10 +130,11 @@ Status Service::call(GroupId group, int rank, Call call, Instant now) {
 Terms Service::terms_for(const Group& group, Call call) const {
   const Roster& roster = *group.roster;
   const Duration to_ask_all = roster.members() * timing_.packet / settings_.shape.planes;
+  const Duration rest = kLongestRest + roster.members() * kRestPerMember;
   Terms terms{.members = roster.members(),
               .self = static_cast<Member>(roster.member_at(self_)),
               .period = std::max(timing_.fabric_return() + to_ask_all,
-                                 std::min(call.timeout / kRoundsPerTimeout, kLongestRest)),
+                                 std::min(call.timeout / kRoundsPerTimeout, rest)),
               .suspect = suspect_in(transport_.outcomes().failure_of(group.id), roster),
               .new_hosts = new_hosts_among(call.newcomers, roster),
               .newcomers = std::move(call.newcomers)};

@@ -172,6 +172,15 @@ TEST(Agreement, ALostRankCostsFiveTripsAndNoTimeout) {
   EXPECT_EQ(group.agreed(), (Successor{{5}, 100}));
 }
 
+TEST(Agreement, AProposerTellsAllEvenIfItsRanksLeaveAtOnceForTheSuccessor) {
+  Network group(1000);
+  group.all_go_on();
+  while (group[0].successor() == nullptr) group.run(100ns);
+  group[0].withdraw();
+  group.run(2 * kDelay);
+  EXPECT_THAT(group.agreed().lost, IsEmpty());
+}
+
 TEST(Agreement, ASilentHostIsLeftOutAfterTheGraceAndToldWhenItWakes) {
   for (const int silent : {0, 3}) {
     Network group(5);

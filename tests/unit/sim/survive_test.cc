@@ -1,4 +1,6 @@
 // Jobs with `survive`.
+#include <numeric>
+
 #include "unit/sim/simulate.h"
 
 namespace weft::sim {
@@ -78,6 +80,62 @@ TEST(Survive, AMinorityFails) {
   EXPECT_EQ(std::count_if(steps.begin(), steps.end(),
                           [](const auto& step) { return step["outcome"] == "failed"; }),
             1);
+}
+
+// From the death of a rank until the last other host knows the successor.
+Duration time_to_agree(int leaves, int hosts_per_leaf, HostId lost) {
+  const Scenario scenario = *parse_scenario(
+      fmt::format("fabric = {{leaves = {0}, spines = {1}, hosts_per_leaf = {1}, planes = 2, "
+                  "link_rate = '400Gbps'}}\n"
+                  "job = [{{kind = 'incast', hosts = '0-1', size = '1B'}}]\n"
+                  "fault = [{{kind = 'kill', node = 'controller'}}]",
+                  leaves, hosts_per_leaf),
+      "test");
+  const Shape& shape = scenario.settings.shape;
+  Simulation simulation(scenario, {});
+  EXPECT_TRUE(simulation.run());
+  std::vector<HostId> hosts(shape.hosts());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  constexpr GroupId kGroup = 7;
+  const auto roster = std::make_shared<const Roster>(*Roster::make(hosts, shape));
+  const auto group = VotingGroup::make({.id = {kGroup}, .roster = roster, .timeout = 10s}, false);
+
+  Fabric& fabric = simulation.fabric();
+  const auto tell = [&](HostId id, const std::function<void(SimulatedHost&)>& order) {
+    SimulatedHost& host = fabric.host(id);
+    host.at(fabric.now(), [&host, order] {
+      order(host);
+      host.hand_in();
+    });
+  };
+  const Instant death = fabric.now();
+  for (const HostId id : hosts) tell(id, [&](SimulatedHost& host) { host.voters().join(group); });
+  tell(lost, [&](SimulatedHost& host) {
+    host.voters().leave(kGroup);
+    host.machine()->abort(kGroup, hosts, {ErrorCode::kPeerLost, "it died", lost}, host.own_now());
+  });
+  int undecided = shape.hosts() - 1;
+  while (undecided > 0 && fabric.now() < death + 1s) {
+    for (const Ending& ending : fabric.run_window()) {
+      if (!ending.successor) {
+        tell(ending.host, [](SimulatedHost& host) { host.voters().shrink(kGroup, 0); });
+      } else if (ending.successor->lost == std::vector{lost}) {
+        --undecided;
+      }
+    }
+  }
+  testing::Test::RecordProperty(fmt::format("us_without_host{}", lost),
+                                static_cast<int>((fabric.now() - death) / 1us));
+  return fabric.now() - death;
+}
+
+TEST(Survive, ALostRankCostsAFewRoundTripsEvenOnTheFirstHost) {
+  for (const HostId lost : {0, 77}) EXPECT_LT(time_to_agree(16, 16, lost), 60us);
+}
+
+// It takes minutes and many GB.
+TEST(Survive, DISABLED_TheLargestFabricAgreesWithinAMillisecond) {
+  EXPECT_LT(time_to_agree(128, 128, 77), 1ms);
 }
 
 }  // namespace
