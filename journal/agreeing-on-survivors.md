@@ -1,8 +1,8 @@
 # Agreeing on the survivors
 
 **The problem.** A dead host ends a job. To go on, the others must agree on who is left, without the controller, and no
-partition, pause or second death may give two answers. `src/core/membership/` is that agreement alone: one decree of Paxos,
-passive, with no encoding and no caller yet. Its value is the list of lost hosts, and the least step that a survivor holds.
+partition, pause or second death may give two answers. `src/core/membership/` is that agreement: one decree of Paxos,
+passive. Its value is the list of lost hosts, the least step that a survivor holds, and any newcomers.
 
 ## Where it departs from plain Paxos, and why
 
@@ -57,8 +57,40 @@ Leaving out the news of a decision, and merging all hosts that have decided, cut
 Of five bugs planted by editing the source or the walk, it found three at once: a forgotten vote, an accepted value that is ignored, and a wrong majority.
 It did not find the other two in 100 s: taking the first accepted value and not the latest, and answering a ballot below the promise. Each has a direct test now.
 
-## Left for those who build on it
+## From the agreement to a host
 
-- The encoding. A list of lost hosts is short as a rule, but a bitmap of 16,384 has 2 KB, more than an MTU of 1,500 holds.
-- Two hosts that lose only each other both stay if the proposer hears both. Promises must then name the peer that each waited for.
-- Newcomers, in the same value.
+Decided by argument, unless a figure is given. Each has a test in `tests/unit/membership/`.
+
+| choice | instead of | because |
+|---|---|---|
+| One digest of the whole roll in each message | the sender's incarnation | Eight bytes cover a host's every rank, and the receiver's too. A successor's roll follows from the decision, so it can vote before its roll call. That is why a newcomer's incarnation is in the value, and not only its host |
+| A successor in pieces, gathered by its hash | compressing it | Half of 16,384 hosts, at random, take 2 KB in any code. Pieces from different repeats and senders add up, so nothing needs acknowledging |
+| Questions go through the transport's outboxes, 32 at a time | a queue of their own | They get its choice of planes, its path checks and its tenants' shares |
+| The blamed host gets a sixteenth of the timeout, any other silent one all of it | one grace for all | A short one drops a host that is only restarting during the vote. A long one doubles the cost of the usual loss. The blame is a guess, so it only shortens a wait |
+| The blamed host is left out if nobody else is, and `least_held` equals the parent's | if the group failed before its first success | The roll call or a small bucket may succeed in every successor, while the large one fails for ever |
+| Newcomers join only if all stayers name the same list | the proposer's list | A rank that only meant to shrink must not find strangers in its group |
+| The daemon of a rank that dies after its promise fails the successor | the successor's timeout | Nobody misses a rank that never joins. It needs a successor's id that does not depend on the value |
+| A late caller answers the last question again | waiting for the next round | Ranks never call together, and a round is 10 ms on real hosts |
+
+**What only a large run showed.** Ranks leave the old group as soon as they know its successor, and that stopped their host's proposer after 80 of 512 announcements.
+The others learnt 2.6 ms later, through a storm of ballots. At 2,048 hosts, a step that lost two took 34.3 ms. Groups of 16 and 128 never showed it.
+
+16,384 simulated hosts with two ports agree on a dead rank in 781 us, of which the padded round takes about 690.
+
+## The soak
+
+`weft soak --elastic` runs `make_step`, `Lineage` and the daemon's sessions themselves. Those block, so each rank has a fiber, and `Client::wait` yields in place of sleeping.
+A vote is some milliseconds among seconds, so each fault waits for a drawn kind of message. One seed in five cuts off each proposer as it sends *accept* or *decided*, lets the last one back, and restarts the voters or kills their ranks.
+A seed takes 0.3 s. The first to catch each planted bug:
+
+| a forgotten promise | any half is a majority | no barrier | a successor waits for a dead rank | no wait for silent hosts | gone hosts not counted |
+|---|---|---|---|---|---|
+| 2 | 2 | 16 | 35 | 89 | 151 |
+
+## Left open
+
+- A dead leaf costs two timeouts, since only one of its hosts is blamed. The proposer would need to know for how long each has been silent.
+- Each new proposer waits afresh, so restarts of proposers during a wait for a stuck rank cost a timeout each. A question could carry the rounds that have been waited.
+- `sim-survivors` has run whole only with 128 hosts. With 2,046, a sound step takes 1.177 of its ideal, against an aim of 1.12.
+- A lost *decided* is not repeated, so that host waits its turn to propose: up to 18 rounds.
+- A vote on real daemons has not been timed beyond some dozens of hosts. Rounds allow 10 us a member, which is a guess.

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -12,6 +13,7 @@
 #include "cli/command.h"
 #include "io/clock.h"
 #include "lab/soak/clients/client_run.h"
+#include "lab/soak/elastic/elastic_run.h"
 #include "lab/soak/plan_runner.h"
 
 namespace weft::cli {
@@ -28,6 +30,7 @@ struct SoakOptions {
   int lanes = 1;
   bool packets = false;
   bool clients = false;
+  bool elastic = false;
   bool disputes = false;
   bool repeats = false;
   bool small = false;
@@ -44,7 +47,10 @@ struct SoakOptions {
   bool planes = false;
   bool combined = false;
 
-  auto runner() const { return clients ? soak::run_clients : soak::run_plan; }
+  auto runner() const {
+    if (elastic) return soak::run_elastic;
+    return clients ? soak::run_clients : soak::run_plan;
+  }
 
   soak::Plan draw(uint64_t seed) const {
     if (mixed) return soak::draw_plan_with_mixed_settings(seed, lanes);
@@ -56,6 +62,7 @@ struct SoakOptions {
     if (planes) return soak::draw_plan_with_planes(seed);
     if (combined) return soak::draw_combined_plan(seed);
     if (clients) return soak::draw_plan_for_clients(seed);
+    if (elastic) return soak::draw_elastic_plan(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (inexact) return soak::draw_inexact_plan(seed);
     if (staged) return soak::draw_staged_plan(seed);
@@ -79,6 +86,7 @@ class Soak {
   explicit Soak(const SoakOptions& options) : options_(options) {}
 
   ExitStatus run() {
+    spdlog::set_level(spdlog::level::off);  // Some modes run the daemon's own code.
     for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, report_crash);
     std::vector<std::thread> threads;
     while (threads.size() < options_.threads) threads.emplace_back([this] { work(); });
@@ -172,6 +180,8 @@ Action declare(CLI::App& command) {
                    "Draw all-reduces whose hosts disagree about which cables are slow");
   command.add_flag("--clients", options->clients,
                    "Run the library itself, and the daemon's sessions");
+  command.add_flag("--elastic", options->elastic,
+                   "The same, with jobs that go on without lost hosts and take them back");
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
   command.add_flag("--planes", options->planes, "Draw several planes, their faults, and lanes");

@@ -110,8 +110,10 @@ bool Client::wait(Operation& operation, Instant deadline) {
     Doorbell::Events events = is_submitted ? Doorbell::conclusion_of(operation.slot) : 0;
     if (!is_submitted || operation.loan.is_sliced()) events |= Doorbell::kCallMoved;
     lock.unlock();
-    if (!std::exchange(may_spin, false) ||
-        !spinner_.spin(deadline, [&] { return doorbell.rings() != rings; })) {
+    if (surroundings_.yield) {
+      surroundings_.yield();
+    } else if (!std::exchange(may_spin, false) ||
+               !spinner_.spin(deadline, [&] { return doorbell.rings() != rings; })) {
       doorbell.listen(events);
       doorbell.sleep(rings, events, std::min(deadline - now, kLongestSleep));
     }

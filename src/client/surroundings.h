@@ -13,6 +13,7 @@ struct Surroundings {
   std::function<Result<Descriptor>()> connect;
   std::function<Instant()> now = clock_now;
   std::function<uint64_t()> draw = fresh_seed;
+  std::function<void()> yield;  // If given, a caller that waits does this in place of sleeping.
 };
 
 }  // namespace weft::clients

@@ -26,23 +26,29 @@ SEEDS = 10_000
 LAST_SEEDS = Path(__file__).with_name("seeds.json")
 
 
-def build_with(bug, build, folder):
-    """Returns a program that has the bug."""
+def compile_changed(bug: dict, build: Path, folder: Path) -> Path:
+    """Returns the object of one changed file."""
     original = ROOT / bug["file"]
     text = original.read_text()
     assert text.count(bug["right"]) == 1, f"{bug['file']} has changed; update bugs.toml"
-    source, compiled, program = folder / original.name, folder / "bug.o", folder / "weft"
+    source, compiled = folder / original.name, folder / f"{original.stem}.o"
     source.write_text(text.replace(bug["right"], bug["wrong"]))
 
     commands = json.loads((build / "compile_commands.json").read_text())
     compiling = shlex.split(next(c["command"] for c in commands if Path(c["file"]) == original))
-    compiling = compiling[:compiling.index("-o")] + ["-w", "-o", compiled, "-c", source]
+    compiling = compiling[:compiling.index("-o")] + ["-w", "-o", str(compiled), "-c", str(source)]
     subprocess.run(compiling, cwd=build, check=True)
+    return compiled
 
+
+def build_with(bug, build, folder):
+    """Returns a program that has the bug."""
+    objects = [compile_changed(change, build, folder) for change in [bug, *bug.get("also", [])]]
+    program = folder / "weft"
     steps = subprocess.check_output(["ninja", "-t", "commands", "-s", "weft"], cwd=build, text=True)
     linking = shlex.split(next(part for part in steps.split("&&") if " -o weft " in part))
     output = linking.index("-o")
-    linking[output:output + 2] = [compiled, "-o", program]
+    linking[output:output + 2] = [*objects, "-o", program]
     subprocess.run(linking, cwd=build, check=True)
     return program
 

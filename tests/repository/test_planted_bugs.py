@@ -8,8 +8,8 @@ BUGS = tomllib.loads((ROOT / "tests/planted/bugs.toml").read_text())
 
 
 def test_every_bug_has_its_place():
-    stale = [name for name, bug in BUGS.items()
-             if (ROOT / bug["file"]).read_text().count(bug["right"]) != 1]
+    stale = [name for name, bug in BUGS.items() for change in [bug, *bug.get("also", [])]
+             if (ROOT / change["file"]).read_text().count(change["right"]) != 1]
     assert not stale, "update these in tests/planted/bugs.toml"
 
 
@@ -21,4 +21,6 @@ def test_no_bug_lies_in_a_header():
 def test_every_checker_has_a_bug_to_catch():
     promises = {re.search(r'Checker\("([^"]+)"', checker.read_text())[1]
                 for checker in (ROOT / "lab/soak/checkers").glob("*.cc")}
+    for source in (ROOT / "lab/soak/elastic").glob("*.cc"):
+        promises |= set(re.findall(r'\breport\(\s*"([^"]+)"', source.read_text()))
     assert promises == {bug["breaks"] for bug in BUGS.values()}

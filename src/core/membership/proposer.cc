@@ -6,15 +6,20 @@
 #include <utility>
 
 namespace weft::membership {
+namespace {
 
 using Kind = Message::Kind;
 
+// Those that are gone count too, since they may have voted before they went.
+template <typename Voter>
+bool is_majority(const Tally& tally, const std::vector<Voter>& voters) {
+  return tally.is_majority_of(static_cast<int>(voters.size()));
+}
+
+}  // namespace
+
 Proposer::Proposer(const Terms& terms, Ballot ballot)
     : terms_(terms), ballot_(ballot), voters_(terms.members), awaited_(terms.members) {}
-
-bool Proposer::is_majority(const Tally& tally) const {
-  return tally.is_majority_of(terms_.members);
-}
 
 template <typename Predicate>
 bool Proposer::majority(Predicate counts) const {
@@ -22,7 +27,7 @@ bool Proposer::majority(Predicate counts) const {
   for (int member = 0; member < terms_.members; ++member) {
     if (counts(voters_[member])) tally.add(static_cast<Member>(member));
   }
-  return is_majority(tally);
+  return is_majority(tally, voters_);
 }
 
 Message Proposer::question_for(Member member) const {
@@ -55,7 +60,7 @@ void Proposer::receive(Member from, const Message& answer) {
     if (answer.kind != Kind::kAccepted || voter.answer >= Answer::kAccepted) return;
     voter.answer = Answer::kAccepted;
     acceptances_.add(from);
-    if (is_majority(acceptances_)) ask_all(Kind::kDecided);
+    if (is_majority(acceptances_, voters_)) ask_all(Kind::kDecided);
     return;
   }
 

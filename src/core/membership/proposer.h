@@ -56,7 +56,6 @@ class Proposer {
   void propose_if_ready();
   void ask_all(Message::Kind question);
 
-  bool is_majority(const Tally& tally) const;
   template <typename Predicate>
   bool majority(Predicate counts) const;
 

@@ -66,8 +66,9 @@ std::vector<HostId> hosts_in(const Successor& successor, const Roster& parent) {
 std::optional<int> rank_in(const Successor& successor, const Roster& parent, int rank) {
   if (!successor.keeps(parent.member_of(rank))) return std::nullopt;
   int before = 0;
-  for (int other = 0; other < rank; ++other)
+  for (int other = 0; other < rank; ++other) {
     before += int{successor.keeps(parent.member_of(other))};
+  }
   return before;
 }
 

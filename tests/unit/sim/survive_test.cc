@@ -133,7 +133,7 @@ TEST(Survive, ALostRankCostsAFewRoundTripsEvenOnTheFirstHost) {
   for (const HostId lost : {0, 77}) EXPECT_LT(time_to_agree(16, 16, lost), 60us);
 }
 
-// It takes minutes and many GB.
+// It takes 8 GB.
 TEST(Survive, DISABLED_TheLargestFabricAgreesWithinAMillisecond) {
   EXPECT_LT(time_to_agree(128, 128, 77), 1ms);
 }

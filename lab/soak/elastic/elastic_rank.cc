@@ -1,0 +1,197 @@
+#include "lab/soak/elastic/elastic_rank.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include "client/step.h"
+#include "core/membership/succession.h"
+
+namespace weft::soak {
+
+ElasticRank::ElasticRank(World world, std::optional<int> first_rank, uint64_t seed)
+    : world_(std::move(world)), random_(seed), fiber_([this, first_rank] { live(first_rank); }) {
+  const auto connect = [this] {
+    Result<Descriptor> socket = world_.daemon.connect();
+    if (socket) socket_ = socket->get();
+    return socket;
+  };
+  client_ = std::move(*clients::Client::make({}, {.connect = connect,
+                                                  .now = [this] { return world_.node.now(); },
+                                                  .draw = [this] { return random_.next(); },
+                                                  .yield = [this] { fiber_.yield(); }}));
+}
+
+void ElasticRank::take_turn() {
+  if (is_over()) return;
+  if (random_.chance(0.2)) client_->watch_daemon();
+  if (!client_->has_met_daemon()) return;
+  if (random_.chance(0.3)) client_->drive_calls();
+  if (random_.chance(0.6)) fiber_.resume();
+  if (group_ != nullptr) {
+    const std::shared_ptr<clients::Membership> group = group_->membership();
+    if (std::exchange(last_key_, group->key) != group->key) {
+      world_.trace(fmt::format("is rank {} of {}", group->rank, fmt::join(group->hosts, ",")));
+      world_.history.note_group(*group);
+    }
+  }
+  if (!fiber_.has_ended()) return;
+  excuse();
+  group_.reset();
+  client_.reset();
+}
+
+void ElasticRank::kill() {
+  if (is_over()) return;
+  excuse();
+  is_dead_ = true;
+  world_.trace("is killed");
+  if (client_->has_socket()) shutdown(socket_, SHUT_RDWR);
+}
+
+void ElasticRank::excuse() {
+  is_excused_ = true;
+  world_.history.excuse(name_);
+}
+
+void ElasticRank::pause(Duration longest) {
+  const Instant end = world_.node.now() + scaled(longest, random_.unit());
+  while (world_.node.now() < end) fiber_.yield();
+}
+
+void ElasticRank::live(std::optional<int> first_rank) {
+  ElasticJob& job = world_.job;
+  const auto joined =
+      first_rank ? client_->join(job.key, *first_rank, job.first_hosts, job.timeout) : rejoin();
+  if (!joined) return world_.trace("cannot join: " + joined.error().message);
+  name_ = (*joined)->incarnation | 1;
+  group_ = std::make_unique<clients::Lineage>(*client_, clients::GroupPlace{*joined});
+  if (first_rank && !timed([&] { return pass_barrier(*client_, *joined); })) return;
+  world_.history.note_group(**joined);
+  while (true) {
+    job.steps_begun = std::max(job.steps_begun, step_ + 1);
+    const Status made = timed([this] { return make_step(); });
+    if (!made && made.error().code == ErrorCode::kTimedOut && random_.chance(0.7)) continue;
+    if (!made) return;
+    ++steps_made_;
+    if (++step_ >= job.steps) return;
+    pause(job.longest_pause);
+    if (!admit_applicants()) return;
+  }
+}
+
+Status ElasticRank::timed(const std::function<Status()>& call) {
+  called_at_ = world_.node.now();
+  Status status = call();
+  called_at_ = kNever;
+  if (status) return status;
+  ++errors_;
+  world_.trace(fmt::format("in step {}: {}", step_, status.error().message));
+  if (!may_fail()) {
+    world_.history.report(
+        "progress with a majority",
+        fmt::format("host{} is sound, but was told: {}", host(), status.error().message));
+  }
+  return status;
+}
+
+Result<std::shared_ptr<clients::Membership>> ElasticRank::rejoin() {
+  ElasticJob& job = world_.job;
+  const Incarnation ticket = client_->draw_ticket().incarnation;
+  name_ = ticket | 1;
+  if (is_excused_) excuse();
+  job.applicants[host()].push_back({host(), ticket});
+  while (!job.answers.contains(ticket)) fiber_.yield();
+  const ElasticJob::Answer& answer = job.answers.at(ticket);
+  if (!answer.invitation) return Error{ErrorCode::kRefused, "the group has had no room"};
+  step_ = answer.step;
+  return client_->join_as_newcomer(*answer.invitation);
+}
+
+// The first rank to come fixes the list: all ranks of as many hosts as the group can take.
+bool ElasticRank::admit_applicants() {
+  ElasticJob& job = world_.job;
+  const bool is_first = !job.admitted_before.contains(step_);
+  std::vector<membership::Newcomer>& list = job.admitted_before[step_];
+  std::erase_if(job.applicants, [&](const auto& entry) {
+    const auto& ranks = entry.second;
+    std::vector<membership::Newcomer> longer = list;
+    longer.insert(longer.end(), ranks.begin(), ranks.end());
+    const bool fits = is_first &&
+                      std::ssize(ranks) == std::ranges::count(job.first_hosts, entry.first) &&
+                      check_newcomers(longer, group_->membership()->roster, client_->shape()).ok();
+    if (fits) list = longer;
+    return fits;
+  });
+  if (list.empty()) return true;
+
+  Status admitted;
+  const Status stays = timed([&] {
+    admitted = group_->admit(list);
+    // A group that has shrunk meanwhile may be too small for them.
+    const bool goes_on = admitted || admitted.error().code == ErrorCode::kInvalid;
+    return goes_on ? Status() : admitted;
+  });
+  if (!stays) return false;
+  ElasticJob::Answer answer{.step = step_};
+  if (admitted) answer.invitation = client_->invitation_to(*group_->membership());
+  for (const membership::Newcomer& each : list) job.answers.emplace(each.incarnation, answer);
+  return true;
+}
+
+Status ElasticRank::make_step() {
+  tensor_.resize(world_.job.count);
+  for (size_t index = 0; index < tensor_.size(); ++index) {
+    tensor_[index] = input_of(name_, step_, index);
+  }
+  const Result<std::vector<RankName>> contributors =
+      world_.job.grace ? step_by_hand() : step_by_library();
+  if (!contributors) return contributors.error();
+  world_.trace(fmt::format("has step {}, of {} tensors", step_, contributors->size()));
+  world_.history.note_step(world_.job.key, step_, name_, *contributors, tensor_);
+  return {};
+}
+
+clients::Call ElasticRank::sum_of(std::span<const float> input, float* output) const {
+  return std::move(
+      *make_call({.count = input.size()}, input.data(), output, false, *group_->membership()));
+}
+
+// In place, and in two parts, of which one may end while the other fails.
+Result<std::vector<RankName>> ElasticRank::step_by_library() {
+  const std::vector<RankName> ranks = names_in(*group_->membership());
+  const std::span head = std::span(tensor_).first(1 + tensor_.size() / 8);
+  const std::span tail = std::span(tensor_).subspan(head.size());
+  const auto fates =
+      clients::make_step(*group_, {sum_of(head, head.data()), sum_of(tail, tail.data())});
+  if (!fates) return fates.error();
+  std::vector<RankName> contributors;
+  for (size_t rank = 0; rank < ranks.size(); ++rank) {
+    if (fates->at(rank) != WEFT_LOST) contributors.push_back(ranks[rank]);
+  }
+  return contributors;
+}
+
+Result<std::vector<RankName>> ElasticRank::step_by_hand() {
+  while (true) {
+    const std::shared_ptr<clients::Membership> group = group_->membership();
+    const std::vector<RankName> ranks = names_in(*group);
+    sum_.resize(tensor_.size());
+    if (const auto call = client_->start(group, sum_of(tensor_, sum_.data()))) {
+      client_->wait(**call, kNever);
+      holds_sum_ |= client_->release(**call).ok();
+    }
+    uint64_t held = holds_sum_ ? step_ + 1 : step_;
+    if (held == step_ || !pass_barrier(*client_, group)) {
+      Result<clients::GroupPlace> place = group_->shrink(uint64_t{held}, world_.job.grace, held);
+      if (!place) return place.error();
+      group_ = std::make_unique<clients::Lineage>(*client_, std::move(*place));
+      client_->leave(*group);
+    }
+    holds_sum_ = false;
+    if (held <= step_) continue;
+    tensor_ = sum_;
+    return ranks;
+  }
+}
+
+}  // namespace weft::soak

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "client/membership.h"
+#include "core/membership/encoding.h"
+#include "lab/soak/checker.h"
+
+namespace weft::soak {
+
+// A rank, in whichever group: its incarnation, without the bit that rolls do not keep.
+using RankName = uint64_t;
+std::vector<RankName> names_in(const clients::Membership& group);
+
+// From 1 to 2, so that sums are inexact, yet show every rank that is missing.
+float input_of(RankName rank, uint64_t step, size_t index);
+
+// Sees what the ranks of elastic jobs are told and what their hosts decide, and holds that to the
+// promises.
+class History {
+ public:
+  const std::optional<Violation>& violation() const { return violation_; }
+  void report(std::string promise, std::string what);
+
+  // It has died or left, or has had an outage for which it may be left out.
+  void excuse(RankName rank) { unsound_.insert(rank); }
+
+  void note_decision(const membership::Piece& decided, HostId sender);
+  void note_group(const clients::Membership& group);
+  void note_step(const clients::GroupKey& job, uint64_t step, RankName rank,
+                 const std::vector<RankName>& contributors, const std::vector<float>& sum);
+
+  // Whether this rank's host is unsound, or the sound ones are no majority.
+  bool may_fail(const clients::Membership& group);
+
+ private:
+  struct KnownGroup {
+    std::vector<RankName> ranks;
+    std::vector<RankName> first_of_each_host;
+  };
+
+  struct StepResult {
+    std::vector<RankName> contributors;
+    std::vector<float> sum;
+  };
+
+  std::optional<Violation> violation_;
+  std::set<RankName> unsound_;
+  std::map<GroupId, uint64_t> decisions_;
+  std::map<clients::GroupKey, KnownGroup> groups_;
+  std::map<clients::GroupKey, clients::GroupKey> parents_;
+  std::map<std::pair<clients::GroupKey, uint64_t>, StepResult> steps_;
+};
+
+}  // namespace weft::soak
