@@ -20,5 +20,8 @@ the queue's one deadline (`QueueDeadline`, which the daemon uses too), and charg
 
 **Result.** 439 lines fewer in the transport and the daemon's service to clients, with the new features. The wrong culprits 441305250, 441817584, 441821968 and `--combined` 2227 pass, as do 441302686 and `--combined` 2656. Some of that may be chance, since other packets are sent.
 
+Of 170,000 fresh seeds from 553,030,000, plain, with three lanes and `--small`, the 34,761 that have an outage or a short timeout were run to the end of their faults. None named a wrong culprit, and three failed.
+553108850 ends late and 553060454 breaks *shared names*, as both did before this rule. 553134007, with three lanes, did not: a host that restarted twice still waits at the checker's limit. None was traced, or run on to its end.
+
 **What no rule for timeouts mends.** In 900111578, 900364895, 169167 and 441849085 faults multiply on one cable, which keeps under 3% of its rate. 900885394 and 900965394 are as F21 says.
 In 441500773 the controller is dead for good, and a restarted host has no path set. 441846455 is a file's offer. 441759383 still ends late.
