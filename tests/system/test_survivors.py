@@ -185,6 +185,7 @@ def test_wrong_calls_harm_no_group(fabric: Fabric, job: Job, library: Library) -
 
     refuses("damaged", group.admit, [bytes([ticket[0] ^ 2]) + ticket[1:]])
     refuses("at once", group.admit, [ticket, stranger.draw_ticket()])
+    refuses("may lose a host", lambda: group.step(np.ones(4), algorithm="halving-doubling"))
     refuses("is dropped", group.drop, [0])
     refuses("not one of", group.drop, [1])
     invitation = group.admit([ticket])

@@ -40,6 +40,9 @@ weft_status weft_step(weft_group* group, const weft_call* calls, size_t num_call
       if (call.kind != WEFT_ALLREDUCE && call.kind != WEFT_BROADCAST) {
         return invalid("a step has only all-reduces and broadcasts, whose sizes suit any group");
       }
+      if (call.kind == WEFT_ALLREDUCE && call.algorithm == WEFT_HALVING_DOUBLING) {
+        return invalid("a step may lose a host, so it cannot use halving-doubling; use auto-fixed");
+      }
       if (call.kind == WEFT_ALLREDUCE) call.rank = 0;
       Result<Call> made = check_call(*group, call);
       if (!made) return made.error();
