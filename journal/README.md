@@ -354,5 +354,6 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 |---|---|
 | [where-each-bug-stands](where-each-bug-stands.md) | Which are mended, and of the rest whether a mend was tried |
 | [the-soaks-excuses](the-soaks-excuses.md) | Three excuses were taken from the soak's checkers, and a loss of 2% is now checked |
+| [survivors-from-outside](survivors-from-outside.md) | Real clients of a job that loses hosts recorded every call: no wrong answer, but votes that wait too long. |
 | [the-outside-check](the-outside-check.md) | All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak |
 | [what-the-mends-cost](what-the-mends-cost.md) | The main job is as fast as it was, within the spread of three runs. Hooks of PyTorch lose their overlap. |

@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-NAMES = "OK PENDING INVALID REFUSED MISMATCH TIMED_OUT PEER_LOST ABORTED UNAVAILABLE STORAGE".split()
+NAMES = "OK PENDING INVALID REFUSED MISMATCH TIMED_OUT PEER_LOST ABORTED UNAVAILABLE STORAGE EXCLUDED".split()
 # uint16 stands for bfloat16.
 TYPES = {"float32": 0, "float64": 1, "uint16": 2, "float16": 3, "int32": 4, "int64": 5, "uint8": 6}
 TYPES |= {"int8": 7, "int16": 8, "uint32": 10, "uint64": 11}
@@ -88,6 +88,19 @@ def bind(path):
         group_abort=[Pointer, Text],
         group_set_weight=[Pointer, Int],
         group_set_timeout=[Pointer, Double],
+        group_set_unreachable_timeout=[Pointer, Double],
+        group_rank=[Pointer],
+        group_size=[Pointer],
+        group_host=[Pointer, Int],
+        group_former_rank=[Pointer, Int],
+        step=[Pointer, Pointer, Size, Pointer, Pointer],
+        draw_ticket=[Pointer, Pointer],
+        group_admit=[Pointer, Text, Size],
+        group_invitation_bytes=[Pointer],
+        group_invitation=[Pointer, Pointer, Size],
+        group_accept=[Pointer, Text, Size, Pointer],
+        is_cut_off=[Pointer, Double, Pointer],
+        flush_files=[Pointer, Double],
         wait=[Pointer, Double],
         allreduce=[Pointer, Pointer, Pointer, Size, Int, Int, Int, Pointer],
         reduce_scatter=[Pointer, Pointer, Pointer, Size, Int, Int, Pointer],

@@ -28,7 +28,7 @@ for module in sorted(Path(__file__).parent.glob("*_episodes.py")):
     importlib.import_module(module.stem)  # Its episodes register themselves.
 
 ROOT = Path(__file__).resolve().parents[2]
-PROMISES = range(1, 110)
+PROMISES = range(1, 125)
 # Each storm's description, and its arguments for run_storm.
 STORMS = {
     "storm": ("Overlapping faults of every kind, under jobs and files.", lambda rng: dict(lanes=1)),
@@ -86,6 +86,8 @@ def play(name, options):
         else:
             episode.ALL[name](options.checkout, rng, tally)
             tally.hold(75, not CRASHES, str(CRASHES))
+        if name.endswith("_dpdk"):
+            tally.hold(119, not any(tally.broken.values()), "see the other promises of this part")
     except Exception as error:
         if isinstance(error, api.WeftError) and error.name == "UNAVAILABLE":
             tally.hold(26, False, f"a daemon that should be running: {error}")

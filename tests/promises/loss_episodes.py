@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -169,3 +170,23 @@ def abort_in_an_outage(checkout: str, rng: random.Random, tally: Tally) -> None:
             is_told = set(wait_all(waiting)) == {"ABORTED"} and all("the loss is NaN" in each.msg for each in waiting)
             tally.hold(93, is_told, f"{kind} {options}: {waiting}")
             time.sleep(2)  # Until the faults are over.
+
+
+@episode
+def flushed_sends(checkout: str, rng: random.Random, tally: Tally) -> None:
+    """A daemon is killed as soon as a client has flushed its send, and the client goes."""
+    with Fabric(checkout, 2, 2, 1, "20Mbps") as fabric:
+        path, body = fabric.source("source", 100_000)
+        for name in (f"flushed{number}" for number in range(6)):
+            if rng.random() < 0.5:
+                fabric.fault("pause", "host1", "--for", "500ms")
+            client = fabric.client(0)
+            client.send_file(name, 1, path, name, 10)
+            assert client.library.weft_flush_files(client.handle, -1) == 0
+            fabric.signal("host0", signal.SIGKILL)
+            client.close()
+
+            def is_accounted_for() -> bool:
+                return look(fabric.received(1, name)) == body or name in fabric.cli("status").stdout
+
+            tally.hold(121, until(is_accounted_for, 40, 0.3), f"{name} is neither saved nor named by `weft status`")

@@ -21,7 +21,7 @@ fi
 if (($# == 0)); then
   if unshare --net true 2>/dev/null; then
     need test
-    check_promises 1 --seconds 30 --only storm_shipped,outage_shipped,last_plane_shipped,storm_planes_dpdk
+    check_promises 1 --seconds 30 --only storm_shipped,outage_shipped,last_plane_shipped,storm_planes_dpdk,survivors_shipped
   else
     say "Not auditing the programs that ship: network namespaces need root"
   fi
