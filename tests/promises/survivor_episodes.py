@@ -114,6 +114,7 @@ class Wave:
     faults: list[tuple[str, ...]] = field(default_factory=list)
     killed: list[Process] = field(default_factory=list)
     frozen: list[Process] = field(default_factory=list)
+    doomed: dict[str, Process] = field(default_factory=dict)  # By the call in which each dies.
     seconds: float | None = None  # By default it lasts until the others have gone on.
 
 
@@ -134,6 +135,8 @@ def draw_waves(job: Job, rng: random.Random) -> dict[str, Wave]:
         "short cut": Wave([], cut, seconds=TIMEOUT / 3),
         "dead process": Wave([host], killed=[rank]),
         "two deaths": Wave([host, other], killed=[rank, rng.choice(job.on(other))]),
+        "death in a step": Wave([host], doomed=dict(step=rank)),
+        "death amid rejoining": Wave([host, other], killed=[rank], doomed=dict(admit=job.on(other)[0]), seconds=0),
         "reboot": Wave([host], [("kill", name)], killed=ranks, seconds=rng.uniform(0, 1)),
         "dead host": Wave([host], [("kill", name)], killed=ranks),
         "dead daemon": Wave([host], [("kill", name)]),
@@ -178,6 +181,8 @@ def play(job: Job, name: str, rng: random.Random, is_timed: bool) -> bool:
             job.fabric.fault(*fault)
         for each in wave.frozen:
             each.child.send_signal(signal.SIGSTOP)
+        for call, each in wave.doomed.items():
+            Path(job.fabric.root, f"die-in-{call}{each.number}").touch()
         for each in wave.killed:
             each.child.kill()
             time.sleep(rng.uniform(0, 0.02))
@@ -238,8 +243,8 @@ def survivors_shipped(checkout: str, rng: random.Random, tally: Tally) -> None:
 
 @needs_root
 def survivors_of_deaths(checkout: str, rng: random.Random, tally: Tally) -> None:
-    """The same with dozens of deaths, so that some fall in a step's barrier or in a vote."""
-    survive_as_shipped(checkout, rng, tally, ["dead process", "two deaths", "reboot"] * 12)
+    """The same with dozens of deaths, so that some fall in a step's barrier, in a vote, or in an admission."""
+    survive_as_shipped(checkout, rng, tally, ["death in a step", "death amid rejoining", "two deaths", "reboot"] * 8)
 
 
 @needs_root

@@ -4,6 +4,7 @@ import collections
 import itertools
 import json
 import re
+import signal
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -106,7 +107,7 @@ def judge(history: list[Record], tally: Tally) -> None:
             judge_times(wave, during, logs, history[0]["unreachable"], tally)
     for event in of_kind(history, "exit"):
         last_words = [each["text"] for each in logs if each["process"] == event["process"]][-5:]
-        tally.hold(75, event["code"] == -9, f"{event}: {last_words}")
+        tally.hold(75, -event["code"] in (signal.SIGKILL, signal.SIGALRM), f"{event}: {last_words}")
 
 
 def mutations(history: list[Record]) -> dict[str, tuple[int, Callable[[Record], object], Callable[[Record], Record]]]:
@@ -161,7 +162,7 @@ def mutations(history: list[Record]) -> dict[str, tuple[int, Callable[[Record], 
         "a host is given up early": (GIVEN_UP, is_timed, lambda event: dict(ended=event["ended"] - 4)),
         "a host is given up late": (GIVEN_UP, has("waiters"), lambda wave: dict(struck=wave["struck"] - 2)),
         "a cut goes unnoticed": (CUT_OFF, has("cut_off"), lambda _: dict(cut_off=[])),
-        "a rank crashes": (75, has("code"), lambda _: dict(code=-11)),
+        "a rank crashes": (75, has("code"), lambda _: dict(code=-signal.SIGSEGV)),
     }
 
 

@@ -10,6 +10,7 @@ import itertools
 import json
 import os
 import random
+import signal
 import sys
 import time
 from dataclasses import dataclass
@@ -80,6 +81,7 @@ class Member:
         self.group = api.Pointer()
         self.members: list[int] = []
         self.step = self.admissions = 0
+        self.seconds = [0.01] * PERIOD  # Of the last step in each phase.
         self.flaws: dict[tuple[Gradients, str], dict[str, str]] = {}
 
     def must(self, code: int) -> None:
@@ -102,6 +104,11 @@ class Member:
             rank=self.library.weft_group_rank(self.group),
             hosts=[self.library.weft_group_host(self.group, rank) for rank in range(len(self.members))],
         )
+
+    def die_within(self, seconds: float, call: str) -> None:
+        """If the test has asked for that. A signal from outside would seldom strike at the end of a call."""
+        if (self.folder / f"die-in-{call}{self.settings['process']}").exists():
+            signal.setitimer(signal.ITIMER_REAL, self.rng.uniform(0.3, 1) * seconds)
 
     def renumber(self, newcomers: list[int]) -> None:
         size, new = self.library.weft_group_size(self.group), iter(newcomers)
@@ -130,6 +137,7 @@ class Member:
     def admit(self) -> str:
         newcomers, tickets = json.loads((self.folder / f"admission{self.admissions}").read_text())
         began = now()
+        self.die_within(self.rng.choice([0.001, 0.01, 0.1]), "admit")
         code = self.library.weft_group_admit(self.group, bytes.fromhex(tickets), len(newcomers))
         self.renumber(newcomers)
         self.admissions += code == 0
@@ -168,7 +176,11 @@ class Member:
             calls.append(call_of("broadcast", weights, weights, rank=before.index(root)))
 
         count, fates, began = Int(), (Int * len(before))(), now()
+        self.die_within(self.seconds[phase], "step")
         code = self.library.weft_step(self.group, api.array_of(api.Call, calls), len(calls), ctypes.byref(count), fates)
+        if signal.getitimer(signal.ITIMER_REAL)[0]:
+            signal.raise_signal(signal.SIGALRM)
+        self.seconds[phase] = now() - began
         self.renumber([])
         event = dict(self.answer(code, began), root=root)
         event["is_intact"] = (code == 0 and output is source) or source.tobytes() == original.tobytes()
