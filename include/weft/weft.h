@@ -441,7 +441,7 @@ typedef enum weft_fate {
  * have equal bits, made of the same ranks' inputs. If hosts are lost, `group` becomes its
  * successor, so its rank and size may have changed, also after an error. The price is one barrier,
  * and a copy of each output that overlaps an input. Every call reads its input as it was before the
- * step.
+ * step, and meets only a call of a step. After WEFT_TIMED_OUT, the next must be the same step.
  *
  * `contributors` gets the number of ranks whose inputs are in the results. `fates` has an entry for
  * each rank that the group had before the call. Both may be NULL. If the root of a broadcast is
@@ -455,8 +455,9 @@ WEFT_API weft_status weft_step(weft_group* group, const weft_call* calls, size_t
  *
  * `held` is any number, of which only the first call's counts. `least_held`, which may be NULL,
  * gets the least that any survivor gave. A host that does not answer is left out after
- * `grace_seconds`. With 0 that is the group's timeout, less what has been waited for it already. A
- * host whose ranks have yet to call is given the timeout, and one that has lost a rank no time. */
+ * `grace_seconds`. With 0 that is the shorter of the group's timeouts, or little more than no time
+ * for the host on which the group timed out. A host whose ranks have yet to call is given the
+ * timeout, and one that has lost a rank none. */
 WEFT_API weft_status weft_group_shrink(weft_group* group, uint64_t held, double grace_seconds,
                                        uint64_t* least_held, weft_group** smaller);
 

@@ -209,7 +209,7 @@ Result<std::shared_ptr<Membership>> Client::join_subset(Membership& parent,
   if (subset) {
     give_number_back.cancel();
     lock.lock();
-    (*subset)->unreachable_timeout = parent.unreachable_timeout;
+    (*subset)->set_unreachable_timeout(parent.unreachable_timeout);
   }
   return subset;
 }
@@ -234,7 +234,7 @@ void Client::set_timeout(Membership& membership, Duration timeout) {
 
 void Client::set_unreachable_timeout(Membership& membership, Duration timeout) {
   const std::lock_guard lock(mutex_);
-  membership.unreachable_timeout = timeout;
+  membership.set_unreachable_timeout(timeout);
 }
 
 void Client::abort(Membership& membership, const Error& error) {

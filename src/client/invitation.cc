@@ -10,6 +10,7 @@ struct Heading {
   GroupKey key{};
   uint32_t timeout_ms = 0;
   uint32_t weight = 0;
+  Duration unreachable_timeout{};
 };
 constexpr size_t kBytesPerRank = sizeof(HostId) + sizeof(Incarnation);
 
@@ -20,7 +21,8 @@ size_t Invitation::bytes_for(int ranks) {
 }
 
 std::string Invitation::encoded() const {
-  std::string bytes = encode(Heading{key, to_milliseconds(timeout), static_cast<uint32_t>(weight)});
+  std::string bytes = encode(
+      Heading{key, to_milliseconds(timeout), static_cast<uint32_t>(weight), unreachable_timeout});
   for (size_t rank = 0; rank < hosts.size(); ++rank) {
     bytes += encode(hosts[rank], encode(roll[rank]));
   }
@@ -31,12 +33,12 @@ std::optional<Invitation> Invitation::decode(std::string_view bytes) {
   const std::optional<uint64_t> hash = take<uint64_t>(bytes);
   if (hash != hash_of(bytes)) return std::nullopt;
   const std::optional<Heading> heading = take<Heading>(bytes);
-  if (!heading || heading->timeout_ms == 0 || heading->weight < 1 ||
-      heading->weight > kGreatestWeight || bytes.size() % kBytesPerRank != 0 ||
-      bytes.size() / kBytesPerRank > kMostRanks) {
+  if (!heading || heading->timeout_ms == 0 || heading->unreachable_timeout <= 0s ||
+      heading->weight < 1 || heading->weight > kGreatestWeight ||
+      bytes.size() % kBytesPerRank != 0 || bytes.size() / kBytesPerRank > kMostRanks) {
     return std::nullopt;
   }
-  Invitation invitation{heading->key, heading->timeout_ms * 1ms,
+  Invitation invitation{heading->key, heading->timeout_ms * 1ms, heading->unreachable_timeout,
                         static_cast<Weight>(heading->weight)};
   while (!bytes.empty()) {
     invitation.hosts.push_back(take<HostId>(bytes).value_or(0));

@@ -13,6 +13,7 @@ namespace weft::clients {
 struct Invitation {
   GroupKey key{};
   Duration timeout{};
+  Duration unreachable_timeout = Duration::max();
   Weight weight = kDefaultWeight;
   std::vector<HostId> hosts;
   std::vector<Incarnation> roll;  // Both are by rank.

@@ -100,8 +100,9 @@ Status Lineage::admit(const std::vector<membership::Newcomer>& newcomers) {
   while (!newcomers.empty()) {
     if (std::optional<Error> abort = change->own_abort()) return *abort;
     const std::shared_ptr<Membership> group = membership();
-    if (Status fits = check_newcomers(newcomers, group->roster, client_.shape()); !fits)
+    if (Status fits = check_newcomers(newcomers, group->roster, client_.shape()); !fits) {
       return fits;
+    }
     // Only ranks that have met can vote. Should this fail, the vote finds who is missing.
     if (!client_.has_started_a_collective(*group)) {
       if (Status met = pass_barrier(client_, group); !met && group->roll().empty()) return met;

@@ -11,4 +11,11 @@ std::vector<Incarnation> Membership::roll() const {
   return all;
 }
 
+void Membership::set_unreachable_timeout(Duration limit) {
+  unreachable_timeout = limit;
+  if (has_left) return;
+  record.standing_call->unreachable_timeout_ms =
+      limit == Duration::max() ? 0 : to_milliseconds(limit);
+}
+
 }  // namespace weft::clients

@@ -42,6 +42,7 @@ struct Membership {
   // Under the client's lock.
   Duration timeout{};
   Duration unreachable_timeout = Duration::max();
+  void set_unreachable_timeout(Duration limit);
   bool is_admitted = false;
   bool has_left = false;
   std::list<Extent> borrowed;  // `peers`, in a node that can be handed on without allocating.

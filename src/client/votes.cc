@@ -83,7 +83,7 @@ Result<std::shared_ptr<Membership>> Client::join_successor(const Membership& par
   if (!rank) return Error{ErrorCode::kExcluded, "the group has gone on without this rank"};
   const auto hand_down = [&](Membership& heir) {
     heir.weight = parent.weight;
-    heir.unreachable_timeout = parent.unreachable_timeout;
+    heir.set_unreachable_timeout(parent.unreachable_timeout);
     heir.steps = heir.steps_before = first_step_after(decided);
     return membership::inherit(parent.roster, parent.record.voter, heir.roster, heir.record.voter);
   };
@@ -100,8 +100,8 @@ Invitation Client::invitation_to(const Membership& membership) {
   const std::lock_guard lock(mutex_);
   std::vector<Incarnation> roll = membership.roll();
   roll.resize(membership.hosts.size());  // If there is none yet, it invites nobody.
-  return Invitation{membership.key, membership.timeout, membership.weight, membership.hosts,
-                    std::move(roll)};
+  return Invitation{membership.key,    membership.timeout, membership.unreachable_timeout,
+                    membership.weight, membership.hosts,   std::move(roll)};
 }
 
 // A ticket serves one membership of the process that drew it. A second would not know what the
@@ -123,6 +123,7 @@ Result<std::shared_ptr<Membership>> Client::join_as_newcomer(const Invitation& i
   });
   const auto hand_down = [&](Membership& newcomer) {
     newcomer.weight = invitation.weight;
+    newcomer.set_unreachable_timeout(invitation.unreachable_timeout);
     copy_roll(newcomer.roster, newcomer.record.voter.record, invitation.roll);
     return Status();
   };

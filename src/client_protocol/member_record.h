@@ -13,7 +13,8 @@ namespace weft::clients {
 // the rank may be computing, or in another group where it waits for one that waits for the vote.
 struct StandingCall {
   std::atomic<uint64_t> held;
-  std::atomic<uint32_t> timeout_ms;  // 0 while there is none.
+  std::atomic<uint32_t> timeout_ms;              // 0 while there is none.
+  std::atomic<uint32_t> unreachable_timeout_ms;  // Or 0. It holds for the rank's own calls too.
 };
 
 // What a rank's memory holds about one of its groups. It so outlives a daemon, and dies with the

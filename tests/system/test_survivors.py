@@ -92,7 +92,7 @@ def test_a_step_whose_vote_finds_no_majority_ends_when_it_is_made_again(fabric: 
     tensors = [np.full(4, 0.1, np.float32), np.full(4, 0.7, np.float32)]
     first.group.set_timeout(2)
     attempt = job.pool.submit(first.group.step, tensors[0])
-    last.group.allreduce(tensors[1]).wait()
+    last.sum_as_in_a_step(tensors[1]).wait()
     last.group.set_timeout(LONG)
     message = last.group.receive(np.zeros(1), first.group.rank)
     first.group.send(np.zeros(1), last.group.rank).wait()
@@ -117,6 +117,18 @@ def test_a_vote_does_not_wait_for_ranks_that_are_in_another_group(fabric: Fabric
     assert (smaller.hosts, least_held) == ([0, 1, 2], 1)
     assert job.step(twins[:3], 2) == (0, 1, 2)
     assert job.step([Player(smaller), *players[1:3]], 3) == (0, 1, 2)
+
+
+def test_the_timeout_for_unreachable_hosts_holds_in_votes_and_successors(fabric: Fabric, job: Job, library: Library) -> None:
+    first, second, _, leaver = job.form(fabric, range(4), NEVER)
+    for each in first, second:
+        library.call("group_set_unreachable_timeout", each.group._handle, ctypes.c_double(2))
+    fabric.run("fault", "blackhole", "host2-leaf1")
+    leaver.group.abort()
+    leaver.group.close()
+    assert job.step([first, second], 1) == (0, 1)
+    fabric.run("fault", "blackhole", "host1-leaf0")
+    assert job.step([first], 2) == (0,)
 
 
 def test_a_rank_that_is_stuck_is_left_out(fabric: Fabric, job: Job) -> None:
@@ -154,6 +166,15 @@ def test_errors_have_one_outcome_too_and_leave_a_sound_group(fabric: Fabric, job
     all_raise(weft.MismatchError, lambda each: each.group.step(np.zeros(3 + each.name)))
     tickets = [job.connect(fabric.socket(3)).draw_ticket() for _ in players]
     all_raise(weft.MismatchError, lambda each: each.group.admit([tickets[each.name]]))
+
+
+def test_a_step_meets_no_plain_call(fabric: Fabric, job: Job) -> None:
+    first, second = job.form(fabric, range(2))
+    tensor = np.ones(4)
+    step = job.pool.submit(first.group.step, tensor)
+    with pytest.raises(weft.MismatchError), second.group:
+        second.group.allreduce(np.ones(4)).wait()
+    assert step.result(PATIENCE).contributors == [0] and list(tensor) == [1] * 4
 
 
 def test_an_interrupt_ends_the_wait_for_a_vote(fabric: Fabric, job: Job) -> None:

@@ -4,6 +4,7 @@ import os
 import signal
 import struct
 import subprocess
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -14,7 +15,7 @@ from fabrics import PATIENCE, Fabric, wait_for
 from surviving import Job, Player, job, one_outcome, sum_of
 
 HOSTS = range(5)
-SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "cut": 0}
+KINDS = ["kill", "pause", "cut"]
 # The proposer sends each other host a prepare, an accept and the decision. A follower promises and accepts.
 # A fault comes just before each, when what it answers has been saved, and just after the last.
 BEFORE = [(passed, False) for passed in range(12)]
@@ -26,21 +27,38 @@ AT_EACH_PACKET = pytest.mark.parametrize("victim, moments", MOMENTS.values(), id
 class Faults:
     def __init__(self, fabric: Fabric, order: mmap.mmap) -> None:
         self.fabric, self.order = fabric, order
+        self.stopped: list[int] = []
 
-    def arm(self, victim: int, kind: str, passed: int, strikes_after: bool) -> None:
-        self.host, self.kind, self.pid = f"host{victim}", kind, self.fabric.pid(f"host{victim}")
-        print(f"a {kind} of host{victim} after {passed + strikes_after} packets")
-        self.order[:] = struct.pack("5i", self.pid, passed, strikes_after, SIGNALS[kind], 0)
+    def strike_in_a_vote(self, job: Job, timeout: float, victim: int, kind: str, passed: int,
+                         strikes_after: bool) -> tuple[list[Player], list[Future]]:
+        """Has the last of five ranks quit in step 1. Returns the others and their steps, once the fault holds."""
+        while True:  # A proposer that is slow to begin loses its role, and then sends fewer packets.
+            print(f"a {kind} of host{victim} after {passed + strikes_after} packets")
+            *players, quitter = job.form(self.fabric, HOSTS, timeout)
+            players[victim].group.set_timeout(LONG)  # Or it would give up on its own daemon.
+            pid = wait_for(lambda: self.fabric.pid(f"host{victim}"))
+            self.order[4:] = struct.pack("4i", passed, strikes_after, KINDS.index(kind), 0)
+            self.order[:4] = struct.pack("i", pid)
+            endings = job.start(players, 1)
+            quit_in_step(quitter, has_summed=(passed % 2 == 0) == (timeout == LONG))
+            wait_for(lambda: self.has_struck() or all(each.done() for each in endings), "the vote")
+            if self.has_struck():
+                break
+            self.heal()
+            one_outcome(1, endings)
+            job.close()
+        if kind == "pause":
+            self.stopped.append(pid)
+            os.kill(pid, signal.SIGSTOP)
+        return players, endings
 
     def has_struck(self) -> bool:
-        if self.kind == "pause":
-            return "(stopped)" in Path(f"/proc/{self.pid}/status").read_text()
-        return bool(struct.unpack("5i", self.order[:])[-1])
+        return any(self.order[-4:])
 
     def heal(self) -> None:
         self.order[:4] = bytes(4)
-        if self.kind == "pause":
-            os.kill(self.pid, signal.SIGCONT)
+        while self.stopped:
+            os.kill(self.stopped.pop(), signal.SIGCONT)
 
 
 @pytest.fixture
@@ -61,21 +79,17 @@ def quit_in_step(quitter: Player, has_summed: bool) -> None:
     if has_summed:
         tensor = sum_of(1, [quitter.name]).input(0).copy()
         quitter.group.set_timeout(LONG)
-        for request in [quitter.group.allreduce(tensor[:1000]), quitter.group.allreduce(tensor[1000:])]:
+        for request in [quitter.sum_as_in_a_step(tensor[:1000]), quitter.sum_as_in_a_step(tensor[1000:])]:
             request.done(PATIENCE)
     quitter.group.abort("it quits")
     quitter.group.close()
 
 
 @AT_EACH_PACKET
-@pytest.mark.parametrize("kind", SIGNALS)
+@pytest.mark.parametrize("kind", KINDS)
 def test_a_short_fault_costs_only_time(job: Job, faults: Faults, victim: int, moments: list[tuple[int, bool]], kind: str) -> None:
-    for passed, strikes_after in moments:
-        *players, quitter = job.form(faults.fabric, HOSTS)
-        faults.arm(victim, kind, passed, strikes_after)
-        endings = job.start(players, 1)
-        quit_in_step(quitter, has_summed=passed % 2 == 0)
-        wait_for(faults.has_struck, f"packet {passed}")
+    for moment in moments:
+        players, endings = faults.strike_in_a_vote(job, LONG, victim, kind, *moment)
         faults.heal()
         assert all(each.result(PATIENCE) for each in endings)
         assert one_outcome(1, endings)[:4] == (0, 1, 2, 3)
@@ -84,20 +98,15 @@ def test_a_short_fault_costs_only_time(job: Job, faults: Faults, victim: int, mo
 
 
 @AT_EACH_PACKET
-@pytest.mark.parametrize("kind", SIGNALS)
+@pytest.mark.parametrize("kind", KINDS)
 def test_the_others_outlast_a_long_fault(job: Job, faults: Faults, victim: int, moments: list[tuple[int, bool]], kind: str) -> None:
     """A machine that stalls for the timeout may cost more hosts than the victim, but never a second outcome."""
-    for passed, strikes_after in moments:
-        *players, quitter = job.form(faults.fabric, HOSTS, timeout=0.5)
+    for moment in moments:
         # The launcher would start a daemon again at once, unless it kills that itself.
-        faults.arm(victim, "pause" if kind == "kill" else kind, passed, strikes_after)
-        players[victim].group.set_timeout(LONG)  # Or it would give up on its own daemon.
-        endings = job.start(players, 1)
-        quit_in_step(quitter, has_summed=passed % 2 == 1)
-        wait_for(faults.has_struck, f"packet {passed}")
+        players, endings = faults.strike_in_a_vote(job, 0.5, victim, "pause" if kind == "kill" else kind, *moment)
         if kind == "kill":
-            faults.fabric.run("fault", "kill", faults.host)
-            faults.kind = kind
+            faults.fabric.run("fault", "kill", f"host{victim}")
+            faults.stopped.clear()
 
         others = [each for each in players if each.name != victim and endings[each.name].result(PATIENCE)]
         assert victim not in one_outcome(2, job.start(others, 2))

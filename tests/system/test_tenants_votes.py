@@ -1,12 +1,17 @@
 """Two users have groups with the same id. Neither has any part in the other's vote."""
 import contextlib
+import os
 import shutil
 from pathlib import Path
+
+import pytest
 
 from c_api import LONG, Library, on_each, wait_all
 from fabrics import PATIENCE, Fabric
 from surviving import Job, Player, job
-from test_tenants import ALICE, MALLORY, acting_as, fabric, folder, pytestmark
+from test_tenants import ALICE, MALLORY, acting_as, fabric, folder
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
 GROUP_ID = bytes(range(16))
 
@@ -37,3 +42,13 @@ def test_one_users_vote_decides_nothing_for_another(fabric: Fabric, job: Job, pr
     shrunk = [alice[2].group.shrink(6), *(each.result(PATIENCE) for each in waiting)]
     assert [(group.hosts, least) for group, least in shrunk] == [([0, 1, 2], 5)] * 3
     assert job.step([Player(group) for group, _ in shrunk], 1) == (0, 1, 2)
+
+
+def test_one_users_many_groups_do_not_make_another_wait_for_a_rank_that_is_gone(fabric: Fabric, job: Job) -> None:
+    *alice, gone = form_as(ALICE, job, fabric)
+    gone.group.close()
+    with acting_as(MALLORY):
+        mallory = job.connect(fabric.socket(3))
+    for _ in range(2000):
+        mallory.join(mallory.draw_group_id(), 0, [3], timeout=LONG).close()
+    assert job.on_each(alice, lambda each: each.group.shrink()[0].hosts) == [[0, 1, 2]] * 3

@@ -16,8 +16,8 @@ static const unsigned char kPorts[] = {22342 >> 8, 22342 & 255, 22342 >> 8, 2234
 static volatile struct {
   int pid;
   int packets_to_pass;
-  int strikes_after; /* Whether the chosen packet still leaves. */
-  int signal;        /* Or 0, to lose all of the link's packets until `pid` is cleared. */
+  int strikes_after;                 /* Whether the chosen packet still leaves. */
+  enum { kKill, kPause, kCut } kind; /* The last two hold until `pid` is cleared. */
   int has_struck;
 } * order;
 static int link_socket = -1;
@@ -64,9 +64,10 @@ int sendmmsg(int socket, struct batch_entry* batch, unsigned count, int flags) {
       count_packets(&each->header.msg_iov[part]);
     }
   }
-  const int signal = order->has_struck ? order->signal : 0;
+  const int dies = order->has_struck && order->kind == kKill;
   const int sent = real(socket, batch, count, flags);
-  if (signal != 0) raise(signal);
+  if (dies) raise(SIGKILL);
+  while (order->pid == getpid() && order->has_struck && order->kind == kPause) usleep(1000);
   return sent;
 }
 

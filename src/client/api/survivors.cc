@@ -44,6 +44,9 @@ weft_status weft_step(weft_group* group, const weft_call* calls, size_t num_call
         return invalid("a step may lose a host, so it cannot use halving-doubling; use auto-fixed");
       }
       if (call.kind == WEFT_ALLREDUCE) call.rank = 0;
+      // A rank that has missed a plain call, in a group that then failed, must not meet it here.
+      const std::string label = std::string(call.label != nullptr ? call.label : "") + "(step)";
+      call.label = label.c_str();
       Result<Call> made = check_call(*group, call);
       if (!made) return made.error();
       checked.push_back(std::move(*made));
@@ -145,8 +148,9 @@ weft_status weft_group_accept(weft_client* owner, const void* invitation, size_t
       return invalid("weft_group_accept was given a null pointer");
     }
     const auto decoded = Invitation::decode({static_cast<const char*>(invitation), bytes});
-    if (!decoded)
+    if (!decoded) {
       return invalid("this invitation is damaged, or is not from weft_group_invitation");
+    }
     const auto joined = client.join_as_newcomer(*decoded);
     if (!joined) return joined.error();
     *group = adopt(*owner, {*joined});

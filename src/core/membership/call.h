@@ -35,6 +35,9 @@ struct Call {
   // place.
   std::optional<Duration> grace;
 
+  // Stands in for the timeout in that default, if it is shorter.
+  Duration unreachable_timeout = Duration::max();
+
   // They join only if every rank that stays gives the same list.
   std::vector<Newcomer> newcomers;
 };

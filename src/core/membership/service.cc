@@ -57,8 +57,9 @@ Service::Entry& Service::entry_for(const Group& group) {
   if (const auto found = groups_.find(group.id); found != groups_.end()) {
     const GroupVote& vote = found->second.vote;
     if (vote.has_ranks()) return found->second;
-    std::erase(deserted_, group.id);
-    ranks_of_deserted_ -= vote.group().roster->ranks();
+    Deserted& deserted = deserted_[vote.group().user];
+    std::erase(deserted.by_age, group.id);
+    deserted.ranks -= vote.group().roster->ranks();
     if (are_alike(*vote.group().roster, *group.roster)) return found->second;
     forget(group.id);
   }
@@ -90,11 +91,12 @@ void Service::attach(const Group& group, const LocalRank& rank) {
 
 void Service::detach(const Group& group, int rank, Instant now) {
   note_departure(group, rank, now);
-  while (deserted_.size() > kMostDesertedGroups ||
-         (deserted_.size() > 1 && ranks_of_deserted_ > kMostRanksOfDeserted)) {
-    ranks_of_deserted_ -= groups_.at(deserted_.front()).vote.group().roster->ranks();
-    forget(deserted_.front());
-    deserted_.pop_front();
+  auto& [by_age, ranks] = deserted_[group.user];
+  while (by_age.size() > kMostDesertedGroups ||
+         (by_age.size() > 1 && ranks > kMostRanksOfDeserted)) {
+    ranks -= groups_.at(by_age.front()).vote.group().roster->ranks();
+    forget(by_age.front());
+    by_age.pop_front();
   }
 }
 
@@ -102,8 +104,9 @@ void Service::note_departure(const Group& group, int rank, Instant now) {
   Entry& entry = entry_for(group);
   entry.vote.detach(rank);
   if (!entry.vote.has_ranks()) {
-    deserted_.push_back(group.id);
-    ranks_of_deserted_ += entry.vote.group().roster->ranks();
+    Deserted& deserted = deserted_[entry.vote.group().user];
+    deserted.by_age.push_back(group.id);
+    deserted.ranks += entry.vote.group().roster->ranks();
   }
   follow_up(entry, now);
 }
@@ -138,9 +141,10 @@ Terms Service::terms_for(const Group& group, Call call) const {
               .suspect = suspect_in(transport_.outcomes().failure_of(group.id), roster),
               .new_hosts = new_hosts_among(call.newcomers, roster),
               .newcomers = std::move(call.newcomers)};
-  const Duration last_chance = std::min(call.timeout / kTimeoutsPerLastChance, kLongestLastChance);
+  const Duration silence = std::min(call.timeout, call.unreachable_timeout);
+  const Duration last_chance = std::min(silence / kTimeoutsPerLastChance, kLongestLastChance);
   terms.late_rounds = terms.rounds_in(call.timeout);
-  terms.silent_rounds = terms.rounds_in(call.grace.value_or(call.timeout));
+  terms.silent_rounds = terms.rounds_in(call.grace.value_or(silence));
   terms.suspect_rounds = terms.rounds_in(call.grace.value_or(last_chance));
   return terms;
 }

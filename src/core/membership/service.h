@@ -51,6 +51,12 @@ class Service {
     std::vector<int> missing_in_successor;  // Ranks of that group.
   };
 
+  // Groups with no rank left here.
+  struct Deserted {
+    std::deque<GroupId> by_age;
+    int64_t ranks = 0;
+  };
+
   Entry& entry_for(const Group& group);
   void forget(GroupId group);
   void note_departure(const Group& group, int rank, Instant now);
@@ -72,8 +78,7 @@ class Service {
   std::map<GroupId, Entry> groups_;
   std::map<GroupId, GroupId> parent_of_;     // The values are in `groups_`, but the keys
   std::map<GroupId, GroupId> successor_of_;  // need not be.
-  std::deque<GroupId> deserted_;             // Those with no rank left here, oldest first.
-  int64_t ranks_of_deserted_ = 0;
+  std::map<UserId, Deserted> deserted_;      // Apart, so that no user pushes out another's.
   std::deque<GroupId> asking_;
   std::set<std::pair<Instant, GroupId>> timers_;
   Ring<Outcome> outcomes_;

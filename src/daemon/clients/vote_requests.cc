@@ -47,10 +47,19 @@ void VoteRequests::ask(const GroupRank& rank, membership::Call call, Reply reply
 
 void VoteRequests::pass_on(const GroupRank& rank, Voter& voter, Instant now) {
   if (voter.has_open_call) return;
-  const Status made =
-      daemon_.host.membership().call(rank.group, rank.rank, voter.request->call, now);
-  voter.has_open_call = voter.request->is_passed_on = made.ok();
+  const Status made = make_call(rank, voter, voter.request->call, now);
+  voter.request->is_passed_on = made.ok();
   if (!made) std::exchange(voter.request, {})->reply.conclude(made);
+}
+
+Status VoteRequests::make_call(const GroupRank& rank, Voter& voter, membership::Call call,
+                               Instant now) const {
+  if (const Duration limit = voter.standing_call->unreachable_timeout_ms.load() * 1ms; limit > 0s) {
+    call.unreachable_timeout = limit;
+  }
+  Status made = daemon_.host.membership().call(rank.group, rank.rank, std::move(call), now);
+  voter.has_open_call = made.ok();
+  return made;
 }
 
 void VoteRequests::end_if_interrupted(const GroupRank& rank) {
@@ -79,7 +88,7 @@ void VoteRequests::make_standing_calls(Instant now) {
     const Error* const failure = daemon_.host.outcomes().failure_of(rank.group);
     if (timeout == 0s || (failure != nullptr && failure->culprit == daemon_.self)) continue;
     const membership::Call call{.held = voter.standing_call->held, .timeout = timeout};
-    voter.has_open_call = daemon_.host.membership().call(rank.group, rank.rank, call, now).ok();
+    std::ignore = make_call(rank, voter, call, now);
   }
 }
 

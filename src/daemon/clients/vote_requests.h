@@ -42,6 +42,7 @@ class VoteRequests {
   };
 
   void pass_on(const GroupRank& rank, Voter& voter, Instant now);
+  Status make_call(const GroupRank& rank, Voter& voter, membership::Call call, Instant now) const;
 
   const Daemon& daemon_;
   std::map<GroupRank, Voter> voters_;
