@@ -15,6 +15,7 @@ struct StandingCall {
   std::atomic<uint64_t> held;
   std::atomic<uint32_t> timeout_ms;              // 0 while there is none.
   std::atomic<uint32_t> unreachable_timeout_ms;  // Or 0. It holds for the rank's own calls too.
+  std::atomic<uint64_t> is_made;                 // By the daemon, before it reads `held`.
 };
 
 // What a rank's memory holds about one of its groups. It so outlives a daemon, and dies with the

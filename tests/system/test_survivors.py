@@ -131,6 +131,17 @@ def test_the_timeout_for_unreachable_hosts_holds_in_votes_and_successors(fabric:
     assert job.step([first], 2) == (0,)
 
 
+def test_a_group_stays_failed_once_a_daemon_has_voted_for_its_rank(fabric: Fabric, job: Job) -> None:
+    first, idle, leaver = job.form(fabric, range(3), NEVER)
+    leaver.group.close()
+    assert first.group.shrink(1)[0].hosts == [0, 1]
+    fabric.run("fault", "blackhole", "host1-leaf0")
+    fabric.socket(1).with_name("memberships").unlink()
+    restart(fabric, 1)
+    with pytest.raises(weft.Error, match="has begun to shrink"):
+        idle.group.barrier().wait(PATIENCE)
+
+
 def test_a_rank_that_is_stuck_is_left_out(fabric: Fabric, job: Job) -> None:
     first, stuck = job.form(fabric, [0, 2], timeout=1)
     assert job.step([first], 1) == (0,)

@@ -228,15 +228,20 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant n
 }
 
 // A rank that gives none never votes.
-void Session::attach_record(const LocalGroup& group, const Join& join, Instant now) {
+void Session::attach_record(LocalGroup& group, const Join& join, Instant now) {
   const auto memory = account_->memory->find(join.record);
   if (!memory || memory->size() < MemberRecord::bytes_for(group.roster()) ||
       join.record.offset % alignof(uint64_t) != 0) {
     return;
   }
   const auto rank = static_cast<int>(join.rank);
-  services_.groups.votes().attach(
-      group, MemberRecord::in(memory->data(), group.roster(), rank, join.incarnation), now);
+  const MemberRecord record =
+      MemberRecord::in(memory->data(), group.roster(), rank, join.incarnation);
+  // The rank may not know that an earlier daemon has voted for it, and must pass no more barriers.
+  if (record.standing_call->is_made != 0) {
+    group.fail({ErrorCode::kAborted, "the group has begun to shrink; make its next step"}, now);
+  }
+  services_.groups.votes().attach(group, record, now);
 }
 
 bool Session::restore(std::string_view message, Instant now) {

@@ -87,7 +87,7 @@ class Session {
   Result<std::shared_ptr<ClientMemory>> map_memory(const Received& received);
   bool is_overdrawn() const { return standing_ != nullptr && standing_->is_overdrawn; }
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
-  void attach_record(const LocalGroup& group, const Join& join, Instant now);
+  void attach_record(LocalGroup& group, const Join& join, Instant now);
   void refund(const Member& member);
 
   Descriptor socket_;

@@ -87,6 +87,7 @@ void VoteRequests::make_standing_calls(Instant now) {
     // A rank that is stuck must not be kept in the group by its daemon.
     const Error* const failure = daemon_.host.outcomes().failure_of(rank.group);
     if (timeout == 0s || (failure != nullptr && failure->culprit == daemon_.self)) continue;
+    voter.standing_call->is_made = 1;
     const membership::Call call{.held = voter.standing_call->held, .timeout = timeout};
     std::ignore = make_call(rank, voter, call, now);
   }

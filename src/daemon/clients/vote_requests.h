@@ -36,7 +36,7 @@ class VoteRequests {
     bool is_passed_on = false;  // Not while an earlier call of the rank's is open.
   };
   struct Voter {
-    const StandingCall* standing_call = nullptr;
+    StandingCall* standing_call = nullptr;
     bool has_open_call = false;
     std::unique_ptr<Request> request;
   };
