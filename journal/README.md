@@ -42,7 +42,6 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [schedules-from-dataflow](schedules-from-dataflow.md) | Algorithms name extents; one class places the bytes so that every step can be redone. |
 | [client-memory-and-restarts](client-memory-and-restarts.md) | Progress lives with the application, and the daemon remembers nothing. |
 | [agreeing-on-survivors](agreeing-on-survivors.md) | One decree of Paxos, with waits counted in rounds and no refusals. What a walk of all states can and cannot see, how a host runs it, and its soak. |
-| [agreeing-on-survivors](agreeing-on-survivors.md) | One decree of Paxos, with waits counted in rounds and no refusals. What a walk of all states can and cannot see. |
 | [steps-with-one-outcome](steps-with-one-outcome.md) | The library's half of going on without a host: daemons vote for busy ranks, and newcomers carry tickets. |
 | [who-took-part](who-took-part.md) | Ranks have incarnations, and a sender believes "completed" only of a stream that was accepted from it. |
 | [timeouts-and-weights](timeouts-and-weights.md) | Idle hosts subscribe to their peers' progress, and files yield to training in both directions. |
