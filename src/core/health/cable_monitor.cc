@@ -281,7 +281,7 @@ int CableMonitor::least_cost_of_full(Instant now) const {
   const LossEvidence& cable = detectors_[kFull].evidence(Loops::kCable);
   const bool is_heavy = expects_loss(now) || is_testing_reverse() ||
                         (meter_ && meter_->may_be_too_slow()) ||
-                        (cable.may_have_failed() && cable.loss() > kUsualLoss);
+                        (cable.may_have_failed() && cable.loss() > kUsualLoss / 2);
   return is_heavy ? 1 : std::max(static_cast<int>(kBetweenUnhurriedProbes / timing_.packet), 1);
 }
 
@@ -371,11 +371,15 @@ LossDetector::LoopSet CableMonitor::loops_for(Size size, Instant now) const {
     } else if (link.phase == LinkPhase::kConfirming ||
                (link.phase != LinkPhase::kFailed && is_searching)) {
       const Loops::Kind loop = telling_loop(direction);
-      loops.set(loop);
+      // A loop that has made its case leaves the budget to the other.
+      const Proof proof = size == kFull ? proof_against(direction, size, now) : Proof();
+      if (!proof.of_cable || proof.of_direction) loops.set(loop);
       const bool is_wanted = size == kSmall || expected_loss(direction, now) > 0;
       if (is_wanted || detector.evidence(loop).has_lost()) loops.set(Loops::kControl);
       // While data is being lost only the other way, this direction's detours would waste probes.
-      const bool is_spared = link.reported.count() == 0 && expects_loss(now);
+      const bool is_spared = link.reported.count() == 0 && is_whole() &&
+                             reverse_of(direction).reported.count() >= kToLocate;
+      if (proof.of_direction && !proof.of_cable && loop != direction) continue;
       if (is_wanted || (detector.evidence(loop).has_lost_lately() && !is_spared)) {
         loops.set(direction);
       }

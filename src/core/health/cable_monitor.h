@@ -6,13 +6,12 @@
 
 #include "core/health/link_phase.h"
 #include "core/health/loss_detector.h"
+#include "core/health/probe_budget.h"
 #include "core/health/rate_meter.h"
 #include "core/health/reported_loss.h"
 #include "core/settings/settings.h"
 
 namespace weft {
-
-enum class ProbeRate : uint8_t { kNone, kRoutine, kFast };
 
 // Decides which probes go through one cable, and what they say of its two links. Small probes find
 // most faults, at a thirtieth of the cost; full-size ones find bit errors and wrong MTUs.
@@ -142,7 +141,11 @@ class CableMonitor {
   LossDetector::LoopSet loops_for(Size size, Instant now) const;
 
   // What they show.
-  bool has_failed(Direction direction, Size size, Instant now) const;
+  struct Proof {
+    bool of_cable = false;      // The loss is heavy, and not that of the prober's own cable.
+    bool of_direction = false;  // It is in this direction.
+  };
+  Proof proof_against(Direction direction, Size size, Instant now) const;
   bool is_gray(Direction direction, Size size, Instant now) const;
   Duration queueing_at_losses(const LossDetector& detector, Instant now) const;
   std::optional<LinkState> find_loss(Direction direction, Instant now) const;

@@ -26,6 +26,9 @@ constexpr double kTooSlowBelow = 0.108;
 // the link now would only waste its capacity.
 constexpr int kFreshness = 100;
 
+// But full-size probes can take this many packets' time to meet a few losses of 2%.
+constexpr int kPacketsOfFreshness = 4000;
+
 constexpr int kLongestOverflow = 200;  // In round trips.
 
 // The cable's own loop adds up the losses of both directions. So it may lose too much to be mild,
@@ -54,15 +57,13 @@ bool is_full_queue(Duration queueing, const Settings& settings, const Timing& ti
 // A verdict waits longer on a cable whose probes have been late, and its evidence must last so
 // long.
 Instant CableMonitor::fresh_since(Instant now) const {
-  return now - round_trips(kFreshness) - lateness_;
+  return now - std::max(round_trips(kFreshness), kPacketsOfFreshness * timing_.packet) - lateness_;
 }
 
-// Three things must be shown: that the loss is heavy, that it is this cable's and not the prober's
-// own, and that it is in this direction.
-bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const {
+CableMonitor::Proof CableMonitor::proof_against(Direction direction, Size size, Instant now) const {
   // Only small probes are many enough to tell 0.3% each way from a failure.
-  if (size == kFull && small_probes_explain(kFaintLoss)) return false;
-  if (is_cleared_by_own_loop(direction, size)) return false;
+  if (size == kFull && small_probes_explain(kFaintLoss)) return {};
+  if (is_cleared_by_own_loop(direction, size)) return {};
   const LossDetector& detector = detectors_[size];
   const Instant fresh = fresh_since(now);
   // Lost data lowers the proof that is needed only if some detour can bear it out.
@@ -75,15 +76,13 @@ bool CableMonitor::has_failed(Direction direction, Size size, Instant now) const
   // Detours cross other cables too and overstate the loss, so the cable's own loop tells if it can.
   const Loops::Kind loop = telling_loop(direction);
   const LossEvidence& evidence = detector.evidence(loop);
-  if (!(is_expected ? evidence.may_have_failed() : evidence.has_failed()) ||
-      evidence.lost_at() <= fresh || detector.excess(loop) < excess) {
-    return false;
-  }
+  const bool of_cable = (is_expected ? evidence.may_have_failed() : evidence.has_failed()) &&
+                        evidence.lost_at() > fresh && detector.excess(loop) >= excess;
+  if (!loops_.has_detours()) return {of_cable, of_cable};
   const LossEvidence& detours = detector.evidence(direction);
-  return !loops_.has_detours() ||
-         (detector.all_lost_at(direction) > fresh && detector.excess(direction) > 0 &&
-          detector.all_lost_among(direction) >= fewest_detours(direction) &&
-          (is_expected ? detours.is_troubled() : detours.has_failed()));
+  return {of_cable, detector.all_lost_at(direction) > fresh && detector.excess(direction) > 0 &&
+                        detector.all_lost_among(direction) >= fewest_detours(direction) &&
+                        (is_expected ? detours.is_troubled() : detours.has_failed())};
 }
 
 bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
@@ -128,7 +127,8 @@ std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant no
         detector.evidence(loops_.has_detours() ? direction : Loops::kCable);
     LinkState state{.link = links_[direction].state.link, .spares_small_packets = size == kFull};
     double loss = detector.loss();
-    if (has_failed(direction, size, now)) {
+    const Proof proof = proof_against(direction, size, now);
+    if (proof.of_cable && proof.of_direction) {
       loss = evidence.lost_in_a_row() >= kLossesInABlackhole ? 1 : std::min(evidence.loss(), 0.99);
       // Control packets can overflow the priority queue. A faulty link also loses some without a
       // queue, or goes on losing all.

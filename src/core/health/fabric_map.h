@@ -52,6 +52,7 @@ class FabricMap {
   LeafId own_leaf() const { return leaf_of(self_); }
   LeafId leaf_of(HostId host) const { return paths_->leaf_of[host]; }
   Link cable_of(HostId host) const { return {NodeId::host(host), NodeId::leaf(leaf_of(host))}; }
+  Link own_cable() const { return cable_of(self_); }
   size_t leaves() const { return paths_ == nullptr ? 0 : paths_->to_leaf.size() / planes_; }
   LeafId leaf_at(size_t rack) const { return static_cast<LeafId>(plane() * leaves() + rack); }
   int plane() const { return paths_->plane; }

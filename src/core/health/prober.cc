@@ -5,12 +5,8 @@
 namespace weft {
 namespace {
 
-// The budget. Over any longer time than Timing::probe_burst, probes take one part in so many of the
-// host's link.
-constexpr int kFastFullCost = 4;  // Full-size probes are the slow way to a verdict.
-constexpr int kIdleCost = 10;     // For routine ones, while the host has no data to carry.
-constexpr int kFastSmallCost = 16;
-constexpr int kRoutineCost = 40;
+// Trains are up to this many times their length apart, by chance.
+constexpr int kLongestStagger = 4;
 
 // Of the host's link. A probe that seems to take longer to leave has met a stall.
 constexpr int kMostSlowdown = 16;
@@ -33,8 +29,7 @@ Prober::Prober(const Settings& settings, const Timing& timing, const FabricMap& 
       map_(map),
       links_(links),
       random_(random),
-      returns_(settings, timing),
-      last_path_(settings, timing, map, links) {}
+      budget_(settings, timing, map) {}
 
 CableMonitor& Prober::monitor_of(Link up, Instant now) {
   return monitors_.try_emplace(up, settings_, timing_, map_, links_, random_, up, now)
@@ -109,8 +104,6 @@ void Prober::schedule_probation(Link up, Instant now) {
 }
 
 void Prober::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
-  returns_.probe_returned(probe, arrived_at);
-  last_path_.probe_returned(probe, arrived_at);
   for (auto& [up, monitor] : monitors_) monitor.probe_returned(probe, arrived_at, now);
 }
 
@@ -121,19 +114,10 @@ bool Prober::is_own_cable_silent() const {
 }
 
 void Prober::distrust_probes(Instant now) {
-  fell_behind_at_ = now;
+  budget_.note_falling_behind(now);
   for (auto& [up, monitor] : monitors_) {
     if (monitor.deadline(now) != kNever) monitor.restart(now);
   }
-}
-
-Instant Prober::may_send_at(ProbeRate rate) const {
-  if (rate == ProbeRate::kNone) return kNever;
-  // Routine probes keep an account of their own too. If they waited for all fast ones to be paid
-  // off, the watch would lapse after each burst of loss, just when the next must be met.
-  const Instant paid_until =
-      rate == ProbeRate::kFast ? paid_until_ : std::max(paid_until_, routine_paid_until_);
-  return std::max(paid_until - kFastFullCost * timing_.probe_burst, returns_.quiet_until());
 }
 
 // Monitors that may send take turns, each of a full packet's bytes. Probes are clocked by their
@@ -149,7 +133,7 @@ Prober::Monitors::iterator Prober::choose(Instant now) {
     const double as_if_all = next->second.in_flight() * static_cast<double>(monitors_.size());
     if (std::min(in_flight, as_if_all) >= timing_.probe_window) continue;
     last_rate_ = next->second.rate(now);
-    if (now >= may_send_at(last_rate_) && now >= last_path_.quiet_until(next->first)) return next;
+    if (now >= budget_.opens_at(next->first, last_rate_)) return next;
   }
   return monitors_.end();
 }
@@ -158,7 +142,7 @@ std::optional<Packet> Prober::transmit(Instant now) {
   auto chosen = monitors_.find(last_served_);
   // A train leaves back to back, and is all paid for as its first probe is.
   if (chosen == monitors_.end() || !chosen->second.is_mid_train()) {
-    if (now < may_send_at(ProbeRate::kFast)) return std::nullopt;
+    if (now < budget_.opens_at()) return std::nullopt;
     chosen = choose(now);
     if (chosen == monitors_.end()) return std::nullopt;
   }
@@ -166,65 +150,21 @@ std::optional<Packet> Prober::transmit(Instant now) {
   const bool was_mid_train = chosen->second.is_mid_train();
   Packet probe = chosen->second.next_probe(now);
   probe.sent_at = Timestamp::of(now);
-  last_path_.probe_sent(probe, chosen->first);
-  if (probe.segments == SegmentList{{NodeId::leaf(map_.own_leaf()), map_.self()}}) {
-    returns_.note_own_loop(probe);
-  }
+  budget_.spend(probe, chosen->first, last_rate_, chosen->second.least_cost_of_full(now), now);
   // Hosts whose trains wait only for the budget would otherwise keep in step, and each would see
   // half of the cable's rate.
   if (was_mid_train && !chosen->second.is_mid_train()) {
-    paid_until_ += scaled(kFastFullCost * timing_.probe_train * timing_.packet, random_.unit());
+    budget_.put_off(scaled(kLongestStagger * timing_.probe_train * timing_.packet, random_.unit()));
   }
   bytes_this_turn_ += probe.size();
-  leaving_ = {settings_.link_rate.time_for(probe.link_bytes()),
-              cost_of(probe, chosen->second, now)};
-  forfeit_unused_budget(probe, leaving_->cost, now);
-  pay(leaving_->nominal_time, leaving_->cost);
   return probe;
-}
-
-int Prober::cost_of(const Packet& probe, const CableMonitor& monitor, Instant now) const {
-  const bool has_traffic = traffic_at_ > now - timing_.probe_return;
-  if (last_rate_ == ProbeRate::kRoutine) return has_traffic ? kRoutineCost : kIdleCost;
-  // Probes return on top of data, so they take more only if its senders can soon make room.
-  const auto safe = static_cast<int>(kIdleCost * std::min(timing_.sluggishness(), 1.0));
-  if (probe.length == 0) return kFastSmallCost;
-  const int spared = has_traffic ? std::min(monitor.least_cost_of_full(now), kRoutineCost - 1) : 0;
-  return std::max({safe, kFastFullCost, spared});
-}
-
-// Small probes cost more for their bytes, so they may save up for a burst of the same length.
-// Otherwise a host that wakes only once a millisecond could use only a fraction of its budget.
-void Prober::forfeit_unused_budget(const Packet& probe, int cost, Instant now) {
-  const int saved =
-      probe.length == 0 && cost == kFastSmallCost ? kFastSmallCost - kFastFullCost : 0;
-  paid_until_ = std::max(paid_until_, now - saved * timing_.probe_burst);
-  if (cost == kRoutineCost) routine_paid_until_ = std::max(routine_paid_until_, now);
-}
-
-void Prober::pay(Duration link_time, int cost) {
-  // One processor reads the probes of all planes. If it cannot keep up, they share one link's
-  // budget.
-  if (fell_behind_at_ > link_free_at_ - timing_.idle_check) link_time *= settings_.shape.planes;
-  const bool is_routine = cost == kRoutineCost;
-  paid_until_ += (is_routine ? kFastFullCost : cost) * link_time;
-  if (is_routine) routine_paid_until_ += cost * link_time;
-}
-
-// The budget is a share of the link as it really is, or probes would fill a slow cable. One that is
-// slow only towards the host lets them leave on time, so its known rate counts too. Otherwise their
-// returns would shut out the data, which would seem lost, and buy yet more probes.
-void Prober::pay_for_slowness(Instant left_at, double cable_share) {
-  const auto [nominal, cost] = *std::exchange(leaving_, std::nullopt);
-  const Duration seen = std::min(left_at - link_free_at_ - nominal, kMostSlowdown * nominal);
-  pay(std::max(seen, scaled(nominal, 1 / cable_share - 1)), cost);
 }
 
 Instant Prober::deadline(Instant now) const {
   Instant deadline = kNever;
   for (const auto& [up, monitor] : monitors_) {
     deadline = std::min(deadline, monitor.deadline(now));
-    const Instant at = std::max(may_send_at(monitor.rate(now)), last_path_.quiet_until(up));
+    const Instant at = budget_.opens_at(up, monitor.rate(now));
     if (at > now) deadline = std::min(deadline, at);
   }
   for (const auto& [up, at] : next_probation_) deadline = std::min(deadline, at);
@@ -241,7 +181,9 @@ std::vector<LinkState> Prober::advance(Instant now) {
 
   std::vector<LinkState> verdicts;
   bool suspects_own_cable = false;
+  const auto own = monitors_.find(map_.own_cable());
   for (auto& [up, monitor] : monitors_) {
+    if (own != monitors_.end()) monitor.note_own_loss(own->second.probe_lost_at());
     for (const LinkState& finding : monitor.advance(now)) {
       verdicts.push_back(links_.judge(finding, now));
     }
@@ -251,7 +193,7 @@ std::vector<LinkState> Prober::advance(Instant now) {
     }
     suspects_own_cable |= monitor.in_flight() > 0 && monitor.is_control_troubled();
   }
-  if (suspects_own_cable) receive({.link = map_.cable_of(map_.self().index())}, now);
+  if (suspects_own_cable) receive({.link = map_.own_cable()}, now);
   std::erase_if(monitors_, [now](const auto& each) { return each.second.is_over(now); });
   return verdicts;
 }

@@ -5,8 +5,7 @@
 #include <vector>
 
 #include "core/health/cable_monitor.h"
-#include "core/health/last_path_guard.h"
-#include "core/health/return_meter.h"
+#include "core/health/probe_budget.h"
 
 namespace weft {
 
@@ -29,16 +28,7 @@ class Prober {
   void link_changed(const LinkState& state, Instant now);
   void probe_returned(const Packet& probe, Instant arrived_at, Instant now);
 
-  // Routine probes take less of a link that has data to carry.
-  void note_traffic(Instant now) { traffic_at_ = now; }
-
-  // The host's link is free for a packet that would start at this time. Its cable was last seen
-  // to run at `cable_share` of its nominal rate.
-  void note_link_free(Instant start, double cable_share) {
-    if (leaving_) pay_for_slowness(start, cable_share);
-    link_free_at_ = start;
-  }
-
+  ProbeBudget& budget() { return budget_; }
   std::optional<Packet> transmit(Instant now);
   Instant deadline(Instant now) const;
 
@@ -54,7 +44,6 @@ class Prober {
   using Monitors = std::map<Link, CableMonitor>;
 
   CableMonitor& monitor_of(Link up, Instant now);
-  Instant may_send_at(ProbeRate rate) const;
   Monitors::iterator choose(Instant now);
   int cost_of(const Packet& probe, const CableMonitor& monitor, Instant now) const;
   void forfeit_unused_budget(const Packet& probe, int cost, Instant now);
@@ -68,8 +57,7 @@ class Prober {
   const FabricMap& map_;
   LinkTable& links_;
   Random& random_;
-  ReturnMeter returns_;
-  LastPathGuard last_path_;
+  ProbeBudget budget_;
 
   // Each by the cable's upward direction.
   Monitors monitors_;

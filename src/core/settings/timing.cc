@@ -26,7 +26,7 @@ constexpr double kImbalancePerNeighbour = 0.02;
 // On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
 constexpr int kPacketsBeyondChance = 32;
 
-// Where feedback is slow, probes take no more of a link than this: see Prober::cost_of.
+// Where feedback is slow, probes take no more of a link than this: see ProbeBudget::spend.
 constexpr double kShareOfProbes = 0.1;
 
 // Ninety-nine sleeping processes in a hundred wake within a fifth of this.

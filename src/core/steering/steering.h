@@ -71,14 +71,14 @@ class Steering final : public LaneSteering {
   void report_delay(HostId destination, PathId path, Instant now) override;
   void count_traffic(HostCableMeter::Direction direction, Instant now) override {
     if (own_cable_.count(direction, now)) wake(now);
-    prober_.note_traffic(now);
+    prober_.budget().note_traffic(now);
     if (++packets_ % kPacketsPerComparison == 0) run_routine_checks(now);
   }
 
   // Probes, loss reports, notices and path checks.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   void note_link_free(Instant start) {
-    prober_.note_link_free(start, own_cable_.latest_share());
+    prober_.budget().set_cable_share(own_cable_.latest_share());
     own_cable_.note_link_free(start);
   }
   std::optional<Packet> transmit(Instant now) {
@@ -97,7 +97,7 @@ class Steering final : public LaneSteering {
   static constexpr uint32_t kPacketsPerRoutineProbe = 16 * kPacketsPerComparison;
 
   HostId self() const { return map_.self().index(); }
-  Link own_cable() const { return map_.cable_of(self()); }
+  Link own_cable() const { return map_.own_cable(); }
   void announce(std::vector<LinkState> verdicts, Instant now);
   void announce_own_cable_elsewhere(Instant now);
   bool learn_from_another_plane(const Notice& notice, Instant now);

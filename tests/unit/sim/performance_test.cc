@@ -115,6 +115,18 @@ TEST(Performance, HalvingDoublingLeavesALinkThatForeignTrafficNearlyFills) {
   EXPECT_LE(result["overload_ms"], kPromisedOverloadMs);
 }
 
+// At this rate the test of the link outlasts a step, and the ring waits for the host that probes.
+TEST(Performance, ProbesOfALossyLinkLeaveTheProberEnoughForItsData) {
+  for (int seed = 1; seed <= 4; ++seed) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 4, spines = 8, hosts_per_leaf = 4, link_rate = '25Gbps', buffer = '256KiB', link_delay_max = '1us', host_jitter = '0us'}
+      job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '10MiB', steps = 4}]
+      fault = [{kind = 'loss', link = 'spine5>leaf1', share = 0.02, by_size = true, at = '3ms'}])");
+    EXPECT_LT(slowdown_of(result), kPromisedSlowdown) << seed;
+    EXPECT_THAT(result["blamed"], testing::ElementsAre("spine5>leaf1")) << seed;
+  }
+}
+
 TEST(Performance, OneStreamFillsALinkThatHoldsThousandsOfPackets) {
   EXPECT_LT(slowdown_of(simulate(R"(
     fabric = {leaves = 2, spines = 4, hosts_per_leaf = 1, link_rate = '800Gbps', buffer = '16MiB', host_jitter = '50us'}
