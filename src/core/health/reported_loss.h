@@ -19,8 +19,7 @@ class ReportedLoss {
     const Duration window = window_of(timing);
     share_ = share_ * std::exp(-ratio(now - std::exchange(reported_at_, now), window)) +
              report.losses * ratio(timing.packet, window);
-    if (share_ >= kHeavy) heavy_since_ = std::min(heavy_since_, now);
-    if (share_ < kHeavy / 2) heavy_since_ = kNever;
+    heavy_since_ = share_ >= kHeavy ? std::min(heavy_since_, now) : kNever;
     has_been_heavy_ |= share_ >= kHeavy;
     if (report.is_explained) return;
     losses_ = std::min(losses_ + report.losses, kMostLosses);
