@@ -28,6 +28,7 @@ class Healing final : public Checker {
 
  private:
   static constexpr int kMostRelapses = 2;
+  static constexpr double kMildLoss = 0.1;
 
   bool is_sound(Link link) const {
     return std::ranges::none_of(state_.plan.scenario.faults, [&](const Fault& fault) {
@@ -46,6 +47,18 @@ class Healing final : public Checker {
     });
   }
 
+  // Notices are repeated, so they get through a cable that loses some.
+  bool carries_news(Link cable) const {
+    return std::ranges::none_of(state_.plan.scenario.faults, [&](const Fault& fault) {
+      const bool is_mild = (fault.kind == FaultKind::kLoss || fault.kind == FaultKind::kCorrupt) &&
+                           fault.share <= kMildLoss;
+      const auto spoils = [&](Link link) {
+        return harms(fault, link) || holds_back(state_.plan, fault, link);
+      };
+      return fault.until == kForever && !is_mild && (spoils(cable) || spoils(cable.reversed()));
+    });
+  }
+
   // A host cannot follow a plane that it has lost for good, nor test a leaf's links there.
   bool is_out_of_sight(Link link, NodeId host) const {
     const Shape& shape = state_.plan.shape();
@@ -55,7 +68,7 @@ class Healing final : public Checker {
     for (Port port = 0; port < shape.hosts_per_leaf; ++port) {
       has_prober |= works(shape.link_from(link.from.is_leaf() ? link.from : link.to, port));
     }
-    return !has_prober || !works(shape.link_from(host, shape.plane_of(link)));
+    return !has_prober || !carries_news(shape.link_from(host, shape.plane_of(link)));
   }
 
   bool still_crawls(const LinkState& state) const {

@@ -364,10 +364,10 @@ LossDetector::LoopSet CableMonitor::loops_for(Size size, Instant now) const {
   for (const Direction direction : Loops::kDirections) {
     const OneWay& link = links_[direction];
     if (link.phase == LinkPhase::kProbation) {
-      loops.set(Loops::kCable);
-      if (reverse_of(direction).state.failed() && detector.evidence(Loops::kCable).has_lost()) {
-        loops.set(direction);
-      }
+      const LossEvidence& cable = detector.evidence(Loops::kCable);
+      // The cable's own loop may be losing in the other direction, and then only detours can tell.
+      if (cable.has_lost()) loops.set(direction);
+      if (!cable.has_failed()) loops.set(Loops::kCable);
     } else if (link.phase == LinkPhase::kConfirming ||
                (link.phase != LinkPhase::kFailed && is_searching)) {
       const Loops::Kind loop = telling_loop(direction);
@@ -571,7 +571,12 @@ std::vector<LinkState> CableMonitor::advance(Instant now) {
   for (const Direction direction : Loops::kDirections) {
     if (const auto found = find_rate(direction)) findings.push_back(*found);
   }
-  return findings.empty() ? judge_probation(now) : findings;
+  for (const LinkState& recovered : judge_probation(now)) {
+    if (std::ranges::count(findings, recovered.link, &LinkState::link) == 0) {
+      findings.push_back(recovered);
+    }
+  }
+  return findings;
 }
 
 }  // namespace weft

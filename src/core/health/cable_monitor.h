@@ -38,6 +38,10 @@ class CableMonitor {
   bool has_cleared(Link link, Instant time) const;
   bool is_control_troubled() const;
 
+  // The monitor of the host's own cable is a control for all the others.
+  Instant probe_lost_at() const { return detectors_[kSmall].evidence(Loops::kCable).lost_at(); }
+  void note_own_loss(Instant at) { own_loss_at_ = std::max(own_loss_at_, at); }
+
   // No probe returns, and the verdict only waits for late ones.
   bool is_silent() const;
 
@@ -175,6 +179,7 @@ class CableMonitor {
   int small_in_a_row_ = 0;
   Duration lateness_{};  // The longest that a probe has taken, if one was wrongly given up.
   Instant lost_at_;      // The last time that data or a probe was.
+  Instant own_loss_at_ = Instant::min();
   Instant active_at_;
 };
 

@@ -173,11 +173,14 @@ std::optional<LinkState> CableMonitor::find_rate(Direction direction) const {
 
 // The control returns sooner than the other loops, so a short fault of the prober's own cable can
 // take their probes and spare its. That is likely if they come late, or if it has met such faults.
-// The loss must then go on while the verdict waits.
+// The loss must then go on while the verdict waits. In any case some probe must still come home.
 bool CableMonitor::may_be_own_loss(Direction direction) const {
-  return !up_.touches_host() && (lateness_ > 0s || is_control_troubled()) &&
+  if (up_.touches_host()) return false;
+  const Instant since = links_[direction].since;
+  if (detectors_[kSmall].crossed_at(Loops::kControl) < since) return true;
+  return (lateness_ > 0s || is_control_troubled() || own_loss_at_ > since - patience()) &&
          std::ranges::none_of(detectors_, [&](const LossDetector& detector) {
-           return detector.lost_sent_at(telling_loop(direction)) >= links_[direction].since;
+           return detector.lost_sent_at(telling_loop(direction)) >= since;
          });
 }
 
@@ -208,15 +211,21 @@ bool CableMonitor::has_relapsed(Direction direction) const {
   return std::ranges::any_of(detectors_, [&](const LossDetector& detector) {
     const LossEvidence& cable = detector.evidence(Loops::kCable);
     if (state.condition == Condition::kGray) return cable.has_lost();
-    return cable.is_troubled() && (telling_loop(direction) == Loops::kCable ||
-                                   detector.all_lost_at(direction) != Instant::min());
+    if (!cable.is_troubled()) return false;
+    if (telling_loop(direction) == direction) {
+      return detector.all_lost_at(direction) != Instant::min();
+    }
+    // The other direction may be at fault, and have no verdict. But detours would miss a burst.
+    return !loops_.has_detours() || detector.has_met_burst() ||
+           detector.evidence(direction).is_troubled();
   });
 }
 
 bool CableMonitor::has_recovered(Direction direction, Instant now) const {
   const OneWay& link = links_[direction];
   const LossDetector& detector = detectors_[link.state.spares_small_packets ? kFull : kSmall];
-  return (detector.evidence(Loops::kCable).is_sound() || detector.evidence(direction).is_sound()) &&
+  const LossEvidence& cable = detector.evidence(Loops::kCable);
+  return ((cable.is_sound() && !cable.is_troubled()) || detector.evidence(direction).is_sound()) &&
          detectors_[kFull].crossed_at(direction) >= link.since && (!meter_ || meter_->is_over()) &&
          now >= link.since + map_.probation(link.state, timing_, link.since);
 }

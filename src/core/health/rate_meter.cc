@@ -22,6 +22,9 @@ constexpr int kFewestRounds = 3;
 // One detour that is slow may owe that to another of its links.
 constexpr int kEnoughDetours = 2;
 
+// If both directions seem slow, one alone would explain the cable's rate, so each needs more proof.
+constexpr int kDetoursForBoth = 8;
+
 // A queue further along a detour bunches a train up again, so a detour can show as little as one
 // part in this many of the spread that its slow link has caused.
 constexpr double kMostBunching = 2;
@@ -116,9 +119,12 @@ void RateMeter::end_train(Instant now) {
   const Duration cable = quickest_[Loops::kCable];
   const double needed = kRoundsBySlowdown * ratio(std::max(nominal(), slowest_control_), cable);
   // A direction whose detours have lost their trains would be blamed for the other's rate.
-  const bool has_both = std::ranges::all_of(Loops::kDirections, [this](Loops::Kind direction) {
-    return detours_measured(direction) >=
-               std::min<int64_t>(kEnoughDetours, std::ssize(loops_.routes[direction])) ||
+  const int enough = is_slow(std::min(quickest_[Loops::kUp], quickest_[Loops::kDown]))
+                         ? kDetoursForBoth
+                         : kEnoughDetours;
+  const bool has_both = std::ranges::all_of(Loops::kDirections, [&](Loops::Kind direction) {
+    return std::popcount(routes_measured_[direction]) >=
+               std::min<int64_t>(enough, std::ssize(loops_.routes[direction])) ||
            (quickest_[direction] != Duration::max() && !is_slow(quickest_[direction]));
   });
   is_over_ = !is_slow(cable) || is_as_known(cable) || spoilt_trains_ == kMostSpoiltTrains ||

@@ -191,6 +191,28 @@ TEST_F(CableMonitorTest, AHealedDirectionComesBackThoughItsReverseAndMostDetours
   EXPECT_THAT(run(2000), ElementsAre("leaf0>spine0 works"));
 }
 
+TEST_F(CableMonitorTest, AHealedDirectionComesBackThoughItsReverseLosesAFewWithoutAVerdict) {
+  label(kUp, Condition::kLossy);
+  int sent_down = 0;
+  drops = [&](const Packet& probe) {
+    return crosses(probe, kDown) && ++sent_down % 10 == 0 && sent_down % 600 <= 30;
+  };
+  monitor().start_probation(now);
+  EXPECT_THAT(run(2000), ElementsAre("leaf0>spine0 works"));
+}
+
+TEST_F(CableMonitorTest, ABurstThatTheProbersOwnCableMetTooConvictsNoOther) {
+  int left = 24;
+  drops = [&](const Packet& probe) {
+    if (!crosses(probe, kUp) || left == 0) return false;
+    left -= !is_detour(probe);
+    monitor().note_own_loss(now);
+    return true;
+  };
+  monitor().receive({.link = kUp, .losses = 3}, now);
+  EXPECT_THAT(run(300), IsEmpty());
+}
+
 TEST_F(CableMonitorTest, AWrongMtuLeavesSmallProbesToClearTheOtherDirection) {
   drops = [](const Packet& probe) {
     return probe.length > 0 ? crosses(probe, kUp) : is_detour(probe);

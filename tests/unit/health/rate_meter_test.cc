@@ -98,6 +98,12 @@ TEST(RateMeter, OnlyTheSlowDirectionIsBlamedThoughMostDetoursOfTheOtherLoseTheir
   EXPECT_EQ(measure(routes, Loops::kDown), 1);
 }
 
+TEST(RateMeter, OnlyTheSlowDirectionIsBlamedThoughMostDetoursOfTheOtherAreSlowElsewhere) {
+  const Route slow{.slowdown = 10};
+  EXPECT_EQ(measure({{{slow}, {slow, slow, slow, slow, Route{}}, {slow}, {Route{}}}}, Loops::kDown),
+            1);
+}
+
 TEST(RateMeter, ADirectionThatCannotBeMeasuredIsBlamedOnlyIfTheOtherIsQuick) {
   const Route slow{.slowdown = 10};
   const Route dead{.copies = 0};
