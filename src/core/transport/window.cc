@@ -53,8 +53,10 @@ void Window::learn(Duration delay, Duration delay_in_all, int packets) {
   const float step = std::clamp(law_->gain * error, -kLongestStep, kLongestStep) *
                      std::min(size_, 1.0F) * responsiveness();
 
-  // Room that is not in use must go first, or the first cuts would change nothing.
-  const float in_use = std::max(static_cast<float>(in_flight_ + 1), 2 * law_->full_rate);
+  // Room that is not in use must go first, or the first cuts would change nothing. Among many
+  // senders, it would take milliseconds of overload to use it up.
+  const float in_use = std::max(static_cast<float>(in_flight_ + 1),
+                                2 * law_->full_rate / static_cast<float>(contenders_));
   resize((error < 0 ? std::min(size_, in_use) : size_) + static_cast<float>(packets) * step);
 }
 

@@ -115,6 +115,16 @@ TEST(Performance, HalvingDoublingLeavesALinkThatForeignTrafficNearlyFills) {
   EXPECT_LE(result["overload_ms"], kPromisedOverloadMs);
 }
 
+// Each sender uses a small part of its window for any one receiver, so the rest must go at once.
+TEST(Performance, ManySendersSoonMakeRoomAtAHostThatHasLostAPort) {
+  const ScenarioResult result = simulate(R"(
+    seed = 1
+    fabric = {planes = 4, leaves = 2, spines = 16, hosts_per_leaf = 16, link_rate = '200Gbps'}
+    job = [{name = 'a', kind = 'allreduce', placement = 'random', size = '192MiB'}]
+    fault = [{kind = 'down', link = 'host21-leaf3', at = '100us'}])");
+  EXPECT_LE(result["overload_ms"], kPromisedOverloadMs / 2);
+}
+
 // At this rate the test of the link outlasts a step, and the ring waits for the host that probes.
 TEST(Performance, ProbesOfALossyLinkLeaveTheProberEnoughForItsData) {
   for (int seed = 1; seed <= 4; ++seed) {
