@@ -30,6 +30,10 @@ constexpr int kLongestSilence = 2;
 constexpr double kBeforeHold = 1.125;
 constexpr double kLongestHold = 1.25;
 
+// A queue that has stood for three quarters of the longest overload is emptied at any price.
+constexpr double kBeforeDeepHold = 1.9;
+constexpr double kPartLeftByDeepHold = 0.8;
+
 }  // namespace
 
 void StandingQueue::add_delay(Duration delay, const Timing& timing, Instant now, int packets) {
@@ -43,7 +47,9 @@ void StandingQueue::add_delay(Duration delay, const Timing& timing, Instant now,
   if (most_in_flight_ != kNoHold) {
     const double stretch = ratio(timing.round_trip + recent_, timing.round_trip);
     const double for_least_rate = kLeastRateInHold * left_by_hold_ / kPartLeftByHold * stretch;
-    most_in_flight_ = std::max(left_by_hold_, static_cast<int>(for_least_rate));
+    most_in_flight_ = now > empty_at_ + scaled(timing.pause_period, kBeforeDeepHold)
+                          ? static_cast<int>(kPartLeftByDeepHold * left_by_hold_)
+                          : std::max(left_by_hold_, static_cast<int>(for_least_rate));
   }
   if (recent_ > kPacketsByChance * timing.packet + timing.noise) return;
   empty_at_ = now;
