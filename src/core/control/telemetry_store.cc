@@ -55,7 +55,8 @@ bool carries_nothing(const LinkState& state) {
 std::string describe_failure(const LinkState& state) {
   switch (state.condition) {
     case Condition::kHealthy:
-      return "is healthy again";
+      return state.loss_in_ten_thousand > 0 ? "overflows, so hosts send less by it"
+                                            : "is healthy again";
     case Condition::kLossy:
       return fmt::format("loses {:.1f}%", state.loss_in_ten_thousand / 100.0) +
              (state.rate_in_percent < 100
@@ -276,7 +277,7 @@ void TelemetryStore::set_reporter(Link link, NodeId node) {
 void TelemetryStore::note_change(const LinkView& view) {
   const LinkState& state = view.state;
   Incident incident{view.since, state.link.name() + " " + describe_failure(state), state.link};
-  if (state.condition == Condition::kHealthy) {
+  if (state.condition == Condition::kHealthy && state.loss_in_ten_thousand == 0) {
     events_.note(state.link, EventLog::LinkChange::kHealed, std::move(incident));
   } else if (carries_nothing(state) && !state.spares_small_packets) {
     events_.note(state.link, EventLog::LinkChange::kDied, std::move(incident));

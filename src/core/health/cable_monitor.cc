@@ -151,6 +151,7 @@ bool CableMonitor::follow(const LinkState& state, Instant now) {
     if (state.doubts_reverse && !reverse_test_) test_reverse_of(direction, now);
     return true;
   }
+  if (overflows(state) && held.condition == Condition::kHealthy) return true;
   if (!is_whole() || !state.failed()) return false;
   held = state;
   test_reverse_of(direction, now);

@@ -88,6 +88,19 @@ std::optional<LinkState> LinkTable::set_doubt(Link link, bool is_in_doubt, Insta
   return reverse;
 }
 
+std::optional<LinkState> LinkTable::note_overflow(Link link, Instant now) {
+  LinkState state = state_of(link);
+  if (state.condition != Condition::kHealthy ||
+      (overflows(state) && changed_at(link) > now - timing_.idle_check)) {
+    return std::nullopt;
+  }
+  state.loss_in_ten_thousand = 1;
+  ++state.version;
+  state.prober = self_;
+  merge(state, now);
+  return state;
+}
+
 void LinkTable::merge(const LinkState& state, Instant now) {
   if (state.version == 0 || !state.supersedes(state_of(state.link))) return;
   Entry& entry = entries_[state.link];

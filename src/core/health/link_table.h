@@ -14,6 +14,11 @@
 
 namespace weft {
 
+// Whether the link is sound, and loses packets only because foreign traffic fills it.
+inline bool overflows(const LinkState& state) {
+  return state.condition == Condition::kHealthy && state.loss_in_ten_thousand > 0;
+}
+
 // One host's view of every link that has ever been failed or marked.
 class LinkTable {
  public:
@@ -43,6 +48,9 @@ class LinkTable {
   // Puts a link in doubt because its reverse is lossy, or takes it out. Returns the reverse's new
   // state, or nothing if this is no news.
   std::optional<LinkState> set_doubt(Link link, bool is_in_doubt, Instant now);
+
+  // Returns the state that says so, unless the link is not healthy or that has lately been said.
+  std::optional<LinkState> note_overflow(Link link, Instant now);
 
   // Takes another host's, unless it is old news.
   void merge(const LinkState& state, Instant now);

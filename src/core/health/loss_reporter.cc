@@ -64,6 +64,23 @@ void LossReporter::report_stall(HostId peer, Instant now) {
   }
 }
 
+void LossReporter::report_overflow(HostId peer, PathId path_id, Instant now) {
+  if (!map_.knows(peer)) return;
+  const std::span<const Path> paths = map_.paths_to(map_.leaf_of(peer));
+  const auto path = std::ranges::find(paths, path_id, &Path::id);
+  if (path == paths.end()) return;
+  for (const Link link : path->links()) {
+    const LeafId far_leaf = link == path->uplink() ? map_.leaf_of(peer) : map_.own_leaf();
+    const LossReport report{.link = link, .far_leaf = NodeId::leaf(far_leaf), .overflows = true};
+    const HostId prober = map_.prober_of(link, 0);
+    if (prober == map_.self().index()) {
+      prober_.receive(report, now);
+    } else {
+      map_.send(report.to_packet(), prober);
+    }
+  }
+}
+
 // A host's cable loses packets on all paths alike.
 bool LossReporter::suspects_host_cables(Sign sign, PathId path) {
   if (is_within_rack(path) || ++signs_ % kSignsPerLongShot == 0) return true;

@@ -13,7 +13,7 @@ class LossReporter {
  public:
   enum class Sign : uint8_t {
     kDelay,          // A packet is late or unanswered, which most often has another cause.
-    kExplainedLoss,  // One has vanished, on a path with another link that is known to be gray.
+    kExplainedLoss,  // One has vanished at a full queue, or beside a link known to be gray.
     kLoss,           // One has vanished, and nothing explains it.
   };
 
@@ -26,6 +26,9 @@ class LossReporter {
 
   // `peer` answers, but has long had none of this host's data.
   void report_stall(HostId peer, Instant now);
+
+  // Tells the probers of both links, once. Many other senders will do the same.
+  void report_overflow(HostId peer, PathId path, Instant now);
 
   void receive_answer(Link link, bool is_cleared, Instant now);
 

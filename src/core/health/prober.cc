@@ -39,10 +39,23 @@ CableMonitor& Prober::monitor_of(Link up, Instant now) {
 bool Prober::receive(const LossReport& report, Instant now) {
   const std::optional<Link> up = map_.own_cable_of(report.link);
   if (!up || links_.has_failed(report.link)) return false;
+  if (report.overflows) count_overflow(report, now);
   CableMonitor& monitor = monitor_of(*up, now);
   const bool is_cleared = monitor.has_cleared(report.link, now - report.age);
   if (!is_cleared || report.losses > 0) monitor.receive(report, now);
   return is_cleared;
+}
+
+// A sender needs many round trips to tell such a link from chance, and a collective brings new
+// senders faster than that. So the first few tell all others.
+void Prober::count_overflow(const LossReport& report, Instant now) {
+  std::map<NodeId, Instant>& reports = overflows_[report.link];
+  const Instant since = now - kReturnsOfAnOverflow * timing_.probe_return;
+  std::erase_if(reports, [since](const auto& each) { return each.second < since; });
+  if (report.far_leaf.is_leaf()) reports[report.far_leaf] = now;
+  if (reports.size() < kLeavesOfAnOverflow) return;
+  reports.clear();
+  if (const auto state = links_.note_overflow(report.link, now)) news_.push_back(*state);
 }
 
 void Prober::probe_next_cable(Instant now) {
@@ -179,7 +192,7 @@ std::vector<LinkState> Prober::advance(Instant now) {
     monitor_of(up, now).start_probation(now);
   }
 
-  std::vector<LinkState> verdicts;
+  std::vector<LinkState> verdicts = std::exchange(news_, {});
   bool suspects_own_cable = false;
   const auto own = monitors_.find(map_.own_cable());
   for (auto& [up, monitor] : monitors_) {

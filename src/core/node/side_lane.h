@@ -110,6 +110,12 @@ class SideLane final : private Observer {
     void report_unanswered(HostId destination, PathId path, Instant) override {
       news.troubles.push_back({&LaneSteering::report_unanswered, plane, destination, path});
     }
+    void report_drop(HostId destination, PathId path, Instant) override {
+      news.troubles.push_back({&LaneSteering::report_drop, plane, destination, path});
+    }
+    void report_overflow(HostId destination, PathId path, Instant) override {
+      news.troubles.push_back({&LaneSteering::report_overflow, plane, destination, path});
+    }
     void report_delay(HostId destination, PathId path, Instant) override {
       news.troubles.push_back({&LaneSteering::report_delay, plane, destination, path});
     }

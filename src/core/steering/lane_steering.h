@@ -28,6 +28,12 @@ class LaneSteering {
   // A data packet has vanished on this path, and congestion does not explain it.
   virtual void report_loss(HostId destination, PathId path, Instant now) = 0;
 
+  // The same where a full queue does explain it, but may be hiding a fault.
+  virtual void report_drop(HostId destination, PathId path, Instant now) = 0;
+
+  // The path drops so much more than the others that it has been all but left.
+  virtual void report_overflow(HostId destination, PathId path, Instant now) = 0;
+
   // The destination answers, by this path too, but has long had none of a stream's data.
   virtual void report_stall(HostId destination, PathId path, Instant now) = 0;
 

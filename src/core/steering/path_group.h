@@ -116,9 +116,10 @@ class PathGroup {
   // in this way long before any delay is measured through it.
   void suspend(PathId path, Instant now);
 
-  void learn_drop(PathId path, bool all_are_long, Instant now) {
-    chooser_->learn_drop(path, all_are_long, now);
-  }
+  // `mean_delay` is that of all paths to the packet's destination. Returns whether the path has
+  // now been all but left.
+  bool learn_drop(PathId path, Duration mean_delay, bool all_are_long, Instant now);
+  void learn_of_overflow(Link link);
   void count_loss(PathId path) { ++states_[path].lost_packets; }
   Duration queueing_delay(PathId path) const { return states_[path].delay; }
 

@@ -49,8 +49,11 @@ class PathChooser {
   virtual void back_off(PathId /*path*/) {}
 
   // A packet has been dropped at a full queue. `all_are_long` if the other paths have long ones
-  // too.
-  virtual void learn_drop(PathId /*path*/, bool /*all_are_long*/, Instant /*now*/) {}
+  // too. Returns whether it has now all but left the path.
+  virtual bool learn_drop(PathId /*path*/, bool /*all_are_long*/, Instant /*now*/) { return false; }
+
+  // Other hosts have had to leave one of this path's two links in that way.
+  virtual void learn_of_overflow(PathId /*path*/, bool /*is_at_uplink*/) {}
 
   // A path that had failed is healthy again, and is about to be offered.
   virtual void welcome_back(PathId /*path*/) {}

@@ -93,6 +93,7 @@ void PathTable::follow(std::span<const LinkState> changes) {
       host_cables_[state.link] = state;
       continue;
     }
+    if (overflows(state)) learn_of_overflow(state.link);
     // A link's state says whether its reverse is in doubt.
     for (const Link link : {state.link, state.link.reversed()}) {
       if (link.to.is_leaf()) touched[link.to.index()] = true;
@@ -101,6 +102,14 @@ void PathTable::follow(std::span<const LinkState> changes) {
   }
   for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
     if (touched[leaf] && groups_[leaf]) groups_[leaf]->review(links_, paths_.drained);
+  }
+}
+
+void PathTable::learn_of_overflow(Link link) {
+  if (link.to.is_leaf()) return to_leaf(link.to.index()).learn_of_overflow(link);
+  if (link.from != own_leaf()) return;
+  for (const auto& group : groups_) {
+    if (group) group->learn_of_overflow(link);
   }
 }
 

@@ -88,6 +88,7 @@ class PathTable {
   Link cable_of(HostId host) const {
     return {NodeId::host(host), NodeId::leaf(paths_.leaf_of[host])};
   }
+  void learn_of_overflow(Link link);
   Grade grade_over(Link cable) const;
 
   const Settings& settings_;

@@ -48,6 +48,16 @@ void Steering::report_loss(HostId destination, PathId path, Instant now) {
   wake(now);
 }
 
+void Steering::report_drop(HostId destination, PathId path, Instant now) {
+  reporter_.report(Sign::kExplainedLoss, destination, path, /*outwards=*/true, now);
+  wake(now);
+}
+
+void Steering::report_overflow(HostId destination, PathId path, Instant now) {
+  reporter_.report_overflow(destination, path, now);
+  wake(now);
+}
+
 void Steering::report_lost_ack(HostId from, PathId path, Instant now) {
   reporter_.report(Sign::kLoss, from, path, /*outwards=*/false, now);
   wake(now);

@@ -65,6 +65,8 @@ class Steering final : public LaneSteering {
   }
 
   void report_loss(HostId destination, PathId path, Instant now) override;
+  void report_drop(HostId destination, PathId path, Instant now) override;
+  void report_overflow(HostId destination, PathId path, Instant now) override;
   void report_lost_ack(HostId from, PathId path, Instant now) override;
   void report_unanswered(HostId destination, PathId path, Instant now) override;
   void report_stall(HostId destination, PathId path, Instant now) override;

@@ -440,11 +440,14 @@ void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
     context_.counters.dropped_packets += loss.packets;
     ++context_.dropped_runs;
     context_.congestion.learn_drop(destination_, loss.packets);
-    if (paths_ != nullptr) paths_->learn_drop(path, all_are_long, now);
+    if (paths_ != nullptr &&
+        paths_->learn_drop(path, destination_.delays.mean_delay(), all_are_long, now)) {
+      steering_.report_overflow(peer_, path, now);
+    }
     if (destination_.is_crowded || context_.dropped_runs % kDropsPerLongShot != 0) {
       return steering_.report_delay(peer_, path, now);
     }
-    steering_.report_loss(peer_, path, now);
+    steering_.report_drop(peer_, path, now);
   } else if (is_overdue && paths_ != nullptr && paths_->is_slow(path)) {
     // It is most likely still on its way, and probes would only make the link slower.
     steering_.report_delay(peer_, path, now);

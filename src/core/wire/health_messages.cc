@@ -17,6 +17,10 @@ constexpr uint8_t kHasCaughtUp = 1;
 constexpr int kPlaneShift = 5;
 static_assert(kMostPorts << kPlaneShift == 256);
 
+// The flags of a loss report.
+constexpr uint8_t kIsExplained = 1;
+constexpr uint8_t kOverflows = 2;
+
 // The flags of a link state.
 constexpr uint8_t kSparesSmallPackets = 1;
 constexpr uint8_t kDoubtsReverse = 2;
@@ -51,7 +55,7 @@ Packet LossReport::to_packet() const {
   writer.put(losses);
   writer.put(far_leaf.bits());
   writer.put(static_cast<uint64_t>(age.count()));
-  writer.put<uint8_t>(is_explained);
+  writer.put<uint8_t>((is_explained ? kIsExplained : 0) | (overflows ? kOverflows : 0));
   return packet;
 }
 
@@ -62,11 +66,13 @@ std::optional<LossReport> LossReport::from(const Packet& packet) {
   report.losses = reader.get<uint8_t>();
   report.far_leaf = NodeId::from_bits(reader.get<uint16_t>());
   const auto ticks = reader.get<uint64_t>();
-  const auto is_explained = reader.get<uint8_t>();
-  if (!reader.ok() || reader.left() != 0 || ticks > INT64_MAX / 2 || is_explained > 1) {
+  const auto flags = reader.get<uint8_t>();
+  if (!reader.ok() || reader.left() != 0 || ticks > INT64_MAX / 2 ||
+      flags > (kIsExplained | kOverflows)) {
     return std::nullopt;
   }
-  report.is_explained = is_explained == 1;
+  report.is_explained = (flags & kIsExplained) != 0;
+  report.overflows = (flags & kOverflows) != 0;
   report.age = Duration(static_cast<int64_t>(ticks));
   return report;
 }

@@ -22,7 +22,8 @@ struct LossReport {
   uint8_t losses = 0;         // Of packets that were to cross it, since the last time of asking.
   NodeId far_leaf;            // The other end of the latest one's path, where that is evidence.
   Duration age{};             // Since the latest sign of trouble.
-  bool is_explained = false;  // Another link of those paths is known to be gray.
+  bool is_explained = false;  // By a full queue, or by another link that is known to be gray.
+  bool overflows = false;     // The sender has all but left the path, because of its drops.
 
   Packet to_packet() const;
   static std::optional<LossReport> from(const Packet& packet);

@@ -115,6 +115,19 @@ TEST(Performance, HalvingDoublingLeavesALinkThatForeignTrafficNearlyFills) {
   EXPECT_LE(result["overload_ms"], kPromisedOverloadMs);
 }
 
+// The buffer holds a third of a round trip. No sender could learn of the link before its round
+// ends.
+TEST(Performance, TheFirstSendersToLeaveALinkThatOverflowsTellTheOthers) {
+  for (const int seed : {17, 18}) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 8, spines = 4, hosts_per_leaf = 8, link_rate = '200Gbps', buffer = '160KiB', link_delay_max = '2us', host_jitter = '5us'}
+      job = [{name = 'a', kind = 'allreduce', algorithm = 'halving-doubling', placement = 'random', size = '40MiB'}]
+      fault = [{kind = 'background', link = 'leaf0-spine3', share = 0.95, at = '500us'}])");
+    EXPECT_LT(slowdown_of(result), kPromisedSlowdown);
+    EXPECT_LE(result["overload_ms"], kPromisedOverloadMs);
+  }
+}
+
 // Each sender uses a small part of its window for any one receiver, so the rest must go at once.
 TEST(Performance, ManySendersSoonMakeRoomAtAHostThatHasLostAPort) {
   const ScenarioResult result = simulate(R"(

@@ -51,6 +51,9 @@ constexpr float kLongestCapStep = 0.02F;
 constexpr float kLowCap = 0.3F;
 constexpr float kFewDrops = 0.05F;
 
+// The cap of a path that has been all but left.
+constexpr float kTrickle = 0.02F;
+
 // What a host has learnt of one link. Delays are in round trips.
 struct Gauge {
   float delay = 0;
@@ -103,10 +106,11 @@ class WeightedRotation final : public PathChooser {
   }
 
   // Drops come in bursts, and cutting for each would overload the other paths in their turn.
-  void learn_drop(PathId path, bool all_are_long, Instant now) override {
+  bool learn_drop(PathId path, bool all_are_long, Instant now) override {
     Gauges& gauges = gauges_[path];
     gauges.drop_rate += (1 - gauges.drop_rate) / kPacketsInDropRate;
-    if (now < gauges.heeds_drops_at) return;
+    if (now < gauges.heeds_drops_at) return false;
+    const bool was_open = cap_at(path) > kTrickle;
     if (timing_.sluggishness() < 1) {
       if (lower_cap(path)) gauges.heeds_drops_at = now + loop_;
     } else if (!all_are_long) {
@@ -115,6 +119,13 @@ class WeightedRotation final : public PathChooser {
       const float lowered = weight_at(path) - static_cast<float>(tuning_.drop_weight);
       if (lowered > kLeastShare) set_weight(path, lowered);
     }
+    return was_open && cap_at(path) <= kTrickle;
+  }
+
+  void learn_of_overflow(PathId path, bool is_at_uplink) override {
+    Gauge& gauge = is_at_uplink ? *gauges_[path].uplink : gauges_[path].onward;
+    gauge.cap = std::min(gauge.cap, kTrickle);
+    set_shares();
   }
 
   void welcome_back(PathId path) override {
@@ -218,7 +229,7 @@ class WeightedRotation final : public PathChooser {
 
   // Returns whether the path stood out, and was cut.
   bool lower_cap(PathId path) {
-    if (weight_of(path) == 0 || turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) {
+    if (turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) {
       return false;
     }
     Gauges& gauges = gauges_[path];
@@ -230,7 +241,7 @@ class WeightedRotation final : public PathChooser {
     const float cut = static_cast<float>(tuning_.drop_weight) *
                       std::min(kCutPerDropRate * excess + 1 - gauges.onward.cap, kDeepestCut);
     // From the cap and not the share, which a passing delay may have lowered for a moment.
-    const float cap = std::max(cap_at(path) - cut, std::exp(kLeastShare));
+    float cap = std::max(cap_at(path) - cut, std::exp(kLeastShare));
     gauges.onward.cap = std::min(gauges.onward.cap, cap);
     // One leaf's drops may be at its own link. Those of two point to the uplink that they share.
     if (std::exchange(gauges.uplink->overflowed_to, leaf_).value_or(leaf_) != leaf_) {
