@@ -7,7 +7,6 @@
 namespace weft {
 namespace {
 
-constexpr size_t kLongestOutbox = 4096;
 constexpr size_t kMostLinksNamed = 4;
 
 // Enough that faults elsewhere are unlikely to spoil them all.
@@ -167,12 +166,20 @@ const Path* FabricMap::sound_path_to(LeafId leaf, std::span<const Path* const> o
   return any_path_to(leaf);
 }
 
-void FabricMap::send(Packet packet, HostId to, const Path* path) {
-  // Until a challenge has its response, one host believes nothing of the other, so both go first.
+// Until a challenge has its response, one host believes nothing of the other, so both go first.
+Ring<Packet>& FabricMap::queue_for(const Packet& packet) {
   const bool is_urgent =
       packet.kind == PacketKind::kResponse || packet.kind == PacketKind::kChallenge;
-  Ring<Packet>& queue = is_urgent ? urgent_ : outbox_;
-  if (queue.size() == kLongestOutbox || (path == nullptr && leaf_of(to) != own_leaf())) return;
+  return is_urgent ? urgent_ : outbox_;
+}
+
+void FabricMap::send(Packet packet, HostId to, const Path* path) {
+  if (queue_for(packet).size() < kLongestOutbox) send_surely(std::move(packet), to, path);
+}
+
+void FabricMap::send_surely(Packet packet, HostId to, const Path* path) {
+  if (path == nullptr && leaf_of(to) != own_leaf()) return;
+  Ring<Packet>& queue = queue_for(packet);
   packet.protocol = paths_->protocol;
   packet.source = self();
   packet.path = path_within_rack(plane());

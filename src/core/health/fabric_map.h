@@ -95,7 +95,11 @@ class FabricMap {
   void note_only_way(LeafId leaf, PathId path) { only_ways_[leaf] = path; }
   const Path* only_way_to(LeafId leaf) const;
 
-  // Queues a message. It is dropped if the queue is full: all that matters is sent again.
+  // Queues a message, however many are waiting. So the caller must hold back while is_full().
+  void send_surely(Packet packet, HostId to, const Path* path);
+  bool is_full() const { return outbox_.size() >= kLongestOutbox; }
+
+  // The same for a question or an answer. A full queue sheds it, and it is asked again.
   void send(Packet packet, HostId to, const Path* path);
   void send(Packet packet, HostId to) { send(std::move(packet), to, sound_path_to(leaf_of(to))); }
   std::optional<Packet> transmit() { return (urgent_.empty() ? outbox_ : urgent_).try_pop(); }
@@ -105,6 +109,9 @@ class FabricMap {
   std::string explain_cut(HostId far, bool own_cable_works) const;
 
  private:
+  static constexpr size_t kLongestOutbox = 4096;
+
+  Ring<Packet>& queue_for(const Packet& packet);
   std::vector<SegmentList> detours(Link up, bool goes_up) const;
   std::string explain_cut_of_leaf(LeafId leaf, bool outwards) const;
   std::string describe(Link link) const;

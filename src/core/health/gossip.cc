@@ -18,10 +18,32 @@ constexpr size_t kMostCopies = 4;
 // Even by a single path, since one relay may be dead.
 constexpr size_t kFewestCopies = 2;
 
+// News of another plane goes to so many leaves before the rest.
+constexpr size_t kLeavesToldFirst = 8;
+
+// A relay passes on so many announcements at once, and then one batch in each Timing::probe_return.
+constexpr int kRelaysAtOnce = 4;
+
 constexpr int kQueriesAtStart = 3;
 
 // In units of Timing::probe_return: long enough for an announcement to have done its work.
 constexpr int kPausesAfterChange = 4;
+
+// As many notices as the states take, and at least one.
+std::vector<Notice> split(const Notice& pattern, std::span<const LinkState> states) {
+  std::vector<Notice> notices{pattern};
+  for (const LinkState& state : states) {
+    if (notices.back().states.size() == Notice::kMostStates) notices.push_back(pattern);
+    notices.back().states.push_back(state);
+  }
+  return notices;
+}
+
+// The one whose death would bring many verdicts like that on this link.
+NodeId switch_of(Link link) {
+  const auto [leaf, other] = link.from.is_leaf() ? link : link.reversed();
+  return other.is_spine() ? other : leaf;
+}
 
 }  // namespace
 
@@ -43,26 +65,36 @@ void Gossip::link_changed(Instant now) {
   next_query_at_ = std::min(next_query_at_, now + query_pause_);
 }
 
-void Gossip::announce(std::vector<LinkState> verdicts, Instant now, std::optional<int> plane) {
-  for (size_t first = 0; first < verdicts.size(); first += Notice::kMostStates) {
-    const auto part =
-        std::span(verdicts).subspan(first, std::min(Notice::kMostStates, verdicts.size() - first));
-    Announcement& announcement = announcements_.emplace_back();
-    announcement.notice = {.purpose = Purpose::kAnnouncement,
-                           .subject = static_cast<uint32_t>(random_.next()),
-                           .states = {part.begin(), part.end()},
-                           .plane = static_cast<uint8_t>(plane.value_or(map_.plane()))};
+void Gossip::announce(std::span<const LinkState> verdicts, Instant now, std::optional<int> plane) {
+  if (verdicts.empty()) return;
+  const Notice pattern{.purpose = Purpose::kAnnouncement,
+                       .plane = static_cast<uint8_t>(plane.value_or(map_.plane()))};
+  for (Notice& notice : split(pattern, verdicts)) {
+    notice.subject = static_cast<uint32_t>(random_.next());
+    Announcement first{.notice = notice};
+    Announcement rest{.notice = notice, .due_at = now + timing_.probe_return};
     for (size_t rack = 0; rack < map_.leaves(); ++rack) {
-      announcement.unconfirmed.insert(map_.leaf_at(rack));
+      const bool waits = plane && (rack + notice.subject) % map_.leaves() >= kLeavesToldFirst;
+      (waits ? rest : first).unconfirmed.insert(map_.leaf_at(rack));
     }
-    tell_neighbours(announcement.notice);
-    send(announcement, now);
+    relay(notice, now);
+    send(announcements_.emplace_back(std::move(first)), now);
+    if (!rest.unconfirmed.empty()) announcements_.push_back(std::move(rest));
   }
+}
+
+bool Gossip::withdraw(int plane) {
+  return std::erase_if(announcements_, [plane](const Announcement& each) {
+           return each.notice.plane == plane && each.attempts == 0;
+         }) > 0;
 }
 
 // Once the paths that are believed to work have brought no confirmation, it tries them all.
 void Gossip::send(Announcement& announcement, Instant now) {
+  announcement.due_at = now + timing_.probe_return * (1 << announcement.attempts);
+  if (map_.is_full()) return;
   const Packet packet = announcement.notice.to_packet();
+  const NodeId about = switch_of(announcement.notice.states.front().link);
   for (const LeafId leaf : announcement.unconfirmed) {
     const std::span<const HostId> hosts = map_.hosts_on(leaf);
     std::vector<const Path*> paths;
@@ -72,18 +104,40 @@ void Gossip::send(Announcement& announcement, Instant now) {
       for (const Path& path : map_.paths_to(leaf)) paths.push_back(&path);
     }
     // Each attempt gives each path the next relay, so that one dead host cannot spoil them all.
-    uint64_t relay = (mix(announcement.notice.subject, leaf) >> 1) + announcement.attempts;
+    uint64_t relay = (mix(about.bits(), leaf) >> 1) + announcement.attempts;
     for (const Path* path : paths) {
-      if (!hosts.empty()) map_.send(packet, hosts[relay++ % hosts.size()], path);
+      if (!hosts.empty()) map_.send_surely(packet, hosts[relay++ % hosts.size()], path);
     }
   }
-  announcement.due_at = now + timing_.probe_return * (1 << announcement.attempts++);
+  ++announcement.attempts;
 }
 
-void Gossip::tell_neighbours(const Notice& news) {
-  const Packet packet = Notice{.states = news.states, .plane = news.plane}.to_packet();
-  for (const HostId host : map_.hosts_on(map_.own_leaf())) {
-    if (host != map_.self().index()) map_.send(packet, host);
+void Gossip::relay(const Notice& news, Instant now) {
+  for (const LinkState& state : news.states) {
+    LinkState& waiting = to_relay_[news.plane].try_emplace(state.link, state).first->second;
+    if (state.supersedes(waiting)) waiting = state;
+  }
+  tell_neighbours(now);
+}
+
+Instant Gossip::relays_at() const {
+  if (to_relay_.empty()) return kNever;
+  return relays_paid_until_ - (kRelaysAtOnce - 1) * timing_.probe_return;
+}
+
+void Gossip::tell_neighbours(Instant now) {
+  if (now < relays_at()) return;
+  relays_paid_until_ = std::max(relays_paid_until_, now) + timing_.probe_return;
+  if (map_.is_full()) return;
+  for (const auto& [plane, by_link] : std::exchange(to_relay_, {})) {
+    std::vector<LinkState> states;
+    for (const auto& [link, state] : by_link) states.push_back(state);
+    for (const Notice& notice : split({.plane = plane}, states)) {
+      const Packet packet = notice.to_packet();
+      for (const HostId host : map_.hosts_on(map_.own_leaf())) {
+        if (host != map_.self().index()) map_.send_surely(packet, host, nullptr);
+      }
+    }
   }
 }
 
@@ -98,37 +152,41 @@ void Gossip::compare_tables() {
   const uint64_t drawn = random_.below(hosts.size());
   const HostId host = hosts[(drawn + (hosts[drawn] == map_.self().index())) % hosts.size()];
   if (host == map_.self().index()) return;
-  map_.send(Notice{Purpose::kQuery, links_.digest()}.to_packet(), host,
+  Notice query{Purpose::kQuery, links_.digest()};
+  // A comparison takes three packets, of which any may be lost. So the first few after a change
+  // bring that along.
+  if (query_pause_ < 2 * kPausesAfterChange * timing_.probe_return && links_.latest().version > 0) {
+    query.states = {links_.latest()};
+  }
+  map_.send(query.to_packet(), host,
             queries_ % 8 == 0 ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
 }
 
 void Gossip::send_table(HostId to, Purpose last_part, const Path* path) {
-  Notice notice{.subject = links_.digest(), .has_caught_up = has_caught_up_};
+  std::vector<LinkState> states = links_.states();
+  std::erase_if(states, [this](const LinkState& state) { return !links_.is_shared(state.link); });
+  std::vector<Notice> parts =
+      split({.subject = links_.digest(), .has_caught_up = has_caught_up_}, states);
+  parts.back().purpose = last_part;
   // One path keeps the parts in order.
   if (path == nullptr) path = map_.sound_path_to(map_.leaf_of(to));
-  for (const LinkState& state : links_.states()) {
-    if (notice.states.size() == Notice::kMostStates) {
-      map_.send(notice.to_packet(), to, path);
-      notice.states.clear();
-    }
-    notice.states.push_back(state);
-  }
-  notice.purpose = last_part;
-  map_.send(notice.to_packet(), to, path);
+  for (const Notice& part : parts) map_.send(part.to_packet(), to, path);
 }
 
 void Gossip::receive(const Notice& notice, HostId from, Instant now) {
   for (const LinkState& state : notice.states) {
-    if (map_.knows(state.link)) links_.merge(state, now);
+    if (!map_.knows(state.link)) continue;
+    // Whoever has heard that this host's port failed must also hear that it has healed.
+    if (!links_.is_shared(state.link)) links_.share_own_port();
+    links_.merge(state, now);
   }
   const bool agrees = notice.subject == links_.digest();
   switch (notice.purpose) {
     case Purpose::kAnnouncement:
-      if (std::exchange(last_relayed_, notice.subject) != notice.subject) {
-        tell_neighbours(notice);
-      }
-      return confirm(notice, from);
+      if (std::exchange(last_relayed_, notice.subject) != notice.subject) relay(notice, now);
+      return map_.send(Notice{Purpose::kConfirmation, notice.subject}.to_packet(), from);
     case Purpose::kConfirmation:
+    case Purpose::kRefusal:
       for (Announcement& each : announcements_) {
         if (each.notice.subject == notice.subject) each.unconfirmed.erase(map_.leaf_of(from));
       }
@@ -145,18 +203,22 @@ void Gossip::receive(const Notice& notice, HostId from, Instant now) {
   }
 }
 
-void Gossip::confirm(const Notice& notice, HostId from) {
-  map_.send(Notice{Purpose::kConfirmation, notice.subject}.to_packet(), from);
+void Gossip::refuse(const Notice& notice, HostId from) {
+  const Notice refusal{
+      .purpose = Purpose::kRefusal, .subject = notice.subject, .plane = notice.plane};
+  map_.send(refusal.to_packet(), from);
 }
 
 Instant Gossip::deadline() const {
-  Instant deadline = std::min(next_query_at_, has_caught_up_ ? kNever : gives_up_at_);
+  Instant deadline =
+      std::min({next_query_at_, relays_at(), has_caught_up_ ? kNever : gives_up_at_});
   for (const Announcement& each : announcements_) deadline = std::min(deadline, each.due_at);
   return deadline;
 }
 
 void Gossip::expire(Instant now) {
   has_caught_up_ |= now >= gives_up_at_;
+  tell_neighbours(now);
   if (now >= next_query_at_) {
     query_pause_ =
         has_caught_up_ ? std::min(query_pause_ * 5 / 4, timing_.idle_check) : timing_.probe_return;

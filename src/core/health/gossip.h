@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -14,6 +15,9 @@ namespace weft {
 // A verdict reaches everybody in two steps: its prober announces it to four hosts on each leaf, by
 // different spines, and each of those tells its neighbours. Whoever still misses it, or has just
 // started, finds out by comparing digests with hosts drawn at random.
+//
+// All news of one switch takes the same relays, which gather it when much comes at once. So a dead
+// switch costs each host a few notices, and not some for each of its cables.
 class Gossip {
  public:
   Gossip(const Timing& timing, FabricMap& map, LinkTable& links, Random& random)
@@ -31,8 +35,13 @@ class Gossip {
   // Whether another host has told it all that it knows, or none has answered for long.
   bool has_caught_up() const { return has_caught_up_; }
 
-  // The verdicts are about this plane's links, unless another is named.
-  void announce(std::vector<LinkState> verdicts, Instant now, std::optional<int> plane = {});
+  // The verdicts are about this plane's links, unless another is named. Those go to a few leaves
+  // first, since that whole plane may be out.
+  void announce(std::span<const LinkState> verdicts, Instant now, std::optional<int> plane = {});
+
+  // Keeps verdicts about that plane from the other leaves. Returns whether any were waiting.
+  bool withdraw(int plane);
+
   void compare_tables();
 
   // Tables differ most often just after a change, so comparisons are then frequent for a while.
@@ -41,7 +50,7 @@ class Gossip {
   void receive(const Notice& notice, HostId from, Instant now);
 
   // Answers an announcement without passing it on.
-  void confirm(const Notice& notice, HostId from);
+  void refuse(const Notice& notice, HostId from);
 
   Instant deadline() const;
   void expire(Instant now);
@@ -55,7 +64,9 @@ class Gossip {
   };
 
   void send(Announcement& announcement, Instant now);
-  void tell_neighbours(const Notice& news);
+  void relay(const Notice& news, Instant now);
+  Instant relays_at() const;
+  void tell_neighbours(Instant now);
   void send_table(HostId to, Notice::Purpose last_part, const Path* path = nullptr);
 
   const Timing& timing_;
@@ -64,6 +75,8 @@ class Gossip {
   Random& random_;
 
   std::vector<Announcement> announcements_;
+  std::map<uint8_t, std::map<Link, LinkState>> to_relay_;  // By plane.
+  Instant relays_paid_until_;
   uint32_t last_relayed_ = 0;
   uint32_t queries_ = 0;
   bool has_caught_up_ = false;

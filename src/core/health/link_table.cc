@@ -12,13 +12,14 @@ constexpr int kMostRelapses = 100;
 // A link that has behaved for this many times its last probation starts afresh.
 constexpr int kProbationsRemembered = 16;
 
-uint32_t hash_of(const LinkState& state) {
-  if (state.version == 0) return 0;
-  return static_cast<uint32_t>(mix(mix(state.link.bits(), state.version),
-                                   mix(static_cast<int>(state.condition), state.prober.bits())));
-}
-
 }  // namespace
+
+void LinkTable::toggle_digest(const LinkState& state) {
+  if (state.version == 0) return;
+  (state.link.host_end() == self_ ? own_digest_ : digest_) ^=
+      static_cast<uint32_t>(mix(mix(state.link.bits(), state.version),
+                                mix(static_cast<int>(state.condition), state.prober.bits())));
+}
 
 LinkState LinkTable::state_of(Link link) const {
   const auto found = entries_.find(link);
@@ -104,10 +105,12 @@ std::optional<LinkState> LinkTable::note_overflow(Link link, Instant now) {
 void LinkTable::merge(const LinkState& state, Instant now) {
   if (state.version == 0 || !state.supersedes(state_of(state.link))) return;
   Entry& entry = entries_[state.link];
-  digest_ ^= hash_of(entry.state) ^ hash_of(state);
+  toggle_digest(entry.state);
+  toggle_digest(state);
   if (entry.state.failed() && !state.failed()) entry.returned_at = now;
   entry.state = state;
   entry.changed_at = now;
+  if (!state.link.touches_host()) latest_ = state.link;
   changes_.push_back(state);
   observer_.link_changed(state, now);
 }
@@ -115,7 +118,18 @@ void LinkTable::merge(const LinkState& state, Instant now) {
 void LinkTable::keep_only(const PathSet& paths) {
   std::erase_if(entries_, [&](const auto& entry) {
     if (paths.has_link(entry.first)) return false;
-    digest_ ^= hash_of(entry.second.state);
+    toggle_digest(entry.second.state);
+    return true;
+  });
+}
+
+void LinkTable::withhold_ports(Instant now) {
+  withholds_ = true;
+  std::erase_if(entries_, [&](const auto& entry) {
+    const LinkState& state = entry.second.state;
+    if (!state.link.touches_host() || !is_shared(state.link) || !state.failed()) return false;
+    toggle_digest(state);
+    observer_.link_changed(changes_.emplace_back(LinkState{.link = state.link}), now);
     return true;
   });
 }

@@ -59,13 +59,22 @@ class LinkTable {
   // that restarts would never learn them, so tables would differ for good.
   void keep_only(const PathSet& paths);
 
+  // The whole plane is out. Forgets the failed ports of other hosts, and withholds this host's own
+  // from gossip until share_own_port().
+  void withhold_ports(Instant now);
+  void share_own_port() { withholds_ = false; }
+  bool is_shared(Link link) const { return !withholds_ || link.host_end() != self_; }
+
+  // Of the link between switches that changed last. Its version is 0 if there is none.
+  LinkState latest() const { return state_of(latest_); }
+
   // The states that have changed since the last call.
   std::vector<LinkState> take_changes() { return std::exchange(changes_, {}); }
 
   std::vector<LinkState> states() const;
 
-  // Equal on two hosts if their tables are.
-  uint32_t digest() const { return digest_; }
+  // Equal on two hosts if the states that they share are.
+  uint32_t digest() const { return digest_ ^ (withholds_ ? 0 : own_digest_); }
 
  private:
   struct Entry {
@@ -74,13 +83,18 @@ class LinkTable {
     Instant returned_at = Instant::min();  // When it last came back into use.
   };
 
+  void toggle_digest(const LinkState& state);
+
   const Timing& timing_;
   NodeId self_;
   Observer& observer_;
   Calendar calendar_;
   std::map<Link, Entry> entries_;
   std::vector<LinkState> changes_;
+  Link latest_;
   uint32_t digest_ = 0;
+  uint32_t own_digest_ = 0;  // Of this host's own cable, which the other leaves out.
+  bool withholds_ = false;
 };
 
 }  // namespace weft

@@ -32,6 +32,7 @@ void PathChecker::report_trouble(HostId peer, Instant now) {
 // Data will follow the result only if no path is sound, and then its size matters. That depends on
 // the direction, so each host pads its own packets, whichever began the path check.
 void PathChecker::send(PathCheck check, HostId peer) {
+  if (map_.is_full()) return;
   const std::span<const Path> paths = map_.paths_to(map_.leaf_of(peer));
   const bool is_for_data =
       check.step + 1 < PathCheck::kSteps &&
@@ -41,8 +42,15 @@ void PathChecker::send(PathCheck check, HostId peer) {
   const int for_control =
       is_persistent ? std::min(kControlPayloadBytes, settings_.slot_bytes()) : 0;
   check.length = static_cast<uint16_t>(is_for_data ? settings_.slot_bytes() : for_control);
-  const Packet packet = check.to_packet();
-  for (const Path& path : paths) map_.send(packet, peer, &path);
+  const std::vector<PathId> heard = std::exchange(check.heard, {});
+  std::span<const PathId> left = heard;
+  do {
+    const auto part = left.first(std::min(left.size(), PathCheck::kMostPaths));
+    left = left.subspan(part.size());
+    check.heard.assign(part.begin(), part.end());
+    const Packet packet = check.to_packet();
+    for (const Path& path : paths) map_.send_surely(packet, peer, &path);
+  } while (!left.empty());
 }
 
 const Path* PathChecker::only_way(const PathCheck& check, const PathGroup& group) {

@@ -4,7 +4,14 @@
 
 namespace weft {
 
+namespace {
+
 using Sign = LossReporter::Sign;
+
+// A plane is out if so many other racks, of the few that were told first, have lost it too.
+constexpr size_t kRacksOfADeadPlane = 4;
+
+}  // namespace
 
 Steering::Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
                    Observer& observer, Calendar calendar, std::deque<Steering>& planes, int plane)
@@ -119,17 +126,19 @@ void Steering::receive_loss_report(const LossReport& report, HostId from, Instan
   }
   Notice answer{is_cleared ? Notice::Purpose::kCleared : Notice::Purpose::kUnderTest,
                 report.link.bits()};
-  if (state.version > 0) answer.states = {state};
+  if (state.version > 0 && links_.is_shared(state.link)) answer.states = {state};
   map_.send(answer.to_packet(), from);
 }
 
 void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
   if (notice.plane != plane_ && notice.plane < planes_.size()) {
-    // Those who have lost a plane pass on no news of it. Otherwise a dead plane would be a verdict
-    // from every host, each relayed to every host.
-    const bool has_plane = planes_[notice.plane].learn_from_another_plane(notice, now);
+    Steering& concerned = planes_[notice.plane];
+    if (notice.purpose == Notice::Purpose::kRefusal) {
+      concerned.note_plane_lost_by(from, gossip_, now);
+    }
+    const bool has_plane = concerned.learn_from_another_plane(notice, now);
     if (!has_plane && notice.purpose == Notice::Purpose::kAnnouncement) {
-      return gossip_.confirm(notice, from);
+      return gossip_.refuse(notice, from);
     }
   }
   gossip_.receive(notice, from, now);
@@ -141,18 +150,27 @@ void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
 
 // Returns whether this host still has the plane.
 bool Steering::learn_from_another_plane(const Notice& notice, Instant now) {
-  if (!map_.knows(self())) return false;
+  if (!map_.knows(self()) || (!links_.is_shared(own_cable()) && !has_sound_cable())) return false;
   for (const LinkState& state : notice.states) {
     if (!map_.knows(state.link) || !state.supersedes(links_.state_of(state.link))) continue;
     links_.merge(state, now);
-    // The whole leaf may have died.
-    if (state.condition == Condition::kBlackholed && state.link.to == own_cable().to) {
-      prober_.receive({.link = own_cable()}, now);
-    }
+    // The whole leaf or plane may have died.
+    if (state.condition == Condition::kBlackholed) prober_.receive({.link = own_cable()}, now);
     wake(now);
   }
   follow_changes(now);
-  return !is_held_to_be_mute(self());
+  return !is_held_to_be_mute(self()) && !paths_.is_silent();
+}
+
+// A dead plane would be a verdict from every host to every host, and so would its return. But a
+// host that has lost the plane needs none of them, since it knows of its own port.
+void Steering::note_plane_lost_by(HostId host, Gossip& carrier, Instant now) {
+  if (!map_.knows(host) || map_.leaf_of(host) == map_.own_leaf() || has_sound_cable()) return;
+  lost_too_.insert(map_.leaf_of(host));
+  if (lost_too_.size() < kRacksOfADeadPlane || !carrier.withdraw(plane_)) return;
+  links_.withhold_ports(now);
+  follow_changes(now);
+  wake(now);
 }
 
 void Steering::note_darkness(Instant now) {
@@ -168,13 +186,17 @@ void Steering::note_darkness(Instant now) {
 }
 
 void Steering::announce(std::vector<LinkState> verdicts, Instant now) {
+  for (const LinkState& each : verdicts) {
+    if (each.link.touches_host() && each.condition != Condition::kHealthy) links_.share_own_port();
+  }
   if (planes_.size() > 1) {
     std::erase_if(verdicts, [](const LinkState& each) {
       return each.link.touches_host() && each.condition == Condition::kBlackholed &&
              !each.spares_small_packets;
     });
   }
-  gossip_.announce(std::move(verdicts), now);
+  std::erase_if(verdicts, [this](const LinkState& each) { return !links_.is_shared(each.link); });
+  gossip_.announce(verdicts, now);
 }
 
 // No comparison of tables can fetch this news from here, and the plane that carries it may be dead
@@ -190,6 +212,7 @@ void Steering::announce_own_cable_elsewhere(Instant now) {
     const bool may_carry = has_sound_port ? other.has_sound_cable() : other.map_.knows(self());
     if (may_carry && &other != this) carriers.push_back(&other);
   }
+  lost_too_.clear();
   ++reminders_;
   reminder_at_ = now + std::min(timing_.probe_patience * (1 << 3 * std::min(reminders_, 6)),
                                 timing_.idle_check);

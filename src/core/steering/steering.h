@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -103,6 +104,7 @@ class Steering final : public LaneSteering {
   void announce(std::vector<LinkState> verdicts, Instant now);
   void announce_own_cable_elsewhere(Instant now);
   bool learn_from_another_plane(const Notice& notice, Instant now);
+  void note_plane_lost_by(HostId host, Gossip& carrier, Instant now);
   void run_routine_checks(Instant now);
   void receive_loss_report(const LossReport& report, HostId from, Instant now);
   void receive_notice(const Notice& notice, HostId from, Instant now);
@@ -132,6 +134,7 @@ class Steering final : public LaneSteering {
   Instant idle_check_at_ = kNever;
   Instant reminder_at_ = kNever;  // For announcing that this host's cable has failed.
   int reminders_ = 0;
+  std::set<LeafId> lost_too_;  // Where the latest reminder has met hosts without this plane.
   Instant lease_ = kNever;
   Instant renewal_at_ = kNever;  // While it is catching up.
   bool may_have_packet_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/check.h"
 #include "core/wire/bytes.h"
 
 namespace weft {
@@ -129,7 +130,8 @@ std::optional<Notice> Notice::from(const Packet& packet) {
 }
 
 Packet PathCheck::to_packet() const {
-  const size_t count = std::min(heard.size(), kMostPaths);
+  const size_t count = heard.size();
+  WEFT_CHECK(count <= kMostPaths);
   Packet packet;
   ByteWriter writer =
       start_zeroed_body(packet, PacketKind::kPathCheck,
@@ -137,7 +139,7 @@ Packet PathCheck::to_packet() const {
   writer.put(id);
   writer.put(step);
   writer.put(static_cast<uint16_t>(count));
-  for (const PathId path : std::span(heard).first(count)) writer.put(path);
+  for (const PathId path : heard) writer.put(path);
   return packet;
 }
 

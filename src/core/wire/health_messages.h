@@ -37,6 +37,7 @@ struct Notice {
     kUpdate,        // Nothing more is asked.
     kAnnouncement,  // Pass them on to your leaf, and confirm. The subject numbers the announcement.
     kConfirmation,  // Of the announcement with that number.
+    kRefusal,       // The same, from a host that has lost the plane and passes nothing on.
     kQuery,         // Send your table, unless the subject is its digest.
     kTable,         // The last part of the answer, with the table's digest as its subject.
     kUnderTest,     // Answers a loss report of the link that is the subject.
@@ -56,7 +57,7 @@ struct Notice {
 // Goes down every path to a host that does not answer, to find those that still deliver.
 struct PathCheck {
   static constexpr uint8_t kSteps = 3;
-  static constexpr size_t kMostPaths = 512;
+  static constexpr size_t kMostPaths = 512;  // In one packet. An answer may take several.
 
   uint32_t id = 0;            // The same in all its steps.
   uint8_t step = 0;           // 0 asks, 1 answers and asks the same, and 2 answers that.

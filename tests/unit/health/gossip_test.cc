@@ -133,6 +133,17 @@ TEST_P(GossipTest, MoreVerdictsThanFitInOneNoticeAllArrive) {
   for (const Link link : all_uplinks()) EXPECT_THAT(network.hosts_using(link), IsEmpty());
 }
 
+TEST_P(GossipTest, NewsWaitsForRoomInAFullQueue) {
+  FabricMap& map = network.host(kProber).map;
+  while (!map.is_full()) map.send(Notice{Purpose::kQuery}.to_packet(), 1);
+  drop_queries_and([](const Packet& packet, const Notice&) {
+    return packet.source.index() != kProber;  // So its neighbours can hear only from itself.
+  });
+  network.announce(kProber, {kLink});
+  network.run_for(2 * network.timing().probe_return);
+  for (const HostId host : {1, 2, 3}) EXPECT_TRUE(network.host(host).links.has_failed(kLink));
+}
+
 // Its leaf has confirmed the announcement, so the prober will not repeat it.
 TEST_P(GossipTest, AHostThatMissedAVerdictFindsOutByOneComparison) {
   constexpr HostId kDeaf = 13;

@@ -10,7 +10,9 @@ namespace {
 // Host 0, which is asked by host 1 on the other leaf.
 class CheckedHost : public testing::Test {
  protected:
-  CheckedHost() {
+  explicit CheckedHost(int spines = 2)
+      : settings_{.shape = {.leaves = 2, .spines = spines, .hosts_per_leaf = 1},
+                  .link_rate = Rate::from_bits_per_second(400e9)} {
     paths_.install(plan_paths(settings_.shape, 0));
     map_.install(paths_.path_set());
   }
@@ -28,8 +30,7 @@ class CheckedHost : public testing::Test {
     return length;
   }
 
-  Settings settings_{.shape = {.leaves = 2, .spines = 2, .hosts_per_leaf = 1},
-                     .link_rate = Rate::from_bits_per_second(400e9)};
+  Settings settings_;
   Timing timing_{settings_};
   Random random_{1};
   Observer observer_;
@@ -57,6 +58,22 @@ TEST_F(CheckedHost, AnswersBrieflyWhileItHasASoundPath) {
 TEST_F(CheckedHost, AnswersAtGreaterLengthIfChecksKeepComing) {
   for (uint32_t id = 1; id <= 3; ++id) EXPECT_LT(answer({.id = id}), 100);
   EXPECT_GT(answer({.id = 4}), 200);
+}
+
+class WidelyCheckedHost : public CheckedHost {
+ protected:
+  static constexpr int kSpines = PathCheck::kMostPaths + 8;
+  WidelyCheckedHost() : CheckedHost(kSpines) {}
+};
+
+TEST_F(WidelyCheckedHost, NamesMorePathsThanOnePacketHolds) {
+  for (PathId path = 0; path < kSpines; ++path) path_checker_.receive({.id = 1}, 1, path, {});
+  path_checker_.expire(path_checker_.deadline());
+  size_t named = 0;
+  while (const std::optional<Packet> packet = map_.transmit()) {
+    if (packet->path == kSpines - 1) named += PathCheck::from(*packet).value().heard.size();
+  }
+  EXPECT_EQ(named, kSpines);
 }
 
 // Its answer would name only the path that had held it back.
