@@ -20,6 +20,24 @@ Duration next_failure(const Scenario& scenario, const Fault& fault,
   return next;
 }
 
+// The leaves on which most hosts, and at least this many, have found their cables failed at once.
+// That is the leaf's doing, as when its machine is starved.
+constexpr size_t kFewestHostsOfAStall = 3;
+std::set<NodeId> stalled_leaves(const Shape& shape, std::vector<Verdict> verdicts) {
+  const size_t enough = std::max<size_t>(kFewestHostsOfAStall, shape.hosts_per_leaf / 2 + 1);
+  std::ranges::stable_sort(verdicts, {}, &Verdict::time);
+  std::map<NodeId, std::set<NodeId>> cut_off;
+  std::set<NodeId> stalled;
+  for (const auto& [state, time] : verdicts) {
+    const auto [host, leaf] = state.link;
+    if (!host.is_host()) continue;
+    cut_off[leaf].erase(host);
+    if (state.failed()) cut_off[leaf].insert(host);
+    if (cut_off[leaf].size() >= enough) stalled.insert(leaf);
+  }
+  return stalled;
+}
+
 }  // namespace
 
 std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fault,
@@ -65,6 +83,12 @@ std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& 
   if (shape.planes > 1) {
     for (int plane = 0; plane < shape.planes; ++plane) blame_if_dead(NodeId::plane(plane));
     for (int leaf = 0; leaf < shape.all_leaves(); ++leaf) blame_if_dead(NodeId::leaf(leaf));
+  }
+  for (const NodeId leaf : stalled_leaves(shape, verdicts)) {
+    const auto is_its_cable = [leaf](Link link) {
+      return link.touches_host() && (link.from == leaf || link.to == leaf);
+    };
+    if (std::erase_if(failed, is_its_cable) > 0) names.push_back(leaf.name());
   }
   for (int index = 0; index < shape.all_spines(); ++index) {
     const std::vector<Link> links = shape.links_at(NodeId::spine(index));

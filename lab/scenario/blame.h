@@ -15,7 +15,8 @@ std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fa
 
 // Every direction ever declared failed. A spine is listed in place of its links if all of them
 // were. Among several planes, so is a leaf or a plane in which several hosts, and all that it has,
-// have found their cables dead: nobody is left to test its other links.
+// have found their cables dead: nobody is left to test its other links. A leaf is listed in
+// place of its hosts' cables if most of those were failed at one time.
 std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& verdicts);
 
 // Every direction ever called gray or slow, which leaves it in use.

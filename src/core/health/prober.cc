@@ -8,8 +8,10 @@ namespace {
 // Trains are up to this many times their length apart, by chance.
 constexpr int kLongestStagger = 4;
 
-// Of the host's link. A probe that seems to take longer to leave has met a stall.
-constexpr int kMostSlowdown = 16;
+// A link overflows if, within so many times Timing::probe_return, senders have left it on the way
+// to or from this many leaves. Those paths have no other link in common.
+constexpr size_t kLeavesOfAnOverflow = 3;
+constexpr int kReturnsOfAnOverflow = 16;
 
 // Hosts start their probations of a link this many times as often as one lasts.
 constexpr int kTurnsPerProbation = 4;
@@ -118,6 +120,25 @@ void Prober::schedule_probation(Link up, Instant now) {
 
 void Prober::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
   for (auto& [up, monitor] : monitors_) monitor.probe_returned(probe, arrived_at, now);
+  budget_.probe_returned(probe, arrived_at);
+  watch_for_stall(Timestamp::of(arrived_at).since(probe.sent_at), arrived_at, now);
+}
+
+// A leaf that stalls looks like a dead cable to each of its hosts. When it wakes, probes that left
+// far apart come back together, as they never do from a link that crawls. Those that a verdict took
+// for lost were then only held up, so the cable needs no probation.
+void Prober::watch_for_stall(Duration trip, Instant arrived_at, Instant now) {
+  if (settings_.stall_allowance == 0s || arrived_at - trip <= last_sent_at_) return;
+  last_sent_at_ = arrived_at - trip;
+  const bool has_caught_up = std::exchange(last_trip_, trip) - trip > timing_.round_trip;
+  if (!has_caught_up || trip <= timing_.probe_patience) return;
+  for (const Link link : {map_.own_cable(), map_.own_cable().reversed()}) {
+    const LinkState state = links_.state_of(link);
+    if (state.condition == Condition::kBlackholed && !state.spares_small_packets &&
+        links_.changed_at(link) > last_sent_at_) {
+      news_.push_back(links_.judge({.link = link}, now));
+    }
+  }
 }
 
 bool Prober::is_own_cable_silent() const {

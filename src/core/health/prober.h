@@ -45,10 +45,8 @@ class Prober {
 
   CableMonitor& monitor_of(Link up, Instant now);
   Monitors::iterator choose(Instant now);
-  int cost_of(const Packet& probe, const CableMonitor& monitor, Instant now) const;
-  void forfeit_unused_budget(const Packet& probe, int cost, Instant now);
-  void pay(Duration link_time, int cost);
-  void pay_for_slowness(Instant left_at, double cable_share);
+  void count_overflow(const LossReport& report, Instant now);
+  void watch_for_stall(Duration trip, Instant arrived_at, Instant now);
   Duration probation_turn(Link up, Instant now) const;
   void schedule_probation(Link up, Instant now);
 
@@ -67,16 +65,12 @@ class Prober {
   int64_t bytes_this_turn_ = 0;
   uint32_t routine_checks_ = 0;
 
-  Instant paid_until_;  // When the probes sent so far will have been paid for.
-  Instant routine_paid_until_;
-  struct Leaving {
-    Duration nominal_time;
-    int cost;
-  };
-  std::optional<Leaving> leaving_;  // The probe that is on the host's link.
-  Instant link_free_at_;
-  Instant traffic_at_ = Instant::min();
-  Instant fell_behind_at_ = Instant::min();
+  // Of the probe that left last, among those that are back.
+  Instant last_sent_at_ = Instant::min();
+  Duration last_trip_{};
+
+  std::map<Link, std::map<NodeId, Instant>> overflows_;  // The latest report, by far leaf.
+  std::vector<LinkState> news_;                          // For advance() to return.
 };
 
 }  // namespace weft

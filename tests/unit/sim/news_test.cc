@@ -70,5 +70,22 @@ TEST(News, OfAPortThatStaysDeadAfterItsPlaneReachesEveryHost) {
   EXPECT_EQ(knowers.hosts.size(), 12);
 }
 
+// Hosts cannot know that it will wake. But once it has, their own probes show that nothing was
+// lost.
+TEST(News, OfALeafThatStallsNamesNoCableAndEndsWithTheStall) {
+  const std::string text = R"(
+    fabric = {leaves = 2, spines = 2, hosts_per_leaf = 4, link_rate = '10Gbps'}
+    job = [{kind = 'permutation', placement = 'striped', size = '24MB'}]
+    fault = [{kind = 'pause', node = 'leaf1', at = '1ms', until = '21ms'}])";
+  Settings settings = settings_in_simulation(*parse_scenario(text, "test"));
+  settings.stall_allowance = 2ms;
+  NewsCounter news;
+  const ScenarioResult result = simulate(text, {.watcher = &news, .settings = settings});
+  expect_every_step_ok(result);
+  EXPECT_THAT(result["blamed"], ElementsAre("leaf1"));
+  const double first_verdict_s = result["faults"][0]["detected_s"];
+  EXPECT_LT(first_verdict_s + to_seconds(news.last_change - news.first_change), 0.023);
+}
+
 }  // namespace
 }  // namespace weft::sim
