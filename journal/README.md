@@ -102,6 +102,9 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [virtual-time](virtual-time.md), [ticks](ticks.md) | Shaping links exactly with processes that wake late, and seldom. |
 | [one-watermark](one-watermark.md) | One rule keeps late processes from making bursts. On slow links it costs more than it gives. |
 | [nic-interface](nic-interface.md) | The daemon's NIC, and how the lab wraps the product from outside. |
+| [one-budget](one-budget.md) | Probes take a sixth and are no slower. What an ablation of health showed, and why few mechanisms went. |
+| [overload-by-fewer-rules](overload-by-fewer-rules.md) | No sender can learn of a crowded link in time, so the first tell the rest. Unused windows made last hops creep. |
+| [news-of-a-switch](news-of-a-switch.md) | A dead spine, a dead plane and a stalled leaf, each as one event. |
 | [planes](planes.md) | How data, control packets and verdicts choose among a host's planes. |
 | [one-seam](one-seam.md) | The calls that ports and bursts share, changed first and with the same results bit for bit. |
 | [planes-on-real-hosts](planes-on-real-hosts.md) | How a daemon finds its ports, and how plans, drains and the diagnosis treat planes |
@@ -341,8 +344,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [Mild loss both ways](t15-mild-loss-both-ways.md) | A cable that lost 0.5% each way was neither named nor failed |
 | [Verdicts among many faults](t18-verdicts-among-many-faults.md) | Open: a blackhole can go without a verdict, and the sound direction be blamed |
 | [The contenders of a leaf](t1-contenders-of-a-leaf.md) | An all-to-all overloaded the links that a leaf had left |
-| [A link that foreign traffic fills](t7-a-link-that-foreign-traffic-fills.md) | Drops were ignored while all queues were long. Open: behind very shallow buffers, overloads of 2 to 4 ms remain |
-| [Probes and the slowest host](t8-probes-and-the-slowest-host.md) | Open: probes take a quarter of one host's link, which alone breaks 1.3 |
+| [A link that foreign traffic fills](t7-a-link-that-foreign-traffic-fills.md) | Drops were ignored while all queues were long. Behind very shallow buffers that was not enough |
+| [Probes and the slowest host](t8-probes-and-the-slowest-host.md) | Probes took a quarter of one host's link, which alone broke 1.3. A first mend made verdicts too slow |
 | [Many hosts on one machine](t10-many-hosts-on-one-machine.md) | Open: at 4 Mb/s one packet outlasts the 5 ms |
 | [Simulated steps over the limit](t11-simulated-steps-over-the-limit.md) | Open: five cases in which a step takes over 1.3 |
 | [Gray for a full queue](n-gray-for-a-full-queue.md) | Probes that a full priority queue dropped got a sound cable marked gray |

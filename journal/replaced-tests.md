@@ -608,3 +608,9 @@ switches, so it now sets `run_length = 8` (640 to 760 messages). Its limits are 
 ## What libweft links
 
 `test_the_client_library_links_neither_the_daemon_nor_the_transport` now allows `core/membership`, whose code reads a decision from the rank's memory. It asserts that none of the classes that vote is linked.
+
+## One budget for probes
+
+- The two tests of `LastPathGuard`, which is gone, are `ProbeBudgetTest.HoldsProbesThatReturnFromAGrowingQueue` and `...TakesNoReplaysForAQueue`, with the same probes and times in round trips. Their links run at 25 Gb/s in place of 1.
+- The soak's checker of healing is stricter: a host whose cable loses up to 10% must still follow its plane.
+- The planted bug `blaming-without-controls` now also takes a lost control for one that came home, since a verdict waits for that. Two other planted bugs only follow moved code.

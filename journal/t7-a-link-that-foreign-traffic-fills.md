@@ -1,4 +1,6 @@
-# T7: a link that foreign traffic fills (mended in part)
+# T7: a link that foreign traffic fills
+
+What this leaves open was [mended later](overload-by-fewer-rules.md).
 
 **How it showed.** The review of `9d21989` found overloads of 3 to 6 ms on a link that foreign traffic filled to 90% or more, under halving-doubling and under an all-to-all.
 [An earlier attempt](shallow-buffers.md#an-attempt-at-t7-that-was-not-kept) was not kept.

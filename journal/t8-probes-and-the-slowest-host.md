@@ -1,4 +1,6 @@
-# T8: probes and the slowest host (open)
+# T8: probes and the slowest host
+
+This was [mended later](one-budget.md).
 
 **How it shows.** The review of `9d21989` found steps of up to 1.38 at 25 Gb/s, while a link that lost 2% of full packets was being tested.
 
