@@ -420,6 +420,23 @@ typedef struct weft_call {
  * functions above. If `request` is NULL, it waits for the outcome. */
 WEFT_API weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request);
 
+/* Copies to and from memory that the processor cannot address, such as a GPU's. `offset` counts the
+ * bytes of a call's input, or of its output, end to end. The functions return once the copy is
+ * made, or return 0, which aborts the group. They may block, but must not call this library. */
+typedef struct weft_accessor {
+  int (*read)(void* context, size_t offset, void* to, size_t bytes);
+  int (*write)(void* context, size_t offset, const void* from, size_t bytes);
+  void* context;
+} weft_accessor;
+
+/* weft_start, with an accessor for the input, the output or both; the other is NULL. The buffers'
+ * addresses then only tell which calls overlap. Until the call ends, its accessors are called one
+ * at a time, on any thread, and slice by slice beside the transfer. An input is written only to
+ * restore it after an error. */
+WEFT_API weft_status weft_start_with_accessors(weft_group* group, const weft_call* call,
+                                               const weft_accessor* input,
+                                               const weft_accessor* output, weft_request** request);
+
 /* ---- Going on without a lost host ---------------------------------------------------------- */
 
 /* The hosts of a group vote on who stays in its successor, and no partition, pause or second death

@@ -108,6 +108,12 @@ bool Buffers::append(std::byte* data, uint64_t row_bytes, std::span<const weft_a
   return true;
 }
 
+bool Buffers::reach_by(const weft_accessor* accessor) {
+  if (accessor == nullptr) return true;
+  if (!empty()) accessor_ = *accessor;
+  return accessor->read != nullptr && accessor->write != nullptr;
+}
+
 bool Buffers::overlap(const Buffers& other) const {
   return any_overlap(hulls_, other.hulls_);
 }
@@ -150,16 +156,21 @@ bool Buffers::cover(const Buffers& other) const {
 }
 
 bool Buffers::have_readable_ends() const {
+  if (has_accessor()) return true;
   return std::ranges::all_of(hulls_, [](std::span<std::byte> hull) {
     return is_usable(&hull.front(), 1, false) && is_usable(&hull.back(), 1, false);
   });
 }
 
 bool Buffers::read(uint64_t offset, std::span<std::byte> to) const {
+  if (has_accessor()) return accessor_.read(accessor_.context, offset, to.data(), to.size()) != 0;
   return copy<Access::kRead>(offset, to);
 }
 
 bool Buffers::write(uint64_t offset, std::span<const std::byte> from) const {
+  if (has_accessor()) {
+    return accessor_.write(accessor_.context, offset, from.data(), from.size()) != 0;
+  }
   return copy<Access::kWrite>(offset, {const_cast<std::byte*>(from.data()), from.size()});
 }
 

@@ -18,6 +18,10 @@ class Buffers {
   // A row of bytes, repeated along each of the axes. False if its addresses would wrap around.
   bool append(std::byte* data, uint64_t row_bytes, std::span<const weft_axis> axes);
 
+  // From now on the memory is never touched, unless this is null. False if it lacks a function.
+  bool reach_by(const weft_accessor* accessor);
+  bool has_accessor() const { return accessor_.read != nullptr; }
+
   uint64_t bytes() const { return bytes_; }
   bool empty() const { return bytes_ == 0; }
   bool is_one_row() const { return regions_.size() == 1 && regions_.front().axes.empty(); }
@@ -74,6 +78,7 @@ class Buffers {
   std::vector<Region> regions_;  // Rows that touch are joined.
   std::vector<std::span<std::byte>> hulls_;
   uint64_t bytes_ = 0;
+  weft_accessor accessor_{};
 };
 
 }  // namespace weft::clients

@@ -15,11 +15,17 @@ bool is_collective(const Operation& call) {
   return call.call.collective.kind != CollectiveKind::kSend;
 }
 
+// An accessor may wait for a device.
+uint64_t largest_quick_copy(const Call& call) {
+  const bool may_block = call.inputs.has_accessor() || call.outputs.has_accessor();
+  return may_block ? 0 : CallEngine::kLargestQuickCopy;
+}
+
 bool has_quick_copy(const Operation& call) {
   if (call.stage == kSubmitted) return false;
   const uint64_t bytes =
       call.stage == kDelivering ? call.loan.bytes_to_deliver() : call.loan.bytes_to_stage();
-  return bytes <= CallEngine::kLargestQuickCopy;
+  return bytes <= largest_quick_copy(call.call);
 }
 
 }  // namespace
@@ -152,7 +158,8 @@ void CallEngine::begin(Operation& call, Instant now) {
   queues_.begin(call);
   await_copy(call, kStaging);
   if (!status) return finish_copy(call, status);
-  if (std::max(call.call.sizes.input_bytes, call.call.sizes.output_bytes) > kLargestQuickCopy) {
+  if (std::max(call.call.sizes.input_bytes, call.call.sizes.output_bytes) >
+      largest_quick_copy(call.call)) {
     watch(call);
   }
 }

@@ -15,13 +15,15 @@ from typing import TYPE_CHECKING, Any, Sequence
 if TYPE_CHECKING:
     import torch
 
+DEVICES = ["cpu", "cuda"]
+
 
 def register() -> None:
     """Called by PyTorch through an entry point."""
     import torch.distributed as dist
 
     if dist.is_available() and not hasattr(dist.Backend, "WEFT"):
-        dist.Backend.register_backend("weft", _create, extended_api=True, devices=["cpu"])
+        dist.Backend.register_backend("weft", _create, extended_api=True, devices=DEVICES)
 
 
 def empty(

@@ -8,7 +8,7 @@ import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import Backend
 
-from . import extension
+from . import DEVICES, extension
 from .exits import close_groups_at_exit
 from .rendezvous import ask_for_patience, meet
 
@@ -18,8 +18,8 @@ def create(options: Any) -> Backend | dist.ProcessGroup:
     store, rank, size = options.store, options.group_rank, options.group_size
     backend = form_backend(store, rank, size, options.timeout)
     theirs = getattr(options, "process_group", None)
-    # A group that has a backend for accelerators too is named after that one.
-    if theirs is None or theirs.name() != "custom":
+    # A group that has another backend too must stay.
+    if theirs is None or theirs.name() != "custom" or theirs._device_types:
         return backend
     # PyTorch adds its checks only to a backend, and not to a group that is given in its place.
     if dist.get_debug_level() == dist.DebugLevel.DETAIL and dist.is_gloo_available():
@@ -42,5 +42,6 @@ def form_backend(store: dist.Store, rank: int, size: int, timeout: timedelta) ->
 def group_around(backend: Backend, store: dist.Store) -> dist.ProcessGroup:
     group = extension.load().named_group(store, backend.rank(), backend.size())
     group._set_default_backend(group.BackendType.CUSTOM)
-    group._register_backend(torch.device("cpu"), group.BackendType.CUSTOM, backend)
+    for device in DEVICES:
+        group._register_backend(torch.device(device), group.BackendType.CUSTOM, backend)
     return group

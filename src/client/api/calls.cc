@@ -133,10 +133,19 @@ weft_status weft_scatter(weft_group* group, const void* input, void* output, siz
 }
 
 weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request) {
+  return weft_start_with_accessors(group, call, nullptr, nullptr, request);
+}
+
+weft_status weft_start_with_accessors(weft_group* group, const weft_call* call,
+                                      const weft_accessor* input, const weft_accessor* output,
+                                      weft_request** request) {
   return with_client(client_of(group), [&](Client& client) -> Status {
     if (call == nullptr) return invalid("weft_start was given a null call");
     Result<Call> made = check_call(*group, *call);
     if (!made) return made.error();
+    if (!made->inputs.reach_by(input) || !made->outputs.reach_by(output)) {
+      return invalid("an accessor needs both a function to read and one to write");
+    }
     return hand_over(client, client.start(group->membership(), std::move(*made)), request);
   });
 }

@@ -63,7 +63,7 @@ class SparseSum {
 
 std::shared_ptr<Task> SparseSums::start(Group& group, const at::Tensor& tensor,
                                         std::chrono::milliseconds timeout) {
-  require(tensor.is_cpu(), "the weft backend takes CPU tensors, not ", tensor.device().type());
+  require(tensor.is_cpu(), "sparse tensors must be on the CPU, not on ", tensor.device().type());
   // The first step takes the sum's place among the group's collectives, and spreads the twin's id.
   const auto id = std::make_shared<weft_group_id>();
   if (group.rank() == 0) check(weft_draw_group_id(group.handles()->connection.get(), id.get()));

@@ -18,7 +18,9 @@ void Task::launch(const Call& call) {
   const std::shared_ptr<Group::Handles> handles = group_->handles();
   const weft_call view = call.view();
   weft_request* request = nullptr;
-  const weft_status status = weft_start(handles->group.get(), &view, &request);
+  const weft_status status =
+      weft_start_with_accessors(handles->group.get(), &view, call.inputs.accessor.get(),
+                                call.outputs.accessor.get(), &request);
   if (status != WEFT_OK) {
     const Error refusal(status, weft_last_error());
     if (status == WEFT_INVALID) throw refusal;
@@ -28,6 +30,7 @@ void Task::launch(const Call& call) {
   }
   const std::lock_guard lock(mutex_);
   connection_ = handles->connection;
+  accessors_ = {call.inputs.accessor, call.outputs.accessor};
   request_ = request;
   peer_ = call.rank;
   update_request();

@@ -81,6 +81,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::condition_variable changed_;
   std::exception_ptr failure_;
   Connection connection_;
+  std::array<std::shared_ptr<const weft_accessor>, 2> accessors_;
   weft_request* request_ = nullptr;
   // A thread is in weft_wait, which may release the request at any moment. No other may touch it,
   // so that thread passes their wishes on when it comes out.

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "devices.h"
+
 namespace weft::pytorch {
 namespace {
 
@@ -72,8 +74,7 @@ std::span<const std::byte> hull_of(const at::Tensor& tensor) {
 }
 
 void append(Buffers& buffers, const at::Tensor& tensor, size_t units_in_element) {
-  require(tensor.is_cpu(), "the weft backend takes CPU tensors, not ", tensor.device().type(),
-          ": for GPUs use the nccl backend with Weft's network plugin");
+  require(!tensor.is_meta(), "a meta tensor has no data");
   require(tensor.layout() == at::kStrided && !tensor.is_nested(),
           "this call takes only dense tensors: call to_dense() first");
   require(!tensor.is_conj() && !tensor.is_neg(),
@@ -136,6 +137,8 @@ Call translate(const TensorCall& given, const char* name, Group& group) {
   };
   for (const at::Tensor& tensor : given.inputs) append(call.inputs, tensor, units_of(tensor));
   for (const at::Tensor& tensor : given.outputs) append(call.outputs, tensor, units_of(tensor));
+  call.inputs.accessor = accessor_for(given.inputs);
+  call.outputs.accessor = accessor_for(given.outputs);
   for (size_t& count : call.input_counts) count *= units;
   for (size_t& count : call.output_counts) count *= units;
   return call;

@@ -3,6 +3,7 @@
 #include <c10/util/ScopeExit.h>
 
 #include "callbacks.h"
+#include "devices.h"
 #include "exit.h"
 #include "interpreter.h"
 
@@ -63,7 +64,9 @@ Tensors Work::result() {
 }
 
 c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
-  auto future = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
+  // Given devices, a future orders its waiters' streams after what its callbacks have queued.
+  auto future =
+      c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors(), devices_of(results_));
   complete_future(task_, [future, task = task_, results = results_] {
     task->failure() ? future->setError(task->failure()) : future->markCompleted(results);
   });

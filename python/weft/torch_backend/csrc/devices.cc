@@ -1,0 +1,140 @@
+#include "devices.h"
+
+#include <c10/core/Event.h>
+#include <c10/core/StreamGuard.h>
+
+#include <cstring>
+#include <iostream>
+
+namespace weft::pytorch {
+namespace {
+
+// PyTorch keeps pinned memory for good, so a large tensor must not ask for as much.
+constexpr int64_t kMostPinnedBytes = 2 << 20;
+
+// With one more axis, for the bytes of each element, so that a slice may end anywhere.
+at::Tensor view_as_bytes(const at::Tensor& tensor) {
+  const int64_t size = tensor.element_size();
+  std::vector<int64_t> sizes{tensor.numel() * size};
+  std::vector<int64_t> strides;
+  if (!tensor.is_contiguous()) {
+    sizes = tensor.sizes().vec();
+    sizes.push_back(size);
+    for (const int64_t stride : tensor.strides()) strides.push_back(stride * size);
+  }
+  strides.push_back(1);
+  return at::for_blob(tensor.data_ptr(), sizes)
+      .strides(strides)
+      .options(at::device(tensor.device()).dtype(at::kByte))
+      .target_device(tensor.device())
+      .make_tensor();
+}
+
+// Views that hold, end to end, those of the elements from `first` to `end` that the tensor has.
+void append_views(Tensors& views, const at::Tensor& tensor, int64_t first, int64_t end) {
+  first = std::max<int64_t>(first, 0);
+  end = std::min(end, tensor.numel());
+  const int64_t in_row = tensor.numel() / tensor.size(0);
+  while (first < end) {
+    const int64_t row = first / in_row;
+    const int64_t whole_rows = first % in_row == 0 ? (end - first) / in_row : 0;
+    if (whole_rows > 0) {
+      views.push_back(tensor.narrow(0, row, whole_rows));
+    } else {
+      append_views(views, tensor.select(0, row), first - row * in_row, end - row * in_row);
+    }
+    first = (row + std::max<int64_t>(whole_rows, 1)) * in_row;
+  }
+}
+
+class DeviceTensors : public weft_accessor {
+ public:
+  DeviceTensors(const Tensors& tensors, c10::Device device)
+      : weft_accessor{read_into, write_from, this}, device_(device), ready_(device.type()) {
+    for (const at::Tensor& tensor : tensors) {
+      if (tensor.numel() == 0) continue;
+      const int64_t start = by_end_.empty() ? 0 : by_end_.rbegin()->first;
+      by_end_.emplace(start + tensor.nbytes(), view_as_bytes(tensor));
+    }
+    ready_.record(c10::impl::VirtualGuardImpl(device.type()).getStream(device));
+  }
+
+ private:
+  static int read_into(void* self, size_t offset, void* to, size_t bytes) {
+    return try_to_copy(self, offset, {static_cast<std::byte*>(to), bytes}, false);
+  }
+
+  static int write_from(void* self, size_t offset, const void* from, size_t bytes) {
+    return try_to_copy(self, offset, {static_cast<std::byte*>(const_cast<void*>(from)), bytes},
+                       true);
+  }
+
+  static bool try_to_copy(void* self, size_t offset, std::span<std::byte> host, bool writes) {
+    try {
+      for (size_t done = 0; done < host.size(); done += kMostPinnedBytes) {
+        const size_t bytes = std::min<size_t>(host.size() - done, kMostPinnedBytes);
+        static_cast<DeviceTensors*>(self)->copy(static_cast<int64_t>(offset + done),
+                                                host.subspan(done, bytes), writes);
+      }
+      return true;
+    } catch (const std::exception& failure) {
+      std::cerr << "weft: a copy to or from a device has failed: " << failure.what() << '\n';
+      return false;
+    }
+  }
+
+  void copy(int64_t offset, std::span<std::byte> host, bool writes) const {
+    const c10::InferenceMode whatever_the_callers_mode;
+    const c10::Stream stream =
+        c10::impl::VirtualGuardImpl(device_.type()).getStreamFromGlobalPool(device_, true);
+    const c10::StreamGuard apart(stream);
+    ready_.block(stream);
+
+    const at::Tensor pinned =
+        at::empty({std::ssize(host)}, at::dtype(at::kByte).pinned_memory(true));
+    if (writes) std::memcpy(pinned.data_ptr(), host.data(), host.size());
+    int64_t done = 0;
+    for (const at::Tensor& view : views_of(offset, offset + std::ssize(host))) {
+      const at::Tensor staged = pinned.narrow(0, done, view.numel()).view(view.sizes());
+      writes ? view.copy_(staged, true) : staged.copy_(view, true);
+      done += view.numel();
+    }
+    stream.synchronize();
+    if (!writes) std::memcpy(host.data(), pinned.data_ptr(), host.size());
+  }
+
+  Tensors views_of(int64_t first, int64_t end) const {
+    Tensors views;
+    for (auto each = by_end_.upper_bound(first); each != by_end_.end(); ++each) {
+      const int64_t start = each->first - each->second.numel();
+      if (start >= end) break;
+      append_views(views, each->second, first - start, end - start);
+    }
+    return views;
+  }
+
+  const c10::Device device_;
+  c10::Event ready_;
+  std::map<int64_t, at::Tensor> by_end_;  // The tensors' bytes, by the offset at which each ends.
+};
+
+}  // namespace
+
+std::vector<c10::Device> devices_of(const Tensors& tensors) {
+  std::vector<c10::Device> devices;
+  for (const at::Tensor& tensor : tensors) {
+    if (!tensor.is_cpu() && std::ranges::count(devices, tensor.device()) == 0) {
+      devices.push_back(tensor.device());
+    }
+  }
+  return devices;
+}
+
+std::shared_ptr<const weft_accessor> accessor_for(const Tensors& tensors) {
+  const std::vector<c10::Device> devices = devices_of(tensors);
+  if (devices.empty()) return nullptr;
+  require(devices.size() == 1, "the tensors mix ", devices.front(), " and ", devices.back());
+  return std::make_shared<DeviceTensors>(tensors, devices.front());
+}
+
+}  // namespace weft::pytorch

@@ -1,0 +1,19 @@
+// Tensors on a GPU, or on any other device that has streams.
+//
+// The library copies them slice by slice beside the transfer, through an accessor. Each slice goes
+// through pinned memory on a stream apart, and is waited for. So once a call has ended, its output
+// is there for every stream, and no stream uses its tensors any more.
+#pragma once
+
+#include "tensors.h"
+
+namespace weft::pytorch {
+
+// Those that the tensors are on, but for the CPU.
+std::vector<c10::Device> devices_of(const Tensors& tensors);
+
+// Null if all are on the CPU. Its copies follow all that this thread's stream has been given so
+// far. It does not keep the tensors alive.
+std::shared_ptr<const weft_accessor> accessor_for(const Tensors& tensors);
+
+}  // namespace weft::pytorch

@@ -1,0 +1,187 @@
+// A device for PyTorch that stands in for a GPU, and is as unforgiving as CUDA may be. The
+// processor cannot touch its memory. Its streams run nothing until they are waited for, so a copy
+// to or from pinned memory happens at the last moment.
+//
+// $STAND_IN_IGNORES plants a bug in whoever uses the streams of the pool: with "events" it is as if
+// they never made them wait for one, and with "synchronize" as if they never waited for them.
+
+#include <ATen/EmptyTensor.h>
+#include <ATen/core/Tensor.h>
+#include <ATen/detail/PrivateUse1HooksInterface.h>
+#include <ATen/ops/as_strided_native.h>
+#include <ATen/ops/from_blob.h>
+#include <ATen/ops/view_native.h>
+#include <c10/core/impl/DeviceGuardImplInterface.h>
+#include <torch/library.h>
+
+#include <cstring>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <set>
+
+namespace {
+
+constexpr c10::DeviceType kType = c10::DeviceType::PrivateUse1;
+const c10::Device kDevice(kType, 0);
+constexpr c10::StreamId kFirstOfPool = 1000;
+
+// Set in the device's addresses, so that to use one is a crash.
+constexpr uintptr_t kOutOfReach = uintptr_t{1} << 60;
+
+std::recursive_mutex mutex;
+
+struct Queue {
+  std::deque<std::function<void()>> jobs;
+  size_t done = 0;
+
+  size_t end() const { return done + jobs.size(); }
+  void run_until(size_t place) {
+    while (done < place) {
+      const std::function<void()> job = std::move(jobs.front());
+      jobs.pop_front();
+      ++done;
+      job();
+    }
+  }
+};
+
+struct Mark {
+  c10::StreamId stream;
+  size_t place;
+};
+
+auto& queues = *new std::map<c10::StreamId, Queue>;
+auto& pinned_blocks = *new std::set<const void*>;
+thread_local c10::StreamId current_stream = 0;
+
+c10::Stream stream_of(c10::StreamId id) {
+  return c10::Stream(c10::Stream::UNSAFE, kDevice, id);
+}
+
+bool ignores(std::string_view wait, const c10::Stream& stream) {
+  const char* const planted = std::getenv("STAND_IN_IGNORES");
+  return planted != nullptr && planted == wait && stream.id() >= kFirstOfPool;
+}
+
+struct Streams final : c10::impl::DeviceGuardImplInterface {
+  c10::DeviceType type() const override { return kType; }
+  c10::DeviceIndex deviceCount() const noexcept override { return 1; }
+  c10::Device getDevice() const override { return kDevice; }
+  c10::Device exchangeDevice(c10::Device) const override { return kDevice; }
+  void setDevice(c10::Device) const override {}
+  void uncheckedSetDevice(c10::Device) const noexcept override {}
+
+  c10::Stream getStream(c10::Device) const override { return stream_of(current_stream); }
+  c10::Stream exchangeStream(c10::Stream next) const override {
+    return stream_of(std::exchange(current_stream, next.id()));
+  }
+  c10::Stream getNewStream(c10::Device, int) const override {
+    static std::atomic<c10::StreamId> made = 0;
+    return stream_of(++made);
+  }
+  c10::Stream getStreamFromGlobalPool(c10::Device, bool) const override {
+    static std::atomic<c10::StreamId> given = 0;
+    return stream_of(kFirstOfPool + given++);
+  }
+  void synchronizeStream(const c10::Stream& stream) const override {
+    const std::lock_guard lock(mutex);
+    Queue& queue = queues[stream.id()];
+    if (!ignores("synchronize", stream)) queue.run_until(queue.end());
+  }
+
+  void record(void** event, const c10::Stream& stream, c10::DeviceIndex,
+              c10::EventFlag) const override {
+    const std::lock_guard lock(mutex);
+    destroyEvent(std::exchange(*event, new Mark{stream.id(), queues[stream.id()].end()}), 0);
+  }
+  void block(void* event, const c10::Stream& stream) const override {
+    const std::lock_guard lock(mutex);
+    if (ignores("events", stream)) return;
+    queues[stream.id()].jobs.emplace_back(
+        [mark = *static_cast<Mark*>(event)] { queues[mark.stream].run_until(mark.place); });
+  }
+  void destroyEvent(void* event, c10::DeviceIndex) const noexcept override {
+    delete static_cast<Mark*>(event);
+  }
+};
+
+// Nothing is freed, so that a copy which comes too late is a wrong answer and not a crash.
+struct Memory final : c10::Allocator {
+  explicit Memory(bool is_pinned) : is_pinned(is_pinned) {}
+
+  c10::DataPtr allocate(size_t bytes) override {
+    void* const data = std::memset(new std::byte[bytes], 0x55, bytes);
+    if (!is_pinned) {
+      return {reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(data) | kOutOfReach), kDevice};
+    }
+    const std::lock_guard lock(mutex);
+    pinned_blocks.insert(data);
+    return {data, c10::kCPU};
+  }
+  void copy_data(void*, const void*, size_t) const override {
+    TORCH_CHECK(false, "no lazy clones");
+  }
+
+  const bool is_pinned;
+};
+
+Memory device_memory(false);
+Memory pinned_memory(true);
+
+struct Hooks final : at::PrivateUse1HooksInterface {
+  bool isBuilt() const override { return true; }
+  bool isAvailable() const override { return true; }
+  bool hasPrimaryContext(c10::DeviceIndex) const override { return true; }
+  c10::Allocator* getPinnedMemoryAllocator() const override { return &pinned_memory; }
+};
+
+at::Tensor within_reach(const at::Tensor& tensor) {
+  const uintptr_t address = reinterpret_cast<uintptr_t>(tensor.data_ptr()) & ~kOutOfReach;
+  return at::from_blob(reinterpret_cast<void*>(address), tensor.sizes(), tensor.strides(),
+                       tensor.dtype());
+}
+
+at::Tensor copy(const at::Tensor& from, const at::Tensor& to, bool is_asynchronous) {
+  const std::lock_guard lock(mutex);
+  Queue& queue = queues[current_stream];
+  queue.jobs.emplace_back([source = within_reach(from), target = within_reach(to)] {
+    const c10::InferenceMode any_tensors;
+    target.copy_(source);
+  });
+  for (const at::Tensor& each : {from, to}) {
+    if (each.is_cpu() && !(is_asynchronous && pinned_blocks.contains(each.storage().data()))) {
+      queue.run_until(queue.end());
+    }
+  }
+  return to;
+}
+
+using std::optional;
+constexpr c10::DispatchKeySet kKeys(c10::DispatchKey::PrivateUse1);
+
+at::Tensor empty(at::IntArrayRef sizes, optional<at::ScalarType> type, optional<at::Layout>,
+                 optional<at::Device>, optional<bool>, optional<at::MemoryFormat> format) {
+  return at::detail::empty_generic(sizes, &device_memory, kKeys, c10::dtype_or_default(type),
+                                   format);
+}
+
+at::Tensor empty_strided(at::IntArrayRef sizes, at::IntArrayRef strides,
+                         optional<at::ScalarType> type, optional<at::Layout>, optional<at::Device>,
+                         optional<bool>) {
+  return at::detail::empty_strided_generic(sizes, strides, &device_memory, kKeys,
+                                           c10::dtype_or_default(type));
+}
+
+}  // namespace
+
+C10_REGISTER_GUARD_IMPL(PrivateUse1, Streams);
+
+TORCH_LIBRARY_IMPL(aten, PrivateUse1, library) {
+  at::RegisterPrivateUse1HooksInterface(new Hooks);
+  library.impl("empty.memory_format", &empty);
+  library.impl("empty_strided", &empty_strided);
+  library.impl("as_strided", &at::native::as_strided_tensorimpl);
+  library.impl("view", &at::native::view);
+  library.impl("_copy_from", &copy);
+}
