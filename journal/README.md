@@ -53,6 +53,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [one-table-outlives-the-daemon](one-table-outlives-the-daemon.md) | One format of checksummed rows replaces five, and what could not go with them. |
 | [uneven-calls-and-tags](uneven-calls-and-tags.md) | The two ends of a stream compare its counts, and a tag is part of the sequence. |
 | [copies-and-memory](copies-and-memory.md) | Ordinary memory is copied slice by slice beside the transfer, and idle pages are freed. |
+| [training-steps](training-steps.md) | Page faults, short runs, needless wakeups and copies, all hidden by a loop of one call. |
 | [python-binding](python-binding.md), [nccl-plugin](nccl-plugin.md) | Fitting PyTorch and NCCL onto the C API. |
 | [a-drop-in-backend](a-drop-in-backend.md) | Be a backend and not a group. Receiving from any rank, and exchanging with 16,384. |
 | [a-backend-in-cpp](a-backend-in-cpp.md) | Replace the Python backend: when to compile, hooks, signals, and what it gained. |

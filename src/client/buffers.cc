@@ -78,6 +78,10 @@ bool any_overlap(std::span<const Hull> some, std::span<const Hull> others) {
 
 }  // namespace
 
+bool is_readable(std::span<std::byte> memory) {
+  return is_usable(memory.data(), memory.size(), false);
+}
+
 bool Buffers::append(std::byte* data, uint64_t row_bytes, std::span<const weft_axis> axes) {
   if (row_bytes == 0 || std::ranges::count(axes, 0, &weft_axis::count) > 0) return true;
   Region region{bytes_, data, row_bytes};

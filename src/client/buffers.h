@@ -9,6 +9,8 @@
 
 namespace weft::clients {
 
+bool is_readable(std::span<std::byte> memory);
+
 // The application's memory that makes up one tensor. Offsets count the tensor's bytes end to end.
 class Buffers {
  public:

@@ -35,6 +35,35 @@ Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage) {
   return {};
 }
 
+// For a tensor of one row.
+std::span<std::byte> Loan::Piece::cut_out(uint64_t offset, uint64_t bytes) {
+  const std::span row(buffers.hulls().front().data(), buffers.bytes());
+  buffers = Buffers(row.first(offset));
+  buffers.append(row.data() + offset + bytes, row.size() - offset - bytes, {});
+  return row.subspan(offset, bytes);
+}
+
+// Through shared memory, an all-to-all's own part would be copied three times. The daemon is told
+// that there is none.
+SlicedCopies::OwnPart Loan::take_own_part(Collective& collective, int rank) {
+  constexpr uint64_t kLeastBytes = 256 << 10;
+  if (collective.kind != CollectiveKind::kUnevenAllToAll || overlaps_) return {};
+  auto& counts = collective.pair_counts.at(rank);
+  const uint64_t element = size_of(collective.element);
+  const uint64_t bytes = counts.sent[rank] * element;
+  const auto is_plain = [&](const Piece& piece) {
+    return piece.pinned.empty() && piece.buffers.is_one_row() && !piece.buffers.has_accessor() &&
+           piece.buffers.bytes() > bytes;
+  };
+  if (bytes < kLeastBytes || counts.received[rank] != counts.sent[rank] || !is_plain(input_) ||
+      !is_plain(output_)) {
+    return {};
+  }
+  counts.sent[rank] = counts.received[rank] = 0;
+  return {input_.cut_out(sum_of(std::span(counts.sent).first(rank)) * element, bytes),
+          output_.cut_out(sum_of(std::span(counts.received).first(rank)) * element, bytes)};
+}
+
 Status Loan::pin(Arena& arena, const Call& call) {
   const Status status = input_.pin(arena, call.inputs);
   return status ? output_.pin(arena, call.outputs) : status;
@@ -51,19 +80,22 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
     if (!workspace) return workspace.error();
     workspace_.extent = *workspace;
   }
-  const std::vector<uint64_t> counts = pack_counts(call.collective);
   // A restarted daemon reads inputs again, so it never gets an output that overlaps one.
   overlaps_ = is_in_place(call);
+  Collective collective = call.collective;
+  const SlicedCopies::OwnPart own = take_own_part(collective, membership.rank);
+  const std::vector<uint64_t> counts = pack_counts(collective);
   const auto place = [&](bool is_output) {
-    return is_output ? output_.place(arena, call.sizes.output_bytes, overlaps_ || defers_output)
-                     : input_.place(arena, call.sizes.input_bytes, false);
+    return is_output ? output_.place(arena, call.sizes.output_bytes - own.to.size(),
+                                     overlaps_ || defers_output)
+                     : input_.place(arena, call.sizes.input_bytes - own.from.size(), false);
   };
   // The larger first, or the other might take a part of the only spare that fits it.
   const bool is_output_larger = call.sizes.output_bytes > call.sizes.input_bytes;
   Status status = place(is_output_larger);
   if (status) status = place(!is_output_larger);
   if (status) status = counts_.place(arena, counts.size() * sizeof(uint64_t), true);
-  if (status) status = arrange_slices(arena);
+  if (status) status = arrange_slices(arena, own);
   for (const Piece* piece : {&input_, &output_, &workspace_}) {
     if (status) status = arena.commit(piece->extent);
   }
@@ -73,9 +105,10 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
 
 // An error must leave the input intact. So an output is written over it early only if a whole copy
 // is kept, and if to restore that would touch no bytes that are not the output's.
-Status Loan::arrange_slices(Arena& arena) {
-  const auto sliced = [](const Piece& piece) {
-    const bool is_large = piece.copy.size() >= SlicedCopies::kLeastBytes && !piece.buffers.empty();
+Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own) {
+  const uint64_t least = own.from.empty() ? SlicedCopies::kLeastBytes : 0;
+  const auto sliced = [least](const Piece& piece) {
+    const bool is_large = piece.copy.size() >= least && !piece.buffers.empty();
     return is_large ? SlicedCopies::Tensor{piece.buffers, piece.copy} : SlicedCopies::Tensor();
   };
   SlicedCopies::Tensor input = sliced(input_);
@@ -88,8 +121,8 @@ Status Loan::arrange_slices(Arena& arena) {
       (!overlaps_ || can_restore) && !defers_output_ ? sliced(output_) : SlicedCopies::Tensor();
   if (input.shared.empty() && output.shared.empty()) return {};
   if (Status placed = board_.place(arena, sizeof(StagingBoard), true); !placed) return placed;
-  slices_ =
-      std::make_unique<SlicedCopies>(board_.copy, std::move(input), std::move(output), frees_input);
+  slices_ = std::make_unique<SlicedCopies>(board_.copy, std::move(input), std::move(output), own,
+                                           frees_input);
   return {};
 }
 

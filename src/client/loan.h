@@ -33,6 +33,7 @@ class Loan {
   uint64_t bytes_to_stage() const { return stages_slices() ? 0 : input_.copy.size(); }
   Status stage_input() const;
   bool has_copied_input() const {
+    if (is_sliced() && !slices_->has_copied_own_part()) return false;
     return stages_slices() ? slices_->has_staged_all() : !input_.copy.empty();
   }
 
@@ -42,7 +43,10 @@ class Loan {
   Status copy_slices() const { return status_of(slices_->advance()); }
 
   // After a success.
-  uint64_t bytes_to_deliver() const { return output_.buffers.empty() ? 0 : output_.copy.size(); }
+  uint64_t bytes_to_deliver() const {
+    if (output_.buffers.empty()) return 0;
+    return output_.copy.size() + (is_sliced() ? slices_->own_bytes_left() : 0);
+  }
   Status deliver_output() const;
 
   // After a failure, if part of the output has already been written over the input.
@@ -64,10 +68,12 @@ class Loan {
     bool is_in_place = false;   // The daemon uses the application's own bytes.
 
     Status pin(Arena& arena, const Buffers& given);
+    std::span<std::byte> cut_out(uint64_t offset, uint64_t bytes);
     Status place(Arena& arena, uint64_t bytes, bool must_stage);
   };
 
-  Status arrange_slices(Arena& arena);
+  SlicedCopies::OwnPart take_own_part(Collective& collective, int rank);
+  Status arrange_slices(Arena& arena, SlicedCopies::OwnPart own);
   bool stages_slices() const { return is_sliced() && slices_->stages_input(); }
   Status status_of(SlicedCopies::Fault fault) const;
 

@@ -32,11 +32,12 @@ std::optional<size_t> find_slice(size_t slices, size_t start, Test passes) {
 
 }  // namespace
 
-SlicedCopies::SlicedCopies(std::span<std::byte> board, Tensor input, Tensor output,
+SlicedCopies::SlicedCopies(std::span<std::byte> board, Tensor input, Tensor output, OwnPart own,
                            bool frees_input)
     : board_(make_board(board, std::max(input.shared.size(), output.shared.size()))),
       input_(std::move(input)),
       output_(std::move(output)),
+      own_(own),
       was_staged_(slices_in(input_.shared)),
       never_staged_(was_staged_.size()),
       last_staged_(was_staged_.size()),
@@ -62,6 +63,8 @@ SlicedCopies::Fault SlicedCopies::advance() {
       free(*spent);
     } else if (const std::optional<size_t> absent = next_to_stage()) {
       if (!stage(*absent)) return Fault::kInput;
+    } else if (!has_copied_own_part()) {
+      if (const Fault fault = copy_own_slice(); fault != Fault::kNone) return fault;
     } else if (const std::optional<size_t> finished = next_to_deliver()) {
       if (!deliver(*finished)) return Fault::kOutput;
     } else {
@@ -72,6 +75,9 @@ SlicedCopies::Fault SlicedCopies::advance() {
 }
 
 SlicedCopies::Fault SlicedCopies::deliver_rest() {
+  while (!has_copied_own_part()) {
+    if (const Fault fault = copy_own_slice(); fault != Fault::kNone) return fault;
+  }
   for (size_t slice = 0; slice < delivered_in_.size(); ++slice) {
     if (delivered_in_[slice] != 0 && delivered_in_[slice] == board_.round) continue;
     if (!deliver(slice)) return Fault::kOutput;
@@ -124,6 +130,14 @@ bool SlicedCopies::deliver(size_t slice) {
   has_written_output_ = true;
   const std::span<std::byte> from = slice_of(output_.shared, slice);
   return output_.buffers.write(from.data() - output_.shared.data(), from);
+}
+
+SlicedCopies::Fault SlicedCopies::copy_own_slice() {
+  const size_t bytes = std::min<size_t>(own_.from.size(), board_.slice_bytes(own_.from.size()));
+  if (!is_readable(own_.from.first(bytes))) return Fault::kInput;
+  if (!Buffers(own_.to).write(0, own_.from.first(bytes))) return Fault::kOutput;
+  own_ = {own_.from.subspan(bytes), own_.to.subspan(bytes)};
+  return Fault::kNone;
 }
 
 }  // namespace weft::clients

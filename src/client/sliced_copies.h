@@ -21,17 +21,28 @@ class SlicedCopies {
     std::span<std::byte> shared;
   };
 
+  // What a rank sends to itself. It goes straight across, and is in neither Tensor.
+  struct OwnPart {
+    std::span<std::byte> from;
+    std::span<std::byte> to;
+  };
+
   // With `frees_input`, the pages of the input's copy are given back as the daemon is done with
   // them. The application's input may then be read again, so the output must not overlap it.
-  SlicedCopies(std::span<std::byte> board, Tensor input, Tensor output, bool frees_input);
+  SlicedCopies(std::span<std::byte> board, Tensor input, Tensor output, OwnPart own,
+               bool frees_input);
 
   bool stages_input() const { return !input_.shared.empty(); }
   bool takes_output() const { return !output_.shared.empty(); }
   bool has_staged_all() const { return never_staged_ == 0; }
+  bool has_copied_own_part() const { return own_.from.empty(); }
+  uint64_t own_bytes_left() const { return own_.from.size(); }
   bool has_written_output() const { return has_written_output_; }
   void note_input_restored() { has_written_output_ = false; }
 
-  bool is_due() const { return next_to_stage() || next_to_free() || next_to_deliver(); }
+  bool is_due() const {
+    return next_to_stage() || next_to_free() || next_to_deliver() || !has_copied_own_part();
+  }
 
   enum class Fault : uint8_t { kNone, kInput, kOutput };  // Whose memory cannot be used.
 
@@ -50,10 +61,12 @@ class SlicedCopies {
   bool stage(size_t slice);
   void free(size_t slice);
   bool deliver(size_t slice);
+  Fault copy_own_slice();
 
   StagingBoard& board_;
   Tensor input_;
   Tensor output_;
+  OwnPart own_;                   // What is left of it.
   std::vector<bool> was_staged_;  // By slice.
   size_t never_staged_;
   size_t last_staged_;

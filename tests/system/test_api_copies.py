@@ -122,3 +122,21 @@ def test_a_rank_sends_a_large_tensor_to_itself(fabric: Any, library: Library) ->
     target = np.zeros_like(VALUES)
     wait_all([rank.receive(target, 0), rank.send(VALUES, 0)])
     np.testing.assert_array_equal(target, VALUES)
+
+
+def test_an_all_to_all_copies_its_own_part_straight_across(slow_fabric: Any, library: Library) -> None:
+    def mebibytes_shared() -> int:
+        paths = [f"/proc/self/fd/{each}" for each in os.listdir("/proc/self/fd")]
+        return sum(os.stat(path).st_blocks for path in paths if "memfd:weft " in os.path.realpath(path)) >> 11
+
+    before = mebibytes_shared()
+    ranks = library.form(slow_fabric, [0, 2, 0])
+    inputs = np.array([VALUES * (rank + 1) for rank in range(3)]).reshape(3, 3, -1)
+    there, back = np.zeros_like(inputs), inputs.copy()
+    requests = [each.alltoall(back[rank], there[rank]) for rank, each in enumerate(ranks)]
+    requests += [each.broadcast(back[rank, 1, :16], 0) for rank, each in enumerate(ranks)]
+    wait_for(lambda: there[0, 1, ::4096].any(), "part of the output")
+    restart(slow_fabric, 0)
+    wait_all(requests)
+    assert mebibytes_shared() - before < 60  # Of 72 in all.
+    np.testing.assert_array_equal(there, inputs.transpose(1, 0, 2))

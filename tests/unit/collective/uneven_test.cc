@@ -99,6 +99,21 @@ TEST(Counts, AreInTheDescriptionAndAreChecked) {
   EXPECT_THAT(problem({.kind = kSend, .tag = INT32_MIN}), HasSubstr("a tag must be"));
 }
 
+TEST(PairCounts, ThatAreSmallInAllStayOnOneLane) {
+  Settings settings = full_size();
+  settings.lanes = 2;
+  const auto wakes_a_lane = [&](int hosts, uint64_t stripes) {
+    const std::vector<uint64_t> counts(
+        hosts, stripes * settings.tuning.least_slice * settings.slot_bytes() / 4);
+    Collective call{.kind = kUnevenAllToAll};
+    call.pair_counts[0] = {counts, counts};
+    return has_side_lanes(*plan(call, roster_of(first_hosts(hosts), settings), 0, settings));
+  };
+  EXPECT_FALSE(wakes_a_lane(2, 3));
+  EXPECT_TRUE(wakes_a_lane(2, 4));
+  EXPECT_TRUE(wakes_a_lane(8, 1));
+}
+
 TEST(Reduce, PutsOneTensorOnEachLink) {
   constexpr uint64_t kSize = 256 << 20;
   const Settings settings = full_size();

@@ -80,7 +80,11 @@ class Transfers {
   void deal_out(int from, int to, End (Builder::*open)(HostId)) {
     const Traffic traffic = traffic_between(from, to);
     if (traffic.ranges.empty()) return;
-    const uint64_t stripes = stripes_.lanes > 1 ? traffic.bytes / stripes_.bytes : 0;
+    // To wake another lane costs as much as to send a few stripes.
+    constexpr uint64_t kFewestStripesToAllPeers = 4;
+    const bool is_small = traffic.bytes * std::max(1, roster_.members() - 1) <
+                          kFewestStripesToAllPeers * stripes_.bytes;
+    const uint64_t stripes = stripes_.lanes > 1 && !is_small ? traffic.bytes / stripes_.bytes : 0;
     const uint64_t share =
         round_up(divide_up(traffic.bytes, std::clamp<uint64_t>(stripes, 1, stripes_.lanes)),
                  builder_.slot_bytes());

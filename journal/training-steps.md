@@ -1,0 +1,20 @@
+# Why training steps were slower than their calls
+
+**The problem.** Single calls took 0.62 of Gloo's time, but a DDP step 1.15 to 1.46, a step of experts 1.12 to 1.33, and DDP 1.07 to 1.19 of its memory.
+We read each thread's CPU time, run-queue time and page faults round every step, and traced the system calls of ranks and daemons together. A loop of one call hides all of the following.
+
+| found | mend | alone |
+|---|---|---|
+| DDP faulted 73,000 pages in again on each host in most steps: a step outlasts the 3 s for which pages were kept | keep them for twice a pause after which they were needed again | no faults from the fourth step on |
+| it held 396 MB: two copies of its last bucket, beside six of 26 MB | a large block is lent in parts, and a large call waits for those before it | 287 MB |
+| between experts' calls, runs stayed at one packet: only two pauses in 512 packets were forgiven | any lull before a batch is a pause | a call's 49 packets leave in 9 to 14 messages, not 49 |
+| the progress thread woke for every slice of a call that had a waiter, and took its copies to a busy core | the waiter alone is woken | that thread's time fell from 11 ms a step to under 5 |
+| a second lane for 0.8 MB doubled the daemon's time | under four stripes to all peers stay on one lane | 152 ms a step to 66 to 84; Gloo's threads take 33 |
+| an all-to-all's own part was copied three times | once, straight across | not timed alone. All-to-alls of 4 MiB take 0.9 to 1.5 of Gloo's time, from up to 1.9 |
+
+**Wrong guesses.** Polling and spinning are not the cause: one `sched_yield` lost 4.3 ms, but the budget makes that rare, and without yields nothing changed.
+Lanes that are confined to cores do preempt the compute, which waited for a core for 30 to 50 ms of a step of experts. Unconfined, or in `SCHED_BATCH`, the lanes wait as long instead: 1.05 to 1.16 against 1.08 to 1.16.
+A large call that waited for all before it also waited for the roll call, and so was not copied while a peer was late. It now waits only behind 4 MiB or more.
+
+**What is left.** Each of the experts' 48 calls of 1.2 MB takes about 1.5 ms, with five wakeups in a row: the daemon, its peer, the daemon again for the answer, and both for the end.
+The daemon also takes the rank's core before that has copied its first slice. A call in place needs two copies of its tensor, so DDP's memory cannot reach 1.05; that would take plans which work in place.
