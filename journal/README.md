@@ -57,6 +57,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [python-binding](python-binding.md), [nccl-plugin](nccl-plugin.md) | Fitting PyTorch and NCCL onto the C API. |
 | [a-drop-in-backend](a-drop-in-backend.md) | Be a backend and not a group. Receiving from any rank, and exchanging with 16,384. |
 | [a-backend-in-cpp](a-backend-in-cpp.md) | Replace the Python backend: when to compile, hooks, signals, and what it gained. |
+| [lost-hosts-in-pytorch](lost-hosts-in-pytorch.md) | Shrinking, reconfiguring with no store, torchrun's rendezvous, and DDP that takes a host back. |
 | [cuda-tensors](cuda-tensors.md) | The library slices, the backend stages in pinned memory, and a lazy device stands in for a GPU. |
 | [torchft](torchft.md) | A host that has lost only the fabric still sends heartbeats, so it must take itself out. |
 

@@ -23,6 +23,12 @@ WIDTH = 384
 BATCH = 16
 
 
+def make_model() -> nn.Module:
+    return nn.Sequential(
+        nn.Linear(FEATURES, WIDTH), nn.Tanh(), nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Linear(WIDTH, 1)
+    )
+
+
 def batch_for(step: int) -> tuple[torch.Tensor, torch.Tensor]:
     generator = torch.Generator().manual_seed(step * dist.get_world_size() + dist.get_rank())
     inputs = torch.randn(BATCH, FEATURES, generator=generator)
@@ -31,9 +37,7 @@ def batch_for(step: int) -> tuple[torch.Tensor, torch.Tensor]:
 
 def train(steps: int, checkpoint: Path | None) -> None:
     torch.manual_seed(dist.get_rank())  # DistributedDataParallel starts all from rank 0's weights.
-    model = nn.Sequential(
-        nn.Linear(FEATURES, WIDTH), nn.Tanh(), nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Linear(WIDTH, 1)
-    )
+    model = make_model()
     first_step = 0
     if checkpoint is not None and checkpoint.exists():
         first_step, weights = torch.load(checkpoint)

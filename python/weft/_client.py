@@ -120,6 +120,12 @@ class Client:
         connection = self._open()
         return Group(self, connection, create("weft_group_accept", connection, invitation, len(invitation)))
 
+    def is_cut_off(self, *, timeout: float = 10) -> bool:
+        """Whether nothing that this host sends to its leaves comes back. A yes takes about a second."""
+        answer = ctypes.c_int()
+        call("weft_is_cut_off", self._open(), float(timeout), ctypes.byref(answer))
+        return bool(answer.value)
+
     def find_host(self, name: str, *, timeout: float = 10) -> int:
         """The number that a host has now. It changes if the host moves, so ask before each use."""
         host = ctypes.c_int()

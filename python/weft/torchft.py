@@ -117,7 +117,7 @@ class ProcessGroupWeft(ProcessGroupWrapper):
         roll_call = PrefixStore("roll call", store)
         try:
             self._check_reach(roll_call, rank, world_size)
-            return group_around(form_backend(store, rank, world_size, self._timeout), store)
+            return group_around(form_backend(store, rank, world_size, self._timeout, can_go_on=True), store)
         except Exception:
             self._failed_roll_call = roll_call
             raise

@@ -7,6 +7,8 @@ PyTorch imports this module while it is itself being imported, so this one must 
     groups.py        makes a backend for a process group; rendezvous.py lets its ranks meet
     callers.py       what the backend asks about the Python that has called it
     exits.py         what the end of the script does with unfinished work
+    torchrun.py      keeps a host that is cut off out of torchrun's rendezvous
+    elastic.py       a DDP job that loses hosts and takes them back; lobby.py is where those wait
 """
 
 import math

@@ -1,5 +1,6 @@
 """Makes the backend of a process group."""
 
+import contextlib
 import os
 from datetime import timedelta
 from typing import Any
@@ -8,21 +9,35 @@ import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import Backend
 
+from .. import InvalidError
 from . import DEVICES, extension
 from .exits import close_groups_at_exit
 from .rendezvous import ask_for_patience, meet
+from .torchrun import has_restarts, tell_agent_of
+
+_UNREACHABLE_TIMEOUT = timedelta(seconds=30)
+
+_is_reconfigurable = False  # The default group, and so the job. PyTorch does not tell new_group().
 
 
 def create(options: Any) -> Backend | dist.ProcessGroup:
     """For PyTorch, which from 2.16 on shows the group that the backend is for."""
     store, rank, size = options.store, options.group_rank, options.group_size
-    backend = form_backend(store, rank, size, options.timeout)
+    global _is_reconfigurable
+    reconfigures = getattr(options, "enable_reconfigure", False)
+    if not dist.is_initialized():
+        _is_reconfigurable = reconfigures
+    if reconfigures:
+        backend = _connect(store, options.timeout, can_go_on=True).await_reconfiguring(rank, size)
+    else:
+        backend = form_backend(store, rank, size, options.timeout, _is_reconfigurable or has_restarts())
     theirs = getattr(options, "process_group", None)
     # A group that has another backend too must stay.
     if theirs is None or theirs.name() != "custom" or theirs._device_types:
         return backend
     # PyTorch adds its checks only to a backend, and not to a group that is given in its place.
-    if dist.get_debug_level() == dist.DebugLevel.DETAIL and dist.is_gloo_available():
+    # They go through a Gloo group, whose ranks are fixed.
+    if dist.get_debug_level() == dist.DebugLevel.DETAIL and dist.is_gloo_available() and not reconfigures:
         wrap = dist.distributed_c10d._create_process_group_wrapper
         backend = wrap(backend, options.group_id, store, rank, size, options.timeout)
     ours = group_around(backend, theirs.get_group_store())
@@ -30,13 +45,32 @@ def create(options: Any) -> Backend | dist.ProcessGroup:
     return ours
 
 
-def form_backend(store: dist.Store, rank: int, size: int, timeout: timedelta) -> Backend:
+def form_backend(store: dist.Store, rank: int, size: int, timeout: timedelta, can_go_on: bool) -> Backend:
+    """A job that `can_go_on` without a host does not wait out its timeout for one that is unreachable."""
+    client = _connect(store, timeout, can_go_on)
+    group_id, hosts = meet(client, store, rank, size, timeout.total_seconds())
+    return client.join(group_id, rank, hosts)
+
+
+def _connect(store: dist.Store, timeout: timedelta, can_go_on: bool) -> Any:
+    unreachable = unreachable_timeout(can_go_on)
     native = extension.load(before_compiling=lambda: ask_for_patience(store))
     close_groups_at_exit(os.getpid())
     socket = os.path.abspath(os.environ.get("WEFT_SOCKET") or "/run/weft/socket")
-    client = native.connect(os.fsencode(socket), timeout)
-    group_id, hosts = meet(client, store, rank, size, timeout.total_seconds())
-    return client.join(group_id, rank, hosts)
+    client = native.connect(os.fsencode(socket), timeout, unreachable)
+    tell_agent_of(socket)
+    return client
+
+
+def unreachable_timeout(can_go_on: bool) -> timedelta:
+    """Zero stands for none."""
+    given = os.environ.get("WEFT_UNREACHABLE_TIMEOUT")
+    if not given:
+        return _UNREACHABLE_TIMEOUT if can_go_on else timedelta()
+    with contextlib.suppress(ValueError, OverflowError):
+        if float(given) >= 0:
+            return timedelta(seconds=float(given))
+    raise InvalidError(f"WEFT_UNREACHABLE_TIMEOUT must be a number of seconds, or 0 for none, not {given!r}")
 
 
 def group_around(backend: Backend, store: dist.Store) -> dist.ProcessGroup:

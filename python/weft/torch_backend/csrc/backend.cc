@@ -54,24 +54,20 @@ void make_all_or_nothing(std::vector<TensorCall>& calls, const Group& group) {
 
 }  // namespace
 
-Backend::Backend(std::shared_ptr<Group> group)
-    : c10d::Backend(group->rank(), group->size()), group_(std::move(group)) {
-  init();
-}
-
 // All calls are checked before any is started. Each but the last must be one that the last needs.
 WorkPtr Backend::issue(const Shown& shown, std::span<const TensorCall> calls) {
   const char* const name = std::strchr(shown.title, ':') + 1;
+  const std::shared_ptr<Group> group = formed_group();
   c10::SmallVector<Call, 1> translated;
-  for (const TensorCall& call : calls) translated.push_back(translate(call, name, *group_));
+  for (const TensorCall& call : calls) translated.push_back(translate(call, name, *group));
   collectives_ += !translated.back().is_message();
 
   auto work =
       c10::make_intrusive<Work>(rank_, shown.type, shown.title, shown.inputs, shown.results);
   for (size_t each = 0; each + 1 < calls.size(); ++each) {
-    start_in_turn(*group_, std::move(translated[each]))->keep_until_end(calls[each]);
+    start_in_turn(*group, std::move(translated[each]))->keep_until_end(calls[each]);
   }
-  work->follow(start_in_turn(*group_, std::move(translated.back())), calls.back().inputs);
+  work->follow(start_in_turn(*group, std::move(translated.back())), calls.back().inputs);
   return work;
 }
 
@@ -104,7 +100,7 @@ WorkPtr Backend::reduce_together(const Shown& shown, weft_kind kind, const c10d:
   if (calls.empty()) calls.push_back({.kind = kind, .timeout = timeout});
   if (calls.size() > 1) {
     calls.front().label += " of " + types_and_counts_of(shown.inputs);
-    make_all_or_nothing(calls, *group_);
+    make_all_or_nothing(calls, *formed_group());
   }
   return issue(shown, calls);
 }
@@ -126,7 +122,7 @@ WorkPtr Backend::allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions
   require(options.reduceOp.op_ == c10d::ReduceOp::SUM, "sparse tensors are reduced only with SUM");
   auto work = c10::make_intrusive<Work>(rank_, OpType::_ALLREDUCE_SPARSE, "weft:sparse_all_reduce",
                                         tensors, tensors);
-  work->follow(sparse_sums_.start(*group_, tensors[0], options.timeout), {});
+  work->follow(sparse_sums_.start(*formed_group(), tensors[0], options.timeout), {});
   ++collectives_;
   return work;
 }
@@ -297,7 +293,8 @@ WorkPtr Backend::barrier(const c10d::BarrierOptions& options) {
 void Backend::monitoredBarrier(const c10d::BarrierOptions& options, bool names_all) {
   const auto pause = c10::make_scope_exit(pause_if_exiting);
   const bool is_given = options.timeout.count() >= 0;
-  monitored_barrier(*group_, is_given ? Seconds(options.timeout) : group_->timeout(), names_all);
+  monitored_barrier(*formed_group(), is_given ? Seconds(options.timeout) : group()->timeout(),
+                    names_all);
 }
 
 // ---- Messages
@@ -320,18 +317,10 @@ WorkPtr Backend::recvAnysource(Tensors& tensors, int tag) {
 
 // ---- The group itself
 
-c10::intrusive_ptr<c10d::Backend> Backend::split(const c10::intrusive_ptr<c10d::Store>&,
-                                                 const std::vector<int>& ranks,
-                                                 const c10::intrusive_ptr<Options>& options) {
-  if (std::ranges::find(ranks, rank_) == ranks.end()) return nullptr;
-  const Seconds timeout = options ? Seconds(options->timeout) : group_->timeout();
-  return c10::make_intrusive<Backend>(group_->subset(ranks, timeout));
-}
-
 // A copy, since some versions of PyTorch write a child's settings into its parent's options.
 c10::intrusive_ptr<Backend::Options> Backend::getBackendOptions() {
   return c10::make_intrusive<Options>(
-      getBackendName(), std::chrono::round<std::chrono::milliseconds>(group_->timeout()));
+      getBackendName(), std::chrono::round<std::chrono::milliseconds>(group()->timeout()));
 }
 
 at::Tensor Backend::allocateTensor(long count, at::TensorOptions options) {
@@ -340,7 +329,7 @@ at::Tensor Backend::allocateTensor(long count, at::TensorOptions options) {
   require(!__builtin_mul_overflow(count, options.dtype().itemsize(), &bytes), "no tensor has ",
           count, " elements");
   if (bytes == 0) return at::empty({0}, options);
-  const Connection connection = group_->handles()->connection;
+  const Connection connection = group()->handles()->connection;
   void* memory = nullptr;
   check(weft_alloc_uninitialized(connection.get(), bytes, &memory));
   return at::from_blob(
@@ -348,18 +337,20 @@ at::Tensor Backend::allocateTensor(long count, at::TensorOptions options) {
 }
 
 void Backend::abort() {
-  if (group_->is_inherited()) return;
-  group_->abort("it aborted the process group");
-  group_->close();
+  const std::shared_ptr<Group> ending = group();
+  if (ending->is_inherited()) return;
+  ending->abort("it aborted the process group");
+  ending->close();
 }
 
 void Backend::shutdown() {
-  if (group_->is_inherited()) return;
-  const auto closing = c10::make_scope_exit([&] { group_->close(); });
+  const std::shared_ptr<Group> ending = group();
+  if (ending->is_inherited()) return;
+  const auto closing = c10::make_scope_exit([&] { ending->close(); });
   // After an error or a signal the other ranks may never do their part, and a callback cannot wait
   // for what it is itself holding up.
   if (is_in_callback() || interpreter::is_giving_up()) return;
-  interpreter::without_gil([&] { group_->drain(now(), kNever); });
+  interpreter::without_gil([&] { ending->drain(now(), kNever); });
 }
 
 }  // namespace weft::pytorch

@@ -13,7 +13,10 @@ class Backend final : public c10d::Backend {
   using WorkPtr = c10::intrusive_ptr<c10d::Work>;
   using Lists = std::vector<Tensors>;
 
-  explicit Backend(std::shared_ptr<Group> group);
+  Backend(std::shared_ptr<Group> group, std::string socket);
+
+  // Its group, of this rank alone, then only holds the connection and the timeouts.
+  void await_reconfiguring(int rank, int size);
 
   WorkPtr allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) override;
   WorkPtr allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions& options) override;
@@ -58,14 +61,42 @@ class Backend final : public c10d::Backend {
                                           const std::vector<int>& ranks,
                                           const c10::intrusive_ptr<Options>& options) override;
 
-  bool supportsTensorAlloc(c10::DeviceIndex) override { return true; }
+  bool supportsShrinking() const override { return true; }
+  c10::intrusive_ptr<c10d::Backend> shrink(const std::vector<int64_t>& excluded, int flags,
+                                           const c10::intrusive_ptr<Options>& options) override;
+
+  // These change the backend's rank and size. No other thread may start calls meanwhile.
+#ifdef C10D_BACKEND_HAS_RECONFIGURE
+  bool supportsReconfigure() const override {
+    return true;
+  }
+  std::string get_reconfigure_handle() const override {
+    return handle_;
+  }
+  WorkPtr reconfigure(const c10d::ReconfigureOptions& options) override;
+#endif
+  uint64_t go_on_with_survivors(uint64_t held, Seconds grace);  // Returns the least that any holds.
+  std::string admit(const std::vector<weft_ticket>& tickets);   // Returns their invitation.
+  void accept(const std::string& invitation);
+
+  std::shared_ptr<Group> group() const;
+
+  bool supportsTensorAlloc(c10::DeviceIndex) override {
+    return true;
+  }
   at::Tensor allocateTensor(long count, at::TensorOptions options) override;
 
-  const std::string getBackendName() const override { return "weft"; }
+  const std::string getBackendName() const override {
+    return "weft";
+  }
   c10::intrusive_ptr<Options> getBackendOptions() override;
-  void setTimeout(std::chrono::milliseconds timeout) override { group_->set_timeout(timeout); }
+  void setTimeout(std::chrono::milliseconds timeout) override {
+    group()->set_timeout(timeout);
+  }
   void setSequenceNumberForGroup() override {}  // All ranks count from 0.
-  uint64_t getSequenceNumberForGroup() override { return collectives_; }
+  uint64_t getSequenceNumberForGroup() override {
+    return collectives_;
+  }
   void abort() override;
   void shutdown() override;
 
@@ -79,14 +110,23 @@ class Backend final : public c10d::Backend {
   };
 
   WorkPtr issue(const Shown& shown, std::span<const TensorCall> calls);
-  WorkPtr issue(const Shown& shown, const TensorCall& call) { return issue(shown, {&call, 1}); }
+  WorkPtr issue(const Shown& shown, const TensorCall& call) {
+    return issue(shown, {&call, 1});
+  }
   WorkPtr reduce_together(const Shown& shown, weft_kind kind, const c10d::ReduceOp& op,
                           std::chrono::milliseconds timeout);
   WorkPtr gather_together(const Shown& shown, Tensors parts, std::chrono::milliseconds timeout);
   const Tensors& one_for_each_rank(const Tensors& tensors) const;
   Tensors parts_at_root(const Lists& lists, int64_t root, const at::Tensor& like) const;
+  std::shared_ptr<Group> formed_group() const;
+  void replace_group(std::shared_ptr<Group> next);
 
-  const std::shared_ptr<Group> group_;
+  const std::string socket_;
+  std::string handle_;
+  std::set<int64_t> used_uuids_;
+  mutable std::mutex mutex_;  // For `group_`, which any thread may abort while it is replaced.
+  std::shared_ptr<Group> group_;
+  std::atomic<bool> is_formed_ = true;
   std::atomic<uint64_t> collectives_ = 0;
   SparseSums sparse_sums_;
 };

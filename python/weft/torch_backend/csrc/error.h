@@ -22,9 +22,9 @@ class Error : public std::runtime_error {
 
  private:
   static std::string name_of(weft_status status) {
-    static constexpr std::array kNames = {"",         "StillPending", "Invalid",
-                                          "Refused",  "Mismatch",     "TimedOut",
-                                          "PeerLost", "Aborted",      "Unavailable"};
+    static constexpr std::array kNames = {
+        "",         "StillPending", "Invalid",     "Refused", "Mismatch", "TimedOut",
+        "PeerLost", "Aborted",      "Unavailable", "Storage", "Excluded"};
     return std::string(static_cast<size_t>(status) < kNames.size() ? kNames[status] : "") + "Error";
   }
 

@@ -1,5 +1,6 @@
 #include "group.h"
 
+#include <future>
 #include <thread>
 #include <utility>
 
@@ -42,22 +43,41 @@ class Registry {
   std::list<std::weak_ptr<Group>> groups_;
 };
 
+std::vector<int> hosts_of(const weft_group* group) {
+  std::vector<int> hosts;
+  for (int rank = 0; rank < weft_group_size(group); ++rank) {
+    hosts.push_back(weft_group_host(group, rank));
+  }
+  return hosts;
+}
+
+std::shared_ptr<Group> adopt(std::shared_ptr<Group::Handles> handles, Timeouts timeouts) {
+  return of_this_process<Registry>().add(std::make_shared<Group>(std::move(handles), timeouts));
+}
+
+std::shared_ptr<Group> adopt(const Connection& connection, weft_group* group, Timeouts timeouts) {
+  return adopt(
+      std::make_shared<Group::Handles>(Group::Handles{connection, {group, weft_group_destroy}}),
+      timeouts);
+}
+
 }  // namespace
 
-Group::Group(const Connection& connection, weft_group* group, std::vector<int> hosts,
-             Seconds timeout)
-    : rank_(weft_group_rank(group)),
-      hosts_(std::move(hosts)),
-      timeout_(timeout),
-      handles_(new Handles{connection, {group, weft_group_destroy}}) {}
+Group::Group(std::shared_ptr<Handles> handles, Timeouts timeouts)
+    : rank_(weft_group_rank(handles->group.get())),
+      hosts_(hosts_of(handles->group.get())),
+      unreachable_timeout_(timeouts.for_unreachable_host),
+      handles_(std::move(handles)) {
+  set_timeout(timeouts.without_progress);
+  check(weft_group_set_unreachable_timeout(handles_->group.get(), unreachable_timeout_.count()));
+}
 
 std::shared_ptr<Group> Group::join(const Connection& connection, const weft_group_id& id, int rank,
-                                   std::vector<int> hosts, Seconds timeout) {
+                                   const std::vector<int>& hosts, Timeouts timeouts) {
   weft_group* group = nullptr;
   check(weft_group_create(connection.get(), &id, rank, static_cast<int>(hosts.size()), hosts.data(),
-                          timeout.count(), &group));
-  return of_this_process<Registry>().add(
-      std::make_shared<Group>(connection, group, std::move(hosts), timeout));
+                          timeouts.without_progress.count(), &group));
+  return adopt(connection, group, timeouts);
 }
 
 std::shared_ptr<Group> Group::subset(const std::vector<int>& ranks, Seconds timeout) {
@@ -65,16 +85,66 @@ std::shared_ptr<Group> Group::subset(const std::vector<int>& ranks, Seconds time
   weft_group* group = nullptr;
   check(
       weft_group_subset(whole->group.get(), ranks.data(), static_cast<int>(ranks.size()), &group));
-  std::vector<int> hosts;
-  for (const int rank : ranks) hosts.push_back(hosts_[rank]);
-  const auto part = std::make_shared<Group>(whole->connection, group, std::move(hosts), timeout);
-  part->set_timeout(timeout);
-  return of_this_process<Registry>().add(part);
+  return adopt(whole->connection, group, {timeout, unreachable_timeout_});
+}
+
+std::pair<std::shared_ptr<Group>, uint64_t> Group::vote_on_survivors(uint64_t held, Seconds grace) {
+  const std::shared_ptr<Handles> own = handles();
+  uint64_t least_held = 0;
+  std::shared_ptr<Group> survivors;
+  hold_vote([&] {
+    weft_group* smaller = nullptr;
+    check(weft_group_shrink(own->group.get(), held, grace.count(), &least_held, &smaller));
+    survivors = adopt(own->connection, smaller, timeouts());
+  });
+  return {survivors, least_held};
+}
+
+// The library changes the group in place, so the successor takes this one's handles.
+std::shared_ptr<Group> Group::admit(const std::vector<weft_ticket>& tickets) {
+  const std::shared_ptr<Handles> own = handles();
+  hold_vote([&] { check(weft_group_admit(own->group.get(), tickets.data(), tickets.size())); });
+  close();
+  return adopt(own, timeouts());
+}
+
+void Group::hold_vote(const std::function<void()>& vote) {
+  const std::shared_ptr<Handles> own = handles();  // A signal's handler may close the group.
+  std::future<void> outcome = std::async(std::launch::async, vote);
+  try {
+    while (outcome.wait_for(kSlice) != std::future_status::ready) {
+      interpreter::run_signal_handlers();
+    }
+  } catch (...) {
+    weft_group_abort(own->group.get(), "it was interrupted");  // Or `outcome` would wait on.
+    throw;
+  }
+  outcome.get();
+}
+
+std::string Group::invitation() {
+  const std::shared_ptr<Handles> own = handles();
+  std::string bytes(weft_group_invitation_bytes(own->group.get()), '\0');
+  check(weft_group_invitation(own->group.get(), bytes.data(), bytes.size()));
+  return bytes;
+}
+
+weft_ticket Group::draw_ticket() {
+  weft_ticket ticket;
+  check(weft_draw_ticket(handles()->connection.get(), &ticket));
+  return ticket;
+}
+
+std::shared_ptr<Group> Group::accept(const std::string& invitation) {
+  const Connection connection = handles()->connection;
+  weft_group* group = nullptr;
+  check(weft_group_accept(connection.get(), invitation.data(), invitation.size(), &group));
+  return adopt(connection, group, timeouts());
 }
 
 std::shared_ptr<Group> Group::twin(const weft_group_id& id) {
   if (twin_) return twin_;
-  const std::shared_ptr<Group> joined = join(handles()->connection, id, rank_, hosts_, timeout_);
+  const std::shared_ptr<Group> joined = join(handles()->connection, id, rank_, hosts_, timeouts());
   const std::lock_guard lock(mutex_);
   handles();  // It may have been closed meanwhile.
   return twin_ = joined;

@@ -4,6 +4,11 @@
 
 namespace weft::pytorch {
 
+struct Timeouts {
+  Seconds without_progress{};
+  Seconds for_unreachable_host{};  // Or zero, to wait for one as for anything else.
+};
+
 // A Weft group, and its unfinished tasks. Any thread may close it while others use it.
 class Group : public std::enable_shared_from_this<Group> {
  public:
@@ -13,14 +18,23 @@ class Group : public std::enable_shared_from_this<Group> {
   };
 
   static std::shared_ptr<Group> join(const Connection& connection, const weft_group_id& id,
-                                     int rank, std::vector<int> hosts, Seconds timeout);
+                                     int rank, const std::vector<int>& hosts, Timeouts timeouts);
   std::shared_ptr<Group> subset(const std::vector<int>& ranks, Seconds timeout);
 
   // A second group of the same ranks, for calls whose order among this one's would differ between
   // ranks. Only the first `id` is used, and one thread calls this at a time.
   std::shared_ptr<Group> twin(const weft_group_id& id);
 
-  Group(const Connection& connection, weft_group* group, std::vector<int> hosts, Seconds timeout);
+  // Its successor, as from weft_group_shrink and weft_group_admit. Signals can interrupt the vote.
+  std::pair<std::shared_ptr<Group>, uint64_t> vote_on_survivors(uint64_t held, Seconds grace);
+  std::shared_ptr<Group> admit(const std::vector<weft_ticket>& tickets);
+  std::string invitation();
+
+  // For joining another group, with this one's connection and timeouts.
+  weft_ticket draw_ticket();
+  std::shared_ptr<Group> accept(const std::string& invitation);
+
+  Group(std::shared_ptr<Handles> handles, Timeouts timeouts);
 
   // Throws only if nothing has been started. Any other failure is the task's.
   std::shared_ptr<Task> start(Call call);
@@ -55,10 +69,13 @@ class Group : public std::enable_shared_from_this<Group> {
 
   int rank() const { return rank_; }
   int size() const { return static_cast<int>(hosts_.size()); }
+  const std::vector<int>& hosts() const { return hosts_; }
   Seconds timeout() const { return timeout_; }
+  Timeouts timeouts() const { return {timeout_, unreachable_timeout_}; }
   void set_timeout(Seconds timeout);
 
  private:
+  void hold_vote(const std::function<void()>& vote);
   std::shared_ptr<Task> make_task(Call& call);
   std::vector<std::shared_ptr<Task>> unfinished();
   void await_end_of_work(Instant deadline);
@@ -66,6 +83,7 @@ class Group : public std::enable_shared_from_this<Group> {
   const pid_t process_ = getpid();
   const int rank_;
   const std::vector<int> hosts_;
+  const Seconds unreachable_timeout_;
   std::atomic<Seconds> timeout_;
   std::atomic<int> callbacks_due_ = 0;
 

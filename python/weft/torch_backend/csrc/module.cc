@@ -18,33 +18,66 @@ class NamedGroup final : public c10d::ProcessGroup {
   const std::string getBackendName() const override { return "weft"; }
 };
 
+template <typename Plain>
+pybind11::bytes to_bytes(const Plain& value) {
+  return {reinterpret_cast<const char*>(value.bytes), sizeof value.bytes};
+}
+
+template <typename Plain>
+Plain from_bytes(const std::string& bytes) {
+  Plain value;
+  require(bytes.size() == sizeof value.bytes, "expected ", sizeof value.bytes, " bytes, not ",
+          bytes.size());
+  std::ranges::copy(bytes, value.bytes);
+  return value;
+}
+
 // A connection, while its process meets the other ranks.
 class Client {
  public:
-  Client(const std::string& socket, Seconds timeout)
-      : connection_(connect(socket, timeout)), timeout_(timeout) {}
+  Client(const std::string& socket, Timeouts timeouts)
+      : socket_(socket),
+        connection_(connect(socket, timeouts.without_progress)),
+        timeouts_(timeouts) {}
 
   int host() const { return weft_host(connection_.get()); }
 
-  pybind11::bytes draw_group_id() const {
+  weft_group_id draw_group_id() const {
     weft_group_id id;
     check(weft_draw_group_id(connection_.get(), &id));
-    return {reinterpret_cast<const char*>(id.bytes), sizeof id.bytes};
+    return id;
   }
 
-  c10::intrusive_ptr<Backend> join(const std::string& bytes, int rank,
-                                   std::vector<int> hosts) const {
-    weft_group_id id;
-    require(bytes.size() == sizeof id.bytes, "a group id has ", sizeof id.bytes, " bytes");
-    std::ranges::copy(bytes, id.bytes);
-    return c10::make_intrusive<Backend>(
-        Group::join(connection_, id, rank, std::move(hosts), timeout_));
+  c10::intrusive_ptr<Backend> join(const std::string& id, int rank,
+                                   const std::vector<int>& hosts) const {
+    return form(from_bytes<weft_group_id>(id), rank, hosts);
+  }
+
+  c10::intrusive_ptr<Backend> await_reconfiguring(int rank, int size) const {
+    auto backend = form(draw_group_id(), 0, {host()});
+    backend->await_reconfiguring(rank, size);
+    return backend;
   }
 
  private:
+  c10::intrusive_ptr<Backend> form(const weft_group_id& id, int rank,
+                                   const std::vector<int>& hosts) const {
+    return c10::make_intrusive<Backend>(Group::join(connection_, id, rank, hosts, timeouts_),
+                                        socket_);
+  }
+
+  std::string socket_;
   Connection connection_;
-  Seconds timeout_;
+  Timeouts timeouts_;
 };
+
+pybind11::bytes admit(Backend& backend, const std::vector<std::string>& offered) {
+  std::vector<weft_ticket> tickets;
+  for (const std::string& each : offered) tickets.push_back(from_bytes<weft_ticket>(each));
+  std::string invitation;
+  interpreter::without_gil([&] { invitation = backend.admit(tickets); });
+  return invitation;
+}
 
 }  // namespace
 
@@ -54,15 +87,26 @@ PYBIND11_MODULE(_weft_c10d, module) {
 
   pybind11::class_<Backend, c10::intrusive_ptr<Backend>>(
       module, "Backend", pybind11::module_::import("torch._C._distributed_c10d").attr("Backend"))
-      .def_property_readonly("options", &Backend::getBackendOptions);
+      .def_property_readonly("options", &Backend::getBackendOptions)
+      .def_property_readonly("hosts", [](Backend& self) { return self.group()->hosts(); })
+      .def(
+          "raise_if_failed", [](Backend& self) { self.group()->throw_if_failed(); }, WithoutGil())
+      .def("go_on_with_survivors", &Backend::go_on_with_survivors, WithoutGil())
+      .def("draw_ticket", [](Backend& self) { return to_bytes(self.group()->draw_ticket()); })
+      .def("admit", &admit)
+      .def("accept", &Backend::accept, WithoutGil());
 
   pybind11::class_<Client>(module, "Client")
       .def_property_readonly("host", &Client::host)
-      .def("draw_group_id", &Client::draw_group_id)
+      .def("draw_group_id", [](Client& self) { return to_bytes(self.draw_group_id()); })
+      .def("await_reconfiguring", &Client::await_reconfiguring, WithoutGil())
       .def("join", &Client::join, WithoutGil());
 
   module.def(
-      "connect", [](const std::string& socket, Seconds timeout) { return Client(socket, timeout); },
+      "connect",
+      [](const std::string& socket, Seconds timeout, Seconds unreachable_timeout) {
+        return Client(socket, {timeout, unreachable_timeout});
+      },
       WithoutGil());
   module.def("named_group",
              [](c10::intrusive_ptr<c10d::Store> store, int rank,

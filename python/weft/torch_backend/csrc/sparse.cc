@@ -83,7 +83,7 @@ std::shared_ptr<Task> SparseSums::start(Group& group, const at::Tensor& tensor,
   run_apart([previous = std::exchange(last_, whole), first, whole, id, tensor] {
     std::optional<Error> failure;
     try {
-      if (previous) previous->await();
+      if (previous && &previous->group() == &whole->group()) previous->await();
       first->await();
       SparseSum(whole->group(), *id, whole->timeout()).run(tensor);
     } catch (const Error& ours) {

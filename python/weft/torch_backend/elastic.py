@@ -1,0 +1,238 @@
+"""DistributedDataParallel that goes on when hosts are lost, and takes them back between steps.
+
+    job = ElasticJob(store, size, model, optimizer)  # In place of init_process_group and DDP.
+    while job.step < steps:
+        with job.attempt() as parallel:
+            optimizer.zero_grad()
+            loss_of(parallel(batch)).backward()
+        if job.commit():
+            optimizer.step()
+    job.close()
+"""
+
+import contextlib
+import functools
+import logging
+from datetime import timedelta
+from typing import Any, Callable, Iterator, Protocol, Sequence
+
+import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils._pytree import tree_map_only
+
+from .. import (AbortedError, Error, ExcludedError, InvalidError, MismatchError, PeerLostError, TimedOutError,
+                UnavailableError)
+from .groups import unreachable_timeout
+from .lobby import Lobby, Offer
+
+_log = logging.getLogger("weft")
+
+_LOSSES = PeerLostError, TimedOutError, AbortedError
+
+# For a host that is silent in the vote. If it was only slow, it is soon admitted again.
+_GRACE = timedelta(seconds=1)
+
+_LONGEST_LAST_VOTE = timedelta(seconds=10)
+
+# In a row, and with nobody lost. The script itself is then at fault.
+_MOST_FRUITLESS_VOTES = 3
+
+
+class Stateful(Protocol):
+    def state_dict(self) -> Any: ...
+
+    def load_state_dict(self, state: Any, /) -> Any: ...
+
+
+class ElasticJob:
+    """Forms the default process group, whose rank and size then change as hosts go and come.
+
+    The first `size` processes to arrive at `store` found the job. Any later one is admitted between
+    two steps, and is given the state of `model` and `others`, such as the optimizer. Each job needs a
+    new store, which is used only for admitting. `wrap` is called again whenever the ranks have changed.
+    """
+
+    def __init__(
+        self,
+        store: dist.Store,
+        size: int,
+        model: torch.nn.Module,
+        *others: Stateful,
+        wrap: Callable[[torch.nn.Module], DistributedDataParallel] | None = None,
+        timeout: timedelta = dist.constants.default_pg_timeout,
+    ) -> None:
+        if not hasattr(dist, "_reconfigure"):
+            raise UnavailableError(f"PyTorch {torch.__version__} cannot reconfigure groups, as 2.16 can")
+        if size < 1:
+            raise InvalidError(f"a job starts with at least one process, not {size}")
+        #: How many steps have been committed.
+        self.step = 0
+        self._model, self._stateful = model, [model, *others]
+        self._wrap = wrap or functools.partial(DistributedDataParallel, init_sync=False)
+        self._timeout = timeout
+        self._lobby = Lobby(dist.PrefixStore("lobby", store))
+        self._parallel: DistributedDataParallel | None = None  # None since the ranks have changed.
+        self._offers: list[Offer] = []  # To be admitted before the next step.
+        self._has_gradients = False
+        self._has_state = False
+        self._fruitless_votes = 0
+
+        dist.init_process_group(
+            "weft", store=dist.HashStore(), rank=0, world_size=1, timeout=timeout, enable_reconfigure=True)
+        self._backend: Any = dist.distributed_c10d._get_default_group()._get_backend(torch.device("cpu"))
+        self._is_founder = store.add("arrivals", 1) <= size
+        if self._is_founder:
+            self._found(store, size)
+        self._is_excluded = not self._is_founder
+        self._settle()
+
+    @contextlib.contextmanager
+    def attempt(self) -> Iterator[DistributedDataParallel]:
+        """For all of a step's collectives. If a host is lost meanwhile, the block just ends early."""
+        parallel = self._settle()
+        self._has_gradients = False
+        try:
+            yield parallel
+            self._has_gradients = True
+        except RuntimeError:  # backward() hides the error's class, so the group is asked.
+            if not self._has_failed():
+                raise
+
+    def commit(self) -> bool:
+        """Whether to apply the gradients. If any rank hears yes, even one that is then lost, all that go on do."""
+        held = self.step + self._has_gradients
+        # Whoever has passed the barrier knows that all hold the gradients.
+        stands = self._has_gradients and self._pass_barrier() or self._vote(held) > self.step
+        self._has_gradients = False
+        if stands:
+            self.step += 1
+            self._fruitless_votes = 0
+        return stands
+
+    def close(self) -> None:
+        """In place of destroy_process_group. Others may still need this rank's vote on the last step."""
+        if not self._is_excluded:
+            with contextlib.suppress(Error):
+                if not self._pass_barrier():
+                    self._backend.set_timeout(_LONGEST_LAST_VOTE)
+                    self._vote(self.step)
+            if dist.get_rank() == 0 and not self._is_excluded:
+                self._lobby.close()
+        dist.destroy_process_group()
+
+    def _found(self, store: dist.Store, size: int) -> None:
+        store.append("handles", dist._get_reconfigure_handle() + "\n")  # type: ignore[attr-defined]
+        if store.add("founders", 1) == size:
+            store.set("founded", "")
+        store.wait(["founded"], self._timeout)
+        dist._reconfigure(0, set(store.get("handles").decode().split())).wait()
+
+    def _has_failed(self) -> bool:
+        try:
+            self._backend.raise_if_failed()
+        except _LOSSES as error:
+            _log.warning("weft: step %d was interrupted: %s", self.step, error)
+            return True
+        return False
+
+    def _pass_barrier(self) -> bool:
+        """It also spreads the offers that rank 0 has found."""
+        offers = _admissible(self._lobby.take_offers(), self._backend) if dist.get_rank() == 0 else []
+        try:
+            dist.all_reduce(count := torch.tensor([len(offers)]))
+            if count.item() > 0:
+                offers = _from_rank_0(offers)
+                dist.barrier()  # Nobody may vote to admit while another's step can still fail.
+        except _LOSSES:
+            return not self._has_failed()
+        self._offers = offers
+        return True
+
+    def _vote(self, held: int) -> int:
+        """Goes on with the survivors, and returns the least that any of them holds."""
+        self._unwrap()
+        size = dist.get_world_size()
+        try:
+            least_held = self._backend.go_on_with_survivors(held, _GRACE)
+        except ExcludedError as error:
+            _log.warning("weft: %s", error)
+            self._is_excluded, self._is_founder, self._has_state = True, False, False
+            return 0
+        self._fruitless_votes += dist.get_world_size() == size
+        if self._fruitless_votes > _MOST_FRUITLESS_VOTES:
+            raise MismatchError(f"step {self.step} keeps failing with no host lost: do all ranks make the same calls?")
+        return least_held
+
+    def _unwrap(self) -> None:
+        if self._parallel is not None:
+            self._parallel._remove_autograd_hooks()
+        self._parallel = None
+
+    def _settle(self) -> DistributedDataParallel:
+        """A new wrapper is made for new ranks, since an old one has rearranged its buckets."""
+        while self._parallel is None or self._offers:
+            self._unwrap()
+            has_newcomers = self._is_excluded or bool(self._offers)
+            if self._is_excluded:
+                seconds = self._timeout.total_seconds()
+                self._backend.accept(self._lobby.await_invitation(self._backend.draw_ticket, seconds))
+                self._is_excluded = False
+            try:
+                self._admit()
+                if has_newcomers:  # One that has died since its offer would be waited for as if late.
+                    dist.barrier(timeout=unreachable_timeout(can_go_on=True) or self._timeout)
+                self._share_state()
+                self._parallel = self._wrap(self._model)
+            except RuntimeError as error:
+                if not isinstance(error, ExcludedError) and not self._has_failed():
+                    raise
+                self._vote(self.step)
+        return self._parallel
+
+    def _admit(self) -> None:
+        offers, self._offers = self._offers, []
+        if offers:
+            invitation = self._backend.admit([offer.ticket for offer in offers])
+            if dist.get_rank() == 0:
+                self._lobby.invite(offers, invitation)
+
+    def _share_state(self) -> None:
+        """Newcomers come last, so if any rank has the state, rank 0 has."""
+        dist.all_reduce(lacking := torch.tensor([int(not self._has_state)]))
+        if lacking.item() == 0:
+            return
+        if not _from_rank_0(self._has_state or self._is_founder):
+            raise UnavailableError("every rank that had the job's state is lost")
+        is_source = dist.get_rank() == 0
+        state = (self.step, [each.state_dict() for each in self._stateful]) if is_source else None
+        step, states = _tensors_from_rank_0(state)
+        if not is_source:
+            self.step = step
+            for each, its_state in zip(self._stateful, states, strict=True):
+                each.load_state_dict(its_state)
+        self._has_state = True
+
+
+def _admissible(offers: Sequence[Offer], backend: Any) -> list[Offer]:
+    """A group's hosts, and its ranks, may at most double at once."""
+    if not offers:
+        return []
+    hosts = sorted({offer.host for offer in offers})[: len(set(backend.hosts))]
+    return sorted(offer for offer in offers if offer.host <= hosts[-1])[: backend.size()]
+
+
+def _from_rank_0(value: Any) -> Any:
+    dist.broadcast_object_list(values := [value], src=0)
+    return values[0]
+
+
+def _tensors_from_rank_0(tree: Any) -> Any:
+    """Without pickling them, which would take several copies of all."""
+    def pass_on(tensor: torch.Tensor) -> torch.Tensor:
+        own = torch.empty_like(tensor, device="cpu") if tensor.is_meta else tensor.detach().cpu()
+        dist.broadcast(own, src=0)
+        return own
+
+    shapes = _from_rank_0(tree_map_only(torch.Tensor, lambda each: each.detach().to("meta"), tree))
+    return tree_map_only(torch.Tensor, pass_on, tree or shapes)

@@ -1,0 +1,161 @@
+"""Scripts whose groups lose or gain ranks. The arguments are a case's name and a folder."""
+import os
+import signal
+import sys
+from datetime import timedelta
+from pathlib import Path
+from typing import Callable, Sequence
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.distributed.distributed_c10d import SHRINK_ABORT
+
+import weft
+from weft.torch_backend.elastic import ElasticJob
+
+ME, SIZE = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+FOLDER = Path(sys.argv[2])
+STORE = dist.FileStore(str(FOLDER / "store"))  # It must outlast rank 0.
+
+
+def start(reconfigures: bool = False) -> None:
+    dist.init_process_group("weft", store=STORE, rank=ME, world_size=SIZE, enable_reconfigure=reconfigures)
+
+
+def meet(name: str, members: Sequence[int], value: str = "") -> list[str]:
+    STORE.set(f"{name}/{ME}", value)
+    return [STORE.get(f"{name}/{each}").decode() for each in members]
+
+
+def assert_members(members: Sequence[int], group: dist.ProcessGroup | None = None) -> None:
+    group = group or dist.group.WORLD
+    assert (group.rank(), group.size()) == (members.index(ME), len(members))
+    gathered = [torch.zeros(1, dtype=torch.int64) for _ in members]
+    dist.all_gather(gathered, torch.tensor([ME]), group)
+    assert torch.cat(gathered).tolist() == list(members)
+    dist.all_reduce(sparse := torch.eye(2).to_sparse(), group=group)
+    assert sparse.to_dense().equal(len(members) * torch.eye(2))
+
+
+def reconfigure(uuid: int, members: Sequence[int], kind: type = list) -> list[str]:
+    handles = meet(f"handles {uuid}", members, dist._get_reconfigure_handle())
+    dist._reconfigure(uuid, kind(handles)).wait()
+    assert_members(members)
+    meet(f"formed {uuid}", members)
+    return handles
+
+
+def lose(victim: int, members: Sequence[int]) -> None:
+    meet(f"losing {victim}", members)
+    if ME == victim:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with pytest.raises((weft.PeerLostError, weft.AbortedError)):
+        dist.all_reduce(torch.eye(2).to_sparse())
+
+
+def shrinking() -> None:
+    start()
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1, bias=False))
+    sound = dist.new_group()
+    if ME != 3:
+        assert_members([0, 1, 2, 4], dist.shrink_group([3], sound))
+    assert_members(range(5))
+
+    lose(0, range(5))  # Rank 1 is on its host, and stays.
+    dist.shrink_group([0], shrink_flags=SHRINK_ABORT)
+    assert_members([1, 2, 3, 4])
+    assert_members([1, 2, 3, 4], dist.new_group())
+    model._update_process_group(dist.group.WORLD)
+    model(torch.tensor([float(ME)])).backward()
+    assert model.module.weight.grad.item() == 2.5
+
+    meet("trained", [1, 2, 3, 4])
+    if ME != 2:  # It hangs, so the others' work is unfinished.
+        stuck = dist.all_reduce(ones := torch.ones(1 << 20), async_op=True)
+        meet("stuck", [1, 3, 4])
+        dist.shrink_group([1], shrink_flags=SHRINK_ABORT)
+        with pytest.raises(weft.AbortedError):
+            stuck.wait()
+        assert ones.eq(1).all()
+        assert_members([1, 3, 4])
+    meet("shrunk", [1, 2, 3, 4])
+
+
+def reconfiguring() -> None:
+    start(reconfigures=True)
+    assert dist._supports_reconfigure()
+    with pytest.raises(weft.InvalidError, match="until _reconfigure"):
+        dist.barrier()
+    if ME != 4:
+        handles = reconfigure(1, range(4), set)
+        others = handles[:ME] + handles[ME + 1:]
+        for uuid, wrong, words in [(1, handles, "has been used"), (2, others, "own handle"), (2, [], "own handle"),
+                                   (2, handles * 2, "twice"), (2, [*handles, "gloo:0"], "not from the weft")]:
+            with pytest.raises(weft.InvalidError, match=words):
+                dist._reconfigure(uuid, wrong)
+        assert_members(range(4))
+        lose(0, range(4))
+        reconfigure(2, [3, 1, 2])
+    handles = reconfigure(3, [4, 3, 2, 1])
+
+    stuck = dist.all_reduce(torch.ones(1 << 20), async_op=True) if ME == 1 else None
+    meet("stuck", [1, 2, 3, 4])
+    if ME == 2:
+        dist.group.WORLD.abort()  # As torchft does when a step takes too long.
+    if ME == 3:
+        with pytest.raises(weft.TimedOutError):
+            dist._reconfigure(4, handles, timeout=timedelta(seconds=0.5)).wait()
+    reconfigure(5, [1, 2, 3, 4])
+    if stuck is not None:
+        with pytest.raises(weft.Error):
+            stuck.wait()
+    reconfigure(6 + ME, [ME])
+
+
+def interrupted_steps() -> None:
+    model = torch.nn.Linear(1, 1, bias=False)
+    job = ElasticJob(STORE, SIZE, model)
+
+    def die_if(victim: int) -> None:
+        meet(f"losing {victim}", range(victim + 1))
+        if ME == victim:
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def attempt(before: Callable[[], object]) -> None:
+        with job.attempt() as parallel:
+            model.zero_grad()
+            before()
+            parallel(torch.tensor([float(ME)])).backward()
+
+    with pytest.raises(RuntimeError, match="negative"):
+        attempt(lambda: torch.ones(-1))
+    attempt(lambda: None)
+    die_if(3)  # All hold the sum, so it stands.
+    assert job.commit() and (model.weight.grad.item(), dist.get_world_size()) == (1.5, 3)
+    attempt(lambda: die_if(2))
+    assert not job.commit()
+    attempt(lambda: None)
+    assert job.commit() and (model.weight.grad.item(), job.step) == (0.5, 2)
+    job.close()
+
+
+def losing_a_host() -> None:
+    """The test cuts the last rank's cable once that rank has printed."""
+    reconfigures = os.environ.get("RECONFIGURES") == "1"
+    start(reconfigures)
+    if reconfigures:
+        reconfigure(1, range(SIZE))
+    dist.barrier()
+    meet("ready", range(SIZE))
+    print("ready", flush=True)
+    STORE.wait(["cut"])
+    try:
+        dist.all_reduce(torch.ones(1))
+    except weft.TimedOutError as error:
+        print("gave up:", error)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]]()
+    print("all well", flush=True)

@@ -1,0 +1,119 @@
+"""PyTorch jobs that lose ranks and hosts, and go on."""
+import os
+import signal
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+import torch.distributed as dist
+
+import weft
+from elastic_jobs import ElasticRanks
+from fabrics import Fabric, wait_for
+from jobs import Job, free_port
+from weft.torch_backend.groups import unreachable_timeout
+
+HERE = Path(__file__).parent
+SCRIPT = HERE / "ranks/new_ranks.py"
+
+pytestmark = pytest.mark.timeout(900)
+
+
+def assert_success(job: Job, ranks: list[int]) -> None:
+    survivors = [job.processes[rank] for rank in ranks]
+    wait_for(lambda: any(each.poll() for each in survivors) or all(each.poll() == 0 for each in survivors))
+    assert all(each.poll() == 0 for each in survivors), "\n".join(map(job.output, ranks))
+
+
+@pytest.mark.parametrize("case", ["shrinking", "reconfiguring"])
+def test_a_group_goes_on_without_rank_0(fabric: Fabric, tmp_path: Path, case: str) -> None:
+    job = Job(fabric, tmp_path / "job").start_ranks([0, 0, 2, 3, 2], SCRIPT, case, tmp_path)
+    assert_success(job, [1, 2, 3, 4])
+
+
+def test_an_interrupted_step_stands_only_if_all_hold_its_sum(fabric: Fabric, tmp_path: Path) -> None:
+    job = Job(fabric, tmp_path / "job").start_ranks([0, 1, 2, 3], SCRIPT, "interrupted_steps", tmp_path)
+    assert_success(job, [0, 1])
+
+
+def test_only_a_job_that_can_go_on_gives_an_unreachable_host_up(fabric: Fabric, tmp_path: Path) -> None:
+    def start(name: str, **variables: str) -> Job:
+        with pytest.MonkeyPatch.context() as environment:
+            for variable, value in variables.items():
+                environment.setenv(variable, value)
+            return Job(fabric, tmp_path / name).start_ranks([0, 3], SCRIPT, "losing_a_host", tmp_path / name)
+
+    plain = start("plain", TORCHELASTIC_MAX_RESTARTS="0")
+    elastic = [start("restarts", TORCHELASTIC_MAX_RESTARTS="3"), start("reconfigures", RECONFIGURES="1")]
+    for job in [plain, *elastic]:
+        wait_for(lambda: "ready" in job.output(1))
+    fabric.run("fault", "down", "host3-leaf1")
+    for job in [plain, *elastic]:
+        dist.FileStore(str(job.directory / "store")).set("cut", "")
+        wait_for(lambda: "host3" in job.output(0), "the host's name in the log")
+    for job in elastic:
+        assert "host3" in job.succeed().output(0).split("gave up:")[1]
+    fabric.run("fault", "heal")
+    assert "gave up" not in plain.succeed().output(0)
+
+
+@pytest.mark.parametrize("setting", ["soon", "-1", "nan", "inf"])
+def test_a_wrong_timeout_for_unreachable_hosts_is_refused(monkeypatch: pytest.MonkeyPatch, setting: str) -> None:
+    monkeypatch.setenv("WEFT_UNREACHABLE_TIMEOUT", "0")
+    assert unreachable_timeout(can_go_on=True) == timedelta()
+    monkeypatch.setenv("WEFT_UNREACHABLE_TIMEOUT", setting)
+    with pytest.raises(weft.InvalidError, match="WEFT_UNREACHABLE_TIMEOUT"):
+        unreachable_timeout(can_go_on=True)
+
+
+def test_a_host_that_is_cut_off_stays_out_of_torchruns_rendezvous(fabric: Fabric, tmp_path: Path) -> None:
+    job, port = Job(fabric, tmp_path / "job"), free_port()
+    for host in [0, 2, 3]:
+        job.start(host, "-m", "torch.distributed.run", "--nnodes=2:3", "--max-restarts=9", "--rdzv-backend=c10d",
+                  f"--rdzv-endpoint=127.0.0.1:{port}", "--local-addr=127.0.0.1",
+                  f"--rdzv-conf=last_call_timeout=1,is_host={int(host == 0)}",
+                  HERE / "ranks/count_ranks.py", WEFT_UNREACHABLE_TIMEOUT="2")
+
+    def wait_for_size(size: int) -> None:
+        old = len(job.output(0))
+        wait_for(lambda: f"{size} ranks" in job.output(0)[old:], f"a step of {size} ranks")
+
+    wait_for_size(3)
+    fabric.run("fault", "down", "host3-leaf1")
+    wait_for(lambda: "host3 is cut off from the fabric, so torchrun stays out" in job.output(2))
+    wait_for_size(2)
+    fabric.run("fault", "heal")
+    wait_for_size(3)
+
+
+def test_ddp_loses_hosts_and_takes_them_back(fabric: Fabric, tmp_path: Path) -> None:
+    job = ElasticRanks(fabric, tmp_path / "job", [0, 2, 3, 3], WEFT_UNREACHABLE_TIMEOUT="3")
+    job.wait_for_a_step_of(0, 1, 2, 3)
+
+    job.processes[3].kill()  # The other rank of its host is left out too, and comes back by itself.
+    job.wait_for_a_step_of(0, 1, 2)
+
+    fabric.run("fault", "down", "host3-leaf1")
+    job.wait_for_a_step_of(0, 1)
+    fabric.run("fault", "heal")
+    job.wait_for_a_step_of(0, 1, 2)
+
+    fabric.run("fault", "kill", "host0")  # That of rank 0.
+    job.processes[0].kill()
+    job.wait_for_a_step_of(1, 2)
+    fabric.run("fault", "heal")
+    job.add(0)
+    job.wait_for_a_step_of(1, 2, 4)
+
+    os.kill(wait_for(lambda: fabric.pid("host2")), signal.SIGKILL)
+    job.wait_for_a_step_of(1, 2, 4)
+    job.assert_one_outcome()
+
+
+def test_an_elastic_job_ends_and_tells_a_latecomer(fabric: Fabric, tmp_path: Path) -> None:
+    job = ElasticRanks(fabric, tmp_path / "job", [0, 2], steps=5)
+    assert [step.number for step in job.succeed().steps(1)] == [1, 2, 3, 4, 5]
+    job.assert_one_outcome()
+    job.add(3)
+    assert job.processes[2].wait() == 1
+    assert "the job of this store has ended" in job.output(2)
