@@ -25,6 +25,8 @@ So all buckets are in flight only when the Python stack shows nothing but `backw
 **Daemon threads.** Python ends one that wants the GIL during finalization by unwinding it, and pybind's destructors turn that into SIGABRT. So once the exit has begun, a wait on such a thread pauses for 2 s, and for ever if Python is finalizing by then.
 Pausing for ever at once would hang an exit handler that joins the thread. What remains is a thread that is elsewhere in PyTorch at that moment.
 
+**The profiler.** A future could complete, and the script stop the profiler, before another thread had ended the call's event. One rank crashed at exit in Kineto's destructors on a starved machine, most likely of this. The event now ends first.
+
 **Columns.** A receive from any rank blocked every call whose first and last bytes enclosed some of its own, so an exchange of two columns deadlocked. The rows themselves are now compared.
 
 **A wrong guess.** The test of `torch.compile` failed on the new backend, and on Gloo too. The graphs that it had counted were of the Python backend's own code.

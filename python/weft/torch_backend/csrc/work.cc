@@ -20,7 +20,8 @@ void Work::follow(std::shared_ptr<Task> task, Tensors used) {
   task_ = std::move(task);
   used_ = std::move(used);
   if (!recordFunctionEndCallback_) return;
-  // The event ends on time although nobody waits, and has ended when a wait returns.
+  // The event ends on time although nobody waits, and before anybody learns of the end: the
+  // script may then stop the profiler, which frees the event.
   recordFunctionEndCallback_ = [end = std::move(recordFunctionEndCallback_),
                                 once = std::make_shared<std::once_flag>()] {
     std::call_once(*once, end);
@@ -44,6 +45,7 @@ bool Work::isCompleted() {
     task_->hold_timeout(false);
     if (!task_->advance({})) return false;
   }
+  if (recordFunctionEndCallback_) recordFunctionEndCallback_();
   task_->throw_if_failed();
   return true;
 }
@@ -67,9 +69,11 @@ c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
   // Given devices, a future orders its waiters' streams after what its callbacks have queued.
   auto future =
       c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors(), devices_of(results_));
-  complete_future(task_, [future, task = task_, results = results_] {
-    task->failure() ? future->setError(task->failure()) : future->markCompleted(results);
-  });
+  complete_future(
+      task_, [future, task = task_, results = results_, end_event = recordFunctionEndCallback_] {
+        if (end_event) end_event();
+        task->failure() ? future->setError(task->failure()) : future->markCompleted(results);
+      });
   return future;
 }
 
