@@ -69,6 +69,7 @@ def reconfigure_often(backend: str) -> None:
             dist.all_reduce(took, dist.ReduceOp.MAX)
             times.append(took.item())
     show(f"_reconfigure over {backend}", times[1:])
+    dist.destroy_process_group()  # Or Gloo's threads may abort the exit.
 
 
 if __name__ == "__main__" and "RANK" in os.environ:

@@ -16,5 +16,8 @@ We read each thread's CPU time, run-queue time and page faults round every step,
 Lanes that are confined to cores do preempt the compute, which waited for a core for 30 to 50 ms of a step of experts. Unconfined, or in `SCHED_BATCH`, the lanes wait as long instead: 1.05 to 1.16 against 1.08 to 1.16.
 A large call that waited for all before it also waited for the roll call, and so was not copied while a peer was late. It now waits only behind 4 MiB or more.
 
-**What is left.** Each of the experts' 48 calls of 1.2 MB takes about 1.5 ms, with five wakeups in a row: the daemon, its peer, the daemon again for the answer, and both for the end.
+**What is left.** In three runs on a quiet machine DDP's step takes 1.05 to 1.24 of Gloo's, the experts' 1.02 to 1.13, and DDP's memory 1.06 to 1.10.
+For DDP's 540 MB a host spends 830 ms of CPU in its daemon and 220 on copies, where Gloo spends 560, and two spare cores cannot hide that. Its third step still faults, and takes 1.16 to 1.34.
+In single runs, lanes both unconfined and in `SCHED_BATCH` gave DDP 1.00 and 0.96, against 1.04 and 1.08. That is within the noise, but is the next thing to try.
+Each of the experts' 48 calls of 1.2 MB takes about 1.5 ms, with five wakeups in a row: the daemon, its peer, the daemon again for the answer, and both for the end.
 The daemon also takes the rank's core before that has copied its first slice. A call in place needs two copies of its tensor, so DDP's memory cannot reach 1.05; that would take plans which work in place.
