@@ -614,3 +614,7 @@ switches, so it now sets `run_length = 8` (640 to 760 messages). Its limits are 
 - The two tests of `LastPathGuard`, which is gone, are `ProbeBudgetTest.HoldsProbesThatReturnFromAGrowingQueue` and `...TakesNoReplaysForAQueue`, with the same probes and times in round trips. Their links run at 25 Gb/s in place of 1.
 - The soak's checker of healing is stricter: a host whose cable loses up to 10% must still follow its plane.
 - The planted bug `blaming-without-controls` now also takes a lost control for one that came home, since a verdict waits for that. Two other planted bugs only follow moved code.
+## Guard bits in a float32 ring
+
+The ideal leaves out [the bytes that they cost](guard-bits.md). `NoiseBetweenSwitchesIsNotTakenForCongestion` keeps its limit of 1.1 over the bytes that are sent, which are 2.3% more.
+`sim-controller-lost` takes 1.107, with 5% more bytes. CI holds it to its limits, and no longer to its aim of 1.08.

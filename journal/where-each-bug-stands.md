@@ -33,7 +33,7 @@ About seventy have an entry that is marked **N**, and are mended, as are W31, W3
 | | what is left | it was |
 |---|---|---|
 | [W20](w20-no-cabling-without-every-host.md) | rival cablings after everything was restored from a backup | mended in 0.4.0, unless the backup's whole plan is restored |
-| [W30](w30-sums-and-averages.md) | a float32 sum by `ring` is rounded at every host | left: wide partial sums cost 50% more bytes, and a few more bits 2 to 5%, which the ring's aims cannot spare |
+| [W30](w30-sums-and-averages.md) | a float32 sum by `ring` is rounded at every host | mended by [guard bits](guard-bits.md) |
 | [W32](w32-the-digest-is-taken-in-the-call.md) | a send that 0.3 began trusts its source's stamps | left, since refusing it would lose every send that is under way at the upgrade |
 | [W35](w35-a-fabric-claims-its-disks.md) | a fabric without an `id` takes records that name none | left, since an upgraded fabric looks the same |
 | W38 | a PyTorch call reads stale output of an asynchronous one | [mended](one-queue-for-each-group.md) |

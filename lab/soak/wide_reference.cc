@@ -88,13 +88,9 @@ class Reference {
   }
 
   // Those of a balanced tree and a division, but at least the four that twice the RMS error allows.
-  // The ring's sums of float32 are a known exception, and are rounded at each hop.
   int roundings() const {
-    const bool is_chain = call_.kind == CollectiveKind::kAllReduce &&
-                          call_.algorithm == Algorithm::kRing &&
-                          call_.element == Element::kFloat32 && call_.reduction == Reduction::kSum;
     const int depth = static_cast<int>(std::bit_width(ranks_ - 1U)) + (divisor_ > 1 ? 1 : 0);
-    return std::max(4, is_chain ? ranks_ : depth);
+    return std::max(4, depth);
   }
 
   double rms_limit() const {

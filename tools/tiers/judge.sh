@@ -15,7 +15,7 @@ cases() {
     case $file in
       *-full-size.toml | */sim-survivors.toml) ;;
       # These have met their aims too, and are held to them.
-      */wider/* | */sim-buckets.* | */sim-controller-lost.* | */sim-few-paths.* | */sim-herd.* | */sim-hot-receivers.*)
+      */wider/* | */sim-buckets.* | */sim-few-paths.* | */sim-herd.* | */sim-hot-receivers.*)
         echo "$file --aims"
         ;;
       *) is_waiting "$file" || echo "$file" ;;

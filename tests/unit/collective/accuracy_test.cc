@@ -496,7 +496,6 @@ TEST(NamedAlgorithms, ErrNoMoreThanABalancedTree) {
        {kRing, kHalvingDoubling, kRecursiveDoubling, kCirculant, kTwoLevel}) {
     for (const Element element : kFloats) {
       for (const Reduction reduction : {kSum, kAverage}) {
-        if (algorithm == kRing && element == kFloat32 && reduction == kSum) continue;
         const Collective call{
             .algorithm = algorithm, .element = element, .reduction = reduction, .count = 3000};
         const Fabric fabric{{6, 4, 8}, algorithm == kHalvingDoubling ? 32 : 43, 3};
@@ -505,6 +504,37 @@ TEST(NamedAlgorithms, ErrNoMoreThanABalancedTree) {
             << name_of(algorithm) << " " << name_of(element) << " " << name_of(reduction);
       }
     }
+  }
+}
+
+TEST(Float32Ring, ErrsNoMoreThanABalancedTreeWhateverTheSignsAndSizes) {
+  const Collective call{.algorithm = Algorithm::kRing, .count = 2000};
+  for (const int hosts : {4, 9, 64, 300}) {
+    SCOPED_TRACE(hosts);
+    Fabric fabric{.shape = {10, 4, 32}, .hosts = hosts, .lanes = hosts == 9 ? 3 : 1};
+    for (const Exact mean : {0, 3}) {
+      for (const Exact scale : {1.0L, FLT_MAX / (6.0L * hosts)}) {
+        fabric.input = [=](Exact draw, Exact) { return scale * (mean + draw); };
+        const Errors errors = errors_of(call, fabric, Size::kLarge, 208);
+        const int allowed = scale == 1 ? 1 : 2;  // Headroom takes a bit from the largest.
+        EXPECT_LE(errors.of_call, allowed * errors.of_tree) << mean << " " << scale;
+      }
+    }
+    fabric.input = [](Exact, Exact common) { return common; };
+    EXPECT_LE(errors_of(call, fabric, Size::kLarge, 208).in_last_places, 0.5);
+  }
+}
+
+TEST(Float32Ring, PaysFewBytesForItsGuardBits) {
+  for (const auto& [hosts, most] : {std::pair(3, 1.0), {16, 1.018}, {64, 1.031}, {2048, 1.069}}) {
+    const Settings settings = full_size();
+    const Roster roster = roster_of(first_hosts(hosts), settings);
+    const auto sent = [&](Element element) {
+      const Collective call{
+          .algorithm = Algorithm::kRing, .element = element, .count = 750'000'000};
+      return plan(call, roster, 0, settings)->outgoing.front().length(settings.slot_bytes());
+    };
+    EXPECT_LE(1.0 * sent(kFloat32) / sent(kInt32), most);
   }
 }
 

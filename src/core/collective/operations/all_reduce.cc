@@ -136,9 +136,15 @@ std::optional<SmallPlan> choose_rounds(const Planning& planning, const Costs& co
 }
 
 void run_ring(const Planning& planning, Dataflow& flow, const Team& team) {
+  const Collective& call = planning.collective;
+  std::vector<unsigned> guard_bits;
+  if (call.element == Element::kFloat32 && is_total(call.reduction) && team.size() > 3) {
+    guard_bits = guard_bits_in_ring(team.size());
+    planning.builder.allocate_guard_bytes(call.count);
+  }
   RingPattern ring(flow, team,
                    in_whole_slots({0, planning.bytes}, team.size(), planning.builder.slot_bytes()));
-  ring.reduce_scatter({});
+  ring.reduce_scatter(guard_bits);
   ring.all_gather();
 }
 
