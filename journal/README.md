@@ -38,6 +38,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [shares-and-epochs](shares-and-epochs.md) | Shares of an all-reduce that fit each host and rack, and a change of plan that keeps finished slices. |
 | [w30-sums-and-averages](w30-sums-and-averages.md) | Why owners take their inputs directly, and which partial sums are wide. |
 | [guard-bits](guard-bits.md) | A float32 ring that errs no more than a tree, and premultiplied sums that do not overflow. |
+| [sixteen-thousand-hosts](sixteen-thousand-hosts.md) | Limits on ranks and lanes, gathers and scatters by racks, and the memory of the largest simulation. |
 | [all-reduce-algorithms](all-reduce-algorithms.md) | Which algorithm `auto` takes, and how rounds overlap. |
 | [schedules-from-dataflow](schedules-from-dataflow.md) | Algorithms name extents; one class places the bytes so that every step can be redone. |
 | [client-memory-and-restarts](client-memory-and-restarts.md) | Progress lives with the application, and the daemon remembers nothing. |
