@@ -10,6 +10,9 @@
 | keeping a host out of torchrun's rendezvous | the workers refuse; a rendezvous backend of our own; wrap PyTorch's | The agent joins whatever its workers do, and ignoring SIGTERM buys 30 s. Our own backend needs a flag that nobody would know of. So an entry point wraps `c10d` and `etcd-v2`. It uses five private names, which the test covers |
 | which agents wait | all; those on Weft | A Gloo job on the same machine must not. Workers name their sockets in a file of the agent's, which also serves hosts with a daemon for each adapter |
 
+The test of the rendezvous hung once in five runs, before any fault. With torchrun's shared store, only the first round publishes that store's address, so an agent that comes later waits for it in vain.
+Starting one 4 s late showed that at once. The test now sets PyTorch's own variable against it, and asserts the same.
+
 ## ElasticJob
 
 `weft_step` cannot serve, since DDP starts its all-reduces itself. `ElasticJob` makes the same step out of `weft_group_shrink`: gradients, barrier, apply.

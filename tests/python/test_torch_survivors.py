@@ -72,7 +72,8 @@ def test_a_host_that_is_cut_off_stays_out_of_torchruns_rendezvous(fabric: Fabric
         job.start(host, "-m", "torch.distributed.run", "--nnodes=2:3", "--max-restarts=9", "--rdzv-backend=c10d",
                   f"--rdzv-endpoint=127.0.0.1:{port}", "--local-addr=127.0.0.1",
                   f"--rdzv-conf=last_call_timeout=1,is_host={int(host == 0)}",
-                  HERE / "ranks/count_ranks.py", WEFT_UNREACHABLE_TIMEOUT="2")
+                  HERE / "ranks/count_ranks.py", WEFT_UNREACHABLE_TIMEOUT="2",
+                  TORCH_DISABLE_SHARE_RDZV_TCP_STORE="1")  # Or torchrun hangs if an agent misses its first round.
 
     def wait_for_size(size: int) -> None:
         old = len(job.output(0))
