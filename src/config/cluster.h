@@ -56,7 +56,7 @@ struct NetworkOptions {
   // 22% slower. The planner sets it on fast links, which have bursts. See journal/one-watermark.md.
   Duration max_lag{};
 
-  // Over shared memory, DPDK moves about twice as much on each core. Off, since it needs huge
+  // Over shared memory, DPDK moves half as much again on each core. Off, since it needs huge
   // pages, privileges and a ConnectX, and has met no physical adapter. Turn it on where the
   // daemon's cores are the limit. See journal/dpdk.md.
   NicKind nic = NicKind::kSockets;
