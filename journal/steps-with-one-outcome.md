@@ -28,6 +28,6 @@ On 32 cores. In the third run the machine's cores waited 122 s for their host's.
 | 3902 | 1,714 ms, 1.103 | 1,710 ms, 1.155 | 16, 20 ms |
 | 10422 | 1,712 ms, 1.096 | 1,721 ms, 1.334 | 25, 32 ms |
 
-The first scenario with planes cut only one of host22's two cables, so that host rightly stayed. It now cuts both.
+The first scenario with planes cut only one of host22's two cables, so that host rightly stayed. It now cuts both: seeds 32750, 24338 and 30966 give 1,705 to 1,735 ms, and 1.15.
 Of the 1.71 s, the first 0.5 s go to the sums that can still advance without the lost host, since the timeout counts from the last progress.
 A step of 1 KiB from Python's main thread takes 2.7 times an all-reduce. On links of 25 Mb/s the vote alone takes 0.67 s, which is its least number of rounds.
