@@ -156,8 +156,8 @@ Status Lineage::Change::move_on(const membership::Successor& decided) {
   lock.unlock();
 
   // If any step has stood, ranks may be in different ones, and could not count alike.
-  const bool is_fruitless =
-      decided.lost.empty() && decided.least_held == old.membership->steps_before;
+  const bool is_fruitless = decided.lost.empty() && decided.newcomers.empty() &&
+                            decided.least_held == old.membership->steps_before;
   own.fruitless_votes_ = is_fruitless ? own.fruitless_votes_ + 1 : 0;
   own.client_.leave(*old.membership);
   return {};

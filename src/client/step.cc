@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/undo.h"
+#include "core/base/invalid.h"
 #include "core/membership/succession.h"
 
 namespace weft::clients {
@@ -82,7 +83,12 @@ class Step {
         change_.vote({.held = membership->record.standing_call->held,
                       .timeout = client_.timeout_of(*membership)});
     if (!decided) return decided.error();
-    const bool stands = decided->least_held >= number;
+    if (!decided->newcomers.empty()) {
+      return invalid(
+          "the group has admitted the tickets of a call that failed here: repeat that call");
+    }
+    // It is greater if all had tried to admit newcomers, and so none had begun this step.
+    const bool stands = decided->least_held == number;
     if (stands && !results && !restore_results(*membership)) {
       return give_up("go on", {ErrorCode::kExcluded,
                                "the others have finished the step that last failed here, and this "

@@ -10,9 +10,9 @@ namespace weft::clients {
 namespace {
 
 // Steps are counted on from a vote's least held, so that the next vote can tell whether any has
-// stood since. But the count must not wrap.
+// stood since. But the count must not wrap, and newcomers know only that it begins at 0.
 uint64_t first_step_after(const membership::Successor& decided) {
-  return decided.least_held <= INT64_MAX ? decided.least_held : 0;
+  return decided.newcomers.empty() && decided.least_held <= INT64_MAX ? decided.least_held : 0;
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ import pytest
 
 from c_api import INVALID, LONG, Library, failure_of
 from fabrics import PATIENCE, Fabric, wait_for
-from surviving import Job, Player, job, one_outcome, weft
+from surviving import Job, Player, job, one_outcome, sum_of, weft
 
 NEVER = 3600.0  # A test that waited for this timeout would fail first.
 
@@ -154,6 +154,54 @@ def test_a_newcomer_that_never_comes_is_lost_again(fabric: Fabric, job: Job) -> 
     invitation = player.group.admit([late.draw_ticket()])
     assert job.step([Player(player.group)], 1) == (0,)
     assert Player(late.accept(invitation)).step(1) is None
+
+
+def form_without_steps(fabric: Fabric, job: Job) -> list[Player]:
+    """Three ranks that have met. Their daemons vote only when asked to."""
+    players = [Player(each.group.subset(range(3))) for each in job.form(fabric, range(3))]
+    job.on_each(players, lambda each: each.group.barrier())
+    return players
+
+
+def find_no_majority(player: Player, call: Callable[["weft.Group"], object]) -> None:
+    player.group.set_timeout(0.1)
+    with pytest.raises(weft.TimedOutError, match="no majority"):
+        call(player.group)
+    player.group.set_timeout(LONG)
+
+
+def test_steps_go_on_after_an_admission_that_found_no_majority(fabric: Fabric, job: Job) -> None:
+    players = form_without_steps(fabric, job)
+    tickets = [job.connect(fabric.socket(3)).draw_ticket()]
+    for player in players:
+        find_no_majority(player, lambda group: group.admit(tickets))
+    assert job.step(players, 1) == (0, 1, 2)
+
+
+def test_a_newcomer_to_a_failed_group_counts_steps_as_the_others_do(fabric: Fabric, job: Job) -> None:
+    players = form_without_steps(fabric, job)
+    find_no_majority(players[0], lambda group: group.shrink(7))
+    newcomer = job.connect(fabric.socket(3))
+    tickets = [newcomer.draw_ticket()]
+    (invitation,) = set(job.on_each(players, lambda each: each.group.admit(tickets)))
+    victim, *players = map(Player, [each.group for each in players] + [newcomer.accept(invitation)])
+
+    endings = [job.pool.submit(lambda player: (player.step(1), player.step(2)), each) for each in players]
+    tensor = sum_of(1, [victim.name]).input(0)
+    for request in [victim.sum_as_in_a_step(part) for part in (tensor[:1000], tensor[1000:])]:
+        request.wait()
+    victim.group.close()
+    (first, second), *others = (each.result(PATIENCE) for each in endings)
+    assert others == [(first, second)] * 2
+    assert second and sum_of(2, (1, 2, 3)).flaws(np.frombuffer(second.bits, np.float32)) == {}
+
+
+def test_ranks_that_went_under_earlier_daemons_cost_no_timeout(fabric: Fabric, job: Job) -> None:
+    players = job.form(fabric, range(4), NEVER)
+    for lost in players[2:]:  # Two, since the one that is blamed is not waited for.
+        lost.group.close()
+    restart(fabric, 2, 3)
+    assert job.step(players[:2], 1) == (0, 1)
 
 
 def test_single_ranks_can_be_dropped_without_a_majority(fabric: Fabric, job: Job) -> None:
