@@ -28,17 +28,21 @@ Ballot some_ballot(Input& input) {
 }
 
 Message some_message(Input& input) {
-  Message message{.kind = static_cast<Message::Kind>(input.below(8)),
+  Message message{.kind = static_cast<Message::Kind>(input.below(9)),
                   .ballot = some_ballot(input),
                   .proposal = {some_ballot(input)},
                   .held = input.below(3),
                   .suspect = static_cast<Member>(input.below(kMembers + 2) - 1),
                   .has_quorum = input.below(2) == 1,
                   .full_size = input.below(2) == 1};
-  if (!message.proposal.exists()) return message;
   const size_t lost = input.below(2 << kMembers);
   for (Member member = 0; member <= kMembers; ++member) {
     if ((lost >> member & 1) != 0) message.proposal.successor.lost.push_back(member);
+  }
+  if (!message.proposal.exists()) {
+    std::swap(message.absence.members, message.proposal.successor.lost);
+    if (lost != 0) message.absence.rounds = std::max(input.number<uint32_t>(), 1U);
+    return message;
   }
   message.proposal.successor.newcomers.resize(input.below(4) == 1 ? input.below(40) : 0);
   return message;

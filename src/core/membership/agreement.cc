@@ -44,6 +44,9 @@ std::optional<Message> Agreement::receive(Member from, const Message& message, I
     case Kind::kDecided:
       if (proposer_ && !vote_.decided) proposer_->announce(message.proposal);
       return answer(message);
+    case Kind::kOutdated:
+      withdraw();
+      break;
     case Kind::kPromise:
     case Kind::kWait:
     case Kind::kGone:
@@ -67,7 +70,7 @@ void Agreement::wake(Instant now) {
     proposer_->end_round();
   } else {
     // The member's own promise is saved, so no restart uses a ballot twice.
-    proposer_.emplace(terms_, Ballot{vote_.promised.number + 1, terms_.self});
+    proposer_.emplace(terms_, Ballot{vote_.promised.number + 1, terms_.self}, vote_.absence);
     ++own_ballots_;
   }
   ask_self();
@@ -91,8 +94,11 @@ std::optional<Message> Agreement::answer(const Message& question) {
 
   vote_.promised = question.ballot;
   if (question.kind == Kind::kAccept) {
-    vote_.accepted = question.proposal;
+    vote_ = {question.ballot, question.proposal};
     return Message{.kind = Kind::kAccepted, .ballot = question.ballot};
+  }
+  if (!vote_.accepted.exists() && question.absence.is_among(terms_.members)) {
+    vote_.absence = question.absence;
   }
   if (ranks_ == Ranks::kAwaited) return question.reply(Kind::kWait);
   return Message{.kind = Kind::kPromise,

@@ -16,6 +16,7 @@ struct Vote {
   Ballot promised;
   Proposal accepted;
   bool decided = false;
+  Absence absence;  // As the last prepare had it, until a proposal is accepted.
 
   auto operator<=>(const Vote&) const = default;
 };

@@ -21,6 +21,7 @@ struct PieceHeader {
   BigEndian<uint64_t> held;
   BigEndian<Member> suspect;
   BigEndian<uint64_t> newcomers;
+  BigEndian<uint32_t> absent_rounds;
   BigEndian<uint64_t> digest;
   BigEndian<uint16_t> index;
   BigEndian<uint16_t> count;
@@ -28,6 +29,11 @@ struct PieceHeader {
 };
 constexpr uint8_t kHasQuorum = 1;
 constexpr uint8_t kFullSize = 2;
+
+std::string value_of(const Message& message) {
+  if (message.proposal.exists()) return encode(message.proposal.successor);
+  return message.absence.exists() ? encode({.lost = message.absence.members}) : "";
+}
 
 }  // namespace
 
@@ -43,7 +49,8 @@ std::optional<Piece> Piece::from(const Packet& packet) {
                                 .suspect = header.suspect,
                                 .newcomers = header.newcomers,
                                 .has_quorum = (header.flags & kHasQuorum) != 0,
-                                .full_size = (header.flags & kFullSize) != 0},
+                                .full_size = (header.flags & kFullSize) != 0,
+                                .absence = {.rounds = header.absent_rounds}},
                     .digest = header.digest,
                     .index = header.index,
                     .count = header.count,
@@ -51,7 +58,7 @@ std::optional<Piece> Piece::from(const Packet& packet) {
   const Message& message = piece.message;
   const bool needs_proposal =
       message.kind == Message::Kind::kAccept || message.kind == Message::Kind::kDecided;
-  if (message.kind > Message::Kind::kDecided || (needs_proposal && !message.proposal.exists()) ||
+  if (message.kind > Message::Kind::kOutdated || (needs_proposal && !message.proposal.exists()) ||
       piece.bytes.size() != header.length || piece.index >= piece.count ||
       piece.count * piece.bytes.size() > kMostBytesInPieces) {
     return std::nullopt;
@@ -65,7 +72,7 @@ std::span<const Packet> Encoder::packets_of(const Heading& heading, const Messag
   message_ = message;
   packets_.clear();
 
-  const std::string value = message.proposal.exists() ? encode(message.proposal.successor) : "";
+  const std::string value = value_of(message);
   const size_t room = payload_bytes_ - sizeof(PieceHeader);
   const auto count = static_cast<uint16_t>(std::max<size_t>((value.size() + room - 1) / room, 1));
   PieceHeader header{.group = heading.group,
@@ -78,6 +85,7 @@ std::span<const Packet> Encoder::packets_of(const Heading& heading, const Messag
                      .held = message.held,
                      .suspect = message.suspect,
                      .newcomers = message.newcomers,
+                     .absent_rounds = message.absence.rounds,
                      .digest = hash_of(value),
                      .count = count};
   for (uint16_t index = 0; index < count; ++index) {
@@ -107,7 +115,7 @@ Decoder::Parts& Decoder::parts_for(const Piece& piece) {
 }
 
 std::optional<Message> Decoder::add(const Piece& piece) {
-  if (!piece.message.proposal.exists()) return piece.message;
+  if (!piece.message.proposal.exists() && !piece.message.absence.exists()) return piece.message;
   Parts& parts = parts_for(piece);
   if (parts.whole) {
     if (piece.index + 1 < piece.count) return std::nullopt;
@@ -120,7 +128,11 @@ std::optional<Message> Decoder::add(const Piece& piece) {
   }
   if (!parts.whole) return std::nullopt;
   Message message = piece.message;
-  message.proposal.successor = *parts.whole;
+  if (message.proposal.exists()) {
+    message.proposal.successor = *parts.whole;
+  } else {
+    message.absence.members = parts.whole->lost;
+  }
   return message;
 }
 

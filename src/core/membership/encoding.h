@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/random.h"
 #include "core/membership/messages.h"
 #include "core/transport/request.h"
 #include "core/wire/bytes.h"
@@ -24,6 +25,7 @@ struct Heading {
   GroupId group = 0;
   uint64_t roll = 0;  // See digest_of_roll().
 
+  uint64_t digest() const { return mix(group, roll); }
   bool operator==(const Heading&) const = default;
 };
 
@@ -42,7 +44,7 @@ std::optional<Successor> decode_successor(std::string_view bytes);
 // One packet of a message.
 struct Piece {
   Heading heading;
-  Message message;      // Without the successor.
+  Message message;      // Without the successor, or the absent members that go in its place.
   uint64_t digest = 0;  // Of the encoded successor.
   uint16_t index = 0;
   uint16_t count = 0;

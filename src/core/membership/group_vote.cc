@@ -14,7 +14,7 @@ using Verdict = Outcome::Verdict;
 // Enough for the last of 65,535 members to take over, and to hear its first answers.
 constexpr int64_t kRoundsToTakeOver = 24;
 
-// Each new proposer waits afresh. A majority that comes and goes must not hold a call for ever.
+// A majority that comes and goes must not hold a call for ever.
 constexpr int64_t kMostWaits = 8;
 
 Terms idle_terms(const Roster& roster, Member self) {
@@ -34,7 +34,7 @@ GroupVote::GroupVote(Group group, HostId self, Ring<Outcome>& outcomes)
       agreement_(idle_terms(*group_.roster, self_)) {}
 
 bool GroupVote::is_excluded() const {
-  return successor() != nullptr && !successor()->keeps(self_);
+  return successor() != nullptr ? !successor()->keeps(self_) : is_outdated_;
 }
 
 void GroupVote::attach(const LocalRank& rank) {
@@ -43,12 +43,14 @@ void GroupVote::attach(const LocalRank& rank) {
   if (departed_.erase(rank.record.rank) > 0 && ranks_.empty()) {
     highest = {};
     roll_ = 0;
+    is_outdated_ = false;
     deserters_.clear();
   }
   Rank& added = ranks_[rank.record.rank] = {rank};
   const VoteRecord record = record_of(added);
   added.has_joined_successor = record.has_joined_successor();
   if (!parent_) parent_ = record.parents();
+  if (ancestors_.empty()) ancestors_ = record.ancestors();
   if (const auto own = record.load(); own && progress_of(own->vote) > progress_of(highest)) {
     highest = own->vote;
     roll_ = own->heading.roll;
@@ -125,7 +127,7 @@ void GroupVote::call(int rank, uint64_t held, Terms terms, Instant now) {
 }
 
 void GroupVote::go_on_if_all_have_called(Instant now) {
-  if (!departed_.empty() || successor() != nullptr || !can_vote()) return;
+  if (!departed_.empty() || is_outdated_ || successor() != nullptr || !can_vote()) return;
   std::optional<OpenCall> joint;
   for (const auto& [number, rank] : ranks_) {
     if (!rank.call) return;
@@ -150,6 +152,7 @@ std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Mess
   const bool knows_answer = can_vote() || !departed_.empty() || successor() != nullptr;
   if (!knows_answer) return message.reply(Kind::kWait);
   if (roll != roll_) return message.reply(Kind::kGone);
+  is_outdated_ |= message.kind == Kind::kOutdated;
   if (message.has_quorum) last_round_with_quorum_ = rounds_;
   std::optional<Message> answer = agreement_.receive(from, message, now);
   if (answer && answer->kind == Kind::kWait) put_off_ = {from, message};
@@ -198,10 +201,10 @@ void GroupVote::settle() {
       if (is_voter(number)) record_of(rank).save({heading(), saved_});
     }
   }
-  if (successor() == nullptr && departed_.empty()) return;
+  if (successor() == nullptr && departed_.empty() && !is_outdated_) return;
   for (const auto& [number, rank] : ranks_) {
     if (!rank.call) continue;
-    if (successor() == nullptr) {
+    if (successor() == nullptr && !is_outdated_) {
       end(number, Verdict::kExcluded,
           fmt::format("has lost rank {}, and a host stays only with all its ranks; rejoin as a "
                       "newcomer",

@@ -23,6 +23,7 @@ class GroupVote {
   const Group& group() const { return group_; }
   Heading heading() const { return {group_.id, roll_}; }
   const std::optional<SavedVote>& parent() const { return parent_; }
+  const std::vector<uint64_t>& ancestors() const { return ancestors_; }
   bool has_ranks() const { return !ranks_.empty(); }
   bool has(int rank) const { return ranks_.contains(rank); }
   bool has_read_roll(int rank);
@@ -75,7 +76,9 @@ class GroupVote {
   std::set<int> deserters_;  // Those of them that had not joined the successor.
   uint64_t roll_ = 0;        // Until it is known.
   bool is_voting_ = false;
+  bool is_outdated_ = false;
   std::optional<SavedVote> parent_;
+  std::vector<uint64_t> ancestors_;
 
   Agreement agreement_;
   Vote saved_;                       // In every attached rank.

@@ -52,6 +52,17 @@ struct Proposal {
   auto operator<=>(const Proposal&) const = default;
 };
 
+// Members that a majority, which was ready to go on, has been waiting for. Every member keeps it,
+// so that no new proposer and no brief loss of the majority starts that wait again.
+struct Absence {
+  std::vector<Member> members;  // Rising.
+  uint32_t rounds = 0;
+
+  bool exists() const { return rounds > 0; }
+  bool is_among(int group) const { return members.empty() || members.back() < group; }
+  auto operator<=>(const Absence&) const = default;
+};
+
 struct Message {
   enum class Kind : uint8_t {
     kPrepare,   // Asks for a promise to take part in no lower ballot.
@@ -61,6 +72,7 @@ struct Message {
     kAccept,    // Asks to accept `proposal`.
     kAccepted,  // Has done so.
     kDecided,   // A majority has accepted `proposal`.
+    kOutdated,  // The group's successor has one of its own, so whoever still asks is out.
   };
 
   Kind kind = Kind::kPrepare;
@@ -76,6 +88,8 @@ struct Message {
   // To be padded to a full packet. A host that gets only small packets through cannot take part in
   // a collective, and must not be kept because it can vote.
   bool full_size = false;
+
+  Absence absence;  // In a prepare, which has no proposal.
 
   bool is_question() const { return kind == Kind::kPrepare || kind == Kind::kAccept; }
 

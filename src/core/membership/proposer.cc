@@ -18,8 +18,12 @@ bool is_majority(const Tally& tally, const std::vector<Voter>& voters) {
 
 }  // namespace
 
-Proposer::Proposer(const Terms& terms, Ballot ballot)
-    : terms_(terms), ballot_(ballot), voters_(terms.members), awaited_(terms.members) {}
+Proposer::Proposer(const Terms& terms, Ballot ballot, Absence absence)
+    : terms_(terms),
+      ballot_(ballot),
+      absence_(std::move(absence)),
+      voters_(terms.members),
+      awaited_(terms.members) {}
 
 template <typename Predicate>
 bool Proposer::majority(Predicate counts) const {
@@ -37,7 +41,8 @@ Message Proposer::question_for(Member member) const {
           .proposal = preparing ? Proposal{} : proposal_,
           .newcomers = terms_.digest_of_newcomers(),
           .has_quorum = can_succeed_,
-          .full_size = preparing && voters_[member].answer < Answer::kPromised};
+          .full_size = preparing && voters_[member].answer < Answer::kPromised,
+          .absence = absence_};
 }
 
 std::optional<Outgoing> Proposer::transmit() {
@@ -92,9 +97,24 @@ void Proposer::end_round() {
   can_succeed_ = majority([&](const Voter& voter) { return answers(voter) && !is_late(voter); });
   ask_all(question_);
   if (question_ != Kind::kPrepare) return;
+  const auto is_ready = [&](const Voter& voter) { return answers(voter) && stays(voter); };
+  if (majority(is_ready)) count_absence();
   suspect_ = most_suspected();
   awaited_ = std::ranges::count_if(voters_, [&](const Voter& voter) { return is_awaited(voter); });
   propose_if_ready();
+}
+
+// Whoever goes missing later has a wait of its own, which is counted once this one has ended.
+void Proposer::count_absence() {
+  auto& [members, rounds] = absence_;
+  const auto has_come = [&](int member) { return voters_[member].answer >= Answer::kPromised; };
+  std::erase_if(members, has_come);
+  if (!members.empty() && rounds++ < std::max(terms_.late_rounds, terms_.silent_rounds)) return;
+  for (const Member member : std::exchange(members, {})) voters_[member].is_overdue = true;
+  for (int member = 0; member < terms_.members; ++member) {
+    if (!has_come(member)) members.push_back(static_cast<Member>(member));
+  }
+  rounds = members.empty() ? 0 : 1;
 }
 
 // Rounds without a quorum do not count: the proposer may be the one that was cut off, and when that
@@ -111,7 +131,8 @@ bool Proposer::is_late(const Voter& voter) const {
 }
 
 bool Proposer::is_awaited(const Voter& voter) const {
-  return voter.answer < Answer::kPromised && !is_silent(voter) && !is_late(voter);
+  return voter.answer < Answer::kPromised && !voter.is_overdue && !is_silent(voter) &&
+         !is_late(voter);
 }
 
 bool Proposer::stays(const Voter& voter) const {
@@ -168,6 +189,7 @@ void Proposer::propose_if_ready() {
 }
 
 void Proposer::ask_all(Kind question) {
+  if (question != Kind::kPrepare) absence_ = {};
   question_ = question;
   next_to_ask_ = 0;
 }

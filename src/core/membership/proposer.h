@@ -14,7 +14,7 @@ namespace weft::membership {
 // own member like any other, but leaves it out of transmit().
 class Proposer {
  public:
-  Proposer(const Terms& terms, Ballot ballot);
+  Proposer(const Terms& terms, Ballot ballot, Absence absence);
 
   Ballot ballot() const { return ballot_; }
 
@@ -42,7 +42,8 @@ class Proposer {
     int64_t heard_in = 0;           // A round, or 0 for never.
     uint64_t held = 0;
     Member suspect = kNobody;
-    bool welcomes = false;  // It names the same newcomers as the proposer.
+    bool welcomes = false;    // It names the same newcomers as the proposer.
+    bool is_overdue = false;  // Its absence has lasted as long as any wait.
 
     auto operator<=>(const Voter&) const = default;
   };
@@ -53,6 +54,7 @@ class Proposer {
   bool is_awaited(const Voter& voter) const;
   Member most_suspected() const;
   Successor choose() const;
+  void count_absence();
   void propose_if_ready();
   void ask_all(Message::Kind question);
 
@@ -61,6 +63,7 @@ class Proposer {
 
   Terms terms_;
   Ballot ballot_;
+  Absence absence_;
   std::vector<Voter> voters_;
   Message::Kind question_ = Message::Kind::kPrepare;
   Proposal proposal_;  // While preparing, the latest that any promise has shown.

@@ -77,6 +77,7 @@ void Service::forget(GroupId group) {
   if (entry.is_asking) std::erase(asking_, group);
   parent_of_.erase(entry.vote.group().successor);
   if (const auto& parent = entry.vote.parent()) successor_of_.erase(parent->heading.group);
+  for (const uint64_t ancestor : entry.vote.ancestors()) descendants_.erase({ancestor, group});
   groups_.erase(group);
 }
 
@@ -84,6 +85,7 @@ void Service::attach(const Group& group, const LocalRank& rank) {
   GroupVote& vote = entry_for(group).vote;
   vote.attach(rank);
   if (const auto& parent = vote.parent()) successor_of_.emplace(parent->heading.group, group.id);
+  for (const uint64_t ancestor : vote.ancestors()) descendants_.emplace(ancestor, group.id);
   if (const auto parent = parent_of_.find(group.id); parent != parent_of_.end()) {
     groups_.at(parent->second).vote.note_joined_successor(rank.record.incarnation);
   }
@@ -156,7 +158,11 @@ void Service::receive(const Packet& packet, Instant now) {
   const auto found = groups_.find(piece->heading.group);
   const bool is_decided = found != groups_.end() && found->second.vote.successor() != nullptr;
   if (!is_decided && answer_for_parent(*piece, from, now)) return;
-  if (found == groups_.end()) return answer_for_successor(*piece, from, now);
+  if (!is_decided && answer_for_ancestor(*piece, from, now)) return;
+  if (found == groups_.end()) {
+    if (!answer_for_lost_rank(*piece, from, now)) answer_for_successor(*piece, from, now);
+    return;
+  }
 
   Entry& entry = found->second;
   const Group& group = entry.vote.group();
@@ -184,6 +190,24 @@ bool Service::answer_for_parent(const Piece& piece, HostId from, Instant now) {
   if (!parent || parent->heading != piece.heading) return false;
   send(piece.heading, {.kind = Message::Kind::kDecided, .proposal = parent->vote.accepted}, from,
        heir.group().user, /*checks_path=*/false, now);
+  return true;
+}
+
+// The asker has not joined its group's successor, so it has had no part in any later vote.
+bool Service::answer_for_ancestor(const Piece& piece, HostId from, Instant now) {
+  const std::optional<Message> answer = piece.message.reply(Message::Kind::kOutdated);
+  const auto heir = descendants_.lower_bound({piece.heading.digest(), 0});
+  if (!answer || heir == descendants_.end() || heir->first != piece.heading.digest()) return false;
+  send(piece.heading, *answer, from, groups_.at(heir->second).vote.group().user,
+       /*checks_path=*/false, now);
+  return true;
+}
+
+// A rank that went under an earlier daemon, or while there was none, brings no group here.
+bool Service::answer_for_lost_rank(const Piece& piece, HostId from, Instant now) {
+  const std::optional<Message> answer = piece.message.reply(Message::Kind::kGone);
+  if (!answer || !transport_.has_lost_a_rank(piece.heading.group)) return false;
+  send(piece.heading, *answer, from, kOperator, /*checks_path=*/false, now);
   return true;
 }
 

@@ -62,6 +62,8 @@ class Service {
   void note_departure(const Group& group, int rank, Instant now);
   Terms terms_for(const Group& group, Call call) const;
   bool answer_for_parent(const Piece& piece, HostId from, Instant now);
+  bool answer_for_ancestor(const Piece& piece, HostId from, Instant now);
+  bool answer_for_lost_rank(const Piece& piece, HostId from, Instant now);
   void answer_for_successor(const Piece& piece, HostId from, Instant now);
   bool ask_next(Instant now);
   void send(const Heading& heading, const Message& message, HostId to, UserId user,
@@ -79,6 +81,7 @@ class Service {
   std::map<GroupId, GroupId> parent_of_;     // The values are in `groups_`, but the keys
   std::map<GroupId, GroupId> successor_of_;  // need not be.
   std::map<UserId, Deserted> deserted_;      // Apart, so that no user pushes out another's.
+  std::set<std::pair<uint64_t, GroupId>> descendants_;  // By the digest of each ancestor.
   std::deque<GroupId> asking_;
   std::set<std::pair<Instant, GroupId>> timers_;
   Ring<Outcome> outcomes_;

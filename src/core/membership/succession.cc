@@ -74,7 +74,8 @@ std::optional<int> rank_in(const Successor& successor, const Roster& parent, int
 
 Status inherit(const Roster& parent, const LocalRank& rank, const Roster& successor,
                const LocalRank& heir) {
-  const std::optional<SavedVote> saved = VoteRecord(rank.votes, parent).load();
+  const VoteRecord old_record(rank.votes, parent);
+  const std::optional<SavedVote> saved = old_record.load();
   if (!saved || !saved->vote.decided) return invalid("the group has not chosen a successor");
   const Successor& decision = saved->vote.accepted.successor;
   std::vector<Incarnation> roll;
@@ -87,7 +88,13 @@ Status inherit(const Roster& parent, const LocalRank& rank, const Roster& succes
   if (std::ssize(roll) != successor.ranks() || parent.members() > 2 * successor.members()) {
     return invalid("the group has chosen another successor");
   }
-  VoteRecord(heir.votes, successor).keep_parents(*saved);
+  std::vector<uint64_t> ancestors = old_record.ancestors();
+  if (const std::optional<SavedVote> before = old_record.parents()) {
+    ancestors.insert(ancestors.begin(), before->heading.digest());
+  }
+  VoteRecord record(heir.votes, successor);
+  record.keep_parents(*saved);
+  record.keep_ancestors(ancestors);
   copy_roll(successor, heir.record, roll);
   return {};
 }

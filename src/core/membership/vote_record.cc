@@ -1,5 +1,6 @@
 #include "core/membership/vote_record.h"
 
+#include <algorithm>
 #include <atomic>
 
 #include "core/membership/succession.h"
@@ -7,16 +8,26 @@
 namespace weft::membership {
 namespace {
 
+constexpr size_t kMostAncestors = 31;
+
 // Three slots follow these words: two for this group's vote, in turn, and one for its parent's.
-enum Word : size_t { kVotesSaved, kHasHeld, kHeld, kHasJoinedSuccessor, kFirstSlot };
+enum Word : size_t {
+  kVotesSaved,
+  kHasHeld,
+  kHeld,
+  kHasJoinedSuccessor,
+  kFirstAncestor,
+  kFirstSlot = kFirstAncestor + kMostAncestors
+};
 constexpr uint64_t kParentsSlot = 2;
 
-// The encoded successor follows.
+// The encoded successor follows. While there is an absence, it holds those members instead.
 struct SlotHeader {
   BigEndian<uint64_t> group;
   BigEndian<uint64_t> roll;
   EncodedBallot promised;
   EncodedBallot accepted;
+  BigEndian<uint32_t> absent_rounds;
   BigEndian<uint16_t> is_decided;
   BigEndian<uint16_t> length;
 };
@@ -29,12 +40,14 @@ size_t words_in_slot(const Roster& roster) {
 }
 
 void write_slot(const SavedVote& saved, std::span<uint64_t> slot) {
-  const std::string value = encode(saved.vote.accepted.successor);
+  const Absence& absence = saved.vote.absence;
+  const std::string value =
+      absence.exists() ? encode({.lost = absence.members}) : encode(saved.vote.accepted.successor);
   WEFT_CHECK(sizeof(SlotHeader) + value.size() <= slot.size_bytes());
   std::byte* bytes = std::as_writable_bytes(slot).data();
   store(SlotHeader{saved.heading.group, saved.heading.roll, EncodedBallot::of(saved.vote.promised),
-                   EncodedBallot::of(saved.vote.accepted.ballot), uint16_t{saved.vote.decided},
-                   static_cast<uint16_t>(value.size())},
+                   EncodedBallot::of(saved.vote.accepted.ballot), absence.rounds,
+                   uint16_t{saved.vote.decided}, static_cast<uint16_t>(value.size())},
         bytes);
   ByteWriter(bytes + sizeof(SlotHeader)).put_text(value);
 }
@@ -45,6 +58,11 @@ std::optional<SavedVote> read_slot(std::span<const uint64_t> slot) {
   std::optional<Successor> successor =
       decode_successor(reader.get_rest_as_text().substr(0, header.length));
   if (!successor) return std::nullopt;
+  if (header.absent_rounds > 0) {
+    return SavedVote{{header.group, header.roll},
+                     {.promised = header.promised.get(),
+                      .absence = {std::move(successor->lost), header.absent_rounds}}};
+  }
   return SavedVote{{header.group, header.roll},
                    {header.promised.get(),
                     {header.accepted.get(), std::move(*successor)},
@@ -75,7 +93,8 @@ void VoteRecord::save(const SavedVote& vote) {
 std::optional<SavedVote> VoteRecord::load() const {
   const uint64_t count = std::atomic_ref(words_[kVotesSaved]);
   std::optional<SavedVote> saved = count > 0 ? read_slot(slot(count % 2)) : std::nullopt;
-  return saved && can_follow(saved->vote.accepted.successor, roster_) ? saved : std::nullopt;
+  if (!saved || !saved->vote.absence.is_among(roster_.members())) return std::nullopt;
+  return can_follow(saved->vote.accepted.successor, roster_) ? saved : std::nullopt;
 }
 
 std::optional<Successor> VoteRecord::decision() const {
@@ -90,6 +109,16 @@ void VoteRecord::keep_parents(const SavedVote& vote) {
 
 std::optional<SavedVote> VoteRecord::parents() const {
   return read_slot(slot(kParentsSlot));
+}
+
+void VoteRecord::keep_ancestors(std::span<const uint64_t> digests) {
+  std::copy_n(digests.begin(), std::min(digests.size(), kMostAncestors), &words_[kFirstAncestor]);
+}
+
+std::vector<uint64_t> VoteRecord::ancestors() const {
+  std::vector<uint64_t> digests(&words_[kFirstAncestor], &words_[kFirstSlot]);
+  std::erase(digests, uint64_t{0});
+  return digests;
 }
 
 uint64_t VoteRecord::fix_held(uint64_t held) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "core/collective/roster.h"
 #include "core/membership/agreement.h"
@@ -32,6 +33,10 @@ class VoteRecord {
   // The vote that made this group, if one did. Hosts that missed it can still learn it from here.
   void keep_parents(const SavedVote& vote);
   std::optional<SavedVote> parents() const;
+
+  // Digests of the headings of the votes before that one, latest first, for as many as fit.
+  void keep_ancestors(std::span<const uint64_t> digests);
+  std::vector<uint64_t> ancestors() const;
 
   // Returns the first number that it was ever given.
   uint64_t fix_held(uint64_t held);

@@ -63,6 +63,7 @@ class Transport {
   void storage_advanced(const OperationId& id, Instant now);
 
   void set_rank_service(RankService* ranks) { ranks_ = ranks; }
+  bool has_lost_a_rank(GroupId group) const;  // On this host.
 
   // For a rank that waits with no operation. The peer answers as if it waited in this one.
   void ask_whether_departed(const OperationId& id, HostId peer, Instant now, UserId user);

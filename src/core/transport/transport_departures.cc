@@ -21,6 +21,10 @@ void Transport::ask_whether_departed(const OperationId& id, HostId peer, Instant
   if (is_ready()) send(ProgressQuery{id.group, id.sequence, now}.to_packet(), peer, id, user);
 }
 
+bool Transport::has_lost_a_rank(GroupId group) const {
+  return ranks_ != nullptr && ranks_->departed_rank_needed_by({group, 0}).has_value();
+}
+
 // For an operation that has neither succeeded here nor failed.
 bool Transport::report_departure(const OperationId& id, HostId asker) {
   const std::optional<int> rank =

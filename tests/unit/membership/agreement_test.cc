@@ -217,6 +217,30 @@ TEST(Agreement, LateRanksAreAwaitedForTheTimeoutAndNoLonger) {
   }
 }
 
+TEST(Agreement, BriefLossesOfTheMajorityDoNotStartTheWaitAgain) {
+  Network group(3);
+  group.all_go_on(2);
+  for (int quarters = 0; quarters < 5; ++quarters) {
+    group.freeze(1);
+    group.run(5 * kPeriod);
+    group.thaw(1);
+    group.run(kTimeout / 4);
+  }
+  EXPECT_THAT(group.agreed().lost, ElementsAre(2));
+}
+
+TEST(Agreement, AnInheritedWaitIsNotHeldAgainstAHostThatHadCome) {
+  Network group(5);
+  group.all_go_on(4);
+  group.run(kTimeout - 2 * kPeriod);
+  group.freeze(3);
+  group.restart(0);
+  group.run(kGrace - kPeriod);
+  group.thaw(3);
+  group.run(2 * kPeriod);
+  EXPECT_THAT(group.agreed().lost, ElementsAre(4));
+}
+
 TEST(Agreement, OfTwoHalvesOnlyTheFirstMembersGoesOn) {
   Network group(6);
   group.drops = [&](int from, int to, auto&) { return group.elapsed() < 1s && from % 2 != to % 2; };

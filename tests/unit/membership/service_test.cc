@@ -228,6 +228,46 @@ TEST_F(Votes, TheSuccessorAnswersForItsParent) {
   EXPECT_EQ(ranks.verdict(2), Verdict::kExcluded);
 }
 
+TEST_F(Votes, AHostThatMissedManyVotesIsToldAlsoByRestartedDaemons) {
+  Ranks ranks = form({0, 1, 2});
+  cut_off({2});
+  std::deque<Ranks> generations;
+  for (Ranks* last = &ranks; generations.size() < 32; last = &generations.back()) {
+    last->call_all({0, 1}, {.grace = 0s});
+    fabric.run_for(100ms);
+    generations.push_back(last->successor({0, 1}));
+  }
+  for (const int rank : {0, 1}) {
+    fabric.restart(rank);
+    generations.back().attach(rank);
+  }
+  cut_off({});
+  for (int calls = 0; calls < 2; ++calls) {
+    ranks.call_all({2});
+    fabric.run_for(1s);
+    EXPECT_EQ(ranks.verdict(2), Verdict::kExcluded);
+  }
+  EXPECT_EQ(generations.back().failure(0), nullptr);
+}
+
+TEST_F(Votes, TheWaitForAStuckOrSilentHostOutlastsTheRestartsOfAllOthers) {
+  for (const bool is_silent : {false, true}) {
+    Ranks ranks(fabric, is_silent ? 10 : 20, {0, 1, 2});
+    ranks.form();
+    if (is_silent) cut_off({2});
+    for (int quarters = 1; quarters <= 6; ++quarters) {
+      for (const int rank : {0, 1}) {
+        fabric.restart(rank);
+        ranks.attach(rank);
+      }
+      ranks.call_all({0, 1});
+      fabric.run_for(kTimeout / 4);
+      EXPECT_TRUE(quarters > 4 || !ranks.verdict(0));
+    }
+    EXPECT_THAT(ranks.decision(0).lost, ElementsAre(2));
+  }
+}
+
 TEST_F(Votes, ARankThatDiesAfterItsPromiseCostsNoTimeout) {
   for (const Duration death : {2ms, 8ms}) {
     Ranks ranks(fabric, death / 1us, {0, 1, 2, 3});
