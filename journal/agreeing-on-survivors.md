@@ -87,10 +87,20 @@ A seed takes 0.3 s. The first to catch each planted bug:
 |---|---|---|---|---|---|
 | 2 | 2 | 16 | 35 | 89 | 151 |
 
+## Restarts and admissions
+
+| what was seen | mend | instead of |
+|---|---|---|
+| **A step had two outcomes, and one was summed with a newcomer's next step.** An earlier call had fixed a stayer's `held`, so the stayers counted steps from that and the newcomer from 0 | A successor with newcomers counts from 0 | the count in the invitation, which is more to carry and gains nothing |
+| A step after an admission that had timed out everywhere excluded every rank | A step stands only if the least `held` equals its number | |
+| H61: each new proposer, and each brief loss of the majority, began the wait again | A prepare names who has given no promise, and for how many rounds a ready majority has waited. Each host saves that with its vote, in the room of the proposal | one count for all, which drops a host that is only restarting; counting while a majority merely answers, which would drop the slowest callers after an earlier call had timed out |
+| H60: no restarted daemon answered for a grandparent | Each rank keeps 31 digests of older votes, and their askers hear that they are out | every decision, at 2 KB each; a generation in each message and invitation, which has no limit but reaches into every driver |
+| H62: a restarted daemon was silent about a group whose only rank had gone | It answers "gone" from the table of memberships | |
+
 ## Left open
 
 - A dead leaf costs two timeouts, since only one of its hosts is blamed. The proposer would need to know for how long each has been silent.
-- Each new proposer waits afresh, so restarts of proposers during a wait for a stuck rank cost a timeout each. A question could carry the rounds that have been waited.
+- What a new proposer inherits caps the wait at the timeout. A shorter grace or unreachable timeout still begins again with each proposer.
 - `sim-survivors` has run whole only with 128 hosts. With 2,046, a sound step takes 1.177 of its ideal, against an aim of 1.12.
 - A lost *decided* is not repeated, so that host waits its turn to propose: up to 18 rounds.
 - A vote on real daemons has not been timed beyond some dozens of hosts. Rounds allow 10 us a member, which is a guess.

@@ -1,6 +1,5 @@
 """For the scripts: a ctypes binding of weft.h and a disposable fabric."""
 import ctypes as C, os, re, shutil, subprocess, tempfile, time
-from concurrent.futures import ThreadPoolExecutor
 NAMES = "OK PENDING INVALID REFUSED MISMATCH TIMED_OUT PEER_LOST ABORTED UNAVAILABLE STORAGE".split()
 F32, F64, BF16, F16, I32, I64, BYTES = range(7)
 P, Z, I, D, S = C.c_void_p, C.c_size_t, C.c_int, C.c_double, C.c_char_p
@@ -88,8 +87,3 @@ class Fabric:
         return p
     def crashes(s): return [l for l in open(s.dir + "/launcher.log") if "ended with status" in l and "status 137" not in l]
 def wait_all(reqs, t=-1.0): return [r.wait(t) for r in reqs]
-
-def step(groups: list[Group]) -> set[int]:
-    """The statuses of an empty weft_step on these ranks."""
-    with ThreadPoolExecutor(len(groups)) as pool:
-        return set(pool.map(lambda group: L.weft_step(group.h, None, C.c_size_t(0), None, None), groups))
