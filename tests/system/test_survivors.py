@@ -159,7 +159,7 @@ def test_a_newcomer_that_never_comes_is_lost_again(fabric: Fabric, job: Job) -> 
 def form_without_steps(fabric: Fabric, job: Job) -> list[Player]:
     """Three ranks that have met. Their daemons vote only when asked to."""
     players = [Player(each.group.subset(range(3))) for each in job.form(fabric, range(3))]
-    job.on_each(players, lambda each: each.group.barrier())
+    job.on_each(players, lambda each: each.group.barrier().wait())
     return players
 
 

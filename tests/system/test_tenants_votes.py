@@ -16,16 +16,16 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as 
 GROUP_ID = bytes(range(16))
 
 
-def form_as(user: int, job: Job, fabric: Fabric) -> list[Player]:
+def form_as(user: int, job: Job, fabric: Fabric, group_id: bytes) -> list[Player]:
     with acting_as(user):
         clients = [job.connect(fabric.socket(host)) for host in range(4)]
-    players = [Player(client.join(GROUP_ID, rank, range(4), timeout=10 * LONG)) for rank, client in enumerate(clients)]
+    players = [Player(client.join(group_id, rank, range(4), timeout=10 * LONG)) for rank, client in enumerate(clients)]
     job.on_each(players, lambda each: each.group.barrier().wait())
     return players
 
 
 def test_one_users_vote_decides_nothing_for_another(fabric: Fabric, job: Job, program: Path, tmp_path: Path) -> None:
-    alice = form_as(ALICE, job, fabric)
+    alice = form_as(ALICE, job, fabric, GROUP_ID)
     alice[3].group.close()
     waiting = [job.pool.submit(each.group.shrink, 5) for each in alice[:2]]
 
@@ -45,7 +45,7 @@ def test_one_users_vote_decides_nothing_for_another(fabric: Fabric, job: Job, pr
 
 
 def test_one_users_many_groups_do_not_make_another_wait_for_a_rank_that_is_gone(fabric: Fabric, job: Job) -> None:
-    *alice, gone = form_as(ALICE, job, fabric)
+    *alice, gone = form_as(ALICE, job, fabric, bytes(range(1, 17)))
     gone.group.close()
     with acting_as(MALLORY):
         mallory = job.connect(fabric.socket(3))
