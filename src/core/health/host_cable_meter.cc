@@ -106,6 +106,7 @@ bool HostCableMeter::probe_returned(const Packet& probe, Instant arrived_at, Ins
   if (probe.stream_id != id_) return false;
   if (left_.probes == 0 || probe.offset / kNumbersPerTrain != trains_) return true;
   returned_.add(arrived_at);
+  returned_.least_wait = std::min(returned_.least_wait, now - arrived_at);
   const auto index = static_cast<int>(probe.offset % kNumbersPerTrain);
   if (spread_) spread_->probe_returned(index, arrived_at);
   const bool is_last = index + 1 == probes_in_train();
@@ -159,6 +160,13 @@ std::optional<double> HostCableMeter::end_train(Instant now) {
   }
   if (is_control_) {
     return end_control_train((returned.last - returned.first) / (returned.probes - 1), now);
+  }
+  // A processor that other ports keep busy may let only one probe out at each poll. Unlike a slow
+  // cable, it also leaves each unread on its return, for a good part of the gap.
+  if (settings_.shape.planes > 1 && known_share_ == 1 && left.shortest > short_gap_ &&
+      returned.least_wait > left.shortest / 4) {
+    rest(now);
+    return std::nullopt;
   }
   const Duration gap = std::max({left.shortest, returned.shortest, settings_.packet_time()});
   const double share = std::max(ratio(settings_.packet_time(), gap), 0.01);

@@ -84,6 +84,7 @@ class HostCableMeter {
     Instant first;
     Instant last;
     Duration shortest = Duration::max();
+    Duration least_wait = Duration::max();  // For the processor, after their return.
   };
 
   bool end_stretch(Stretch& stretch, Instant now);

@@ -14,11 +14,15 @@ struct Loop {
   double data_gap = 2;
   int batch = 1;  // So many probes in a row are noticed at once.
   bool is_processor_busy = false;
+  int planes = 1;
+  bool leaves_singly = false;  // Each probe only once the last is back.
+  double wait = 0;             // From its return until it is read.
 };
 
 // Returns the share of its rate at which the meter holds the cable to run after much traffic.
 double share_found(const Loop& loop, std::vector<int>* trains_at = nullptr) {
-  const Settings settings{.shape = {2, 2, 1}, .link_rate = Rate::from_bits_per_second(400e9)};
+  Settings settings{.shape = {2, 2, 1}, .link_rate = Rate::from_bits_per_second(400e9)};
+  settings.shape.planes = loop.planes;
   const Timing timing(settings);
   Observer observer;
   Random random(1);
@@ -44,9 +48,12 @@ double share_found(const Loop& loop, std::vector<int>* trains_at = nullptr) {
       }
       now += scaled(timing.packet, loop.per_packet) +
              scaled(settings.link_rate.time_for(probe->link_bytes()), loop.per_full);
+      if (loop.leaves_singly) meter.note_link_free(now);
       unnoticed.push_back(*probe);
       if (std::ssize(unnoticed) < loop.batch) continue;
-      for (const Packet& each : std::exchange(unnoticed, {})) meter.probe_returned(each, now, now);
+      for (const Packet& each : std::exchange(unnoticed, {})) {
+        meter.probe_returned(each, now - scaled(timing.packet, loop.wait), now);
+      }
     }
   }
   return meter.known_share();
@@ -62,6 +69,12 @@ TEST(HostCableMeter, DoesNotTakeASlowProcessorForASlowCable) {
   EXPECT_EQ(share_found({.per_packet = 2, .data_gap = 3}), 1);
   EXPECT_EQ(share_found({.per_full = 2, .data_gap = 6, .batch = 2}), 1);
   EXPECT_EQ(share_found({.per_full = 2, .batch = 2, .is_processor_busy = true}), 1);
+}
+
+TEST(HostCableMeter, DoesNotBlameTheCableForATrainThatOtherPortsHeldUp) {
+  EXPECT_EQ(share_found({.per_packet = 7, .planes = 4, .leaves_singly = true, .wait = 4}), 1);
+  EXPECT_NEAR(share_found({.per_full = 4, .planes = 4, .leaves_singly = true, .wait = 0.5}), 0.25,
+              0.02);
 }
 
 // They return on top of data, and together would overload the last hop.
