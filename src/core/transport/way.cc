@@ -194,11 +194,18 @@ void Way::address_urgent(Packet& packet) {
 // since it last delivered may really be dead, and gets no data while another has not failed.
 void Way::address_urgent_by(Packet& packet, std::optional<PathId> wanted) {
   const PathId path = wanted.value_or(destination_.delivered_by);
-  const bool is_allowed = paths_ != nullptr && paths_->contains(path) &&
-                          !paths_->is_drained(path) &&
-                          (!paths_->is_failed(path) || destination_.delivered_though_failed ||
-                           paths_->uses_failed_paths());
-  if (!is_allowed) return address_urgent(packet);
+  if (paths_ == nullptr || !paths_->contains(path) || paths_->is_drained(path)) {
+    return address_urgent(packet);
+  }
+  // A drained path outranks a failed one, and a search will find whether it delivers.
+  const auto is_in_reserve = [this](PathId id) {
+    return paths_->is_drained(id) && !paths_->is_failed(id);
+  };
+  const bool may_have_failed =
+      paths_->uses_failed_paths() ||
+      (path == destination_.delivered_by && destination_.delivered_though_failed &&
+       std::ranges::none_of(paths_->ids(), is_in_reserve));
+  if (paths_->is_failed(path) && !may_have_failed) return address_urgent(packet);
   table_.address(packet, peer_, path);
 }
 
