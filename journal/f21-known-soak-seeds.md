@@ -138,3 +138,24 @@ Those from 600000 to 601999 are of `--survivor`, and belong to [T18](t18-verdict
 
 - **441759383** times out 78 round trips after the last progress that the checker saw, where the timeout is 65 and it allows 75. By reading, an acknowledgement that left late over a choked cable counted as progress.
 - **441502767** is saved 87 round trips after the checker's limit, having waited behind other files on a slow disk that kept working.
+
+## After one budget for probes
+
+That, the queue's one timeout and the guard bits reshuffled the tier's seeds. These failed, none by a wrong answer. Each mend was kept narrow, so that few other runs change.
+
+| seed | how it showed | cause | fix |
+|---|---|---|---|
+| 809 of `--planes` | a sound host cable was called slow | Another plane's probes kept the processor busy, so a train left at one probe for each poll, eight packets' time apart. One that leaves slowly needs no control. | With several planes, such a train counts for nothing if each probe also lay unread for a quarter of that gap. |
+| 190 of `--mixed` | a sound link was called slow | Two hosts timed the same four cables in step, for ten rounds, and each saw half the rate. Their stagger moved the budget, but the trains waited for the limit on routine probes. | It moves that limit too, while several cables seem slow. |
+| 1476 of `--slow-disks` | the same | Jitter spread two trains of four probes. A third only showed the need for a lead-in, but counted as a round. | It does not count. |
+| 3 of `--survivor` | *reaction* | An urgent copy took a failed path that still crawled, though a drained one was sound. | It does not while there is such a path. Only the path that delivered has the exception. |
+
+Beside data, one cable's trains also outwait their random pauses, so two hosts could keep in step there. No seed has shown it.
+
+**Three fresh seeds** were traced before the reshuffle, and are not mended.
+
+- In **553108850**, and **553134007** with three lanes, a daemon died before it heard that some bytes were saved. Its successor's first answer told it so, which is progress: *patience* demands that.
+  But *nothing hangs* goes by the operation's total, which was still below its old peak, and saw none. With its limit lifted they time out at 130.2 and 143.1, a timeout after that answer, where it allows 101 and 131.
+  In the second, *patience* forbids any timeout before 140, so no system that gets that answer could pass both. The checker should count an offset that is acknowledged for the first time.
+- In **553060454** a send had announced its turn, and lost its receiver to a power cut. The records then aged by a day, and the note went to the archive, which keeps no fingerprints.
+  So the send could not prove that the file under the name was older, and was refused as if it were newer. Nothing is lost, but the reason given is wrong. A mend needs larger entries in the archive, or notes that stay while a send to their name is unfinished.

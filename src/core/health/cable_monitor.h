@@ -51,6 +51,7 @@ class CableMonitor {
   int least_cost_of_full(Instant now) const;
 
   bool is_mid_train() const { return meter_ && meter_->is_mid_train(); }
+  bool may_be_slow() const { return meter_ && meter_->may_be_slow(); }
   Packet next_probe(Instant now);
   void probe_returned(const Packet& probe, Instant arrived_at, Instant now);
 

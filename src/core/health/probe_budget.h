@@ -28,6 +28,7 @@ class ProbeBudget {
   // While the host has data to carry, a full-size probe costs at least `least_cost`.
   void spend(const Packet& probe, Link up, ProbeRate rate, int least_cost, Instant now);
   void put_off(Duration delay) { paid_until_ += delay; }
+  void put_off_routine(Duration delay) { routine_paid_until_ += delay; }
   void probe_returned(const Packet& probe, Instant arrived_at);
 
   void note_traffic(Instant now) { traffic_at_ = now; }

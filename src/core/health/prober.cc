@@ -188,7 +188,14 @@ std::optional<Packet> Prober::transmit(Instant now) {
   // Hosts whose trains wait only for the budget would otherwise keep in step, and each would see
   // half of the cable's rate.
   if (was_mid_train && !chosen->second.is_mid_train()) {
-    budget_.put_off(scaled(kLongestStagger * timing_.probe_train * timing_.packet, random_.unit()));
+    const Duration stagger =
+        scaled(kLongestStagger * timing_.probe_train * timing_.packet, random_.unit());
+    budget_.put_off(stagger);
+    // The limit on routine probes makes the trains of several cables outwait their own pauses.
+    const auto may_be_slow = [](const auto& each) { return each.second.may_be_slow(); };
+    if (last_rate_ == ProbeRate::kRoutine && std::ranges::count_if(monitors_, may_be_slow) > 1) {
+      budget_.put_off_routine(stagger);
+    }
   }
   bytes_this_turn_ += probe.size();
   return probe;

@@ -87,6 +87,7 @@ void RateMeter::measure_train() {
     // the end of a short train. Later trains get a lead-in that uses those tokens up.
     if (lead_in_ == 0 && 2 * last_gap_ > longest_gap_ && is_slow(spread)) {
       lead_in_ = timing_.probe_train;
+      unmeasured_rounds_ = loop_ == Loops::kCable && rounds_ > 0;
       return;
     }
     spread = (spread - longest_gap_) * (timing_.probe_train - 1) / (timing_.probe_train - 2);
@@ -128,7 +129,8 @@ void RateMeter::end_train(Instant now) {
            (quickest_[direction] != Duration::max() && !is_slow(quickest_[direction]));
   });
   is_over_ = !is_slow(cable) || is_as_known(cable) || spoilt_trains_ == kMostSpoiltTrains ||
-             rounds_ >= (has_both ? std::clamp<double>(needed, kFewestRounds, kRounds) : kRounds);
+             rounds_ - unmeasured_rounds_ >=
+                 (has_both ? std::clamp<double>(needed, kFewestRounds, kRounds) : kRounds);
 }
 
 int RateMeter::detours_measured(Loops::Kind direction) const {

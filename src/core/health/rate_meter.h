@@ -20,6 +20,7 @@ class RateMeter {
 
   uint64_t id() const { return id_; }
   bool is_over() const { return is_over_; }
+  bool may_be_slow() const { return !is_over_ && rounds_ > 0; }
   bool may_be_too_slow() const;
   bool is_mid_train() const { return sent_ > 0 && sent_ < train_length(); }
   bool has_probe(Instant now) const { return !is_over_ && sent_ == 0 && now >= deadline_; }
@@ -54,7 +55,8 @@ class RateMeter {
   Instant deadline_;  // For the next train to start, or for this one's next probe to return.
 
   int trains_ = 0;
-  int rounds_ = 0;  // Of one train on each loop.
+  int rounds_ = 0;             // Of one train on each loop.
+  int unmeasured_rounds_ = 0;  // Whose train on the cable only showed the need for a lead-in.
   Loops::Kind loop_ = Loops::kCable;
   int lead_in_ = 0;  // Probes at the head of each train that are not timed.
   int sent_ = 0;

@@ -160,6 +160,21 @@ TEST(Soak, NamesALostHostAndNotAPeerThatItHoldsUpInAnotherQueue) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+TEST(Soak, HostsThatTimeSeveralCablesFallOutOfStep) {
+  const std::optional<Violation> violation = run_plan(draw_plan_with_mixed_settings(190)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
+TEST(Soak, TwoJitteryTrainsDoNotMakeALinkSlow) {
+  const std::optional<Violation> violation = run_plan(draw_plan_with_slow_disks(1476)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
+TEST(Soak, AnUrgentCopyTakesNoFailedPathBesideADrainedOne) {
+  const std::optional<Violation> violation = run_plan(draw_plan_with_one_survivor(3)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 TEST(Soak, BelievesNoAccusationByAHostWhoseCableHasFailed) {
   const std::optional<Violation> violation = run_plan(draw_plan(38184)).violation;
   EXPECT_FALSE(violation) << violation->what;
