@@ -34,3 +34,8 @@ Going back is not kept, because it has not been measured on plans of 8 slices, w
 
 One run, with two cores for each switch and one for every 16 hosts: 1.194, 1.238, 1.592, 1.233, 1.246 and 1.233, where three quarters must keep 1.3 and all 1.6. Blame was exact, and no byte was wrong.
 The median VM was 78% busy, and the hypervisor withheld at most 0.3 cores from one. The run cost 65 core-hours, over half of them for starting the VMs. The third step has no margin, so another run may well miss.
+
+## Power cuts
+
+The audit ran on 7 VMs with two planes, since size adds nothing to that question. Two leaves' machines and two with hosts lost their power in turn, under load. Every promise was kept in 9,653 calls and 81 files,
+and none failed for a leaf's cut.

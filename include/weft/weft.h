@@ -462,8 +462,8 @@ typedef enum weft_fate {
  *
  * `contributors` gets the number of ranks whose inputs are in the results. `fates` has an entry for
  * each rank that the group had before the call. Both may be NULL. If the root of a broadcast is
- * lost before it has counted, those who named it get WEFT_PEER_LOST. They must make the same step
- * again with another root: ranks that learnt of the loss a step earlier are waiting in it. */
+ * lost before it has counted, the step fails on every rank, and the group can make another. Those
+ * who named that root get WEFT_PEER_LOST. */
 WEFT_API weft_status weft_step(weft_group* group, const weft_call* calls, size_t num_calls,
                                int* contributors, weft_fate* fates);
 

@@ -30,6 +30,7 @@ class Step {
     Result<bool> stands = false;
     while (stands && !*stands) stands = attempt();
     if (!stands) return stands.error();
+    if (!roots_) return roots_.error();
     for (const Aside& each : asides_) {
       if (each.output.write(0, each.bytes)) continue;
       return give_up("take a result", {ErrorCode::kInvalid, "an output cannot be written"});
@@ -100,8 +101,11 @@ class Step {
     const std::shared_ptr<Membership> successor = group_.membership();
     client_.set_standing_call(*successor, successor->steps);
     if (stands) return true;
-    if (change_.has_tried_enough()) return passed.error();
-    if (Status found = find_roots(*decided, *membership); !found) return found.error();
+    if (roots_) roots_ = find_roots(*decided, *membership);
+    if (change_.has_tried_enough()) return (roots_ ? passed : roots_).error();
+    // Ranks that learnt of the loss a step earlier have named another root by the same number. An
+    // empty step disagrees with theirs, so that it fails there too.
+    if (!roots_) calls_.clear();
     return false;
   }
 
@@ -185,6 +189,7 @@ class Step {
   Lineage::Change& change_;
   const std::shared_ptr<Membership> first_group_ = group_.membership();
   std::vector<Call> calls_;
+  Status roots_;  // An error once one is lost.
   std::vector<Aside> asides_;
   std::vector<weft_fate> fates_;
 };

@@ -284,3 +284,23 @@ def test_wrong_calls_harm_no_group(fabric: Fabric, job: Job, library: Library) -
                              ("group_drop", None, 1, None), ("group_invitation", None, 0)]:
         assert failure_of(lambda name=name, arguments=arguments: library.call(name, raw.handle, *arguments)).status == INVALID
     raw.barrier().wait()
+
+
+@pytest.mark.parametrize("learns_early", [False, True])
+def test_a_step_whose_root_is_lost_fails_on_every_rank(fabric: Fabric, job: Job, learns_early: bool) -> None:
+    players = job.form(fabric, [0, 1, 2], NEVER)
+    assert one_outcome(1, job.start(players, 1)) == (0, 1, 2)
+    root, *others = players
+    root.group.close()
+    if learns_early:  # As when the death fails the last step's barrier there. Its rank 0 is then another.
+        others[0].group, _ = others[0].group.shrink(1)
+
+    def broadcast_twice(player: Player) -> float:
+        value = np.array([10.0 + others.index(player)])
+        with pytest.raises(weft.Error):
+            player.group.step(value, root=0)
+        assert value[0] == 10 + others.index(player)
+        player.group.step(value, root=0)
+        return value[0]
+
+    assert job.on_each(others, broadcast_twice) == [10, 10]
