@@ -27,6 +27,15 @@ class Chain : public testing::Test {
     }
   }
 
+  void warn_first_host(HostId witness, const Suspect& suspect) {
+    Packet packet = StallWarning{kCollective.group, suspect}.to_packet();
+    packet.source = NodeId::host(witness);
+    packet.destination = NodeId::host(0);
+    Freshness(Timing(hosts_.settings()), {}, 0, {}).stamp(packet, hosts_.now());
+    hand_in(hosts_.host(0), packet, hosts_.now());
+    hosts_.run_for(1100ms);
+  }
+
   BareHosts hosts_{{1, 1, 4}, 1};
   std::array<std::optional<Suspect>, kLast> suspects_;
 };
@@ -61,6 +70,24 @@ TEST_F(Chain, BelievesNoDeafHost) {
   EXPECT_EQ(suspects_[0].value().host, 1);
   EXPECT_EQ(suspects_[1].value().symptom, Symptom::kNoEcho);
   EXPECT_EQ(suspects_[2].value().host, 1);
+}
+
+TEST_F(Chain, CountsOnlyTheLatestWarningOfEachWitness) {
+  hosts_.run_for(20s);
+  warn_first_host(1, {2, Symptom::kSilent, 15s});
+  warn_first_host(2, {kLast, Symptom::kSilent, 5s});
+  EXPECT_EQ(suspects_[0].value().host, 2);
+  warn_first_host(1, {kLast, Symptom::kSilent, 5s});
+  EXPECT_EQ(suspects_[0].value().host, kLast);
+}
+
+TEST_F(Chain, CountsAWarningOnlyWhileItIsRecent) {
+  hosts_.run_for(20s);
+  EXPECT_FALSE(suspects_[0]);
+  warn_first_host(2, {kLast, Symptom::kSilent, 5s});
+  EXPECT_EQ(suspects_[0].value().host, kLast);
+  hosts_.run_for(5s);
+  EXPECT_FALSE(suspects_[0]);
 }
 
 TEST(Culprit, IsRememberedByAHostThatIsThenCutOffItself) {
