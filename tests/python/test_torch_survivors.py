@@ -36,6 +36,13 @@ def test_an_interrupted_step_stands_only_if_all_hold_its_sum(fabric: Fabric, tmp
     assert_success(job, [0, 1])
 
 
+@pytest.mark.parametrize("newcomers", [1, 3], ids=["one newcomer", "more than survive"])
+def test_a_loss_just_before_an_admission_costs_no_other_rank(fabric: Fabric, tmp_path: Path, newcomers: int) -> None:
+    hosts = [0, 1, 2, *[3] * newcomers]
+    job = Job(fabric, tmp_path / "job").start_ranks(hosts, SCRIPT, "interrupted_admission", tmp_path)
+    assert_success(job, [0, 1, *range(3, len(hosts))])
+
+
 def test_only_a_job_that_can_go_on_gives_an_unreachable_host_up(fabric: Fabric, tmp_path: Path) -> None:
     def start(name: str, **variables: str) -> Job:
         with pytest.MonkeyPatch.context() as environment:

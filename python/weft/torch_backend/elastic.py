@@ -142,23 +142,29 @@ class ElasticJob:
         try:
             dist.all_reduce(count := torch.tensor([len(offers)]))
             if count.item() > 0:
-                offers = _from_rank_0(offers)
+                self._offers = _from_rank_0(offers)
                 dist.barrier()  # Nobody may vote to admit while another's step can still fail.
         except _LOSSES:
             return not self._has_failed()
-        self._offers = offers
         return True
 
     def _vote(self, held: int) -> int:
-        """Goes on with the survivors, and returns the least that any of them holds."""
+        """Goes on with the survivors, and returns the least that any of them holds.
+
+        They keep the offers if all have them, since one may have passed the barrier and be admitting.
+        """
         self._unwrap()
         size = dist.get_world_size()
         try:
-            least_held = self._backend.go_on_with_survivors(held, _GRACE)
+            least = self._backend.go_on_with_survivors(2 * held + bool(self._offers), _GRACE)
         except ExcludedError as error:
             _log.warning("weft: %s", error)
             self._is_excluded, self._is_founder, self._has_state = True, False, False
+            self._offers = []
             return 0
+        least_held, all_have_offers = divmod(least, 2)
+        if not all_have_offers:
+            self._offers = []
         self._fruitless_votes += dist.get_world_size() == size
         if self._fruitless_votes > _MOST_FRUITLESS_VOTES:
             raise MismatchError(f"step {self.step} keeps failing with no host lost: do all ranks make the same calls?")
@@ -179,7 +185,9 @@ class ElasticJob:
                 self._backend.accept(self._lobby.await_invitation(self._backend.draw_ticket, seconds))
                 self._is_excluded = False
             try:
-                self._admit()
+                if not self._admit():
+                    self._vote(self.step)  # It shows the backend the ranks that are left.
+                    continue
                 if has_newcomers:  # One that has died since its offer would be waited for as if late.
                     dist.barrier(timeout=unreachable_timeout(can_go_on=True) or self._timeout)
                 self._share_state()
@@ -190,12 +198,17 @@ class ElasticJob:
                 self._vote(self.step)
         return self._parallel
 
-    def _admit(self) -> None:
+    def _admit(self) -> bool:
+        """False if a loss has left too few to admit so many, who then offer again."""
         offers, self._offers = self._offers, []
         if offers:
-            invitation = self._backend.admit([offer.ticket for offer in offers])
+            try:
+                invitation = self._backend.admit([offer.ticket for offer in offers])
+            except InvalidError:
+                return False
             if dist.get_rank() == 0:
                 self._lobby.invite(offers, invitation)
+        return True
 
     def _share_state(self) -> None:
         """Newcomers come last, so if any rank has the state, rank 0 has."""

@@ -140,6 +140,34 @@ def interrupted_steps() -> None:
     job.close()
 
 
+def interrupted_admission() -> None:
+    """Rank 2 dies in the last barrier before an admission. Rank 0 passes that barrier, and rank 1 does not."""
+    meet("started", range(SIZE))
+    if ME > 2:
+        STORE.wait(["founded"])
+    job = ElasticJob(STORE, 3, torch.nn.Linear(1, 1), timeout=timedelta(seconds=60))
+    barrier = dist.barrier
+
+    def fatal_barrier() -> None:
+        dist.barrier = barrier
+        barrier()
+        meet("passed", range(3))
+        if ME == 2:
+            os.kill(os.getpid(), signal.SIGKILL)
+        if ME == 1:
+            barrier()
+
+    if ME <= 2:
+        dist.barrier = fatal_barrier
+    members: list[int] = []
+    while 2 in members or len(members) < SIZE - 1:
+        with job.attempt():
+            dist.all_gather_object(members := [0] * dist.get_world_size(), ME)
+        assert job.commit()
+    assert sorted(members) == [0, 1, *range(3, SIZE)]
+    job.close()
+
+
 def losing_a_host() -> None:
     """The test cuts the last rank's cable once that rank has printed."""
     reconfigures = os.environ.get("RECONFIGURES") == "1"
