@@ -95,7 +95,8 @@ void Syncer::run_next() {
   note_step();
   // Left to other threads, these would still be open while further files took their places.
   for (const auto& [number, file] : batch->files) {
-    if (file.use_count() == 1) *file = Descriptor();
+    // Unlike use_count(), dropping a copy orders the close after other threads' last uses.
+    if (std::shared_ptr(file).use_count() == 2) *file = Descriptor();
   }
   lock.lock();
   files_in_batches_ -= batch->files.size();
