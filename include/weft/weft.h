@@ -176,9 +176,10 @@ WEFT_API weft_status weft_group_has_left(weft_group* group, int rank, int* has_l
 WEFT_API void weft_group_abort(weft_group* group, const char* reason);
 
 /* Leaves. Ranks that are still finishing are not disturbed, unless this one has unfinished
- * sends or collectives, in which case the group is aborted. Its receives end with WEFT_ABORTED. A
- * call that still needs it fails the group with WEFT_PEER_LOST, naming it. A process that ends
- * without leaving counts as dead: the other ranks get that error at once. NULL is allowed. */
+ * sends or collectives, or a message has begun to arrive, in which case the group is aborted. Its
+ * receives end with WEFT_ABORTED. A call that still needs it fails the group with WEFT_PEER_LOST,
+ * naming it. A process that ends without leaving counts as dead: the other ranks get that error at
+ * once. NULL is allowed. */
 WEFT_API void weft_group_destroy(weft_group* group);
 
 /* ---- Requests ------------------------------------------------------------------------------ */

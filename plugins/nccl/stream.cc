@@ -70,7 +70,7 @@ void Stream::advance_receives(Group& group) {
     open_header(group);
     deliver(group);
   }
-  // Only for a message that NCCL awaits: to leave with an unmatched receive would abort the group.
+  // Only for a message that NCCL awaits: any other receive would time out on an idle connection.
   if (awaits_header_ || messages_.size() <= sizes_.size()) return;
   awaits_header_ = true;
   Batch& batch = batches_.emplace_back();
