@@ -618,3 +618,21 @@ switches, so it now sets `run_length = 8` (640 to 760 messages). Its limits are 
 
 The ideal leaves out [the bytes that they cost](guard-bits.md). `NoiseBetweenSwitchesIsNotTakenForCongestion` keeps its limit of 1.1 over the bytes that are sent, which are 2.3% more.
 `sim-controller-lost` takes 1.107, with 5% more bytes. CI holds it to its limits, and no longer to its aim of 1.08.
+
+## A second reading of all since `f6a6a9bc`
+
+A model that had written none of it read the changes to existing tests, checkers, fuzzers, promises and tiers. All are due and as strict, but for these.
+
+| change | what it had lost | now |
+|---|---|---|
+| `sim-controller-lost` without its aims | the limit rose from 1.08 to 1.3 for 5% more bytes, and that on the peak load went | held to 1.08 times 1.05, and to the peak load. It takes 1.12 |
+| `Warnings.OnlyTheLatestAccusationOfAWitnessCounts`, `ASecondWitnessCountsWhileItsWarningIsRecent` | both rules remained, with no test | two tests of `Chain`, which fail without them |
+| P33 | unmatched receives no longer abort a group, but the promise said that they do | the promise, `weft.h` and the changelog agree |
+| P109 | pages were given back after three seconds, and may now stay for a minute | left: a change to the product, not yet released |
+| the planted bug `blaming-without-controls` | it needs two mistakes, so is easier to catch | left: the product now checks the rule twice |
+| `test_the_protocol_does_no_input_or_output` | the core may call `__assert_fail`, which prints | left: it then ends the process |
+| the test of torchrun's rendezvous | it no longer runs with torchrun's default store | left: the hang is PyTorch's, before any fault, and the manual names it |
+
+- `unreachable_hosts` timed a step by when its record arrived, after the rank had checked its sum. That was wrong: the promise is about when the call returns, which it now takes. Its two mutations still cover an early and a late end.
+- The five scripts of simulated open bugs that were deleted, for overload, probes and planes, all pass as they were.
+- Before `f6a6a9bc`: the fuzzer of words accepts only planes that the shape has. `.ci/run` and the tiers of the sanitizers and the judge changed order, threads and compiler, and lost no test. The two commands that left the docs' examples are no longer run there.

@@ -14,6 +14,8 @@ cases() {
   for file in scenarios/sim-*.toml scenarios/wider/*.toml; do
     case $file in
       *-full-size.toml | */sim-survivors.toml) ;;
+      # Its link in wider/ is held to its aims, with 5% more time for the ring's guard bits.
+      scenarios/sim-controller-lost.toml) ;;
       # These have met their aims too, and are held to them.
       */wider/* | */sim-buckets.* | */sim-few-paths.* | */sim-herd.* | */sim-hot-receivers.*)
         echo "$file --aims"
