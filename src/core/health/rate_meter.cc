@@ -22,7 +22,8 @@ constexpr int kFewestRounds = 3;
 // One detour that is slow may owe that to another of its links.
 constexpr int kEnoughDetours = 2;
 
-// If both directions seem slow, one alone would explain the cable's rate, so each needs more proof.
+// If both directions seem too slow, one alone would explain the cable's rate, so each needs more
+// proof.
 constexpr int kDetoursForBoth = 8;
 
 // A queue further along a detour bunches a train up again, so a detour can show as little as one
@@ -120,9 +121,10 @@ void RateMeter::end_train(Instant now) {
   const Duration cable = quickest_[Loops::kCable];
   const double needed = kRoundsBySlowdown * ratio(std::max(nominal(), slowest_control_), cable);
   // A direction whose detours have lost their trains would be blamed for the other's rate.
-  const int enough = is_slow(std::min(quickest_[Loops::kUp], quickest_[Loops::kDown]))
-                         ? kDetoursForBoth
-                         : kEnoughDetours;
+  const int enough =
+      may_be_too_slow() && is_slow(std::min(quickest_[Loops::kUp], quickest_[Loops::kDown]))
+          ? kDetoursForBoth
+          : kEnoughDetours;
   const bool has_both = std::ranges::all_of(Loops::kDirections, [&](Loops::Kind direction) {
     return std::popcount(routes_measured_[direction]) >=
                std::min<int64_t>(enough, std::ssize(loops_.routes[direction])) ||

@@ -449,7 +449,8 @@ void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
     context_.congestion.learn_drop(destination_, loss.packets);
     if (paths_ != nullptr &&
         paths_->learn_drop(path, destination_.delays.mean_delay(), all_are_long, now)) {
-      steering_.report_overflow(peer_, path, now);
+      // A packet that is only overdue may still be in a slow link's queue.
+      if (!is_overdue) steering_.report_overflow(peer_, path, now);
     }
     if (destination_.is_crowded || context_.dropped_runs % kDropsPerLongShot != 0) {
       return steering_.report_delay(peer_, path, now);
