@@ -34,6 +34,10 @@ constexpr double kLongestHold = 1.25;
 constexpr double kBeforeDeepHold = 1.9;
 constexpr double kPartLeftByDeepHold = 0.8;
 
+// But where windows keep queues this short, the usual hold would have emptied one by then. Others
+// are taking the room, and a deeper hold would only leave this sender behind.
+constexpr Duration kLongestQueueOfGentleHold = 40us;
+
 }  // namespace
 
 void StandingQueue::add_delay(Duration delay, const Timing& timing, Instant now, int packets) {
@@ -47,9 +51,10 @@ void StandingQueue::add_delay(Duration delay, const Timing& timing, Instant now,
   if (most_in_flight_ != kNoHold) {
     const double stretch = ratio(timing.round_trip + recent_, timing.round_trip);
     const double for_least_rate = kLeastRateInHold * left_by_hold_ / kPartLeftByHold * stretch;
-    most_in_flight_ = now > empty_at_ + scaled(timing.pause_period, kBeforeDeepHold)
-                          ? static_cast<int>(kPartLeftByDeepHold * left_by_hold_)
-                          : std::max(left_by_hold_, static_cast<int>(for_least_rate));
+    const bool is_deep = timing.queue_unit > kLongestQueueOfGentleHold &&
+                         now > empty_at_ + scaled(timing.pause_period, kBeforeDeepHold);
+    most_in_flight_ = is_deep ? static_cast<int>(kPartLeftByDeepHold * left_by_hold_)
+                              : std::max(left_by_hold_, static_cast<int>(for_least_rate));
   }
   if (recent_ > kPacketsByChance * timing.packet + timing.noise) return;
   empty_at_ = now;
