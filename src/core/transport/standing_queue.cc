@@ -17,6 +17,10 @@ constexpr int kFewestLeftByHold = 4;
 // But it leaves this part of the sender's rate, since others may take the room and keep the queue.
 constexpr double kLeastRateInHold = 0.78;
 
+// For a short queue it gives up only as much as would empty it in this time, if all did the same.
+constexpr Duration kTimeToEmpty = 150us;
+constexpr double kMostRateInHold = 0.94;
+
 // A shorter queue has moved on before the next link has been overloaded for long, even at an excess
 // of a fifth of a percent. It is left to the pauses, which cost less.
 constexpr Duration kLeastQueueForHold = 4us;
@@ -50,7 +54,9 @@ void StandingQueue::add_delay(Duration delay, const Timing& timing, Instant now,
   }
   if (most_in_flight_ != kNoHold) {
     const double stretch = ratio(timing.round_trip + recent_, timing.round_trip);
-    const double for_least_rate = kLeastRateInHold * left_by_hold_ / kPartLeftByHold * stretch;
+    const double least_rate =
+        std::clamp(1 - ratio(mean_, kTimeToEmpty), kLeastRateInHold, kMostRateInHold);
+    const double for_least_rate = least_rate * left_by_hold_ / kPartLeftByHold * stretch;
     const bool is_deep = timing.queue_unit > kLongestQueueOfGentleHold &&
                          now > empty_at_ + scaled(timing.pause_period, kBeforeDeepHold);
     most_in_flight_ = is_deep ? static_cast<int>(kPartLeftByDeepHold * left_by_hold_)

@@ -229,7 +229,7 @@ class WeightedRotation final : public PathChooser {
 
   // Returns whether the path stood out, and was cut.
   bool lower_cap(PathId path) {
-    if (turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) {
+    if (weight_of(path) == 0 || turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) {
       return false;
     }
     Gauges& gauges = gauges_[path];
