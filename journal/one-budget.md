@@ -35,7 +35,7 @@ So a detour counts only once it is later than all patience. The trains of `HostC
 |---|---|---|
 | 441754520 | the prober's cable died while its window was full, so no control was lost in time | some probe must come home while a verdict waits |
 | 441817582 | a flap of that cable spared the controls | the monitor of the host's own cable is a control for all others |
-| 441810630 | the first three detours were all slow elsewhere | both directions are slow only after eight detours each |
+| 441810630 | the first three detours were all slow elsewhere | both directions are too slow only after eight detours each |
 | 441701822 | a verdict on the reverse's rate threw a finished probation away | both findings are given |
 | 441866026, 441729812 | half of a probation's probes went round a loop that could only lose (the second by analogy) | they leave that loop |
 | 441204289, 5500003213 | the reverse lost, with no verdict, and ended each probation | detours decide, unless the loss comes in bursts |

@@ -39,6 +39,19 @@ The case is `Performance.TheFirstSendersToLeaveALinkThatOverflowsTellTheOthers`,
 So to weight paths by what they deliver did worse than the caps that it would replace. The news is a healthy state with a loss, which each host acts on once: its caps then rise as ever.
 Behind a deep buffer the news alone left 2.1 ms on one seed of four. There a shunned path that still overflows is also suspended: 1.16 on average over ten seeds, and 1.8 at worst.
 
+## What these did to `sim-herd`
+
+It went from 1.087 to 1.147. Each row adds to the one above.
+
+| | step |
+|---|---|
+| a link whose queue is longer than a buffer is slow, and is not announced (1.174 to 1.079 on 12 leaves) | 1.176 |
+| a hold deepens only where windows keep queues of over 40 us | 1.112 |
+| a suspended path's cap is not cut | 1.118 |
+| a hold gives up only what would empty its queue in 150 us, and at least 6% | 1.091 |
+
+Two flows of 2,048 had held alone, while the others took the room.
+
 ## Not done
 
 [The margin of a tenth](t9-overload-on-processes.md) at 0.55 to 2 Gb/s stays, with its price of 0.07. A receiver could instead lower the share in its acknowledgements while it probes. To judge that takes dozens of runs on a quiet machine.
