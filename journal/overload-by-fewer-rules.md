@@ -47,7 +47,7 @@ It went from 1.087 to 1.147. Each row adds to the one above.
 |---|---|
 | a link whose queue is longer than a buffer is slow, and is not announced (1.174 to 1.079 on 12 leaves) | 1.176 |
 | a hold deepens only where windows keep queues of over 40 us | 1.112 |
-| a suspended path's cap is not cut | 1.118 |
+| a suspended path's cap is not cut, but for shallow buffers, where that brought back an overload of 2.7 ms | 1.118 |
 | a hold gives up only what would empty its queue in 150 us, and at least 6% | 1.091 |
 
 Two flows of 2,048 had held alone, while the others took the room.

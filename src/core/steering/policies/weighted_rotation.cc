@@ -229,7 +229,9 @@ class WeightedRotation final : public PathChooser {
 
   // Returns whether the path stood out, and was cut.
   bool lower_cap(PathId path) {
-    if (weight_of(path) == 0 || turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) {
+    // In a deep buffer, what a suspended path seems to have dropped may only be late.
+    if (weight_of(path) == 0 && 2 * timing_.full_queue > timing_.feedback) return false;
+    if (turns_.size() < 2 || loop_ == 0s || tuning_.drop_weight == 0) {
       return false;
     }
     Gauges& gauges = gauges_[path];
