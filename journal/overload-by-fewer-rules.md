@@ -50,7 +50,7 @@ It went from 1.087 to 1.147. Each row adds to the one above.
 | a suspended path's cap is not cut, but for shallow buffers, where that brought back an overload of 2.7 ms | 1.118 |
 | a hold gives up only what would empty its queue in 150 us, and at least 6% | 1.091 |
 
-Two flows of 2,048 had held alone, while the others took the room.
+Two flows of 2,048 had held alone, while the others took the room. In `SlowCable.GetsItsWorkBackOnceItHasHealed` a flow with 7% of its link fell 100 us behind, so those under a tenth now only pause.
 
 ## Not done
 

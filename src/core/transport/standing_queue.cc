@@ -14,6 +14,10 @@ constexpr int kPacketsByChance = 4;  // One on each link of the path.
 constexpr double kPartLeftByHold = 0.9;
 constexpr int kFewestLeftByHold = 4;
 
+// A stream with less of its link takes turns with many others. What it has in flight at one instant
+// may be far below its mean, so it only pauses.
+constexpr double kLeastRateForHold = 0.1;
+
 // But it leaves this part of the sender's rate, since others may take the room and keep the queue.
 constexpr double kLeastRateInHold = 0.78;
 
@@ -70,6 +74,7 @@ void StandingQueue::add_delay(Duration delay, const Timing& timing, Instant now,
 int StandingQueue::left_by_hold(const Timing& timing, int in_flight) const {
   if (mean_ < kLeastQueueForHold) return 0;
   const double on_wire = in_flight * ratio(timing.round_trip, timing.round_trip + recent_);
+  if (on_wire < kLeastRateForHold * ratio(timing.round_trip, timing.packet)) return 0;
   return static_cast<int>(kPartLeftByHold * on_wire);
 }
 
