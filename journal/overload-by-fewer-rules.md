@@ -54,4 +54,6 @@ Two flows of 2,048 had held alone, while the others took the room. In `SlowCable
 
 ## Not done
 
+`sim-crawling-links` has gone from 1.09 to between 1.17 and 1.22. That is not traced. The eight detours before both directions are too slow are the first suspect.
+
 [The margin of a tenth](t9-overload-on-processes.md) at 0.55 to 2 Gb/s stays, with its price of 0.07. A receiver could instead lower the share in its acknowledgements while it probes. To judge that takes dozens of runs on a quiet machine.
