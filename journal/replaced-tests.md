@@ -636,3 +636,7 @@ A model that had written none of it read the changes to existing tests, checkers
 - `unreachable_hosts` timed a step by when its record arrived, after the rank had checked its sum. That was wrong: the promise is about when the call returns, which it now takes. Its two mutations still cover an early and a late end.
 - The five scripts of simulated open bugs that were deleted, for overload, probes and planes, all pass as they were.
 - Before `f6a6a9bc`: the fuzzer of words accepts only planes that the shape has. `.ci/run` and the tiers of the sanitizers and the judge changed order, threads and compiler, and lost no test. The two commands that left the docs' examples are no longer run there.
+
+## The longest unit test
+
+`RelievedAllReduce.IsRightAndGivesEqualBits...` ran out its 900 s under ASan on a crowded machine. Its 200 runs, with the same seeds, are now ten tests, `RelievedRuns`.

@@ -106,8 +106,13 @@ TEST(AutoAllReduce, IsRightWhateverPacketsAndRoundsCost) {
   EXPECT_GT(with_leaders, 50);
 }
 
-TEST(RelievedAllReduce, IsRightAndGivesEqualBitsInAnyOrderAndThroughCrashesAndChangesOfPlan) {
-  for (uint64_t seed = 0, runs = 0; runs < 200; ++seed) {
+// In parts, which run side by side: under a sanitizer each takes half a minute.
+class RelievedRuns : public testing::TestWithParam<uint64_t> {};
+constexpr uint64_t kRunsInPart = 20;
+INSTANTIATE_TEST_SUITE_P(Part, RelievedRuns, testing::Range<uint64_t>(0, 200, kRunsInPart));
+
+TEST_P(RelievedRuns, AreRightAndGiveEqualBitsInAnyOrderAndThroughCrashesAndChangesOfPlan) {
+  for (uint64_t seed = 0, runs = 0; runs < GetParam() + kRunsInPart; ++seed) {
     Trial trial(kAllReduce, Algorithm::kAuto, seed);
     const bool has_exact_sum = runs % 2 == 0;
     if (!has_exact_sum) trial.collective.element = Element::kFloat32;
@@ -116,7 +121,7 @@ TEST(RelievedAllReduce, IsRightAndGivesEqualBitsInAnyOrderAndThroughCrashesAndCh
     const Roster roster = roster_of(trial.hosts, trial.settings);
     if (!may_relieve(trial.collective, roster, trial.settings)) continue;
     Relief relief = runs % 4 < 2 ? Relief() : draw_change({}, roster, trial.random);
-    ++runs;
+    if (runs++ < GetParam()) continue;
     SCOPED_TRACE(describe(trial.collective, roster) + ", seed " + std::to_string(seed));
     const std::vector<Bytes> inputs = random_inputs(trial.collective, roster, trial.random);
 
