@@ -96,8 +96,9 @@ class Slicer {
       range.length = cut.length;
       const uint64_t skipped = range.in_tensor(cut.at, slot_bytes_);
       const auto move_to_lane = [&](Gate& gate) {
-        if (!gate.is_open())
+        if (!gate.is_open()) {
           gate = in_lane(lane, gate + skipped, range.in_tensor(cut.length, slot_bytes_));
+        }
       };
       for (Place* place : {&range.from, &range.with, &range.to}) {
         if (!place->is_none()) *place = *place + skipped;
