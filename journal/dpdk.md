@@ -1,4 +1,4 @@
-#A NIC that bypasses the kernel
+# A NIC that bypasses the kernel
 
 **The problem.** A daemon on sockets moves 13 Gb/s on a core, and over half of its time is the kernel's. Its port takes 400. No adapter was to hand, so there were two things to design: the NIC, and what to test it on.
 

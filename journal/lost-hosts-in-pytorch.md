@@ -1,27 +1,14 @@
-#Lost hosts in PyTorch
+# Lost hosts in PyTorch
 
 **The problem.** A job waited 30 minutes for a host that `weft status` had named in two seconds. One with a cut cable joined every restart of an elastic torchrun. `shrink_group` and `_reconfigure` were refused.
 
 | decision | options | why |
 |---|---|---|
-| `shrink_group` | the vote;
-a subset |
-    PyTorch 's caller names the ranks, which may be single ones or a majority, and the excluded do not call. So it is a subset, and one successor is the caller' s
-        business |
-    | `_reconfigure` | meet in the store,
-    as Gloo does;
-put all in the handles | A handle has the host and 96 random bits,
-    and the id is a digest of the uuid and all handles.That leaves one join and one barrier,
-    and works when the store has died with rank 0 | | before the first `_reconfigure` | no group;
-a group of one | It holds the connection and the timeouts,
-    so no other code meets a null group | |
-        keeping a host out of
-            torchrun 's rendezvous | the workers refuse; a rendezvous backend of our own; wrap PyTorch' s |
-        The agent joins whatever its workers do,
-    and ignoring SIGTERM buys 30 s.Our own backend needs a flag that nobody would know of.So an
-            entry point wraps `c10d` and `etcd -
-        v2`.It uses five private names,
-    which the test covers | | which agents wait | all; those on Weft | A Gloo job on the same machine must not. Workers name their sockets in a file of the agent's, which also serves hosts with a daemon for each adapter |
+| `shrink_group` | the vote; a subset | PyTorch's caller names the ranks, which may be single ones or a majority, and the excluded do not call. So it is a subset, and one successor is the caller's business |
+| `_reconfigure` | meet in the store, as Gloo does; put all in the handles | A handle has the host and 96 random bits, and the id is a digest of the uuid and all handles. That leaves one join and one barrier, and works when the store has died with rank 0 |
+| before the first `_reconfigure` | no group; a group of one | It holds the connection and the timeouts, so no other code meets a null group |
+| keeping a host out of torchrun's rendezvous | the workers refuse; a rendezvous backend of our own; wrap PyTorch's | The agent joins whatever its workers do, and ignoring SIGTERM buys 30 s. Our own backend needs a flag that nobody would know of. So an entry point wraps `c10d` and `etcd-v2`. It uses five private names, which the test covers |
+| which agents wait | all; those on Weft | A Gloo job on the same machine must not. Workers name their sockets in a file of the agent's, which also serves hosts with a daemon for each adapter |
 
 The test of the rendezvous hung once in five runs, before any fault. With torchrun's shared store, only the first round publishes that store's address, so an agent that comes later waits for it in vain.
 Starting one 4 s late showed that at once. The test now sets PyTorch's own variable against it, and asserts the same.
@@ -34,5 +21,4 @@ Starting one 4 s late showed that at once. The test now sets PyTorch's own varia
 - **A grace of 1 s,** and not the default: if a leaf dies, only one of its hosts is blamed, and the others would be given the whole 30 minutes. A host that is wrongly left out is admitted again.
 - **Rounds in the lobby.** A ticket of a process that has died stalls the job for 30 s, since its host is reachable and the rank only seems late. Rank 0 therefore takes only offers made since its last look.
 
-`bench/torch_recovery.py` times all this;
-[the figures](../ docs / performance.md #pytorch) are with the others.
+`bench/torch_recovery.py` times all this; [the figures](../docs/performance.md#pytorch) are with the others.
