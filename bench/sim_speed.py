@@ -13,7 +13,7 @@ from pathlib import Path
 SCENARIOS = Path(__file__).resolve().parents[1] / "scenarios"
 CASES = [("sim-tail", 1, "1400us"), ("sim-few-paths", 1, "200us"),
          ("sim-full-size", os.cpu_count(), "3ms")]
-HEAPS = {"usual pages": {}, "huge pages": {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}}
+HEAPS = {"untuned heap": {"GLIBC_TUNABLES": ""}, "tuned heap": {}}
 
 
 def simulate(program, name, threads, until, environment):

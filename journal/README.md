@@ -51,9 +51,11 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [one-queue-for-each-group](one-queue-for-each-group.md) | Calls wait in their client, and take effect as if in their order. |
 | [the-ring-and-the-clients-soak](the-ring-and-the-clients-soak.md) | Requests go through shared memory, the soak runs the library, and why the side files stay. |
 | [one-timeout-for-each-queue](one-timeout-for-each-queue.md) | Every query is answered, and the culprit is whoever has held the queue up for longest. |
+| [what-is-left-to-delete](what-is-left-to-delete.md) | The transport and the service to clients held 175 lines of duplicates, and what the real client's soak draws. |
 | [one-table-outlives-the-daemon](one-table-outlives-the-daemon.md) | One format of checksummed rows replaces five, and what could not go with them. |
 | [uneven-calls-and-tags](uneven-calls-and-tags.md) | The two ends of a stream compare its counts, and a tag is part of the sequence. |
 | [copies-and-memory](copies-and-memory.md) | Ordinary memory is copied slice by slice beside the transfer, and idle pages are freed. |
+| [naming-a-late-rank](naming-a-late-rank.md) | Progress reports carry its number, so the error no longer depends on a race of timeouts. |
 | [training-steps](training-steps.md) | Page faults, short runs, needless wakeups and copies, all hidden by a loop of one call. |
 | [python-binding](python-binding.md), [nccl-plugin](nccl-plugin.md) | Fitting PyTorch and NCCL onto the C API. |
 | [a-drop-in-backend](a-drop-in-backend.md) | Be a backend and not a group. Receiving from any rank, and exchanging with 16,384. |
@@ -78,8 +80,8 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [w33-failures-that-nobody-saw](w33-failures-that-nobody-saw.md) | Six ways in which a failed send went unreported. |
 | [paths-as-data](paths-as-data.md) | Paths are data, and switches remember nothing. |
 | [cabling-versions](cabling-versions.md) | Numbers with room keep tables still while the cabling changes, and no file can undo a change. |
-| [w20-no-cabling-without-every-host](w20-no-cabling-without-every-host.md) | No majority can show which cabling is the latest, so `apply` hears the whole plan first. |
-| [w35-a-fabric-claims-its-disks](w35-a-fabric-claims-its-disks.md) | A mark in each folder, and not an id in each record. |
+| [w20-no-cabling-without-every-host](w20-no-cabling-without-every-host.md) | No majority can show which cabling is the latest, so `apply` hears the whole plan first, and hosts outside it announce theirs. |
+| [w35-a-fabric-claims-its-disks](w35-a-fabric-claims-its-disks.md) | A mark in each folder, and not an id in each record. Records that name no fabric wait for `weft adopt`. |
 | [w36-files-as-people-save-them](w36-files-as-people-save-them.md) | What Graphviz and `getaddrinfo` misread in silence. |
 | [n-the-control-planes-limits](n-the-control-planes-limits.md) | Which limits could let a wrong result, a loss or a leak pass. |
 | [numbers-are-addresses](numbers-are-addresses.md) | What must last is kept under a host's first name, since its number can change and be reused. |
@@ -107,18 +109,27 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [one-watermark](one-watermark.md) | One rule keeps late processes from making bursts. On slow links it costs more than it gives. |
 | [nic-interface](nic-interface.md) | The daemon's NIC, and how the lab wraps the product from outside. |
 | [one-budget](one-budget.md) | Probes take a sixth and are no slower. What an ablation of health showed, and why few mechanisms went. |
+| [what-health-still-needs](what-health-still-needs.md) | Of 34 mechanisms that were switched off, two could go. What shows the others, and what slowed `sim-crawling-links`. |
 | [overload-by-fewer-rules](overload-by-fewer-rules.md) | No sender can learn of a crowded link in time, so the first tell the rest. Unused windows made last hops creep. |
 | [news-of-a-switch](news-of-a-switch.md) | A dead spine, a dead plane and a stalled leaf, each as one event. |
 | [planes](planes.md) | How data, control packets and verdicts choose among a host's planes. |
+| [worlds-with-planes](worlds-with-planes.md) | Why 3.4% of drawn worlds with planes missed a limit: bursts on a port, bit errors on slow ones, and equal shares for unequal hosts. |
 | [one-seam](one-seam.md) | The calls that ports and bursts share, changed first and with the same results bit for bit. |
 | [planes-on-real-hosts](planes-on-real-hosts.md) | How a daemon finds its ports, and how plans, drains and the diagnosis treat planes |
 | [native-checksum](native-checksum.md) | The daemon sends to the segment list itself, and a filter with no table corrects the UDP checksum. |
+| [copies-on-amd](copies-on-amd.md) | Pointers are checked by mapping and copies avoid 4K aliasing. What bounds two cores and run-fast. |
+| [huge-pages](huge-pages.md) | Shared memory that is used again moves into huge pages, and copying in two streams gains nothing. What bounds sockets. |
+| [what-waiting-threads-gain](what-waiting-threads-gain.md) | A thread that waits makes its own copies and matches its own receives: quicker rings, and the same training steps. |
+| [a-smaller-simulator](a-smaller-simulator.md) | Sparse tables save an eighth of a large simulation's memory. Prefetching saves no time. |
 | [fewer-passes](fewer-passes.md) | A fair benchmark, our own GMAC loop, sums in one pass, streaming stores and jumbo packets. |
 | [brief-polling](brief-polling.md) | A daemon polls just after a request, and only while that pays. |
 | [performance-before-0.3](performance-before-0.3.md) | The real runs of the first two releases. |
 | [promises-measured-up-to-0.3](promises-measured-up-to-0.3.md) | How each promise is kept, and the runs that kept or broke it. |
 | [bursts](bursts.md) | Bursts and batches as the unit of bookkeeping, and fewer messages in a small operation. |
 | [dpdk](dpdk.md) | A NIC that bypasses the kernel, what stands in for its adapter, and what each change to it gained. |
+| [last-checks-of-0.4](last-checks-of-0.4.md) | Timings beside earlier releases, fresh seeds and worlds, and how far the scenario of 16,384 hosts got. |
+| [eight-fresh-seeds](eight-fresh-seeds.md) | What broke those seeds, five mends, and what stays open. |
+| [dpdk-lanes](dpdk-lanes.md) | Where the time of eight lanes goes, what bounds them, and a receive queue for news. |
 | [slow-receivers](slow-receivers.md) | Flow control for a host that is slower than its link. |
 | [cheap-packets](cheap-packets.md) | Vector tags, and runs of packets for one path while the processor is the limit. |
 | [tickets](tickets.md) | A repeated exchange of one packet skips its handshake. |
@@ -149,6 +160,10 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [replaced-tests](replaced-tests.md) | A second reader compared each changed fault test with the old one, and tightened those that had weakened. |
 | [checking-inexact-sums](checking-inexact-sums.md) | Whole numbers hid W30. What a wide reference costs each check, and what it found in the mend. |
 | [a-newcomers-reading](a-newcomers-reading.md) | What somebody who had seen only the listing and one page got wrong. |
+| [a-shorter-manual](a-shorter-manual.md) | The manual lost two fifths of its words by dropping topics, not by compressing sentences. |
+| [protocol-in-detail](protocol-in-detail.md) | The transport's and the probers' exact rules, with their reasons. |
+| [collectives-in-detail](collectives-in-detail.md) | Each collective's pattern and cost, how hosts agree on a plan for slow cables, and the vote. |
+| [control-in-detail](control-in-detail.md) | Catching up, merging drains and restoring backups, case by case. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |
 | [ci-side-by-side](ci-side-by-side.md) | Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle. |
 

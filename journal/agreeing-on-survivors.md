@@ -100,6 +100,7 @@ A seed takes 0.3 s. The first to catch each planted bug:
 ## Left open
 
 - W60: a lost root failed a step only on the ranks that had not yet moved on, in 6 of 40 losses of rank 0 in a loop of broadcasts. They now make an empty step before they return, so the others get a mismatch.
+  That missed a root that was the last rank. A rank that had moved on refused its number at once, fell a step behind, and got the others' second broadcast as its third. It now makes the empty step too.
 - A dead leaf costs two timeouts, since only one of its hosts is blamed. The proposer would need to know for how long each has been silent.
 - What a new proposer inherits caps the wait at the timeout. A shorter grace or unreachable timeout still begins again with each proposer.
 - `sim-survivors` has run whole only with 128 hosts. With 2,046, a sound step takes 1.177 of its ideal, against an aim of 1.12.

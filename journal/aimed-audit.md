@@ -27,7 +27,7 @@ A limit on the depth of names would also have mended the first. It was passed ov
 lets 1,024 transfers hold many thousands of descriptors.
 
 Lanes and relief did not fit together: a side lane can finish its slice under a plan that is then given up, and would vouch for it
-under the next. So [with several lanes](../docs/lanes.md) no host proposes a new plan once an operation is under way.
+under the next. So [with several lanes](../docs/clusters.md#lanes) no host proposes a new plan once an operation is under way.
 
 The audit itself had three faults. It read the verdict "too slow" as "too". It compared offsets across lanes. And it demanded the same bits of `auto` on every run, which is no longer promised beside a
 slow cable; see [replaced-tests](replaced-tests.md).

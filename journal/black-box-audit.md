@@ -132,7 +132,7 @@ Two smaller checks were aimed at the newest changes. `test_opening_barrier.py` f
 it has finished. On 100 seeds, all 26,253 calls were exact, and on more than two hosts none ended before every rank had come. The test fails on the code from before the barrier.
 
 The other sent single messages at 20 Mb/s with a timeout of 2 s. All 99 arrived that met 75% loss, a wrong MTU on all spines but one, or a last hop at 5% of its rate, alone or with blackholes.
-Neither check got a wrong byte, but two defects were found. The second is mended. The first is an explicit failure, and is [stated as a limit](../docs/slow-cables.md): the leaf holds more than a timeout's worth of packets, and no host can take them back.
+Neither check got a wrong byte, but two defects were found. The second is mended. The first is an explicit failure, and is [stated as a limit](../docs/collectives.md#slow-hosts): the leaf holds more than a timeout's worth of packets, and no host can take them back.
 
 | defect | how to see it | what we know |
 |---|---|---|

@@ -45,6 +45,7 @@ The stand-ins first sampled 65,000 links for each report and greeted each other,
 
 **Missed:** a drain of a spine or a plane holds a packet thread for 5 to 14 ms, against a limit of 5. A plane took 30 while its links' states were read again.
 What remains, by reading, is `PathGroup::review` and `select` in each lane's group for every leaf. A group could instead take in drains at its next use, since that needs no link table.
+One pass in `select` showed no gain above the noise of a crowded machine, in one run each: a spine 3.3 ms before and 4.2 after, a plane 6.2 and 5.3.
 `weft init` and `cabling update` take 7 s or more at this size, much of it in `LineFinder::find`. With 64 leaves and 256 spines the timed runs were cut off at 75 s, before they printed their figures.
 One whole run of that shape on four busy cores gave right answers, and missed only that limit: first plan 7.0 s, restart 3.4, drain 2.1, cable 4.1, status 1.3, 465 MB.
 

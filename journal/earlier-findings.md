@@ -45,7 +45,7 @@ The whole step costs under 1% more. Few paths cost up to 7% more, since an empty
 ## A slow cable to a host
 
 No path goes round a host's own cable, so steering cannot help. A ring waits for it, and one cable at half rate doubles every step.
-`auto` [relieves that host of summing](../docs/slow-cables.md). These slowdowns are against the bound for any algorithm, by which a host need carry the tensor only once each way.
+`auto` [relieves that host of summing](../docs/collectives.md#slow-hosts). These slowdowns are against the bound for any algorithm, by which a host need carry the tensor only once each way.
 
 | | ring | `auto` | `auto`, in the step in which the cable slows |
 | --- | --- | --- | --- |

@@ -159,3 +159,19 @@ Beside data, one cable's trains also outwait their random pauses, so two hosts c
   In the second, *patience* forbids any timeout before 140, so no system that gets that answer could pass both. The checker should count an offset that is acknowledged for the first time.
 - In **553060454** a send had announced its turn, and lost its receiver to a power cut. The records then aged by a day, and the note went to the archive, which keeps no fingerprints.
   So the send could not prove that the file under the name was older, and was refused as if it were newer. Nothing is lost, but the reason given is wrong. A mend needs larger entries in the archive, or notes that stay while a send to their name is unfinished.
+
+## 32,000 more, from 7,000,000
+
+Three failed. They and the three above are mended.
+
+| seeds | cause | mend | test |
+|---|---|---|---|
+| 7009606, 7016875, 553060454 | A note was archived without its fingerprints while a later send was under way. | They get a second entry, filed under the name and the turn. That is 32 bytes more for each archived note, and old archives read as before. To keep the note while a send is unfinished would miss one that has only its turn, of which the receiver has no record. | `ArchivedNote.*` |
+| 7025426 | An operation timed out as it was resumed, before it had senders. It seemed to wait for nobody, and blamed its own storage. | It names the suspect that the earlier daemon had kept. | the seed |
+| 553108850, 553134007 | The checker was wrong. | [Replaced](replaced-tests.md#progress-that-a-restarted-sender-hears-first). | the first seed |
+
+**1390 of `--planes`** then broke *patience*. A host's only port ran at a tenth of its rate. The other ports kept emptying the outbox into its `PortQueue`, so the outbox never seemed backlogged, and repeats piled up.
+A query and its answer took up to 79 round trips. That queue now stops growing once its oldest packet has waited for 16. The test is `PortQueue.*`.
+
+**What failed.** To date progress by the quickest query mended that timeout, but a file then ran out its own. That is in the history, as "Date progress by how much longer a query took than the quickest".
+We also guessed that probes filled the peer's receive queue. A smaller window for them changed nothing.

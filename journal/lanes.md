@@ -2,7 +2,7 @@
 
 **The problem.** One thread did all of a daemon's work, and through unshaped kernel switches an all-reduce took 2.5 times Gloo's time. A pipeline of
 three threads round one protocol thread reached 1.45 (commit 75b5caf), and could go no further. [Cheaper packets](cheap-packets.md) help, but only
-more cores multiply. [docs/lanes.md](../docs/lanes.md) describes the result.
+more cores multiply. [docs/clusters.md](../docs/clusters.md#lanes) describes the result.
 
 ## How to divide an operation
 

@@ -39,7 +39,7 @@ And a history that began from a tentative copy of 0.3.1 never counted that copy'
 
 ## Still open
 
-If `cabling.toml` is restored too, each history can confirm a cabling that the other lacks (`tests/open_bugs/backups_erase_a_cabling.py`). That cannot be prevented, short of waiting for every host of the plan, built or not.
+If `cabling.toml` is restored too, each history can confirm a cabling that the other lacks (see [the later mend](w20-no-cabling-without-every-host.md)). That cannot be prevented, short of waiting for every host of the plan, built or not.
 The restored nodes hold the very bytes that they held when the other hosts had never started, and hear the same silence. In that fabric the apply must be confirmed, so it is in this one. And a backup can be older than those hosts' place in the plan.
 Nor can it be repaired: two cablings may give one number to two hosts, and a merged one would match no operator's file.
 

@@ -47,4 +47,15 @@ A stream of 64-byte messages went from 51 us for each to 16, and a lone one stay
 **NCCL shares connections only if receives can be grouped.** Several local ranks then send on one connection, each under its own tag. One stream for all tags would have to buffer
 whatever one rank sent ahead of the others, without bound, so each tag has its own. Opening 2,048 connections one by one took 7.8 s here, most of it in `connect`; that was not profiled.
 
-**CollNet** is a group of the handles' hosts. It offers no all-gather or reduce-scatter: NCCL's header does not say where a rank's bytes lie in a window, and with no GPU a wrong guess would be a wrong answer.
+**CollNet** is a group of the handles' hosts.
+
+## What NCCL's source showed
+
+Both were found by reading NCCL 2.32.7, and neither mend has met a GPU.
+
+**A null collective is called.** The plugin first left all-gather and reduce-scatter null, since NCCL's header does not say where a rank's bytes lie in a window. NCCL's tuner does look for null, but only
+after `plugin/net/net_v10.cc` has wrapped both in functions of its own. `transport/coll_net.cc` gives the layout: the pointer is to the first of the rank's bytes within the window.
+Each window is now an uneven collective. Its speed was not measured, and may be below that of NCCL's ring, since one rank holds most windows whole.
+
+**LL128 reads a receive's buffer before the receive has ended.** The GPU polls the last word of each 128 bytes. NCCL uses that protocol where the adapter is near the GPU. glibc's `memcpy` can store that word before the rest:
+single steps through four messages showed 1,056 stale words beside new flags. A polling thread on busy cores had caught none in 200 messages. The copy now goes line by line, with the flag last. Its cost was not measured.

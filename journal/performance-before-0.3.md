@@ -28,7 +28,7 @@ The slowdown is a step's time divided by the ideal. With so few steps, its 99th 
 | run-timing | 9 hosts at 600 Mb/s; the controller dies and three links fail | 1.087, 1.088, 1.087 | 1.12 | 1.06 |
 | run-eight-ranks | 16 hosts of eight ranks each, and a blackhole | 1.064, 1.065, 1.064 | 1.12 | 1.05 to 1.06 |
 | run-crowd | 2,048 hosts at 4 Mb/s, and four links fail | **1.380 ✗, 1.270, 1.252** | 1.2 | 1.12 to 1.14 |
-| run-slow-cable | 32 hosts, and [one's cable falls to half its rate](../docs/slow-cables.md) | 1.644, 1.646, 1.639 (limit 2.3) | 1.25 at p75, which was 1.09 | 1.09 |
+| run-slow-cable | 32 hosts, and [one's cable falls to half its rate](../docs/collectives.md#slow-hosts) | 1.644, 1.646, 1.639 (limit 2.3) | 1.25 at p75, which was 1.09 | 1.09 |
 | run-restarts | hosts, a spine and the controller are killed | 1.559, 1.552, 1.534 (no limit) | | 1.28 to 1.33 |
 
 - **Wherever a figure here misses its aim, the worst step is the first.** From `794c509` on, each group began with [a barrier that closes a way to a wrong sum](who-took-part.md#the-opening-barrier).
@@ -39,7 +39,7 @@ The slowdown is a step's time divided by the ideal. With so few steps, its 99th 
 - **run-crowd missed its limit the first time that it ran on the VM,** when it took 1,177 CPU-seconds, against 984 and 949 later. It did so on earlier fresh VMs too, with 1.308 at `794c509`,
   1.335 and 1.332 at `8ea4dcc`, and 1.305 at `dbbde14`. [The journal](the-crowd-over-plain-switches.md) suspects memory that the VM has never used.
 - **run-timing missed its limit on overload in one run of three.** Only its links are fast enough to measure that. The longest overloads were 1.8, 1.8 and **3.6 ✗** ms, against a limit of 2, and the last was in the round
-  in which the VM waited most. It also missed with 2.7 ms in [one run of six](../docs/findings.md#does-the-simulator-tell-the-truth) at `794c509`, and with 2.26 ms in one of three at `8ea4dcc`. The peak load over 2 ms was **1.35 to 1.50**, against an aim of 1.05.
+  in which the VM waited most. It also missed with 2.7 ms in [one run of six](../docs/data/findings/README.md#against-real-processes) at `794c509`, and with 2.26 ms in one of three at `8ea4dcc`. The peak load over 2 ms was **1.35 to 1.50**, against an aim of 1.05.
 - Every step gave the right answer, and run-restarts sent no acknowledged byte again. Blame was exact wherever the judge checks it, which is
   everywhere but in run-crowd and run-restarts. Five directions fail in run-crowd, and it blamed five in each run.
 

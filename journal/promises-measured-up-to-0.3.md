@@ -87,7 +87,7 @@ handle packets late lengthen the round trip, and these times with it.
 - A host whose cable returns may send a few packets on a link that failed meanwhile.
 - A host that is cut off can tell nobody why. To the others it only does not answer, and a dead leaf looks the same.
   `weft status` names both, from what the cut-off hosts say on the management network.
-- No path avoids a slow cable to a host. An all-reduce by `auto` [shifts that host's work](../docs/slow-cables.md); all else waits for it.
+- No path avoids a slow cable to a host. An all-reduce by `auto` [shifts that host's work](../docs/collectives.md#slow-hosts); all else waits for it.
 - A link that drops only the data class gets no verdict, since probes pass it. Each sender avoids it by itself, and `weft status` names the path, not which of its two links it is.
 - A link that keeps relapsing is held out for up to a minute. It is still used if it is somebody's last path, or the only one that delivers.
 

@@ -640,3 +640,80 @@ A model that had written none of it read the changes to existing tests, checkers
 ## The longest unit test
 
 `RelievedAllReduce.IsRightAndGivesEqualBits...` ran out its 900 s under ASan on a crowded machine. Its 200 runs, with the same seeds, are now ten tests, `RelievedRuns`.
+
+## Two cores for a confined lane
+
+`Cores.OnlyThoseAllowedAreDealtAndOnlyIfEverySetGetsOne` (now `...GetsTwo`) and `test_lanes_share_no_core_if_there_are_enough` stated the old threshold of one core a lane.
+They assert the same exact sets at [the new one](training-steps.md#lanes-with-one-core), and the unit test tries both sides of it. The system test now sees confined lanes only on 24 cores or more, not 12.
+## Two sends that are now errors
+
+`test_a_process_that_may_have_no_more_threads_sends_a_file` required a reading with no timeout. It now requires an error that names the limit, and that the send succeeds once that is raised.
+`test_a_flushed_send_outlasts_the_librarys_giving_up...` required a flush under a frozen daemon to succeed. It now requires that it reports the risk, and the same deliveries.
+
+## Announced cablings and adopted records
+
+Read by a model that had not written them.
+
+| change | finding |
+|---|---|
+| `test_stored_states.py` runs `weft adopt` for 0.1, 0.2, and a host of 0.3 that has lost its config | That is the changelog's step, and every outcome is asserted as before. A whole state of 0.3 still opens without it. The check of a warning became one of a refusal that changes no byte. |
+| `fabric_without_id_takes_old_records.py` is deleted | `test_a_new_fabric_without_an_id_is_refused_the_disks` has its case, and four more. |
+| `backups_erase_a_cabling.py` is deleted | It demanded that an apply be refused while the only added host is paused. That apply still passes, and [no rule can refuse it](w20-no-cabling-without-every-host.md#hosts-that-the-backups-plan-lacks). The new tests demand the refusal if that host runs, and a report and the kept cabling once it wakes. |
+
+## A second reading of the last changes for 0.4
+
+Each was read by a model that had not written it. None of these tests was run against planted bugs for this.
+
+| change | finding |
+|---|---|
+| `b234f2f7`: *nothing hangs* counts an offset that is first acknowledged after a restart | Looser by just that case, in which it contradicted *patience*. The highest offset outlasts restarts, so a loop of them cannot put a timeout off. |
+| `7864dc51`: two tests of memory links | As strict. Reading the priority queue first would hide the order on the link, so the test now reads after every 10 ms, and expects the same order. |
+| `09c17844`: two cores for a confined lane | As strict in the unit test. From 12 to 23 cores, the system test no longer sees confinement. |
+| `51abb03c`: two sends that are now errors | As strict: each demands the error, and every delivery that it did before. |
+| `0cf5eb53`, `8a4e3dbc` | They add cases. |
+| `eca3e2f2`: a lost root | It keeps the old cases. The mend itself had [a wrong answer](the-outside-check.md#release-04). |
+## Progress that a restarted sender hears first
+
+The soak's *nothing hangs* demanded a timeout that *patience* [forbids](f21-known-soak-seeds.md#after-one-budget-for-probes). It now also counts as progress an offset that is acknowledged after a restart,
+if no daemon of that host had been told of so high a one. An offset counts once, so restarts still cannot put a timeout off. Files are judged as before.
+
+## A daemon that runs between two looks
+
+*Nothing hangs* saw whether a daemon runs only twice in a round trip, and so [missed a shorter run](eight-fresh-seeds.md#the-checker-missed-a-daemons-run). It now also looks when one starts.
+
+## A second reading of the tests changed since `3568b618`
+
+A model that had written none of them read them, up to `37bc7022`.
+
+| change | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `2862b304`: *nothing hangs* looks when a daemon starts | Yes. It accepted or refused the same history, by whether a look fell within the daemon's run. Seed 810133843 fails with it, and passes now. | Looser by just the runs that are shorter than half a round trip. Both bugs that are planted for it are caught. |
+| `05a28a31`: `NewsWaitsForRoomInAFullQueue` fills the queue with news | No, but questions no longer make news wait. Its old form still passes. | Yes. It fails if waiting news is dropped, which the old form would now miss. If news is shed like questions, `AFloodOfQuestionsDoesNotStarveNews` fails. |
+| `1fa48b7e`, `c90651e4`: a script and a seed leave the open bugs | They were expected to fail. | The script's case is now a system test. |
+| all the others | | They only add cases. |
+
+The comment on *nothing hangs* says that no restart after the first puts anything off. For a daemon that stays stopped, its code has always counted from the last stop, as P28 does.
+In that seed the freeze follows a second restart, so the ranks fail 1.17 timeouts after their call began. By reading, the library too gives a daemon that comes back and then freezes a whole timeout.
+
+## The sleeps of a watchdog's tick
+
+`test_a_call_that_is_waited_for_wakes_no_other_thread` failed under ThreadSanitizer, where its calls take 7 s: 44 and 46 sleeps against 43. It allowed two for each tick of a watchdog.
+We guessed that all were the watchdog's own. But each tick also wakes the progress thread, in case a daemon died while it rang, and either may then wait for the lock. No call woke it.
+The test now allows four for each tick, and five in place of ten for all its calls.
+
+A model that had not written that change checked it, at a load of about 100 on 32 cores. **The old test was wrong:** under ThreadSanitizer sound code kept within its allowance in only 8 of 24 cases.
+**But the new allowance was weaker,** in any run of more than a quarter of a second. In a slow build it left room for a sleep in every call.
+So the test also counts the calls in which one thread woke alone, which no tick does unless it spans two calls, and those in which both woke more often than there were ticks. Ten fail it, as ten sleeps did.
+No second model has read that addition.
+
+| build | sound code | with `expects_caller` always false |
+|---|---|---|
+| ordinary | 24 of 24 cases pass, with at most 2 such calls | 8 of 8 fail, with 38 to 40 |
+| ThreadSanitizer | 24 of 24 pass, with at most 1 | the 4 of the smaller size fail. The 4 of the larger pass, since nearly every call then meets a tick |
+
+## The mutation for the promise about planes
+
+A model that had not written `a084a948` checked it on the history that had failed: `storm_planes_dpdk`, seed 785113.
+**The old mutation was wrong.** It expected P95 to break in a chain that had met no fault, where the judge rightly names P4.
+**The new pair is as strict.** Wherever the old one was right, the new one for P95 spoils the same chain, and P4 is now asked for too.
+Both are caught in that history. A judge that ignores P95 in chains misses one, and a judge that ignores their failed calls misses both. They take 0.03 s of processor time.

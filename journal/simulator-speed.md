@@ -42,7 +42,8 @@ above 10%, and its peaks are first touches of a host's or a port's state: 2,048 
 
 - **Link-time optimisation:** 4.9 to 6.7 s against 4.9 to 6.5 s without, at 2,048 hosts on one core.
 - **Huge pages** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) give 8% on one core and nothing on 32. The program would have
-  to restart itself to ask for them, so that is left to the user.
+  to restart itself to ask for them, so that was left to the user. With two more settings it gains [a tenth](sixteen-thousand-hosts.md),
+  so `sim`, `compare` and `soak` now do restart, unless the variable is set. `mallopt` can set only one of the three.
 - **More prefetching** (each host's whole state, each tray's next place) and **turning off the compiler's SLP
   vectoriser** showed no gain above the noise of a busy machine, which was large, and were dropped.
 

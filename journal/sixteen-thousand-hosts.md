@@ -12,6 +12,25 @@ Times are simulated, on one seed. Processor times come from a VM with three runn
 | 65,536 ranks | 262,144. A message's sequence has eight more bits, for which the wire had room. Taking them from its count would have ended a pair's messages after 134 million. |
 | one lane if hosts times lanes exceed 32,768 | A gate names 262,143 streams, and more are an error. It gave up bits of its offset, so a stream of over 2 TiB is an error too. |
 | 8,192 sessions | Already one for each host that has been heard, and 8,192 more. |
+| a plan of 1 MiB | 12 MiB, and more is an error. |
+| 512 paths in a check | An answer takes several packets. |
+| 4,096 queued notices | News has so many places of its own. Questions and answers are shed when so many packets wait, and [counted](#what-a-full-queue-sheds). |
+| 3,072 links and 256 states in a report | [Shares and differences](control-at-size.md#reports). |
+
+## What a full queue sheds
+
+At first `FabricMap` dropped messages uncounted, as the network may. We then read every sender, to see what could be lost for good.
+
+| message | when it is shed |
+|---|---|
+| a verdict, announced or relayed | It never is: `Gossip` keeps it until there is room. But timers run after arrivals have been answered, so **a lasting flood of questions kept the queue full at every try, and the verdict never left.** Only news now counts against the room for news. |
+| a table of several parts | **It was cut in the middle.** It now goes whole or not at all, and the next comparison of digests asks again. |
+| a confirmation or refusal | The announcement has been taken in, and is repeated. |
+| a loss report or its answer, a challenge or response, a path check | The trouble that prompted it prompts it again. |
+| a report of an overflowing link | It is a hint, and other senders leave that link on their own evidence. |
+
+None carries an application's bytes or outcome. The order of the queue is as it was, so nothing changes until 4,096 packets wait, and it now holds at most twice that and one message.
+`weft_host_shed_messages_total` counts these, the packets that `PortQueue` sheds, and a tenant's aborts that are not announced. 60 seeds of `soak --planes` send the same packets as before.
 
 ## By racks
 

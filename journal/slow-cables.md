@@ -2,7 +2,7 @@
 
 At `8f8b5cc`, two slow cables among 512 hosts took `sim-slow-cables` from 1.05 to 2.08, and no host named them. With a
 fraction f of a cable's rate left, a ring pays 1/f, and the bound for any algorithm is max(1, 1/(2f)).
-[docs/slow-cables.md](../docs/slow-cables.md) says what was built. All figures here are slowdowns in simulated time, at
+[docs/collectives.md](../docs/collectives.md#slow-hosts) says what was built. All figures here are slowdowns in simulated time, at
 400 Gb/s and with one cable at half rate, unless said otherwise.
 
 ## The plan
@@ -114,6 +114,24 @@ The watch needs a sign, and until it has one each answer to an open may put anot
 repeat to arrive proves it, so it costs one round trip. With the default timeout of 10 s it is 39 ms of a link, which only a slow one's window exceeds.
 
 In the simulator, a step with a cable at 1% of 400 Gb/s used to fail, and now takes 2.47. About one soak seed in a hundred runs differently.
+
+## A pause that outlasted its queue
+
+`test_progress_is_heard_along_a_chain_of_waiting_hosts` timed out again, once, on two busy cores. Eight copies on each pair of cores failed in 5 of 160 runs. The product was at fault, and the test is unchanged.
+
+We expected probes or copies, as above. But in all four captures **the sender was silent for 2.2 s with nothing in flight**, and the cable had room.
+Packets are now jumbo, so the first window queues for about 7 s. That delay shrinks the window to about three packets, which are then spaced by a third of it, although the queue has gone by then.
+
+| option | result |
+|---|---|
+| End a pause when the window falls idle | Not built. Windows of under a packet are idle in every pause, and all incasts would change. |
+| Work the pause out again from each receipt | Not built, for the same reason. |
+| **No pause lasts over a quarter of the timeout of the stream that waits** | None of 256 runs failed. In simulation, with cables at 4% and 5% and late hosts, 13 of 320 seeds timed out before, and none does. |
+
+The bound is applied by the stream that waits, not the one that sent, since streams with different timeouts share a window. It does not let more packets be in flight. In 2,300 seeds of the soak, the totals of tasks and packets are unchanged.
+
+**Still open.** The same captures show the host's own small probes taking up to all of the cable, for half a second at a time. Their budget is a sixteenth of the nominal rate, which is more than this cable has.
+So the test takes 11 to 16 s where its bytes need 6. Simulated at 4%, with 10 ms of `host_jitter`, little but urgent copies gets through, and 1 MB timed out on one seed of four when those ceased, after a minute.
 
 ## The step in which a cable slows
 

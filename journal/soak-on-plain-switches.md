@@ -42,7 +42,7 @@ We first taught the checkers to excuse it, and a second reading showed that they
 first did not work either, since it took the place of the one acknowledgement that kept the peer alive.
 
 Before that, one of seeds 1 to 64,000 failed, and 4 of 100,000 fresh ones from 30,000,001, against 138 in 100,000 before.
-[The soak's page](../docs/soak.md#where-the-system-falls-short) lists those four, which we have not traced. We know of these:
+[The soak's page](../docs/limits.md) lists those four, which we have not traced. We know of these:
 
 - **A cable slowed several times over.** In 37747 three faults leave 0.4% of it, or five packets in a timeout, and in
   169167 two. No protocol can finish there, but the checkers allow no timeout. We did not loosen them.

@@ -18,7 +18,7 @@ We drew 60 fabrics with buffers of 64 to 512 KiB, foreign traffic of 85 to 97% o
 | 0.3.1 | 12 | 14 | 8.0 ms |
 | with caps | 3 | 5 | 3.6 ms |
 
-The second row was measured before the last change to [holds](queues-that-creep.md#t6-pauses-out-of-step).
+The second row was measured before the last change to [holds](queues-that-creep.md#t6-pauses-out-of-step-mended-in-part).
 
 **The tests** are `Performance.AnAllToAllLeavesAnUplinkThatForeignTrafficNearlyFills` (4.4 ms before, 1.1 now) and `Performance.HalvingDoublingLeavesALinkThatForeignTrafficNearlyFills` (6.4 and 1.5).
 

@@ -46,6 +46,26 @@ So did P11, with a share of 42%. Under that load `herding` was over its 40% in 7
 
 **A ninth,** on seed 80802 with the code of 0.3.3, had the machine nearly to itself. All 84 held, and the busiest spine's share was 28%. The check does not draw the cases that the README lists as open.
 
+## Release 0.4
+
+The whole check ran twice at `92530ad3`, eight parts at a time, under a load of about 30. Neither was repeated.
+
+| seed | the storms' faults, calls and files | broken |
+|---|---|---|
+| 423031 | 934, 131,017, 5,844 | P111 in `survivors_of_deaths`: errors that lean. 117 promises held, and 11 were untried |
+| 9156, `--dpdk` | 823, 138,726, 7,071 | P87, and so P119, in `storm_planes_dpdk`: errors that lean. P4 in `last_path` |
+
+- **Errors that lean** need no fault. Both were float32 rings over six hosts, and a sound fabric gives the first one's very bits. Its mean error is 0.201 of the RMS, towards zero, where the limit is 0.2 and `auto` has 0.002.
+  By reading, [the guard bits'](guard-bits.md) thresholds do not cancel over so few hosts. That was so, and is [mended](guard-bits.md#errors-that-leant).
+- **`last_path`** left no record, and did not fail in nine more runs of that seed. But their captures show its first fabric, which has three lanes, stalled for up to 8.8 s of its timeout of 10.
+  The one sound path was labelled failed, and data kept to one with a wrong MTU until that had its verdict. A search may take a failed path after 192 round trips, and it counted a lane's, which grow with the number of lanes: 10.4 s here.
+  That wait is for probes, which have the whole link, so it now counts the link's: 4.9 s. The longest stall in twelve runs was then 5.5 s. Simulated, the worst step with 1, 3 and 8 lanes took 5.5, 10.8 and 25 s, and takes 5.5, 5.2 and 5.8. DPDK had no part in it.
+  The third fabric's steps still take up to 16 s. A path that loses 99% delivers now and then, which is progress, and starts the wait again.
+- **A wrong answer,** found by reading `eca3e2f2`: after an admission, old ranks made an empty step for a root that was long gone, while a newcomer refused it at once. It then stayed a step ahead, and sums of 10, 10 and 100 succeeded. Mended by `92530ad3`.
+- **The check spoilt PyTorch's cache.** `python_ranks` left a backend there that needs `libweft.so.0`, so the README's example then failed from a wheel. With a fresh cache it trained. That part now has its own.
+- **Packages.** From the unpacked Debian package and from the wheel, 80 checked all-reduces of 4 MiB on 8 hosts met a blackhole, with no wrong element. `./dev service` passed.
+- **Upgrades.** A fresh build of `13b49423` wrote the state of `test_stored_states.py` again, and it opened whole. The kept one lists the same files, but for keys' names and one journal file.
+
 ## Checking the check
 
 - Each new episode was run on `9d21989`. Those aimed at a bug of that commit broke a promise there, with two exceptions. `herding` saw a share of 34%, under

@@ -55,13 +55,36 @@ Keeping sources in flight in a socket would avoid it, but uses up the user's all
 | `/proc/cpuinfo` was saved empty, with success; 0.3 failed | the reading stopped at `st_size` | it goes to the real end, at the cost of one more `pread` |
 | no program built with ThreadSanitizer could send | that takes `clone` for `fork`, and only the library's own build was checked | it is checked at run time |
 | a Python signal handler's send to the name being read timed out, and the older file was saved | it waited for the call that it had interrupted | it finishes that call's work first |
-| a process at `RLIMIT_NPROC` could not send | no thread | the caller reads |
+| a process at `RLIMIT_NPROC` could not send | no thread | the caller read, with no timeout. Now the send fails, and names the limit |
 
 No fault came of `SIGCHLD` handlers or `SIG_IGN`, `wait()`, stopping or interrupting the process group, a kill or `exec` in the call, POSIX locks, forked workers, 60 GiB of mappings, a thread's own directory, gdb or AddressSanitizer.
 Under Valgrind `weft_connect` fails, as it did in 0.3. Six threads made 12,390 sends to three names through 104 kills and freezes of either daemon, and damaged one source in six just after its call: no name ever held wrong bytes or went back to an older file.
 
-The daemon now refuses an order without a digest. It hashes only for a stored journal that has none, and a call that joins such a send lends it its own.
-Such a journal is not refused: it keeps the promise that 0.3 made at its call, as does one that 0.3's daemon had hashed, whose digest is no better. Refusing both would lose every send that is under way at the upgrade.
+The daemon now refuses an order without a digest.
 
 Two tests had stopped exercising what users can meet. `test_a_file_times_out_if_no_daemon_lives_to_read_it` replaces the one about hashing: a library's send waits behind other reads under each daemon, and it fails without the limit on fresh starts.
 `test_many_files_share_the_disk_that_they_are_hashed_on` now gives the library the slow disk too, with the same files and timeout.
+
+## Sends that 0.3 began
+
+A journal with no digest used to be hashed after the upgrade, perhaps hours after its call, on the word of the time stamps. It is now recorded as failed. None of its bytes had been sent.
+Only the simulator's disks, whose versions show every change, still resume one.
+
+A journal with a digest resumes, and the receiver saves only those bytes, so no change since then can be saved. What is left is a change between 0.3's call and its hashing.
+
+### Why no mend is left
+
+Take two histories under 0.3. In one the source holds X at the call. In the other it holds Y, and becomes X before the daemon hashes it, with no new stamp.
+Both leave the same source, the same journal and the same bytes at the receiver, since nothing read the file while it held Y. So whatever 0.4 does, it does in both: it saves X, as 0.3 would have without an upgrade, or it fails a sound send.
+
+| mend | why not |
+|---|---|
+| Hash again on resuming, or compare with the receiver's half | Finds X in both. Any later change already fails the receiver's check |
+| Compare the source's stamp with the time of the call | No journal has that time. The journal's own date is only a later bound, by as long as the daemon was busy or frozen |
+| Use the digest that 0.3.3's library took in the call | It took one only of files in memory, as on tmpfs. Both 0.3.3 and 0.4 already check that one |
+| Look for writers, by a lease | The upgrade stops all jobs, so there are none in either history |
+| Fail sends whose stamps are whole seconds | Fails every half-sent file on such a file system, and misses pinned pages and mappings. It would also drop the stored states' sends, whose source has such a stamp |
+| Fail every send that 0.3 hashed | The error cannot say which was changed, and sending again saves the same X. It loses the promise that half-sent files resume, and no other bytes come of it |
+| Finish all sends before upgrading | 0.3 then saves the same X |
+
+No caller of 0.4 can be misled: one that sends again under the same identity brings its own digest, and is refused if that differs (`DoesNotJoinATransferOfOtherBytesWithTheSameVersion`).

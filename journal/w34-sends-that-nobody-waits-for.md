@@ -31,7 +31,10 @@ The send's journal is removed only once that record is synced.
 **Power cuts.** The log of aborts is not synced, so a flushed send could still vanish with its host's power. Flushing and closing now wait for the journal: one round trip and one sync
 as a rule, and half a second if the receiver is away. Syncing the log would not do, since a service keeps it in `/run`.
 
-**Left.** A send that was left to a frozen daemon goes unrecorded if its host then loses power. Beyond 4,096 records, only the daemon's log has the oldest.
+**A frozen daemon** writes no journal, and a tenant has no durable place that the next one reads. So the application is told after all: the flush returns `WEFT_UNAVAILABLE`, and disconnecting prints it.
+Taking the send back would be simpler to explain, but would lose a checkpoint at every freeze, and not only at a power cut.
+
+**Left.** Beyond 4,096 records, only the daemon's log has the oldest.
 
 ## The other caveats on files
 

@@ -45,13 +45,13 @@ lost packets and slow links are aimed at them, on top of the faults above.
 ### Disputed plans
 
 `weft soak --disputes` draws another family of seeds, of which `./dev soak` runs one for every twenty. It takes `--lanes` too. Each has a group whose all-reduces are large enough to
-[relieve slow hosts](../docs/slow-cables.md). Mostly, whenever a host is to choose a plan, it draws one of up to five, whatever it knows, and the greatest only once it has begun. Most are changes to another from some slice on, before which no acknowledged byte may be sent again. Restarts, lost packets and slow
+[relieve slow hosts](../docs/collectives.md#slow-hosts). Mostly, whenever a host is to choose a plan, it draws one of up to five, whatever it knows, and the greatest only once it has begun. Most are changes to another from some slice on, before which no acknowledged byte may be sent again. Restarts, lost packets and slow
 cables are aimed at that group, on top of the faults, the rough world and the misbehaviour above.
 
 ### Repeated calls, and lanes
 
 `weft soak --repeats` draws groups that make one small call up to 24 times, and so use [tickets](../docs/protocol.md#streams), under the same faults and
-misbehaviour. `weft soak --lanes 3` runs the usual seeds with every operation sliced among three [lanes](../docs/lanes.md). `./dev soak` runs some of each.
+misbehaviour. `weft soak --lanes 3` runs the usual seeds with every operation sliced among three [lanes](../docs/clusters.md#lanes). `./dev soak` runs some of each.
 
 `weft soak --small` draws repeated calls and disputes in which `auto` [charges for packets and goes by a round trip](../docs/collectives.md#what-auto-chooses), both drawn at random.
 

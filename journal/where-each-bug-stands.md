@@ -1,6 +1,6 @@
 # Where each bug stands, at 0.4.0
 
-[The journal's index](README.md#the-bugs-of-9d21989) has each bug's entry, and [the README](../README.md#known-issues) says how those that are open show.
+[The journal's index](README.md#the-bugs-of-9d21989) has each bug's entry, and [the README](../docs/limits.md) says how those that are open show.
 
 ## The 90 of `9d21989`
 
@@ -32,10 +32,10 @@ About seventy have an entry that is marked **N**, and are mended, as are W31, W3
 
 | | what is left | it was |
 |---|---|---|
-| [W20](w20-no-cabling-without-every-host.md) | rival cablings after everything was restored from a backup | mended in 0.4.0, unless the backup's whole plan is restored |
+| [W20](w20-no-cabling-without-every-host.md) | rival cablings after everything was restored from a backup | mended in 0.4.0; if every holder is away, the rival is reported when one returns |
 | [W30](w30-sums-and-averages.md) | a float32 sum by `ring` is rounded at every host | mended by [guard bits](guard-bits.md) |
 | [W32](w32-the-digest-is-taken-in-the-call.md) | a send that 0.3 began trusts its source's stamps | left, since refusing it would lose every send that is under way at the upgrade |
-| [W35](w35-a-fabric-claims-its-disks.md) | a fabric without an `id` takes records that name none | left, since an upgraded fabric looks the same |
+| [W35](w35-a-fabric-claims-its-disks.md) | a fabric without an `id` takes records that name none | mended in 0.4.0, by `weft adopt` |
 | W38 | a PyTorch call reads stale output of an asynchronous one | [mended](one-queue-for-each-group.md) |
 | W39 | PyTorch's `DETAIL` mode compares no shapes | not tried |
 | [H51](w32-the-digest-is-taken-in-the-call.md) | a process that can start no thread reads its source with no timeout | left, since it could otherwise not send at all |

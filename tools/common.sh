@@ -161,9 +161,6 @@ system_tests() {
     pytest --weft="$1/weft" --numprocesses $((CORES < 8 ? 0 : CORES / 4)) "${@:2}"
 }
 
-# Whether a scenario asks for what Weft cannot do yet.
-is_waiting() { grep --quiet --line-regexp --fixed-strings "${1#scenarios/}" scenarios/waiting.txt; }
-
 check_promises() {
   PATH=$PATH:/usr/sbin:/sbin OPENBLAS_NUM_THREADS=1 python tests/promises/check.py "$@"
 }

@@ -262,9 +262,8 @@ class Studies:
 
     def judged(self):
         """On seeds that nothing was debugged on."""
-        waiting = (ROOT / "scenarios/waiting.txt").read_text().splitlines()
         for path, seed in product(sorted(ROOT.glob("scenarios/sim-*.toml")), self._seeds):
-            if path.name not in waiting:
+            if path.stem != "sim-planes-full-size":  # One seed of it needs a whole large machine.
                 yield self._file(path.stem, seed=810 + seed, is_judged=True)
         for policy in ("rotate", GENTLE):
             yield self._file("sim-full-size", policy=policy, is_judged=True)

@@ -125,7 +125,8 @@ def main():
     show_worst(rows)
     if options.json:
         options.json.write_text(json.dumps({"arguments": sys.argv[1:], "runs": rows}, indent=1))
-    return any(row["status"] == "wrong" for row in rows)
+    # A contender that does not survive a fault is a result. Without one, the run itself is broken.
+    return any(row["status"] == "wrong" if options.fault else row["status"] != "ok" for row in rows)
 
 
 if __name__ == "__main__":

@@ -51,7 +51,8 @@ class Case:
         return {"shared": (0.85, 0.7), "ordinary": (1.3, 1.0)}
 
     def steps(self) -> int:
-        return min(max((256 << 20) // self.size, 4, self.cores), 1000)
+        """Enough for the median to come after Weft's tensors have moved into huge pages."""
+        return min(max((256 << 20) // self.size, 8, self.cores), 1000)
 
 
 def parse_options() -> argparse.Namespace:

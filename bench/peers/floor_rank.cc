@@ -15,6 +15,7 @@
 #include "io/cores.h"
 #include "io/udp_socket.h"
 #include "steps.h"
+#include "tensor_memory.h"
 
 namespace weft {
 namespace {
@@ -122,8 +123,8 @@ void run(char** argv) {
   }
   meet_peer(dir, rank);
 
-  float* const input = new (std::align_val_t{64}) float[count];
-  float* const output = new (std::align_val_t{64}) float[count];
+  auto* const input = reinterpret_cast<float*>(tensor_memory(count * sizeof(float)));
+  auto* const output = reinterpret_cast<float*>(tensor_memory(count * sizeof(float)));
   const auto sum_part = [&](int part) {
     const size_t first = count * part / threads;
     if (threads > 1) confine_thread({part, threads});

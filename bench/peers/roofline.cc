@@ -2,12 +2,9 @@
 // received, the sum, and the writing of the result. Nothing is copied for sending, no frame passes
 // between cores, and there is no protocol. Prints the seconds of the median step.
 // Usage: roofline BYTES CORES_OF_EACH_HOST PAYLOAD
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <barrier>
 #include <cstdio>
-#include <cstring>
 #include <string>
 #include <thread>
 
@@ -16,6 +13,7 @@
 #include "core/wire/codec.h"
 #include "io/clock.h"
 #include "io/cores.h"
+#include "tensor_memory.h"
 
 namespace weft {
 namespace {
@@ -23,21 +21,15 @@ namespace {
 constexpr int kSteps = 7;
 constexpr size_t kRingFrames = 256;
 
-std::byte* touched_memory(size_t bytes) {
-  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  WEFT_CHECK(start != MAP_FAILED);
-  return static_cast<std::byte*>(std::memset(start, 0, bytes));
-}
-
 class Lane {
  public:
   Lane(size_t bytes, size_t payload)
       : payload_(payload),
         half_((bytes / 2 + payload - 1) / payload * payload),
-        input_(touched_memory(2 * half_)),
-        output_(touched_memory(2 * half_)),
-        ring_(touched_memory(kRingFrames * payload)),
-        sum_(touched_memory(payload)) {
+        input_(tensor_memory(2 * half_)),
+        output_(tensor_memory(2 * half_)),
+        ring_(tensor_memory(kRingFrames * payload)),
+        sum_(tensor_memory(payload)) {
     gmac_.set_key({std::byte{1}});
   }
 

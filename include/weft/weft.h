@@ -348,6 +348,11 @@ WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 /* weft_find_sender sees only tag 0. For other tags, see weft_start. */
 WEFT_API weft_status weft_find_sender_with_tag(weft_group* group, int tag, int* from_rank);
 
+/* The same, but it also returns WEFT_PENDING if the daemon has not answered within `seconds`. The
+ * next call with that tag then takes up the same question, so even a limit of 0 serves to poll. */
+WEFT_API weft_status weft_find_sender_within(weft_group* group, int tag, double seconds,
+                                             int* from_rank);
+
 /* For one who has more sends to make than requests, and must start first those that will end.
  * Tells whether the receive that will meet its next send to `to_rank` is known to have started,
  * which may take a second. With `announces` it also promises that send, at the price of a packet,
@@ -437,6 +442,13 @@ typedef struct weft_accessor {
 WEFT_API weft_status weft_start_with_accessors(weft_group* group, const weft_call* call,
                                                const weft_accessor* input,
                                                const weft_accessor* output, weft_request** request);
+
+/* The same, for a caller who waits for the request next. Its copies are then left to that wait, and
+ * no other thread is woken for them. So the call, and those behind it, may stand still until the
+ * request is first waited for, tested, peeked at or given to weft_notify. */
+WEFT_API weft_status weft_start_awaited(weft_group* group, const weft_call* call,
+                                        const weft_accessor* input, const weft_accessor* output,
+                                        weft_request** request);
 
 /* ---- Going on without a lost host ---------------------------------------------------------- */
 
@@ -553,8 +565,9 @@ WEFT_API weft_status weft_send_file_while(weft_client* client, const char* ident
 /* Sleeps until each of the client's sends of files has ended, been journaled by the daemon, or been
  * left to a frozen one. Returns WEFT_PENDING after `seconds`. Even with WEFT_FOREVER, their
  * timeouts apply. If any have failed by then, and nobody has waited for their requests, this
- * returns the status of one, and weft_last_error has a line for each. To know that a file is saved,
- * wait for its request. */
+ * returns the status of one, and weft_last_error has a line for each. One that a frozen daemon has
+ * not journaled gives WEFT_UNAVAILABLE likewise, but goes on if that wakes. To know that a file is
+ * saved, wait for its request. */
 WEFT_API weft_status weft_flush_files(weft_client* client, double seconds);
 
 typedef enum weft_file_state {

@@ -7,11 +7,11 @@ namespace {
 
 constexpr Duration kPeakWindow = 2ms;
 
-Duration bin_for(const Settings& settings) {
+}  // namespace
+
+Duration LoadMeter::bin_for(const Settings& settings) {
   return std::max<Duration>(100us, 8 * settings.packet_time());
 }
-
-}  // namespace
 
 LoadMeter::LoadMeter(const Settings& settings)
     : bin_end_(bin_for(settings)),

@@ -14,6 +14,9 @@ class LoadMeter {
  public:
   explicit LoadMeter(const Settings& settings);
 
+  // Bins begin at multiples of this.
+  static Duration bin_for(const Settings& settings);
+
   // Longer bins could hide an overload of 2 ms, so nothing is reported for slow links.
   static bool is_meaningful(const Settings& settings);
 

@@ -25,6 +25,7 @@ void NodeLinks::inject(int id, const Fault& fault, Instant origin) {
 }
 
 void NodeLinks::inject_all(std::span<const Fault> faults, Instant origin) {
+  faults_.reserve(faults.size());
   for (int id = 0; id < std::ssize(faults); ++id) add(id, faults[id], origin);
   spread_faults();
 }

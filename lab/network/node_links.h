@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "core/base/prefetcher.h"
 #include "lab/network/light_sensor.h"
 #include "lab/network/link_measures.h"
 #include "lab/network/load_history.h"
@@ -30,6 +31,12 @@ class NodeLinks {
   void heal(int id, Instant now);
 
   const ShapedLink& port(Port port) const { return ports_[port].link; }
+
+  // Not the load meter's bins, which few packets touch.
+  void prefetch(Port port) const {
+    constexpr size_t kCountOfABin = 2 * sizeof(int64_t);
+    fetch_ahead(&ports_[port], sizeof(MeteredLink) - sizeof(LoadMeter) + kCountOfABin);
+  }
 
   // `start` must not be before port(port).free_at().
   Passage send(Port port, const Packet& packet, Instant start) {

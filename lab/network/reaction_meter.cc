@@ -10,7 +10,11 @@ void ReactionMeter::set_faults(const InjectedFaults& faults) {
   for (const InjectedFault& injected : faults) {
     const Fault& fault = injected.fault;
     if (!fault.fails_links()) continue;
-    (fault.is_on_link() ? on_links_ : on_nodes_).push_back(injected);
+    if (fault.is_on_link()) {
+      on_links_.push_back(failure_of(injected));
+    } else {
+      on_nodes_.push_back(injected);
+    }
     is_suspect_.resize(UINT16_MAX + 1);
     if (fault.node.is_switch()) is_suspect_[fault.node.bits()] = true;
     if (fault.node.is_plane()) {
@@ -37,7 +41,7 @@ void ReactionMeter::for_each_fault_on(const Route& route, Visit visit) const {
                                      Link{route.spine, last.from}};
   for (const Link link : std::span(links).first(route.spine.is_spine() ? 4 : 2)) {
     for (const InjectedFault& injected : on_nodes_) {
-      if (injected.covers(link)) visit(injected);
+      if (injected.covers(link)) visit(failure_of(injected));
     }
     for (auto entry = std::ranges::lower_bound(by_link_, link.bits(), {}, &Entry::first);
          entry != by_link_.end() && entry->first == link.bits(); ++entry) {
@@ -47,17 +51,19 @@ void ReactionMeter::for_each_fault_on(const Route& route, Visit visit) const {
 }
 
 // With one plane there is no way round a host's link or a leaf.
-bool ReactionMeter::is_unavoidable(const InjectedFault& injected) const {
+ReactionMeter::Failure ReactionMeter::failure_of(const InjectedFault& injected) const {
   const Fault& fault = injected.fault;
-  return shape_.planes == 1 &&
-         (fault.node.is_leaf() || std::ranges::any_of(fault.links, &Link::touches_host));
+  const bool is_unavoidable =
+      shape_.planes == 1 &&
+      (fault.node.is_leaf() || std::ranges::any_of(fault.links, &Link::touches_host));
+  return {injected.at, injected.until, injected.id, fault.is_lossy(), is_unavoidable};
 }
 
 ReactionMeter::Health ReactionMeter::health_of(const Route& route, Instant now) const {
   Health health = Health::kHealthy;
-  for_each_fault_on(route, [&](const InjectedFault& injected) {
-    if (!injected.is_active(now) || is_unavoidable(injected)) return;
-    health = std::min(health, injected.fault.is_lossy() ? Health::kLossy : Health::kDead);
+  for_each_fault_on(route, [&](const Failure& failure) {
+    if (now < failure.at || now >= failure.until || failure.is_unavoidable) return;
+    health = std::min(health, failure.is_lossy ? Health::kLossy : Health::kDead);
   });
   return health;
 }
@@ -78,10 +84,10 @@ void ReactionMeter::note_near_fault(const Packet& packet, Instant now) {
   const auto& nodes = packet.segments.nodes;
   const Route route{shape_.plane_of(nodes[0]), nodes[1].is_spine() ? nodes[1] : NodeId(),
                     packet.destination};
-  for_each_fault_on(route, [&](const InjectedFault& injected) {
-    if (now >= injected.until) return;
-    if (now < injected.at || (!is_unavoidable(injected) && has_better_than(route, now))) {
-      last_packet_[injected.id] = std::max(last_packet_[injected.id], now);
+  for_each_fault_on(route, [&](const Failure& failure) {
+    if (now >= failure.until) return;
+    if (now < failure.at || (!failure.is_unavoidable && has_better_than(route, now))) {
+      last_packet_[failure.id] = std::max(last_packet_[failure.id], now);
     }
   });
 }

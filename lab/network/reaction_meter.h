@@ -37,6 +37,15 @@ class ReactionMeter {
  private:
   enum class Health { kDead, kLossy, kHealthy };
 
+  // Every host has one for each fault on a link, so it is no whole InjectedFault.
+  struct Failure {
+    Instant at;
+    Instant until;
+    int id;
+    bool is_lossy;
+    bool is_unavoidable;
+  };
+
   using Entry = std::pair<uint32_t, uint32_t>;  // Link::bits(), and an index into on_links_.
 
   struct Route {
@@ -50,14 +59,14 @@ class ReactionMeter {
   void for_each_fault_on(const Route& route, Visit visit) const;
   Health health_of(const Route& route, Instant now) const;
   bool has_better_than(const Route& route, Instant now) const;
-  bool is_unavoidable(const InjectedFault& injected) const;
+  Failure failure_of(const InjectedFault& injected) const;
 
   // By NodeId::bits(): every packet through a fault names one of these. Empty without faults.
   std::vector<bool> is_suspect_;
   Shape shape_;
   NodeId self_;
   InjectedFaults on_nodes_;
-  InjectedFaults on_links_;
+  std::vector<Failure> on_links_;
   std::vector<Entry> by_link_;  // Sorted.
   std::map<int, Instant> last_packet_;
 };

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/prefetcher.h"
 #include "core/settings/settings.h"
 #include "core/wire/control_message.h"
 #include "core/wire/packet.h"
@@ -57,6 +58,8 @@ class Switch {
     telemetry_.answer(message, queues_, now);
   }
   std::optional<ControlMessage> take_control() { return telemetry_.take_answer(); }
+
+  void prefetch(Port port) const { fetch_ahead(&queues_[port], sizeof(EgressQueue)); }
 
   const PortCounters& counters(Port port) const { return queues_[port].counters(); }
 

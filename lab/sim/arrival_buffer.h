@@ -23,11 +23,4 @@ using ArrivalBuffer = std::vector<Arrival>;
 void borrow_memory(ArrivalBuffer& buffer);
 void return_memory(ArrivalBuffer& buffer);
 
-inline void prefetch(const void* memory, size_t bytes) {
-  constexpr size_t kCacheLine = 64;
-  for (size_t at = 0; at < bytes; at += kCacheLine) {
-    __builtin_prefetch(static_cast<const char*>(memory) + at);
-  }
-}
-
 }  // namespace weft::sim

@@ -27,8 +27,12 @@ class CheckingStorage final : public TaskMemory, public Storage {
   bool has_stand_ins() const override { return true; }
   void save(int stream, uint64_t offset) override;
   uint64_t saved(int stream) const override { return incoming_[stream].saved; }
+  void prefetch(Prefetcher& prefetcher) const override;
 
  private:
+  void prefetch_streams(Prefetcher& prefetcher) const;
+  void prefetch_next_runs(Prefetcher& prefetcher) const;
+
   // Nearly every slot is one piece. One that spans runs carries a list of them as its payload.
   struct Piece {
     Provenance provenance;

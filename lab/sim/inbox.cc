@@ -3,6 +3,7 @@
 #include <bit>
 #include <numeric>
 
+#include "core/base/prefetcher.h"
 #include "core/base/rounding.h"
 
 namespace weft::sim {
@@ -76,7 +77,7 @@ std::span<const ArrivalSorter::Entry> Inbox::open(const Window& window, ArrivalS
   constexpr size_t kBuffersFetchedAhead = 2;
   for (size_t index = 0; index < opened_.size() + kBuffersFetchedAhead; ++index) {
     if (index < opened_.size()) {
-      prefetch(opened_[index]->data(), opened_[index]->size() * sizeof(Arrival));
+      fetch_ahead(*opened_[index]);
     }
     if (index >= kBuffersFetchedAhead) {
       split(*opened_[index - kBuffersFetchedAhead], window.end, sorter);

@@ -47,6 +47,8 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   Result<std::unique_ptr<File>> open_source(const std::string& path) override;
   Result<bool> exists(const std::string& name) override;
   Result<std::optional<FileFacts>> look_up(const std::string& name) override;
+  bool may_hide_changes() const override { return may_hide_changes_; }
+  void distrust_versions() { may_hide_changes_ = true; }
   CalendarTime calendar_time(Instant now) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& name) override;
@@ -174,6 +176,7 @@ class MemoryDisk final : public Disk, public Directory, public Sources {
   Instant directory_busy_until_;
   Instant directory_hung_until_;
   Instant sources_hung_until_;
+  bool may_hide_changes_ = false;
 };
 
 }  // namespace weft

@@ -5,6 +5,8 @@
 #include <set>
 #include <vector>
 
+#include "core/base/prefetcher.h"
+
 namespace weft::sim {
 
 // What a stretch of bytes is, without the bytes: whose inputs were added up in it, from which
@@ -82,6 +84,10 @@ class ProvenanceMap {
   // safe to follow because no run's memory is ever freed.
   struct Cursor {
     const Run* run = nullptr;
+
+    void prefetch() const {
+      if (run != nullptr) fetch_ahead(run, sizeof(Run));
+    }
   };
 
   // Null if `address` was never written.

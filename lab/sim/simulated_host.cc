@@ -5,6 +5,11 @@ namespace {
 
 constexpr Date kFirstDate = std::chrono::sys_days(std::chrono::year(2030) / 1 / 1);
 
+// A smaller fabric stays in the cache, and a host with few arrivals uses little of its state.
+constexpr int kFewestHostsToPrefetch = 128;
+constexpr size_t kFewestArrivalsToPrefetch = 8;
+constexpr size_t kStreamsPerArrival = 4;
+
 }  // namespace
 
 SimulatedHost::SimulatedHost(const Context& context, NodeId self, NodeGroup& group)
@@ -22,8 +27,9 @@ SimulatedHost::SimulatedHost(const Context& context, NodeId self, NodeGroup& gro
 Instant SimulatedHost::advance(Arrivals arrivals, Instant end) {
   for (const ArrivalSorter::Entry& entry : arrivals) {
     const Packet& packet = entry.arrival->packet;
-    if (packet.kind == PacketKind::kAck) prefetch(packet.payload.data(), packet.length + 63);
+    if (packet.kind == PacketKind::kAck) fetch_ahead(packet.payload.data(), packet.length);
   }
+  prefetch_for(arrivals.size());
   auto arrival = arrivals.begin();
   if (unhandled_.has_jitter()) {
     for (; arrival != arrivals.end(); ++arrival) unhandled_.push(std::move(*arrival->arrival));
@@ -41,6 +47,16 @@ Instant SimulatedHost::advance(Arrivals arrivals, Instant end) {
     }
     if (is_running()) work();
   }
+}
+
+// In a large fabric each stream has about one packet in a window, and it would meet dozens of cache
+// misses, one after another. See journal/simulating-the-full-size.md.
+void SimulatedHost::prefetch_for(size_t arrivals) {
+  if (!host_ || context_.settings.shape.hosts() < kFewestHostsToPrefetch) return;
+  if (arrivals < kFewestArrivalsToPrefetch) return;
+  thread_local Prefetcher prefetcher;
+  host_->prefetch(prefetcher, kStreamsPerArrival * arrivals);
+  prefetcher.run();
 }
 
 void SimulatedHost::handle(Arrival& arrival) {

@@ -57,6 +57,7 @@ class SimulatedHost final : public SimulatedNode {
   void will_stop_running() override;
   void runs_again() override;
 
+  void prefetch_for(size_t arrivals);
   void handle(Arrival& arrival);
   Instant next_send(Port port) const;
   Instant next_light_change() const;

@@ -82,6 +82,8 @@ class SimulatedNode : public Observer {
   // For a packet that finds the node paused or dead.
   void hold(Arrival& arrival);
 
+  void prefetch_wire(Port port) const { fetch_ahead(&wires_[port], sizeof(Wire)); }
+
   void send(Port port, Packet&& packet, Instant start) {
     const Passage passage = links_.send(port, packet, start);
     if (may_use_fast_path_ && passage.copies == 1 && !passage.flipped_bit &&

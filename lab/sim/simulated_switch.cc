@@ -8,6 +8,7 @@ SimulatedSwitch::SimulatedSwitch(const Context& context, NodeId self, NodeGroup&
 
 Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   find_next_timer();
+  prefetch_ports(arrivals);
   for (const auto& [time, arrival] : arrivals) {
     if (links_.background().next_arrival() <= time) admit_background(time);
     if (next_timer_ <= time) run_timers(time);
@@ -24,6 +25,24 @@ Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   run_timers(last);
   if (!is_running()) return kNever;
   return std::min({drain_all(last), next_timer_, links_.background().next_arrival()});
+}
+
+// With a few packets for each of hundreds of ports, most would be the first to touch theirs.
+void SimulatedSwitch::prefetch_ports(Arrivals arrivals) const {
+  constexpr size_t kFewestPorts = 32;
+  if (!switch_ || next_start_.size() < kFewestPorts) return;
+  const auto fetch = [this](Port port) {
+    switch_->prefetch(port);
+    links_.prefetch(port);
+    prefetch_wire(port);
+  };
+  if (arrivals.size() >= next_start_.size()) {
+    for (Port port = 0; port < std::ssize(next_start_); ++port) fetch(port);
+    return;
+  }
+  for (const auto& [time, arrival] : arrivals) {
+    if (const Port port = switch_->egress_of(arrival->packet); port != kNoPort) fetch(port);
+  }
 }
 
 void SimulatedSwitch::admit_background(Instant until) {

@@ -26,6 +26,7 @@ class SimulatedSwitch final : public SimulatedNode {
   void will_stop_running() override { drain_all(now_); }
   void runs_again() override;
 
+  void prefetch_ports(Arrivals arrivals) const;
   void admit_background(Instant until);
   void run_timers(Instant until);
   void find_next_timer();

@@ -5,7 +5,7 @@
 #include "lab/scenario/scenario.h"
 #include "lab/testbed/step_coordinator.h"
 
-// Runs a scenario on real processes. docs/running.md describes how.
+// Runs a scenario on real processes. docs/scenarios.md describes how.
 namespace weft::testbed {
 
 // Starts a fabric on this machine, and leaves nothing of it behind unless given a directory in

@@ -42,7 +42,10 @@ class DeviceAdapter final : public EthdevAdapter {
     configuration.intr_conf.rxq = 1;
     has_stamps_ = configuration.rxmode.offloads != 0;
     if (status) status = start(configuration);
-    for (int lane = 0; status && lane < options.lanes; ++lane) status = steer(lane);
+    for (int lane = 0; status && lane < options.lanes; ++lane) {
+      status = steer(lane, kPriorityClass);
+      if (status) status = steer(lane, kDataClass);
+    }
     return status;
   }
 
@@ -59,16 +62,26 @@ class DeviceAdapter final : public EthdevAdapter {
   }
 
  private:
-  Status steer(int lane) {
+  // The flow of the priority class matches first, and the other takes every DSCP that is left.
+  Status steer(int lane, TrafficClass traffic_class) {
+    const bool is_urgent = traffic_class == kPriorityClass;
     rte_flow_attr attributes{};
     attributes.ingress = 1;
+    attributes.priority = is_urgent ? 0 : 1;
+    rte_flow_item_ipv6 dscp{};
+    rte_flow_item_ipv6 dscp_mask{};
+    if (is_urgent) {
+      dscp.hdr.vtc_flow = rte_cpu_to_be_32(uint32_t{kPriorityDscp} << (RTE_IPV6_HDR_TC_SHIFT + 2));
+      dscp_mask.hdr.vtc_flow = rte_cpu_to_be_32(RTE_IPV6_HDR_DSCP_MASK);
+    }
     const rte_flow_item_udp port{.hdr = {.dst_port = rte_cpu_to_be_16(port_of_lane(lane))}};
     const rte_flow_item_udp mask{.hdr = {.dst_port = 0xffff}};
-    const rte_flow_item pattern[] = {{.type = RTE_FLOW_ITEM_TYPE_ETH},
-                                     {.type = RTE_FLOW_ITEM_TYPE_IPV6},
-                                     {.type = RTE_FLOW_ITEM_TYPE_UDP, .spec = &port, .mask = &mask},
-                                     {.type = RTE_FLOW_ITEM_TYPE_END}};
-    const rte_flow_action_queue queue{.index = static_cast<uint16_t>(lane)};
+    const rte_flow_item pattern[] = {
+        {.type = RTE_FLOW_ITEM_TYPE_ETH},
+        {.type = RTE_FLOW_ITEM_TYPE_IPV6, .spec = &dscp, .mask = &dscp_mask},
+        {.type = RTE_FLOW_ITEM_TYPE_UDP, .spec = &port, .mask = &mask},
+        {.type = RTE_FLOW_ITEM_TYPE_END}};
+    const rte_flow_action_queue queue{.index = queue_of(lane, traffic_class)};
     const rte_flow_action actions[] = {{.type = RTE_FLOW_ACTION_TYPE_QUEUE, .conf = &queue},
                                        {.type = RTE_FLOW_ACTION_TYPE_END}};
     rte_flow_error error{};
@@ -85,15 +98,19 @@ class DeviceAdapter final : public EthdevAdapter {
 class DeviceQueues final : public EthdevQueues {
  public:
   DeviceQueues(DeviceAdapter& adapter, EventLoop& loop, int lane)
-      : EthdevQueues(adapter, lane),
-        adapter_(adapter),
-        interrupts_(loop, rte_eth_dev_rx_intr_ctl_q_get_fd(adapter.id(), lane),
-                    [this](uint32_t) { acknowledge_interrupt(); }) {}
+      : EthdevQueues(adapter, lane), adapter_(adapter) {
+    for (const TrafficClass traffic_class : {kDataClass, kPriorityClass}) {
+      const uint16_t queue = EthdevAdapter::queue_of(lane, traffic_class);
+      interrupts_[traffic_class].emplace(loop, rte_eth_dev_rx_intr_ctl_q_get_fd(port(), queue),
+                                         [this, queue](uint32_t) { acknowledge_interrupt(queue); });
+    }
+  }
 
   // A ConnectX cannot take a request back. It is left to fire, which costs one wake-up.
   void set_interrupt(bool is_on) override {
     if (!std::exchange(wants_interrupt_, is_on) && is_on) {
-      rte_eth_dev_rx_intr_enable(port(), lane());
+      rte_eth_dev_rx_intr_enable(port(), EthdevAdapter::queue_of(lane(), kDataClass));
+      rte_eth_dev_rx_intr_enable(port(), EthdevAdapter::queue_of(lane(), kPriorityClass));
     }
   }
 
@@ -114,9 +131,14 @@ class DeviceQueues final : public EthdevQueues {
   static constexpr Duration kBetweenQuestions = 2ms;
 
   // Each request fires once, and the driver reads its event when it is turned off.
-  void acknowledge_interrupt() {
-    rte_eth_dev_rx_intr_disable(port(), lane());
-    if (wants_interrupt_) rte_eth_dev_rx_intr_enable(port(), lane());
+  void acknowledge_interrupt(uint16_t queue) {
+    rte_eth_dev_rx_intr_disable(port(), queue);
+    if (wants_interrupt_) rte_eth_dev_rx_intr_enable(port(), queue);
+  }
+
+  bool is_long(TrafficClass traffic_class) const {
+    return rte_eth_rx_descriptor_status(port(), EthdevAdapter::queue_of(lane(), traffic_class),
+                                        kReceiveSlots * 5 / 8) != RTE_ETH_RX_DESC_AVAIL;
   }
 
   void note_poll(int frames) override {
@@ -125,8 +147,7 @@ class DeviceQueues final : public EthdevQueues {
     backlog_ = frames < kMostFramesAtOnce ? 0 : backlog_ + frames;
     // Counters come from the firmware, which is slow, so they are read only if the queue is long.
     if (backlog_ % (kReceiveSlots / 4) == kMostFramesAtOnce &&
-        rte_eth_rx_descriptor_status(port(), lane(), kReceiveSlots * 5 / 8) !=
-            RTE_ETH_RX_DESC_AVAIL) {
+        (is_long(kDataClass) || is_long(kPriorityClass))) {
       may_have_missed_ = true;
     }
     if (frames > 0 && polled_at_ >= next_count_ && std::exchange(may_have_missed_, false)) {
@@ -140,7 +161,7 @@ class DeviceQueues final : public EthdevQueues {
   }
 
   DeviceAdapter& adapter_;
-  Watch interrupts_;
+  std::array<std::optional<Watch>, kClasses> interrupts_;
   bool wants_interrupt_ = false;
   AdapterClock clock_;
   Instant polled_at_ = clock_now();
@@ -163,7 +184,7 @@ Result<std::unique_ptr<Adapter>> open_device_adapter(const std::string& device,
                                                      AdapterOptions options) {
   auto adapter = std::make_unique<DeviceAdapter>();
   if (Status opened = adapter->open(device, options); !opened) return opened.error();
-  if (rte_eth_dev_rx_intr_ctl_q_get_fd(adapter->id(), options.lanes - 1) < 0) {
+  if (rte_eth_dev_rx_intr_ctl_q_get_fd(adapter->id(), options.lanes * kClasses - 1) < 0) {
     return Error{ErrorCode::kUnavailable, "DPDK has no interrupt for each queue of " + device};
   }
   return std::unique_ptr<Adapter>(std::move(adapter));

@@ -44,11 +44,12 @@ Status EthdevAdapter::add_pool(rte_mempool* pool) {
 Status EthdevAdapter::start(const rte_eth_conf& configuration) {
   const auto lanes = static_cast<uint16_t>(pools_.size());
   const auto node = static_cast<unsigned>(rte_eth_dev_socket_id(id_));
-  Status status =
-      check(rte_eth_dev_configure(id_, lanes, lanes * kClasses, &configuration), "configure");
-  for (uint16_t queue = 0; status && queue < lanes; ++queue) {
-    status = check(rte_eth_rx_queue_setup(id_, queue, kReceiveSlots, node, nullptr, pool(queue)),
-                   "make a receive queue on");
+  Status status = check(
+      rte_eth_dev_configure(id_, lanes * kClasses, lanes * kClasses, &configuration), "configure");
+  for (uint16_t queue = 0; status && queue < lanes * kClasses; ++queue) {
+    status = check(
+        rte_eth_rx_queue_setup(id_, queue, kReceiveSlots, node, nullptr, pool(queue / kClasses)),
+        "make a receive queue on");
   }
   for (uint16_t queue = 0; status && queue < lanes * kClasses; ++queue) {
     status = check(rte_eth_tx_queue_setup(id_, queue, kSendSlots, node, nullptr),
@@ -64,16 +65,30 @@ srv6::EthernetAddress EthdevAdapter::address() const {
   return std::to_array(own.addr_bytes);
 }
 
+uint16_t EthdevQueues::read(TrafficClass traffic_class) {
+  const uint16_t count = rte_eth_rx_burst(port(), EthdevAdapter::queue_of(lane_, traffic_class),
+                                          &received_[count_], kMostFramesAtOnce);
+  count_ += count;
+  return count;
+}
+
+// Data is read first, so that it does not overtake the message that opens its stream.
 std::span<const ReceivedFrame> EthdevQueues::receive() {
   // Only a thread that DPDK knows has a cache of its pool, from which warm buffers come first.
   if (rte_lcore_id() == LCORE_ID_ANY) rte_thread_register();
-  count_ = rte_eth_rx_burst(port(), lane_, received_.data(), kMostFramesAtOnce);
-  note_poll(count_);
+  const uint16_t data = read(kDataClass);
+  for (bool has_more = true; has_more && count_ + kMostFramesAtOnce <= kMostReceived;) {
+    has_more = read(kPriorityClass) == kMostFramesAtOnce;
+  }
+  note_poll(std::min<int>(count_, kMostFramesAtOnce));
   for (uint16_t index = 0; index < count_; ++index) {
     rte_mbuf* frame = received_[index];
-    frames_[index] = {{rte_pktmbuf_mtod(frame, const std::byte*), frame->data_len},
-                      time_of(adapter_.stamp_of(frame))};
+    by_class_[index] = {{rte_pktmbuf_mtod(frame, const std::byte*), frame->data_len},
+                        time_of(adapter_.stamp_of(frame))};
   }
+  const std::span all = std::span(by_class_).first(count_);
+  std::ranges::merge(all.subspan(data), all.first(data), frames_.begin(), {},
+                     &ReceivedFrame::arrived_at, &ReceivedFrame::arrived_at);
   return std::span(frames_).first(count_);
 }
 
@@ -96,8 +111,8 @@ bool EthdevQueues::send() {
   for (const TrafficClass traffic_class : {kPriorityClass, kDataClass}) {
     std::vector<rte_mbuf*>& frames = unsent_[traffic_class];
     for (uint16_t taken = 1; taken > 0 && !frames.empty();) {
-      taken = rte_eth_tx_burst(port(), EthdevAdapter::send_queue(lane_, traffic_class),
-                               frames.data(), std::min<size_t>(frames.size(), kMostFramesAtOnce));
+      taken = rte_eth_tx_burst(port(), EthdevAdapter::queue_of(lane_, traffic_class), frames.data(),
+                               std::min<size_t>(frames.size(), kMostFramesAtOnce));
       frames.erase(frames.begin(), frames.begin() + taken);
     }
   }

@@ -17,7 +17,7 @@ Result<std::unique_ptr<Adapter>> open_device_adapter(const std::string& device,
 Result<std::unique_ptr<Adapter>> open_memory_adapter(const MemoryPlace& place,
                                                      AdapterOptions options);
 
-// Lane n has a pool, receive queue n, and send queues 2n and 2n + 1.
+// Lane n has a pool, and queues 2n and 2n + 1 each way.
 class EthdevAdapter : public Adapter {
  public:
   ~EthdevAdapter() override;
@@ -32,7 +32,7 @@ class EthdevAdapter : public Adapter {
     return *RTE_MBUF_DYNFIELD(frame, stamp_offset_, uint64_t*);
   }
 
-  static uint16_t send_queue(int lane, TrafficClass traffic_class) {
+  static uint16_t queue_of(int lane, TrafficClass traffic_class) {
     return static_cast<uint16_t>(lane * kClasses + traffic_class);
   }
 
@@ -75,10 +75,16 @@ class EthdevQueues : public FrameQueues {
   uint16_t lane() const { return lane_; }
 
  private:
+  // Of both classes. The bound is for a flood.
+  static constexpr int kMostReceived = 8 * kMostFramesAtOnce;
+
+  uint16_t read(TrafficClass traffic_class);
+
   const EthdevAdapter& adapter_;
   uint16_t lane_;
-  std::array<rte_mbuf*, kMostFramesAtOnce> received_{};
-  std::array<ReceivedFrame, kMostFramesAtOnce> frames_;
+  std::array<rte_mbuf*, kMostReceived> received_{};
+  std::array<ReceivedFrame, kMostReceived> by_class_;
+  std::array<ReceivedFrame, kMostReceived> frames_;
   uint16_t count_ = 0;
   std::array<std::vector<rte_mbuf*>, kClasses> unsent_;
 };

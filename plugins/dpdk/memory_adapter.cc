@@ -79,9 +79,8 @@ class MemoryQueues final : public EthdevQueues {
         end_(std::move(end)),
         pool_(LanePool::of(adapter.pool(lane))) {
     pool_.end = end_.get();
-    WEFT_CHECK(rte_eth_add_rx_callback(port(), lane, fill, this) != nullptr);
-    connect_send_queue<kDataClass>();
-    connect_send_queue<kPriorityClass>();
+    connect_queues<kDataClass>();
+    connect_queues<kPriorityClass>();
   }
 
   ~MemoryQueues() override { pool_.end = nullptr; }
@@ -96,11 +95,12 @@ class MemoryQueues final : public EthdevQueues {
  private:
   Instant time_of(uint64_t stamp) override { return Instant(Duration(stamp)); }
 
+  template <TrafficClass kClass>
   static uint16_t fill(uint16_t /*port*/, uint16_t /*queue*/, rte_mbuf** mbufs, uint16_t /*count*/,
                        uint16_t most, void* queues) {
     auto& self = *static_cast<MemoryQueues*>(queues);
     const size_t room = std::min<size_t>(most, self.pool_.mbufs.size());
-    const size_t count = self.end_->receive(std::span(self.frames_).first(room));
+    const size_t count = self.end_->receive(kClass, std::span(self.frames_).first(room));
     for (const MemoryEnd::Frame& frame : std::span(self.frames_).first(count)) {
       rte_mbuf* mbuf = *mbufs++ = self.pool_.wrap(frame.bytes);
       mbuf->data_off = kFrameOffset;
@@ -124,8 +124,9 @@ class MemoryQueues final : public EthdevQueues {
   }
 
   template <TrafficClass kClass>
-  void connect_send_queue() {
-    const uint16_t queue = EthdevAdapter::send_queue(lane(), kClass);
+  void connect_queues() {
+    const uint16_t queue = EthdevAdapter::queue_of(lane(), kClass);
+    WEFT_CHECK(rte_eth_add_rx_callback(port(), queue, fill<kClass>, this) != nullptr);
     WEFT_CHECK(rte_eth_add_tx_callback(port(), queue, take<kClass>, this) != nullptr);
   }
 

@@ -108,7 +108,14 @@ struct InterfaceV10 {
   void* merge_devices;
 };
 
-// NCCL does by itself the collectives that are null here.
+struct Segment {
+  void* token;
+  void* data;
+  size_t bytes;
+};
+
+// No collective may be null. An NCCL that knows a later version wraps each in a function of its
+// own, and so takes all three to be there.
 struct CollectivesV10 {
   const char* name;
   Outcome (*initialize)(Logger logger);
@@ -120,8 +127,12 @@ struct CollectivesV10 {
   Registration registration;
   Outcome (*all_reduce)(void* communicator, void* input, void* output, size_t count, int type,
                         int reduction, void* input_token, void* output_token, void** request);
-  void* all_gather;
-  void* reduce_scatter;
+  Outcome (*all_gather)(void* communicator, void* input, int count, Segment* outputs,
+                        size_t bytes_per_rank, size_t window_offset, size_t window_bytes,
+                        void* input_token, void** request);
+  Outcome (*reduce_scatter)(void* communicator, int count, Segment* inputs, void* output,
+                            size_t bytes_per_rank, size_t window_offset, size_t window_bytes,
+                            int type, int reduction, void* output_token, void** request);
   Outcome (*flush)(void* communicator, void* data, int bytes, void* token, void** request);
   Outcome (*test)(void* request, int* is_done, int* bytes);
   Outcome (*close)(void* communicator);

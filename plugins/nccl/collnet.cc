@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 #include <list>
+#include <vector>
 
 #include "device.h"
 #include "errand.h"
@@ -34,12 +35,56 @@ bool is_supported(int type, int reduction) {
          reduction < std::ssize(kReductions);
 }
 
+size_t element_bytes(int type, int reduction) {
+  if (!is_supported(type, reduction)) {
+    throw Failure(WEFT_INVALID, "a collective has a type or a reduction that was not offered");
+  }
+  return kTypes[type].bytes;
+}
+
+weft_call reducing_call(weft_kind kind, int type, int reduction) {
+  return {.kind = kind, .type = kTypes[type].type, .reduction = kReductions[reduction]};
+}
+
+// NCCL gathers and scatters piece by piece. Each is a window on all ranks' parts, end to end.
+struct Window {
+  size_t bytes_per_rank;
+  size_t offset;
+  size_t bytes;
+
+  size_t bytes_of(size_t rank) const {
+    const auto within = [this](size_t place) { return std::clamp(place, offset, offset + bytes); };
+    return within((rank + 1) * bytes_per_rank) - within(rank * bytes_per_rank);
+  }
+
+  std::vector<size_t> counts(size_t ranks, size_t element_bytes) const {
+    if ((bytes_per_rank | offset | bytes) % element_bytes != 0) {
+      throw Failure(WEFT_INVALID, "a collective's window cuts through an element");
+    }
+    std::vector<size_t> counts(ranks);
+    for (size_t rank = 0; rank < ranks; ++rank) counts[rank] = bytes_of(rank) / element_bytes;
+    return counts;
+  }
+};
+
+using Segments = std::vector<Segment>;
+
+size_t bytes_in(const Segments& segments) {
+  size_t bytes = 0;
+  for (const Segment& segment : segments) {
+    if (segment.bytes > kMostMessageBytes - bytes) {
+      throw Failure(WEFT_INVALID, "a collective is larger than was offered");
+    }
+    bytes += segment.bytes;
+  }
+  return bytes;
+}
+
 class Communicator {
  public:
-  struct AllReduce {
+  struct Call {
     Communicator* communicator = nullptr;
-    std::byte* destination = nullptr;
-    size_t bytes = 0;
+    Segments destinations;
     Buffer<std::byte> input;
     Buffer<std::byte> output;
     Request request;
@@ -47,31 +92,42 @@ class Communicator {
 
   explicit Communicator(Group group) : group_(std::move(group)) {}
 
+  const Group& group() const { return *group_; }
   void leave() { group_.reset(); }
 
-  AllReduce* start(const void* input, void* output, size_t count, int type, int reduction) {
-    if (!is_supported(type, reduction) || count > kMostMessageBytes / kTypes[type].bytes) {
-      throw Failure(WEFT_INVALID,
-                    "an all-reduce has a type, reduction or size that was not offered");
+  // `what` lacks only its buffers.
+  Call* start(weft_call what, size_t element_bytes, const Segments& sources,
+              Segments destinations) {
+    const size_t input_bytes = bytes_in(sources);
+    const size_t output_bytes = bytes_in(destinations);
+    Call call{this, std::move(destinations), allocate(input_bytes), allocate(output_bytes)};
+    std::byte* place = call.input.get();
+    for (const Segment& source : sources) {
+      place = std::copy_n(static_cast<const std::byte*>(source.data), source.bytes, place);
     }
-    const size_t bytes = count * kTypes[type].bytes;
-    AllReduce call{this, static_cast<std::byte*>(output), bytes, allocate(bytes), allocate(bytes)};
-    std::copy_n(static_cast<const std::byte*>(input), bytes, call.input.get());
-    call.request = Request::of(weft_allreduce, group_->get(), call.input.get(), call.output.get(),
-                               count, kTypes[type].type, kReductions[reduction], WEFT_AUTO);
+    const weft_buffer input{call.input.get(), input_bytes / element_bytes};
+    const weft_buffer output{call.output.get(), output_bytes / element_bytes};
+    what.inputs = &input;
+    what.outputs = &output;
+    what.num_inputs = what.num_outputs = 1;
+    call.request = Request::of(weft_start, group_->get(), &what);
     return &calls_.emplace_back(std::move(call));
   }
 
   // Once it has returned true, the call is no more.
-  bool test(AllReduce& call) {
+  bool test(Call& call) {
     if (!call.request.test()) return false;
-    std::copy_n(call.output.get(), call.bytes, call.destination);
-    calls_.remove_if([gone = &call](const AllReduce& each) { return &each == gone; });
+    const std::byte* place = call.output.get();
+    for (const Segment& destination : call.destinations) {
+      std::copy_n(place, destination.bytes, static_cast<std::byte*>(destination.data));
+      place += destination.bytes;
+    }
+    calls_.remove_if([gone = &call](const Call& each) { return &each == gone; });
     return true;
   }
 
  private:
-  std::list<AllReduce> calls_;
+  std::list<Call> calls_;
   std::optional<Group> group_;  // Last, since leaving ends the calls, whose destructors wait.
 };
 
@@ -92,20 +148,55 @@ Outcome connect(void** handles, int ranks, int rank, void*, void** communicator)
   });
 }
 
-Outcome all_reduce(void* communicator, void* input, void* output, size_t count, int type,
-                   int reduction, void*, void*, void** request) {
+template <typename Start>
+Outcome post(void* communicator, void** request, Start start) {
   *request = nullptr;
-  return guard([=] {
-    *request =
-        static_cast<Communicator*>(communicator)->start(input, output, count, type, reduction);
+  return guard([=] { *request = start(*static_cast<Communicator*>(communicator)); });
+}
+
+Outcome all_reduce(void* opaque, void* input, void* output, size_t count, int type, int reduction,
+                   void*, void*, void** request) {
+  return post(opaque, request, [=](Communicator& communicator) {
+    const size_t element = element_bytes(type, reduction);
+    const size_t bytes = std::min(count, SIZE_MAX / element) * element;
+    return communicator.start(reducing_call(WEFT_ALLREDUCE, type, reduction), element,
+                              {{nullptr, input, bytes}}, {{nullptr, output, bytes}});
+  });
+}
+
+// `input` is the first of this rank's bytes that lie in the window.
+Outcome all_gather(void* opaque, void* input, int count, Segment* outputs, size_t bytes_per_rank,
+                   size_t window_offset, size_t window_bytes, void*, void** request) {
+  return post(opaque, request, [=](Communicator& communicator) {
+    const Window window{bytes_per_rank, window_offset, window_bytes};
+    const std::vector<size_t> counts = window.counts(communicator.group().size(), 1);
+    return communicator.start(
+        {.kind = WEFT_ALLGATHER, .type = WEFT_BYTES, .output_counts = counts.data()}, 1,
+        {{nullptr, input, window.bytes_of(communicator.group().rank())}},
+        Segments(outputs, outputs + count));
+  });
+}
+
+// So is `output`.
+Outcome reduce_scatter(void* opaque, int count, Segment* inputs, void* output,
+                       size_t bytes_per_rank, size_t window_offset, size_t window_bytes, int type,
+                       int reduction, void*, void** request) {
+  return post(opaque, request, [=](Communicator& communicator) {
+    const size_t element = element_bytes(type, reduction);
+    const Window window{bytes_per_rank, window_offset, window_bytes};
+    const std::vector<size_t> counts = window.counts(communicator.group().size(), element);
+    weft_call call = reducing_call(WEFT_REDUCE_SCATTER, type, reduction);
+    call.input_counts = counts.data();
+    return communicator.start(call, element, Segments(inputs, inputs + count),
+                              {{nullptr, output, window.bytes_of(communicator.group().rank())}});
   });
 }
 
 Outcome test(void* request, int* is_done, int* bytes) {
   *is_done = 0;
   return guard([=] {
-    auto& call = *static_cast<Communicator::AllReduce*>(request);
-    if (bytes != nullptr) *bytes = static_cast<int>(call.bytes);
+    auto& call = *static_cast<Communicator::Call*>(request);
+    if (bytes != nullptr) *bytes = static_cast<int>(bytes_in(call.destinations));
     *is_done = call.communicator->test(call);
   });
 }
@@ -128,6 +219,8 @@ WEFT_API CollectivesV10 ncclCollNetPlugin_v10 = {
         },
     .registration = kRegistration,
     .all_reduce = all_reduce,
+    .all_gather = all_gather,
+    .reduce_scatter = reduce_scatter,
     .flush =
         [](void*, void*, int, void*, void** request) {
           *request = nullptr;

@@ -1,6 +1,8 @@
 #include "stream.h"
 
 #include <algorithm>
+#include <atomic>
+#include <cstring>
 #include <numeric>
 #include <span>
 
@@ -14,6 +16,19 @@ void check_size(Group& group, size_t sent, const Message& receive) {
                              ": NCCL's ranks disagree on sizes or settings";
   group.abort(reason);
   throw Failure(WEFT_MISMATCH, reason);
+}
+
+// Under NCCL's protocol LL128 a GPU does not wait for the receive to end. It polls the last word of
+// each 128 bytes, and then takes the rest. memcpy stores in any order, and would show it old data.
+void copy_flags_last(const std::byte* from, size_t bytes, std::byte* to) {
+  constexpr size_t kLine = 128;
+  constexpr size_t kData = kLine - sizeof(uint64_t);
+  for (; bytes >= kLine; from += kLine, to += kLine, bytes -= kLine) {
+    std::memcpy(to, from, kData);
+    std::atomic_thread_fence(std::memory_order_release);
+    std::memcpy(to + kData, from + kData, kLine - kData);
+  }
+  std::copy_n(from, bytes, to);
 }
 
 }  // namespace
@@ -101,7 +116,7 @@ void Stream::deliver(Group& group) {
     Message& message = *messages_.front();
     check_size(group, sizes_.front(), message);
     message.bytes = sizes_.front();
-    std::copy_n(batch.contents() + delivered_bytes_, message.bytes, message.data);
+    copy_flags_last(batch.contents() + delivered_bytes_, message.bytes, message.data);
     message.is_done = true;
     messages_.pop_front();
     sizes_.pop_front();

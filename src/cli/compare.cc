@@ -69,7 +69,7 @@ Action declare(CLI::App& command) {
 }
 
 const Command kCompare("compare", "Simulate a scenario under every policy, and tabulate them",
-                       declare);
+                       declare, Heap::kLarge);
 
 }  // namespace
 }  // namespace weft::cli

@@ -1,6 +1,10 @@
 #include <fmt/core.h>
+#include <sys/auxv.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <filesystem>
 #include <map>
 #include <numeric>
 #include <string>
@@ -17,6 +21,7 @@ namespace {
 struct Entry {
   const char* summary;
   Action (*declare_options)(CLI::App&);
+  Heap heap;
 };
 
 std::map<std::string, Entry>& commands() {
@@ -54,6 +59,17 @@ Error unknown_command(const std::string& word) {
   return {ErrorCode::kInvalid, fmt::format("there is no command \"{}\"; {}", word, advice)};
 }
 
+// glibc reads these only as a program starts. The user's own settings are kept. A privileged
+// program is never given the variable, and would restart for ever.
+void restart_with_large_heap(char** argv) {
+  constexpr const char* kVariable = "GLIBC_TUNABLES";
+  if (getenv(kVariable) != nullptr || getauxval(AT_SECURE) != 0) return;
+  setenv(kVariable,
+         "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.tcache_count=4096", 0);
+  std::error_code ignored;  // Without a restart the command is only slower.
+  execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), argv);
+}
+
 int run(int argc, char** argv) {
   if (argc > 1 && argv[1][0] != '-' && !commands().contains(argv[1])) {
     return report(unknown_command(argv[1]));
@@ -72,15 +88,18 @@ int run(int argc, char** argv) {
     return program.exit(error) == 0 ? kSucceeded : kBadInput;
   }
   for (const auto& [command, action] : actions) {
-    if (command->parsed()) return action();
+    if (!command->parsed()) continue;
+    if (commands().at(command->get_name()).heap == Heap::kLarge) restart_with_large_heap(argv);
+    return action();
   }
   return kBadInput;
 }
 
 }  // namespace
 
-Command::Command(const char* name, const char* summary, Action (*declare_options)(CLI::App&)) {
-  commands()[name] = {summary, declare_options};
+Command::Command(const char* name, const char* summary, Action (*declare_options)(CLI::App&),
+                 Heap heap) {
+  commands()[name] = {summary, declare_options, heap};
 }
 
 ExitStatus report(const Error& error) {

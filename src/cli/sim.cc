@@ -17,7 +17,7 @@ Action declare(CLI::App& command) {
   return [given] { return simulate(*given); };
 }
 
-const Command kSim("sim", "Run a scenario in simulated time", declare);
+const Command kSim("sim", "Run a scenario in simulated time", declare, Heap::kLarge);
 
 }  // namespace
 }  // namespace weft::cli

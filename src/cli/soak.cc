@@ -49,10 +49,14 @@ struct SoakOptions {
 
   auto runner() const {
     if (elastic) return soak::run_elastic;
+    if (clients && combined) return soak::run_combined_clients;
     return clients ? soak::run_clients : soak::run_plan;
   }
 
   soak::Plan draw(uint64_t seed) const {
+    if (elastic) return soak::draw_elastic_plan(seed);
+    if (clients && combined) return soak::draw_combined_plan_for_clients(seed);
+    if (clients) return soak::draw_plan_for_clients(seed);
     if (mixed) return soak::draw_plan_with_mixed_settings(seed, lanes);
     if (slow_disks) return soak::draw_plan_with_slow_disks(seed);
     if (overlaps) return soak::draw_plan_with_overlapping_sends(seed);
@@ -61,8 +65,6 @@ struct SoakOptions {
     if (bursts) return soak::draw_plan_with_bursts(seed, lanes);
     if (planes) return soak::draw_plan_with_planes(seed);
     if (combined) return soak::draw_combined_plan(seed);
-    if (clients) return soak::draw_plan_for_clients(seed);
-    if (elastic) return soak::draw_elastic_plan(seed);
     if (small) return soak::draw_plan_with_small_costs(seed);
     if (inexact) return soak::draw_inexact_plan(seed);
     if (staged) return soak::draw_staged_plan(seed);
@@ -185,7 +187,8 @@ Action declare(CLI::App& command) {
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
   command.add_flag("--planes", options->planes, "Draw several planes, their faults, and lanes");
-  command.add_flag("--combined", options->combined, "Add bursts and planes to the other modes");
+  command.add_flag("--combined", options->combined,
+                   "Add bursts and planes to the other modes, or to --clients");
   command.add_flag("--small", options->small,
                    "Draw what packets and round trips cost a small all-reduce");
   command.add_flag("--inexact", options->inexact,
@@ -214,7 +217,8 @@ Action declare(CLI::App& command) {
   };
 }
 
-const Command kSoak("soak", "Check every promise on random fabrics, jobs and faults", declare);
+const Command kSoak("soak", "Check every promise on random fabrics, jobs and faults", declare,
+                    Heap::kLarge);
 
 }  // namespace
 }  // namespace weft::cli

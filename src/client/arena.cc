@@ -12,6 +12,7 @@
 #include <set>
 
 #include "client/undo.h"
+#include "client/usable_memory.h"
 #include "core/base/rounding.h"
 
 namespace weft::clients {
@@ -54,10 +55,6 @@ Error full(uint64_t bytes) {
           fmt::format("no room for {} bytes in the client's 64 GiB of shared memory: free some "
                       "buffers, or keep fewer operations in flight",
                       bytes)};
-}
-
-uint64_t page_bytes() {
-  return static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
 }
 
 // Other threads see the old pages or the new, and never a gap.
@@ -333,6 +330,14 @@ void Arena::give_back(Extent extent) {
   if (const auto surplus = spares.take_surplus()) release(blocks_.find(surplus->offset));
 }
 
+void Arena::note_lent(Extent extent) {
+  if (collapser_ != nullptr) collapser_->note_lent(extent);
+}
+
+void Arena::note_returned(Extent extent) {
+  if (collapser_ != nullptr) collapser_->note_returned(extent);
+}
+
 void Arena::trim(Instant now) {
   for (Spares& spares : spares_) {
     spares.set_time(now);
@@ -380,6 +385,7 @@ std::optional<uint64_t> Arena::find_gap(uint64_t from, uint64_t bytes) const {
 
 void Arena::release(Blocks::iterator block) {
   const auto& [offset, contents] = *block;
+  if (collapser_ != nullptr) collapser_->forget({offset, contents.reserved});
   if (!withdrawn_) {
     fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, contents.reserved);
   } else if (contents.address != nullptr) {
@@ -427,6 +433,7 @@ Status Arena::commit_slot(uint32_t slot) {
 // A block that the process may not have as private memory stays shared. Only what operations use
 // of it is then moved, to shared memory that the daemon does not have.
 void Arena::withdraw(const InUse& in_use) {
+  collapser_ = nullptr;
   release_spares();
   withdrawn_ = true;
   for (auto& [offset, block] : blocks_) {

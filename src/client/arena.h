@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/mappings.h"
+#include "client/page_collapser.h"
 #include "client/spares.h"
 #include "client_protocol/client_memory.h"
 #include "io/descriptor.h"
@@ -57,6 +58,12 @@ class Arena {
     std::span<std::byte> bytes;
   };
   Result<Mapped> borrow_mapped(uint64_t bytes);
+
+  // From now on, what is lent to the daemon again and again is moved into huge pages. That needs a
+  // thread. Before any loan.
+  void use_huge_pages() { collapser_ = std::make_unique<PageCollapser>(descriptor()); }
+  void note_lent(Extent extent);
+  void note_returned(Extent extent);
 
   // Frees the spares that have been idle for long. To be called about once a second.
   void trim(Instant now);
@@ -136,6 +143,7 @@ class Arena {
   uint64_t cursor_ = 0;
   bool withdrawn_ = false;
   std::array<Spares, 2> spares_;  // By use.
+  std::unique_ptr<PageCollapser> collapser_;
 };
 
 }  // namespace weft::clients

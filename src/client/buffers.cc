@@ -1,13 +1,11 @@
 #include "client/buffers.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstring>
 #include <numeric>
 #include <utility>
 
+#include "client/usable_memory.h"
 #include "core/base/cache.h"
 
 namespace weft::clients {
@@ -15,19 +13,6 @@ namespace {
 
 uintptr_t address_of(const std::byte* pointer) {
   return reinterpret_cast<uintptr_t>(pointer);
-}
-
-uint64_t page_bytes() {
-  return static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
-}
-
-// A bad pointer must be an error, and not a crash. To ask the kernel for the pages costs a tenth of
-// the copy, while copying through the kernel would cost twice as much.
-bool is_usable(std::byte* data, uint64_t bytes, bool for_writing) {
-  const uint64_t before = address_of(data) % page_bytes();
-  const int advice = for_writing ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
-  // Before Linux 5.14 even an empty range is refused, and the pointer has to be believed.
-  return madvise(data - before, before + bytes, advice) == 0 || madvise(nullptr, 0, advice) != 0;
 }
 
 // A tensor that is larger would not stay in the cache until it is read.

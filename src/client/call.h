@@ -22,6 +22,7 @@ struct Call {
   double factor = 1;
   std::string type_name;
   std::optional<Duration> timeout;  // In place of the group's.
+  bool is_awaited = false;          // Its caller waits for it next.
 };
 
 // Too large a value of one of the C API's enumerations must stay wrong when it is narrowed.

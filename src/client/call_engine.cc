@@ -61,6 +61,8 @@ Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membersh
   if (operation.room != Operation::Room::kLent) pass_on_timeouts(operation);
   membership->operations_started.set(queue, number);
   withdraw.cancel();
+  operation.expects_caller = operation.call.is_awaited;
+  if (operation.expects_caller) ++operation.waiters;
   advance(now);
   return &operation;
 }
@@ -171,6 +173,7 @@ void CallEngine::await_copy(Operation& call, Operation::Stage stage) {
 }
 
 void CallEngine::add_waiter(Operation& call) {
+  if (std::exchange(call.expects_caller, false)) return;
   if (call.waiters++ == 0 && call.is_watched) --unattended_;
 }
 
@@ -180,6 +183,10 @@ void CallEngine::remove_waiter(Operation& call, Instant now) {
     advance(now);
   }
   nudge(call);
+}
+
+void CallEngine::stop_expecting_caller(Operation& call, Instant now) {
+  if (std::exchange(call.expects_caller, false)) remove_waiter(call, now);
 }
 
 // Tells whoever is to see to the call's next step.
@@ -387,6 +394,7 @@ void CallEngine::notify(Operation& call, Notification notification, Instant now)
   call.notifications.push_back(std::move(notification));
   if (call.stage == kEnded) return driver_.tell(call.notifications);
   watch(call);
+  stop_expecting_caller(call, now);
   ask_for(call);
   advance(now);
 }

@@ -56,9 +56,10 @@ class CallEngine {
   void finish_copy(Operation& call, const Status& status);
 
   // A thread that waits for a call has a core, and sees to all its steps. No other is woken for
-  // them.
+  // them. A call that is awaited has its caller for a waiter from the start.
   void add_waiter(Operation& call);
   void remove_waiter(Operation& call, Instant now);
+  void stop_expecting_caller(Operation& call, Instant now);  // It has asked, and does not wait.
 
   // Ends the calls of a group that has failed, unless they have begun or must end after one that
   // has.

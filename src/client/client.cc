@@ -360,19 +360,6 @@ Result<bool> Client::is_cut_off(Duration timeout) {
   return true;
 }
 
-// The daemon knows nothing of receives that wait for their turn. It names each sender in turn.
-Result<int> Client::find_sender(const Membership& membership, uint32_t tag) {
-  std::unique_lock lock(mutex_);
-  const std::set<int> awaited = calls_.senders_awaited(membership, tag);
-  lock.unlock();
-  for (std::set<int> named;;) {
-    Result<int> sender =
-        ask(FindSender{.member = membership.number, .tag = tag}, timeout_of(membership));
-    if (!sender || !awaited.contains(*sender)) return sender;
-    if (!named.insert(*sender).second) return -1;
-  }
-}
-
 Result<bool> Client::has_left(const Membership& membership, int rank) {
   const Result<int> answer = ask(FindSender{.member = membership.number}, timeout_of(membership),
                                  encode(AskAfter{.rank = rank}));

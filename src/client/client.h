@@ -120,7 +120,7 @@ class Client final : private CallEngine::Driver {
   // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
   Result<int> find_caller(const GroupKey& key, Duration timeout);
   Result<int> find_host(std::string_view name, Duration timeout);
-  Result<int> find_sender(const Membership& membership, uint32_t tag);
+  Result<int> find_sender(const Membership& membership, uint32_t tag, Instant deadline = kNever);
 
   Result<bool> is_cut_off(Duration timeout);
   Result<bool> has_left(const Membership& membership, int rank);
@@ -128,7 +128,7 @@ class Client final : private CallEngine::Driver {
 
   // Returns whether the operation has ended. Then release() gives its outcome.
   bool wait(Operation& operation, Instant deadline);
-  bool peek(const Operation& operation);
+  bool peek(Operation& operation);
   enum class Outcome { kSeen, kUnseen };  // By the application.
   Status release(Operation& operation, Outcome outcome = Outcome::kSeen);
   Slot& slot_of(const Operation& operation) const { return requests_.slot_of(operation); }
@@ -138,6 +138,18 @@ class Client final : private CallEngine::Driver {
 
   template <typename Question>
   Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
+
+  // A call of find_sender(). If that ends before its answer, the next with its tag inherits it.
+  struct SenderSearch {
+    MemberNumber member;
+    uint32_t tag;
+    Operation* question = nullptr;
+    std::set<int> taken;  // Senders whose receives the daemon may not know of when it answers.
+    bool has_caller = false;
+  };
+  Status ask_for_sender(SenderSearch& search, const Membership& membership);
+  void note_in_searches(const Membership& membership, const Call& call);
+  void drop_late_answers();
 
   // A call of send_file() that has yet to return.
   struct SendCall {
@@ -212,6 +224,7 @@ class Client final : private CallEngine::Driver {
   Requests requests_{this, arena_};
   CallEngine calls_{arena_, requests_, welcome_, *this};
   Spinner spinner_;
+  std::list<SenderSearch> searches_;
   std::unique_ptr<Notifier> notifier_;  // Made for the first who asks.
   bool is_closing_ = false;
   std::thread progress_;

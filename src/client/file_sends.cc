@@ -47,6 +47,19 @@ void log_unless_settled(const Operation& send, SendNotes& notes, const Descripto
   if (!notes.offset_in_log.compare_exchange_strong(known, offset)) erase_left_send(log, offset);
 }
 
+bool is_left_unjournaled(const Operation& send, const SendNotes& notes) {
+  return send.is_left_to_daemon && notes.offset_in_log != SendNotes::kSettled;
+}
+
+// A power cut would leave no trace of such a send, so its application must hear of it beforehand.
+Error risk_to(const Operation& send) {
+  return {
+      ErrorCode::kUnavailable,
+      fmt::format("the send of {} is not recorded, since the daemon is frozen. It goes on if that "
+                  "wakes, but is lost if the host goes down first; ask later whether it was saved",
+                  name_of(send))};
+}
+
 }  // namespace
 
 // No stamp shows every change of a file, so its digest is taken before the application goes on.
@@ -223,7 +236,13 @@ std::vector<Error> Client::take_failures_of_sends(Outcome outcome) {
   std::vector<Error> failures = std::exchange(discarded_failures_, {});
   for (Operation* each : requests_.with_slots()) {
     Operation& operation = *each;
-    if (!slot_of(operation).is_concluded()) continue;
+    if (!slot_of(operation).is_concluded()) {
+      if (!is_left_unjournaled(operation, arena_.table().sends[operation.slot])) continue;
+      if (!std::exchange(operation.is_risk_reported, true) || outcome == Outcome::kSeen) {
+        failures.push_back(risk_to(operation));
+      }
+      continue;
+    }
     const std::optional<Error> failure = failure_of_send(operation);
     if (outcome == Outcome::kSeen || !failure) note_failure_seen(operation);
     if (!failure || (operation.is_loss_reported && outcome == Outcome::kUnseen)) continue;

@@ -45,6 +45,11 @@ int Lineage::former_rank(int rank) const {
   return place_.former_rank(rank);
 }
 
+bool Lineage::has_shrunk_below(int rank) const {
+  const std::lock_guard lock(mutex_);
+  return rank >= place_.membership->roster.ranks() && rank < place_.most_ranks_before;
+}
+
 void Lineage::abort(const Error& error) {
   const std::lock_guard lock(mutex_);
   is_interrupted_ = true;
@@ -71,7 +76,11 @@ Result<GroupPlace> Lineage::join_successor(const membership::Successor& decided)
   former_ranks.insert(former_ranks.end(), decided.newcomers.size(), -1);
   auto joined = client_.join_successor(*parent, decided);
   if (!joined) return joined.error();
-  return GroupPlace{std::move(*joined), std::move(former_ranks)};
+  const std::lock_guard lock(mutex_);
+  // Newcomers know of no earlier rank, and all must refuse the same roots to stay in step.
+  const int most_ranks =
+      decided.newcomers.empty() ? std::max(place_.most_ranks_before, parent->roster.ranks()) : 0;
+  return GroupPlace{std::move(*joined), std::move(former_ranks), most_ranks};
 }
 
 Result<GroupPlace> Lineage::shrink(uint64_t held, std::optional<Duration> grace,

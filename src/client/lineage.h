@@ -14,6 +14,7 @@ namespace weft::clients {
 struct GroupPlace {
   std::shared_ptr<Membership> membership;
   std::vector<int> former_ranks;  // -1 for a newcomer. Empty if none has changed.
+  int most_ranks_before = 0;      // Of any predecessor since the last admission.
 
   int former_rank(int rank) const;  // -1 too if there is no such rank.
 };
@@ -26,6 +27,7 @@ class Lineage {
   Client& client() const { return client_; }
   std::shared_ptr<Membership> membership() const;
   int former_rank(int rank) const;
+  bool has_shrunk_below(int rank) const;  // Only a predecessor had a rank of this number.
 
   void abort(const Error& error);  // Also ends a change that is under way.
 

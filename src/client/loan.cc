@@ -35,6 +35,13 @@ Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage) {
   return {};
 }
 
+Status Loan::Piece::lend(Arena& arena) {
+  if (extent.bytes == 0) return {};
+  arena.note_lent(extent);
+  is_lent = true;
+  return arena.commit(extent);
+}
+
 // For a tensor of one row.
 std::span<std::byte> Loan::Piece::cut_out(uint64_t offset, uint64_t bytes) {
   const std::span row(buffers.hulls().front().data(), buffers.bytes());
@@ -95,9 +102,9 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   Status status = place(is_output_larger);
   if (status) status = place(!is_output_larger);
   if (status) status = counts_.place(arena, counts.size() * sizeof(uint64_t), true);
-  if (status) status = arrange_slices(arena, own);
-  for (const Piece* piece : {&input_, &output_, &workspace_}) {
-    if (status) status = arena.commit(piece->extent);
+  if (status) status = arrange_slices(arena, own, call.is_awaited);
+  for (Piece* piece : {&input_, &output_, &workspace_}) {
+    if (status) status = piece->lend(arena);
   }
   if (status) std::ranges::copy(std::as_bytes(std::span(counts)), counts_.copy.begin());
   return status;
@@ -105,13 +112,18 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
 
 // An error must leave the input intact. So an output is written over it early only if a whole copy
 // is kept, and if to restore that would touch no bytes that are not the output's.
-Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own) {
+Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited) {
   const uint64_t least = own.from.empty() ? SlicedCopies::kLeastBytes : 0;
   const auto sliced = [least](const Piece& piece) {
     const bool is_large = piece.copy.size() >= least && !piece.buffers.empty();
     return is_large ? SlicedCopies::Tensor{piece.buffers, piece.copy} : SlicedCopies::Tensor();
   };
-  SlicedCopies::Tensor input = sliced(input_);
+  // A daemon that is woken often takes its caller's core, and would then find nothing to send. Up
+  // to here that costs more than slices save.
+  constexpr uint64_t kMostBytesStagedAhead = 2 << 20;
+  const bool stages_ahead =
+      is_awaited && !input_.buffers.has_accessor() && input_.copy.size() <= kMostBytesStagedAhead;
+  SlicedCopies::Tensor input = stages_ahead ? SlicedCopies::Tensor() : sliced(input_);
   const bool is_covered = output_.buffers.cover(input_.buffers);
   // A freed slice may be needed again, so no later call may write the input meanwhile.
   const bool frees_input =
@@ -129,6 +141,7 @@ Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own) {
 void Loan::return_to(Arena& arena) {
   // Spares are taken latest first, so this order gives each block the same use next time.
   for (const Piece* piece : {&board_, &counts_, &output_, &input_, &workspace_}) {
+    if (piece->is_lent) arena.note_returned(piece->extent);
     if (piece->is_in_place) {
       arena.release_ends(piece->extent);
     } else if (piece->extent.bytes > 0) {

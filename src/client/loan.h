@@ -66,14 +66,16 @@ class Loan {
     Extent extent;
     std::span<std::byte> copy;  // The extent, if it is borrowed for a copy.
     bool is_in_place = false;   // The daemon uses the application's own bytes.
+    bool is_lent = false;       // As the arena has been told.
 
     Status pin(Arena& arena, const Buffers& given);
     std::span<std::byte> cut_out(uint64_t offset, uint64_t bytes);
     Status place(Arena& arena, uint64_t bytes, bool must_stage);
+    Status lend(Arena& arena);
   };
 
   SlicedCopies::OwnPart take_own_part(Collective& collective, int rank);
-  Status arrange_slices(Arena& arena, SlicedCopies::OwnPart own);
+  Status arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited);
   bool stages_slices() const { return is_sliced() && slices_->stages_input(); }
   Status status_of(SlicedCopies::Fault fault) const;
 

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include "io/descriptor.h"
+#include "io/huge_pages.h"
 
 namespace weft::clients {
 namespace {
@@ -30,8 +31,7 @@ Result<std::byte*> Mappings::acquire(Extent block) {
   const Key key(extent.offset, extent.bytes);
   if (!by_extent_.contains(key)) {
     const auto map = [&] {
-      return mmap(nullptr, extent.bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file_,
-                  static_cast<off_t>(extent.offset));
+      return map_for_huge_pages(file_, extent.offset, extent.bytes, PROT_READ | PROT_WRITE);
     };
     void* address = map();
     if (address == MAP_FAILED) {

@@ -64,6 +64,7 @@ struct Operation {
   bool is_being_copied = false;
   bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.
   int waiters = 0;
+  bool expects_caller = false;  // One of the waiters is its caller, who has yet to wait.
   std::list<Notification> notifications;
   Status outcome;
 
@@ -71,6 +72,7 @@ struct Operation {
   bool is_left_to_daemon = false;  // The application was told that it needs us no more.
   Instant awaited_until{};         // The latest deadline of any wait for it.
   bool is_loss_reported = false;
+  bool is_risk_reported = false;  // That it was left to a daemon which had not journaled it.
   bool is_overridden = false;  // This client has cancelled or replaced it, so kAborted is no news.
 
   bool sends_file() const { return message.attachment != nullptr && message.attachment->is_open(); }

@@ -13,6 +13,13 @@ constexpr Duration kLongestSleep = 1h;
 constexpr Duration kPauseWithoutMemory = 10ms;
 constexpr Duration kPauseForCopy = 200us;
 
+// A small call, or anything for which a sleep would outlast the caller's patience.
+bool ends_soon(const Operation& operation, Duration patience) {
+  if (!operation.sequence) return patience <= Spinner::kLongestSpin;
+  const BufferSizes& sizes = operation.call.sizes;
+  return std::max(sizes.input_bytes, sizes.output_bytes) <= CallEngine::kLargestQuickCopy;
+}
+
 }  // namespace
 
 Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, Call call) {
@@ -20,6 +27,7 @@ Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, 
   if (membership->failure) return *membership->failure;
   if (is_exiting_) return Error{ErrorCode::kInvalid, "the client has been closed"};
   watch_more_often(call.timeout.value_or(membership->timeout));
+  note_in_searches(*membership, call);
   return calls_.start(membership, std::move(call), surroundings_.now());
 }
 
@@ -95,9 +103,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
   calls_.ask_for(operation);
   calls_.add_waiter(operation);
   const Undo stop_waiting([&] { calls_.remove_waiter(operation, surroundings_.now()); });
-  bool may_spin = std::max(operation.call.sizes.input_bytes, operation.call.sizes.output_bytes) <=
-                      CallEngine::kLargestQuickCopy &&
-                  operation.sequence;
+  bool may_spin = ends_soon(operation, deadline - surroundings_.now());
   while (true) {
     const uint32_t rings = doorbell.rings();
     const Instant now = surroundings_.now();
@@ -121,8 +127,9 @@ bool Client::wait(Operation& operation, Instant deadline) {
   }
 }
 
-bool Client::peek(const Operation& operation) {
+bool Client::peek(Operation& operation) {
   const std::lock_guard lock(mutex_);
+  if (operation.expects_caller) calls_.stop_expecting_caller(operation, surroundings_.now());
   calls_.ask_for(operation);
   calls_.advance(surroundings_.now());
   return has_ended(operation);

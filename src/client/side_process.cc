@@ -55,13 +55,8 @@ std::future<void> start(Descriptors descriptors, bool dies_with_parent, std::fun
   child->job = std::move(job);
   const std::future<void> started = child->started.get_future();
   std::future<void> ended = child->ended.get_future();
-  try {
-    start_without_signals([child] { be_parent_of(*child); }).detach();
-    started.wait();
-  } catch (const std::system_error&) {  // An application at its limit of threads must still send.
-    std::exchange(child->job, nullptr)();
-    child->ended.set_value();
-  }
+  start_without_signals([child] { be_parent_of(*child); }).detach();
+  started.wait();
   return ended;
 }
 
@@ -70,7 +65,7 @@ void close_aside(Descriptor* descriptor) {
   if (number < 0) return;
   try {
     start(Descriptors::kShared, /*dies_with_parent=*/false, [number] { close(number); });
-  } catch (const std::exception&) {  // No memory.
+  } catch (const std::exception&) {  // No memory, or no thread.
     close(number);
   }
 }
@@ -78,7 +73,11 @@ void close_aside(Descriptor* descriptor) {
 }  // namespace
 
 std::future<void> run_in_side_process(Descriptors descriptors, std::function<void()> job) {
-  return start(descriptors, /*dies_with_parent=*/true, std::move(job));
+  try {
+    return start(descriptors, /*dies_with_parent=*/true, std::move(job));
+  } catch (const std::system_error&) {
+    return {};
+  }
 }
 
 std::shared_ptr<Descriptor> make_descriptor_closed_aside() {

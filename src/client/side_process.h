@@ -18,7 +18,8 @@ namespace weft::clients {
 enum class Descriptors { kNone, kShared };
 
 // The future is ready once the child has ended, and may be dropped before. The child can be killed
-// at any moment, so `job` must take no lock and allocate nothing.
+// at any moment, so `job` must take no lock and allocate nothing. If no thread can be started, the
+// job is not run, and the future is not valid.
 std::future<void> run_in_side_process(Descriptors descriptors, std::function<void()> job);
 
 // An empty descriptor. Whatever it holds in the end is closed by a side process.

@@ -127,6 +127,7 @@ uint64_t SourceReader::steps() const {
 
 bool SourceReader::wait(Duration at_most) {
   using enum Reading::Outcome;
+  if (!ended_.valid()) return true;
   const auto pause = std::chrono::ceil<std::chrono::microseconds>(at_most);
   const bool has_ended = ended_.wait_for(pause) == std::future_status::ready;
   if (shares_descriptors_) return has_ended;
@@ -151,6 +152,11 @@ bool SourceReader::wait(Duration at_most) {
 Result<Source> SourceReader::take() {
   using enum Reading::Outcome;
   const std::string trouble = "cannot read " + reading_->path;
+  if (!ended_.valid()) {
+    return Error{ErrorCode::kUnavailable, trouble +
+                                              ": this process can start no thread for that; raise "
+                                              "`ulimit -u`, or its cgroup's pids.max"};
+  }
   switch (reading_->outcome) {
     case kNotOpened:
       return system_error(trouble, ErrorCode::kInvalid, reading_->error);

@@ -58,8 +58,11 @@ std::optional<Extent> Spares::take_superseded_by(uint64_t size) {
 }
 
 bool Spares::is_worth_keeping(uint64_t size) const {
+  const auto is_recent = [this](const History& history) {
+    return history.returned_at >= now_ - kLongestPeriod;
+  };
   return size < kLargeBytes ||
-         histories_[std::bit_width(size)].returned_at >= now_ - kLongestPeriod;
+         std::any_of(histories_.begin() + std::bit_width(size), histories_.end(), is_recent);
 }
 
 void Spares::note_need(uint64_t size) {

@@ -26,8 +26,8 @@ class Spares {
   // One that a new block of this size can stand in for.
   std::optional<Extent> take_superseded_by(uint64_t size);
 
-  // A large block is not, unless one of about its size has been given back lately. Many a job makes
-  // one call that is far larger than all that follow.
+  // A large block is not, unless one about as large, or larger, has been given back lately. Many a
+  // job makes one call that is far larger than all that follow.
   bool is_worth_keeping(uint64_t size) const;
   void note_need(uint64_t size);
   void note_return(uint64_t size);

@@ -13,6 +13,8 @@ namespace weft::clients {
 // cores busy that takes long, so each spin that does doubles the number of waits that do without.
 class Spinner {
  public:
+  static constexpr Duration kLongestSpin = 200us;
+
   // Returns whether `is_over` came true meanwhile.
   template <typename Condition>
   bool spin(Instant deadline, Condition is_over) {
@@ -32,7 +34,6 @@ class Spinner {
   }
 
  private:
-  static constexpr Duration kLongestSpin = 200us;
   static constexpr int kMostWaitsSkipped = 255;
 
   // Threads may lose each other's updates, which costs only a spin too many or too few.

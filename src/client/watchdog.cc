@@ -73,6 +73,7 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& soc
   if (!made) return made;
   std::unique_ptr<Client> client = std::move(*made);
   if (Status met = client->meet_daemon(); !met) return met.error();
+  client->arena_.use_huge_pages();
   client->watchdog_ = start_with_heap([self = client.get()] { self->run_watchdog(); });
   client->progress_ = start_with_heap([self = client.get()] { self->run_progress(); });
   return client;
@@ -246,6 +247,7 @@ void Client::tend_link(Instant now) {
 
 // Tells a new daemon all that the last one knew of this client.
 void Client::reintroduce() {
+  drop_late_answers();  // They may say that the daemon is down.
   if (!job_.empty()) link_.send({encode(NameJob{}, job_)});
   std::vector<Operation*> succeeded_unheard;
   for (Operation* operation : requests_.with_slots()) {

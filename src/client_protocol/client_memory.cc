@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 
 #include "io/descriptor.h"
+#include "io/huge_pages.h"
 
 namespace weft::clients {
 
@@ -22,8 +23,7 @@ Result<std::shared_ptr<ClientMemory>> ClientMemory::map(int descriptor) {
     return Error{ErrorCode::kInvalid,
                  "a client's memory must be an ordinary memfd of 64 GiB, sealed against shrinking"};
   }
-  void* base = mmap(nullptr, kClientMemoryBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
-                    descriptor, 0);
+  void* base = map_for_huge_pages(descriptor, 0, kClientMemoryBytes, PROT_READ | PROT_WRITE);
   if (base == MAP_FAILED) {
     return system_error("cannot reserve 64 GiB of addresses for shared memory (see ulimit -v)");
   }

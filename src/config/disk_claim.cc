@@ -6,8 +6,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
+#include <utility>
 
+#include "config/node_directory.h"
 #include "core/base/invalid.h"
 
 namespace weft {
@@ -17,6 +20,7 @@ namespace fs = std::filesystem;
 using Names = std::span<const std::string_view>;
 
 constexpr std::string_view kMark = "fabric-";
+constexpr std::string_view kAdoption = "adopted-";
 constexpr const char* kOthersFolder = "other-fabrics";
 constexpr const char* kUnmarked = "unmarked";
 
@@ -44,12 +48,12 @@ fs::path mark_of(const fs::path& folder, const std::string& fabric) {
   return folder / (std::string(kMark) + fabric);
 }
 
-std::vector<std::string> fabrics_marked_in(const fs::path& folder) {
+std::vector<std::string> fabrics_marked_in(const fs::path& folder, std::string_view mark = kMark) {
   std::vector<std::string> fabrics;
   for (const fs::path& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.filename();
-    if (!name.starts_with(kMark)) continue;
-    const std::string fabric = name.substr(kMark.size());
+    if (!name.starts_with(mark)) continue;
+    const std::string fabric = name.substr(mark.size());
     // An operator's own file may have a name that begins alike.
     if (fabric == name_of_fabric(strtoull(fabric.c_str(), nullptr, 16))) fabrics.push_back(fabric);
   }
@@ -64,6 +68,66 @@ std::vector<fs::path> entries_in(const fs::path& folder, Names names) {
   }
   return entries;
 }
+
+bool holds_a_file(const fs::path& path) {
+  if (!fs::is_directory(fs::symlink_status(path))) return true;
+  return std::any_of(fs::directory_iterator(path), fs::directory_iterator(), holds_a_file);
+}
+
+bool make_empty_file(const fs::path& path) {
+  return Descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600))
+      .is_open();
+}
+
+// Whether the folder was made inside the fabric's own directory, under the secrets that are there
+// now. Nobody can set either time, and replacing a secret renews its own. A state root elsewhere
+// proves nothing, since two fabrics' directories can name it.
+bool was_made_under_present_secrets(const Cluster& cluster, const fs::path& folder) {
+  const fs::path inside = fs::relative(folder, cluster.directory());
+  struct statx made {};
+  if (inside.empty() || *inside.begin() == ".." ||
+      statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME, &made) != 0 ||
+      (made.stx_mask & STATX_BTIME) == 0) {
+    return false;
+  }
+  return std::ranges::all_of(std::array{"key", "salt"}, [&](const char* name) {
+    struct statx secret {};
+    const fs::path path = cluster.directory() / name;
+    if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS, &secret) != 0) {
+      return errno == ENOENT;
+    }
+    return S_ISREG(secret.stx_mode) && secret.stx_dev_major == made.stx_dev_major &&
+           secret.stx_dev_minor == made.stx_dev_minor &&
+           std::pair(secret.stx_ctime.tv_sec, secret.stx_ctime.tv_nsec) <
+               std::pair(made.stx_btime.tv_sec, made.stx_btime.tv_nsec);
+  });
+}
+
+// An empty file, adopted-NAME, which says whose a folder's unmarked records are. A fabric with
+// neither `id` nor salt has only its key to go by, so NAME comes from the part that rotations keep.
+class Adoption {
+ public:
+  Adoption(const KeyRing& keys, fs::path folder)
+      : name_(name_of_fabric(keys.switch_secret.hash("adoption"))), folder_(std::move(folder)) {}
+
+  bool exists() const { return fs::exists(path_of(name_)); }
+
+  // An earlier fabric's goes first, or that fabric would take the records that this one writes.
+  bool make() const {
+    for (const std::string& name : fabrics_marked_in(folder_, kAdoption)) {
+      if (name != name_) fs::remove(path_of(name));
+    }
+    return make_empty_file(path_of(name_));
+  }
+
+ private:
+  fs::path path_of(const std::string& name) const {
+    return folder_ / (std::string(kAdoption) + name);
+  }
+
+  std::string name_;
+  fs::path folder_;
+};
 
 // A crash may end this after any step. The mark changes only while the folder holds no fabric's
 // entries, so the next claim, by whichever fabric, finds each entry under its owner's name.
@@ -85,16 +149,18 @@ class Claim {
           folder_.string(), marked[0], marked[1]);
     }
     if (cluster_.settings().fabric_id == 0) {
-      if (marked.empty()) return {};
+      if (marked.empty()) return check_adoption(find_owner(read_owner).has_value());
       return invalid(
           "cannot tell whether {} holds this fabric's records, since cluster.toml has no `id` and "
           "`salt` cannot be read; copy both from another machine. If the fabric never had a salt, "
           "give every machine the same new one, from `openssl rand -hex 32`",
           folder_.string());
     }
-    const bool may_name_owner =
-        marked.empty() && read_owner && !entries_in(folder_, records_).empty();
-    const uint64_t owner = may_name_owner ? read_owner() : 0;
+    const std::optional<uint64_t> named = marked.empty() ? find_owner(read_owner) : std::nullopt;
+    const uint64_t owner = named.value_or(0);
+    if (owns_unmarked() && ((named && owner == 0) || has_unmarked_aside())) {
+      if (Status adopted = check_adoption(/*has_any=*/true); !adopted) return adopted;
+    }
     const bool is_own = owner == 0 ? owns_unmarked() : owner == cluster_.settings().fabric_id;
     if (owner != 0 && !is_own) {
       marked = {name_of_fabric(owner)};
@@ -111,18 +177,67 @@ class Claim {
     return {};
   }
 
+  // Returns whether there was anything to adopt.
+  bool adopt(const KeyRing& keys) const {
+    if (!fs::exists(folder_)) return false;
+    const bool has_unmarked = fabrics_marked_in(folder_).empty() && has_records();
+    if (!has_unmarked && !has_unmarked_aside()) return false;
+    check(Adoption(keys, folder_).make(), "cannot mark", folder_);
+    sync_folder(folder_);
+    return true;
+  }
+
  private:
   bool owns_unmarked() const { return cluster_.plan().id.empty(); }
 
+  bool has_records() const { return !entries_in(folder_, records_).empty(); }
+  bool has_unmarked_aside() const {
+    return fs::exists(others_ / kUnmarked) && !fs::is_empty(others_ / kUnmarked);
+  }
+
+  // Nothing if there is no record to believe, as on a node that was started but never joined.
+  std::optional<uint64_t> find_owner(const ReadOwner& read_owner) const {
+    if (std::ranges::none_of(entries_in(folder_, records_), holds_a_file)) return std::nullopt;
+    return read_owner ? read_owner() : 0;
+  }
+
+  // Notes concern only jobs that are running, and none outlives an upgrade or a new key.
+  bool holds_only_notes() const { return deliveries_.empty(); }
+  void drop_unmarked() const {
+    fs::remove_all(others_ / kUnmarked);
+    if (!fabrics_marked_in(folder_).empty()) return;
+    for (const fs::path& entry : entries_in(folder_, records_)) fs::remove_all(entry);
+  }
+
+  Status check_adoption(bool has_any) const {
+    const Result<KeyRing> keys = cluster_.read_keys();
+    if (!keys) return keys.error();
+    const Adoption adoption(*keys, folder_);
+    if (adoption.exists()) return {};
+    if (has_any && was_made_under_present_secrets(cluster_, folder_)) {
+      spdlog::info("event=unmarked_records_adopted folder={:?}", folder_.string());
+    } else if (has_any && holds_only_notes()) {
+      drop_unmarked();
+    } else if (has_any) {
+      return invalid(
+          "cannot tell whether the records in {} are this fabric's, since they name none. None was "
+          "changed. If this fabric wrote them, run `weft adopt --fabric {}` on this machine. If "
+          "another did, move that folder away",
+          folder_.string(), cluster_.directory().string());
+    }
+    // On a full disk the node still runs, and the question comes up again at its next start.
+    adoption.make();
+    return {};
+  }
+
   // The mark needs no sync of its own: a record is durable only once this folder has been synced.
   bool make_mark(const std::string& fabric) const {
-    return Descriptor(open(mark_of(folder_, fabric).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600))
-        .is_open();
+    return make_empty_file(mark_of(folder_, fabric));
   }
 
   void mark_unmarked(bool is_own) const {
     // Files that no record goes with were put there by the operator.
-    if (!is_own && !entries_in(folder_, records_).empty()) set_aside(kUnmarked);
+    if (!is_own && has_records()) set_aside(kUnmarked);
     // Their owner can read its records without a mark, as from a disk that is full.
     check(make_mark(self_) || is_own, "cannot mark", folder_);
   }
@@ -182,9 +297,9 @@ Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node) {
   Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock.is_open()) return system_error("cannot open " + folder.string(), ErrorCode::kStorage);
   const bool is_in_use = flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-  if (is_in_use) flock(lock.get(), LOCK_SH);  // Waits for the other's claim.
-  if (is_in_use && cluster.settings().fabric_id != 0 &&
-      access(mark_of(folder, cluster.fabric_name()).c_str(), F_OK) != 0) {
+  if (is_in_use) flock(lock.get(), LOCK_SH);                        // Waits for the other's claim.
+  if (is_in_use && cluster.settings().fabric_id == 0) return lock;  // Its notes must stay.
+  if (is_in_use && access(mark_of(folder, cluster.fabric_name()).c_str(), F_OK) != 0) {
     return invalid(
         "a node of another fabric already runs in {}; stop it, or give this fabric another "
         "`state_root`",
@@ -199,6 +314,37 @@ Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node) {
 
 Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner) {
   return claim(cluster, cluster.state_directory(node), kRecords, kDeliveries, read_owner);
+}
+
+Result<std::vector<fs::path>> adopt_unmarked_records(const Cluster& cluster) {
+  if (!cluster.plan().id.empty()) {
+    return invalid(
+        "this fabric has an `id`, so it is newer than any record that needs adopting. If you added "
+        "that line to an upgraded fabric's cluster.toml, remove it");
+  }
+  const Result<KeyRing> keys = cluster.read_keys();
+  if (!keys) return keys.error();
+  const std::vector<int> machines = cluster.machines_here();
+  if (machines.empty()) {
+    return invalid(
+        "{}/cluster.toml lists none of this machine's addresses; run this on each that it does",
+        cluster.directory().string());
+  }
+  std::vector<fs::path> adopted;
+  try {
+    for (const int machine : machines) {
+      for (const NodeId node : cluster.machines()[machine].nodes) {
+        const bool is_planned_host = node.is_host() && cluster.topology().contains(node);
+        if (!node.is_controller() && !is_planned_host) continue;
+        const fs::path state = node.is_host() ? find_state_directory(cluster, node.index())
+                                              : cluster.state_directory(node);
+        if (Claim(cluster, state, kRecords, kDeliveries).adopt(*keys)) adopted.push_back(state);
+      }
+    }
+  } catch (const fs::filesystem_error& error) {
+    return Error{ErrorCode::kStorage, fmt::format("cannot adopt the records: {}", error.what())};
+  }
+  return adopted;
 }
 
 }  // namespace weft

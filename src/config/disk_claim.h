@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <vector>
 
 #include "config/cluster.h"
 #include "io/descriptor.h"
@@ -10,7 +12,8 @@
 // An empty file, fabric-ID, says whose entries a folder holds. A node of another fabric moves them
 // to other-fabrics/ID before it reads any, and they are moved back if their fabric returns.
 // Releases up to 0.3 marked no folder, so an unmarked one belongs to the fabric that its records
-// name, or else to one without an `id`.
+// name. If they name none, a fabric with an `id` is too new to own them. One without may have been
+// upgraded, or made from an old file, and its nodes start only once it is known which.
 namespace weft {
 
 // What a daemon notes beside its socket about groups and their operations. Other fabrics are
@@ -18,8 +21,13 @@ namespace weft {
 Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node);
 
 // Configs, the records of transfers, and received files. This blocks if the disk hangs.
-// `read_owner` gives the Settings::fabric_id in an unmarked folder's records, or 0.
-using ReadOwner = std::function<uint64_t()>;
+// `read_owner` gives the Settings::fabric_id in an unmarked folder's records: 0 if they name no
+// fabric, and nothing if their files turn out to hold no record.
+using ReadOwner = std::function<std::optional<uint64_t>()>;
 Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner = {});
+
+// Takes the operator's word that the unmarked records of this machine's nodes are this fabric's,
+// unless they name another. Returns the folders that hold any.
+Result<std::vector<std::filesystem::path>> adopt_unmarked_records(const Cluster& cluster);
 
 }  // namespace weft

@@ -86,6 +86,7 @@ std::optional<Address> ManagementSocket::second_address_of(NodeId node) const {
 
 void ManagementSocket::note_address(NodeId sender, const Address& from) {
   if (!cluster_.contains(sender)) visitors_[sender] = from;
+  if (self_.is_controller() && address_of(sender) != from) strays_[sender] = from;
   const std::optional<Address> before = cluster_.address_before_plan(sender);
   if (before && from.port() != before->port() && from.port() == kPlannedHostPort + 1) {
     moved_early_.insert(sender);
@@ -102,6 +103,8 @@ void ManagementSocket::send(const ControlMessage& message) {
   const std::optional<Address> to = address_of(message.to);
   if (to) send_to(*to, message);
   if (const std::optional<Address> also = second_address_of(message.to)) send_to(*also, message);
+  const auto stray = message.may_be_elsewhere ? strays_.find(message.to) : strays_.end();
+  if (stray != strays_.end() && stray->second != to) send_to(stray->second, message);
 }
 
 void ManagementSocket::send_to(const Address& address, const ControlMessage& message) {
@@ -130,7 +133,7 @@ void ManagementSocket::receive() {
   }
 }
 
-// A host speaks only when it is polled, so one that cannot read a poll, or would answer it to the
+// A host answers only when it is polled, so one that cannot read a poll, or would answer it to the
 // wrong address, would seem dead. It *protests* instead, with an empty message to wherever the poll
 // came from. That is no longer than any poll, and a controller never answers it.
 void ManagementSocket::check_fit(NodeId sender, const Address& from,

@@ -62,6 +62,7 @@ class ManagementSocket {
   Instant next_complaint_at_;
   std::map<NodeId, Address> planned_;   // These override the cluster's.
   std::map<NodeId, Address> visitors_;  // Of nodes that neither has.
+  std::map<NodeId, Address> strays_;    // Of hosts that have spoken from another than the listed.
   std::set<NodeId> moved_early_;        // Hosts heard from a plan's port before we had a plan.
   Descriptor socket_;
   Watch watch_;

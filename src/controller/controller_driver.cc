@@ -26,9 +26,10 @@ std::string former_etcd_prefix(const KeyRing& keys) {
                                                                           : "";
 }
 
-uint64_t read_fabric_id_in(const std::filesystem::path& database) {
+std::optional<uint64_t> read_fabric_id_in(const std::filesystem::path& database) {
   const Result<std::unique_ptr<ControlStore>> store = open_sqlite_store(database);
   const Result<std::string> record = store ? (*store)->load() : store.error();
+  if (record && record->empty()) return std::nullopt;
   return record ? fabric_of_record(*record) : 0;
 }
 

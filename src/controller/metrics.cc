@@ -153,6 +153,8 @@ void write_counters(Exposition& out, const LeaderTerm& term, const std::vector<N
       {"host_rejected_packets_total", "Packets that were malformed or for no stream.",
        &Counters::rejected_packets},
       {"host_lost_packets_total", "Data packets given up for lost.", &Counters::lost_packets},
+      {"host_shed_messages_total", "Control messages not sent because a host's queue was full.",
+       &Counters::shed_messages},
       {"host_succeeded_operations_total", "Operations that succeeded.",
        &Counters::operations_succeeded},
       {"host_failed_operations_total", "Operations that failed.", &Counters::operations_failed}};

@@ -249,6 +249,23 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   return view;
 }
 
+// However short the timeout, a controller that has just started gets its time to listen.
+Status OperatorApi::await_hosts(const CablingRequest& request, const Topology& next,
+                                Instant limit) {
+  if (request.force) return {};
+  const Duration listening = ControlTiming(settings()).time_to_listen() + kAnswerTimeout;
+  bool is_abandoned = false;
+  wait_until(std::max(limit - clock_now(), listening), [&](const LeaderTerm& term, Instant now) {
+    if (!term.is_searching_for_cablings(now) &&
+        (request.ignores_silent || now >= limit || term.hosts_awaited_by(next, now).empty())) {
+      return true;
+    }
+    return is_abandoned = request.is_abandoned && request.is_abandoned();
+  });
+  if (is_abandoned) return Error{ErrorCode::kRefused, "the command has gone. Nothing was changed"};
+  return {};
+}
+
 Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   // Which hosts are running, and which paths remain, must be known afresh. They answer while the
   // file is being read.
@@ -263,15 +280,8 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   }
   const Instant limit = clock_now() + request.timeout;
   await_reports(asked);
-  if (!request.force && !request.ignores_silent) {
-    bool is_abandoned = false;
-    wait_until(limit - clock_now(), [&](const LeaderTerm& term, Instant now) {
-      if (term.hosts_awaited_by(cabling->topology, now).empty()) return true;
-      return is_abandoned = request.is_abandoned && request.is_abandoned();
-    });
-    if (is_abandoned) {
-      return Error{ErrorCode::kRefused, "the command has gone. Nothing was changed"};
-    }
+  if (Status waited = await_hosts(request, cabling->topology, limit); !waited) {
+    return waited.error();
   }
 
   Order order{.frees_links = true};
@@ -280,6 +290,11 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
     view["changes"] = describe_changes(term.topology(), cabling->topology);
     Status status = cabling->check_descends_from(term.topology());
+    if (status && !request.force && term.is_searching_for_cablings(now)) {
+      status = Error{ErrorCode::kRefused,
+                     "the controller is still finding out whether any host holds a later cabling. "
+                     "Nothing was changed. Try again"};
+    }
     if (status) {
       status = term.set_topology(cabling->topology, request.force, now, request.ignores_silent);
     }

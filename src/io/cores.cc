@@ -3,6 +3,9 @@
 namespace weft {
 namespace {
 
+// A thread with one core must take it from a busy application, though others are idle.
+constexpr int kFewestInShare = 2;
+
 struct Confinement {
   cpu_set_t all;
   cpu_set_t share;
@@ -17,7 +20,7 @@ bool run_on(const cpu_set_t& cores) {
 }  // namespace
 
 std::optional<cpu_set_t> CoreShare::of(const cpu_set_t& cores) const {
-  if (CPU_COUNT(&cores) < count) return std::nullopt;
+  if (CPU_COUNT(&cores) < kFewestInShare * count) return std::nullopt;
   cpu_set_t share{};
   for (int core = 0, dealt = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &cores) && dealt++ % count == index) CPU_SET(core, &share);

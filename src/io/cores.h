@@ -13,7 +13,7 @@ struct CoreShare {
   int index = 0;
   int count = 1;
 
-  // Empty if there are too few cores to give every set one.
+  // Empty if there are too few cores to give every set two.
   std::optional<cpu_set_t> of(const cpu_set_t& cores) const;
 };
 

@@ -34,6 +34,13 @@ void Worker::add(Job job) {
   }
 }
 
+void Worker::run_once(std::function<void()> job) {
+  add([job = std::move(job)] {
+    job();
+    return true;
+  });
+}
+
 void Worker::run() {
   constexpr std::chrono::seconds kIdleLife(5);
   const auto is_wanted = [this] { return stopping_ || !jobs_.empty(); };

@@ -20,6 +20,7 @@ class Worker {
   explicit Worker(bool ends_when_idle = false) : ends_when_idle_(ends_when_idle) {}
   ~Worker();
   void add(Job job);
+  void run_once(std::function<void()> job);
 
  private:
   void run();

@@ -28,7 +28,7 @@ for module in sorted(Path(__file__).parent.glob("*_episodes.py")):
     importlib.import_module(module.stem)  # Its episodes register themselves.
 
 ROOT = Path(__file__).resolve().parents[2]
-PROMISES = range(1, 125)
+PROMISES = range(1, 133)
 # Each storm's description, and its arguments for run_storm.
 STORMS = {
     "storm": ("Overlapping faults of every kind, under jobs and files.", lambda rng: dict(lanes=1)),

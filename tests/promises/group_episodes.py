@@ -535,7 +535,8 @@ def python_ranks(checkout, rng, tally):
                     ],
                     stdout=subprocess.PIPE,
                     text=True,
-                    env=fabric.python_environment(host),
+                    # A backend that is linked to build/'s library would not load beside a wheel's.
+                    env=fabric.python_environment(host) | {"TORCH_EXTENSIONS_DIR": f"{checkout}/build/extensions"},
                 )
                 for rank, host in enumerate(hosts)
             ]

@@ -425,8 +425,14 @@ def mutations(history):
     def fails(rank: Record) -> None:
         rank["st"][-1] = "TIMED_OUT"
 
+    def relied_on_planes(event: Record) -> bool:
+        faults = (each for each in history if each["e"] == "fault" and not each.get("refused"))
+        has_met_fault = any(each["t"] < event["t"] and event["began"] < each["until"] for each in faults)
+        return history[0]["planes"] > 1 and has_met_fault and calls("allreduce")(event)
+
     return [
-        (95 if history[0]["planes"] > 1 else 4, chain(False, calls("allreduce")), first_rank(fails)),
+        (4, chain(False, calls("allreduce")), first_rank(fails)),
+        (95, chain(False, relied_on_planes), first_rank(fails)),
         (101, chain(False, calls("gather")), first_rank(sets(memory="x"))),
         (102, chain(False, calls("receive")), first_rank(sets(memory="x"))),
         (103, chain(False), first_rank(sets(memory="x"))),

@@ -241,13 +241,17 @@ def test_the_daemon_records_one_that_is_never_raised(fabric: Fabric, ending: str
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it changes its user")
-def test_a_process_that_may_have_no_more_threads_sends_a_file(fabric: Fabric) -> None:
+def test_a_process_that_may_have_no_more_threads_is_told_that_it_cannot_send(fabric: Fabric) -> None:
     run(fabric, """
-        import os, resource, weft
+        import os, resource, pytest, weft
 
         with weft.connect() as client:
-            resource.setrlimit(resource.RLIMIT_NPROC, (0, 0))
+            limits = resource.getrlimit(resource.RLIMIT_NPROC)
+            resource.setrlimit(resource.RLIMIT_NPROC, (0, limits[1]))
             os.setuid(65534)  # The limit does not bind root.
+            with pytest.raises(weft.Error, match="ulimit -u"):
+                client.send_file("1", 2, "/etc/passwd")
+            resource.setrlimit(resource.RLIMIT_NPROC, limits)
             client.send_file("1", 2, "/etc/passwd").wait()
     """)
 

@@ -75,6 +75,7 @@ def succeed(job):
     ("receive_that_is_never_matched", [0, 1, 2]),
     ("receives_that_nobody_asks_for", [0, 0, 2]),
     ("columns_from_any_rank", [0, 2]),
+    ("blocking_calls_wake_no_other_thread", [0, 2]),
     ("daemon_threads_that_call_during_the_exit", [0, 2]),
     ("others_go_on_after_a_rank_has_left", [0, 1, 2]),
 ], ids=lambda value: value if isinstance(value, str) else len(value))
@@ -121,6 +122,14 @@ def test_a_group_is_formed_while_a_daemon_restarts(fabric, tmp_path):
     wait_for(lambda: len(list(tmp_path.glob("ready *"))) == 2, "both ranks")
     fabric.run("fault", "kill", "host2", "--for", "2s")
     (tmp_path / "killed").touch()
+    succeed(job)
+
+
+def test_a_limited_wait_in_an_exchange_ends_during_a_freeze(fabric: Fabric, tmp_path: Path) -> None:
+    job = start(fabric, tmp_path, "limited_wait_in_an_exchange", [0, 2])
+    wait_for(lambda: len(list(tmp_path.glob("ready *"))) == 2, "both ranks")
+    fabric.run("fault", "pause", "host2", "--for", "6s")
+    (tmp_path / "frozen").touch()
     succeed(job)
 
 

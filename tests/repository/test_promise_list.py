@@ -12,7 +12,7 @@ def exists(guard):
 
 
 def test_every_promise_has_a_guard_or_says_that_it_has_none():
-    assert [int(number) for number, _ in ROWS] == list(range(1, 125))
+    assert [int(number) for number, _ in ROWS] == list(range(1, 133))
     assert not [number for number, guards in ROWS if "`" not in guards and guards != "none"]
 
 

@@ -5,6 +5,7 @@
 #include <dlfcn.h>
 #include <linux/filter.h>
 #include <linux/if_packet.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <rte_ethdev.h>
 #include <rte_flow.h>
@@ -68,7 +69,7 @@ uint16_t receive(uint16_t port, uint16_t queue, rte_mbuf** frames, uint16_t coun
     }
     frame->pkt_len = frame->data_len = size;
     timespec now{};
-    clock_gettime(CLOCK_REALTIME, &now);
+    REQUIRE(ioctl(devices[port].queues[queue].socket, SIOCGSTAMPNS, &now) == 0);
     *RTE_MBUF_DYNFIELD(frame, stamp_offset, uint64_t*) =
         now.tv_sec * 156'250'000 + now.tv_nsec * 10 / 64;
   }
@@ -120,6 +121,8 @@ int rte_eth_rx_queue_setup(uint16_t port, uint16_t index, uint16_t slots, unsign
       devices[port].queues[index] = {socket(AF_PACKET, SOCK_RAW, 0), epoll_create1(0)};
   const int bytes = slots * rte_pktmbuf_data_room_size(pool);
   setsockopt(queue.socket, SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof(bytes));
+  timespec none{};
+  ioctl(queue.socket, SIOCGSTAMPNS, &none);  // The first request turns stamps on.
   epoll_event nothing{};
   REQUIRE(epoll_ctl(queue.interrupts, EPOLL_CTL_ADD, queue.socket, &nothing) == 0);
   REQUIRE(rte_eth_add_rx_callback(port, index, receive, pool) != nullptr);
@@ -150,10 +153,23 @@ rte_flow* rte_flow_create(uint16_t port, const rte_flow_attr* attributes,
       ntohs(static_cast<const rte_flow_item_udp*>(pattern[2].spec)->hdr.dst_port);
   Queue& queue =
       devices[port].queues[static_cast<const rte_flow_action_queue*>(actions[0].conf)->index];
+  const auto bits_of = [](const void* item) {
+    return ntohl(static_cast<const rte_flow_item_ipv6*>(item)->hdr.vtc_flow);
+  };
+  // Sockets have no precedence, so the filter of the later flow leaves out what the first takes.
+  const bool is_first = attributes->priority == 0;
+  constexpr uint32_t kDscp = 63 << 22;
+  constexpr uint32_t kUrgent = 48 << 22;
+  REQUIRE(bits_of(pattern[1].mask) == (is_first ? kDscp : 0));
+  REQUIRE(bits_of(pattern[1].spec) == (is_first ? kUrgent : 0));
   sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 56),
-                         BPF_JUMP(BPF_JMP | BPF_JEQ, udp_port, 0, 1), BPF_STMT(BPF_RET, UINT16_MAX),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ, udp_port, 0, 4),
+                         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 14),
+                         BPF_STMT(BPF_ALU | BPF_AND, kDscp),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ, kUrgent, !is_first, is_first),
+                         BPF_STMT(BPF_RET, UINT16_MAX),
                          BPF_STMT(BPF_RET, 0)};
-  const sock_fprog filter{4, steps};
+  const sock_fprog filter{7, steps};
   REQUIRE(setsockopt(queue.socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) == 0);
   bind_to_interface(queue.socket, port, RTE_ETHER_TYPE_IPV6);
   return reinterpret_cast<rte_flow*>(&queue);

@@ -25,6 +25,7 @@ class StoredFabric(Hall):
 
     def __init__(self, program: Path, folder: Path, release: str) -> None:
         super().__init__(program, folder / "fabric")
+        self.release = release
         self.has_plan = release != "0.1"
         self.hosts = {0: "gpu-a", 3: "gpu-b"} if self.has_plan else {0: "host0", 1: "host1"}
         self.sender, self.receiver = self.hosts.values()

@@ -123,6 +123,18 @@ def test_a_rank_that_never_arrives(fabric, library, hosts, words, is_first):
         expect(TIMED_OUT, words, request.wait)
 
 
+@pytest.mark.parametrize("is_first", [True, False], ids=["first call", "later call"])
+def test_a_late_rank_is_named_though_another_host_times_out_first(
+        fabric: Fabric, library: Library, is_first: bool) -> None:
+    ranks = library.form(fabric, [0, 2, 0], timeout=5)
+    if not is_first:
+        wait_all([each.barrier() for each in ranks])
+    early = ranks[1].barrier()
+    assert early.wait(1) == PENDING
+    for request in ranks[0].barrier(), early:
+        expect(TIMED_OUT, "rank 2 on host0", request.wait)
+
+
 def test_an_abort_reaches_ranks_that_wait_for_anything(fabric, library):
     ranks = library.form(fabric, [0, 0, 1, 2])
     requests = [ranks[0].barrier(), ranks[2].barrier(), ranks[3].receive(np.zeros(1), 0)]

@@ -96,7 +96,7 @@ def test_a_flushed_send_outlasts_the_librarys_giving_up_unless_its_request_says_
     first = client.send_file("first", 2, source, "first", timeout=1800)
     client.send_file("second", 2, source, "0", timeout=1800)
     barrier = rank.barrier()
-    library.call("flush_files", client.handle, -1.0)
+    assert "is not recorded" in str(failure_of(lambda: library.call("flush_files", client.handle, -1.0)))
     assert "frozen" in str(failure_of(barrier.wait))
     if is_told:
         assert "frozen" in str(failure_of(first.wait))
@@ -107,6 +107,19 @@ def test_a_flushed_send_outlasts_the_librarys_giving_up_unless_its_request_says_
         assert library.connect(fabric.socket(0)).ask_file("first", 2).state == FILE_UNKNOWN
     else:
         wait_for(fabric.received(2, "first").exists, "the first file")
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+def test_a_send_that_a_power_cut_would_lose_is_named_once(fabric: Fabric, library: Library, capfd: pytest.CaptureFixture[str],
+                                                          flushes: bool) -> None:
+    client = library.connect(fabric.socket(0))
+    fabric.run("fault", "pause", "host0")
+    client.send_file("left", 2, Path(__file__), "left", timeout=8)
+    told = str(failure_of(lambda: library.call("flush_files", client.handle, -1.0))) if flushes else ""
+    client.close()
+    assert re.findall("the send of (.*) is not recorded", told + capfd.readouterr().err) == ["left"]
+    fabric.run("fault", "heal")
+    wait_for(fabric.received(2, "left").exists, "the file")
 
 
 def test_disconnecting_names_the_sends_whose_failure_nobody_has_heard_of(fabric, library, tmp_path, capfd):

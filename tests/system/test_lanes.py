@@ -86,7 +86,7 @@ def test_lanes_share_no_core_if_there_are_enough(fabric, library):
     assert len(lanes) == 12
     allowed = os.sched_getaffinity(0)
     cores = [os.sched_getaffinity(lane) for lane in lanes]
-    if len(allowed) < len(lanes):
+    if len(allowed) < 2 * len(lanes):
         assert cores == [allowed] * len(lanes)
     else:
         assert all(cores) and sorted(core for share in cores for core in share) == sorted(allowed)

@@ -1,4 +1,4 @@
-"""The NCCL plugin's all-reduce."""
+"""The NCCL plugin's collectives."""
 import ctypes
 from ctypes import byref, c_int, c_size_t, c_void_p
 from pathlib import Path
@@ -90,3 +90,35 @@ def test_a_rank_that_closes_in_mid_call_fails_the_others(ranks: list[Rank]) -> N
     with pytest.raises(NcclError, match=str(REMOTE_ERROR)):
         spin(lambda: ranks[1][0].test(requests[1]))
     assert (rows == 1).all()
+
+
+def segments_of(array: np.ndarray) -> tuple[int, ctypes.Array[c_size_t]]:
+    """In two, which is more than NCCL uses."""
+    fields = [field for half in np.array_split(array, 2) for field in (0, half.ctypes.data, half.nbytes)]
+    return 2, (c_size_t * len(fields))(*fields)
+
+
+@pytest.mark.parametrize("part, window", [(1, 1), (1001, 4096), (1001, 1500), (50_001, 32_768)])
+def test_it_scatters_and_gathers_window_by_window(fabric: Fabric, ranks: list[Rank], part: int, window: int) -> None:
+    """NCCL cannot be told that a plugin lacks these, and calls them."""
+    assert ranks[0][0].functions["ireducescatter"] and ranks[0][0].functions["iallgather"]
+    values = np.random.default_rng(1).standard_normal((len(ranks), len(ranks) * part), np.float32)
+    parts, gathered = np.zeros((len(ranks), part), np.float32), np.zeros_like(values)
+    for gathers in False, True:
+        requests = []
+        for first in range(0, len(ranks) * part, window):
+            for number, (plugin, communicator) in enumerate(ranks):
+                whole = (gathered if gathers else values)[number, first:first + window]
+                own = c_void_p(parts[number, max(0, first - number * part):].ctypes.data)
+                place = [c_size_t(4 * count) for count in (part, first, whole.size)]
+                if gathers:
+                    request = plugin.obtain("iallgather", communicator, own, *segments_of(whole), *place, None)
+                else:
+                    request = plugin.obtain("ireducescatter", communicator, *segments_of(whole), own, *place,
+                                            TYPES.index("float32"), SUM, None)
+                requests.append((plugin, request))
+        fabric.run("fault", "kill", "host2" if gathers else "host0", "--for", "20ms")
+        for plugin, request in requests:
+            spin(lambda: plugin.test(request))
+    assert np.abs(parts.ravel() - values.sum(0, dtype=np.float64)).max() < 2e-6
+    assert (gathered == parts.ravel()).all()

@@ -1,6 +1,9 @@
 """The NCCL plugin's connections and messages."""
 import ctypes
+import mmap
+import platform
 import struct
+import subprocess
 import threading
 import time
 from ctypes import byref, c_int, c_size_t, c_void_p
@@ -261,3 +264,26 @@ def test_the_first_communicator_waits_for_a_restart(fabric: Fabric, load: Loader
     healer.join()
     sending, receiving = connect(sender, receiver)
     exchange(sender, sending, receiver, receiving, [5000])
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="needs the trap flag")
+def test_a_gpu_that_polls_a_lines_flag_never_reads_old_data(fabric: Fabric, load: Loader, tmp_path: Path) -> None:
+    path = tmp_path / "polling_gpu.so"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("polling_gpu.c"), "-o", path], check=True)
+    gpu = ctypes.CDLL(str(path))
+    sender, receiver = load(fabric.socket(0)), load(fabric.socket(2))
+    sending, receiving = connect(sender, receiver)
+    place = np.frombuffer(mmap.mmap(-1, 8192), np.uint8)
+
+    def has_arrived(request: c_void_p | None, size: int) -> bool:
+        outcome = gpu.test_while_polling(c_void_p(receiver.functions["test"]), request, c_void_p(place.ctypes.data),
+                                         c_size_t(size // 8))
+        assert outcome >= 0
+        return bool(outcome)
+
+    for number, size in enumerate([1920, 2048, 3840, place.size], 1):
+        message = np.full(size // 8, number, np.uint64).view(np.uint8)
+        receive, send = receiver.irecv(receiving, place), sender.isend(sending, message)
+        wait_for(lambda: has_arrived(receive, size))
+        assert spin(lambda: sender.test(send)) == size and np.array_equal(place[:size], message)
+    assert c_size_t.in_dll(gpu, "looks").value > 0 and c_size_t.in_dll(gpu, "stale_reads").value == 0

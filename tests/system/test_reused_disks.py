@@ -1,12 +1,13 @@
 """A new fabric takes nothing from the disks of an earlier one, and destroys nothing there."""
+import re
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from fabrics import PATIENCE, Fabric, make_like_an_old_release
-from halls import loopback
+from fabrics import PATIENCE, Fabric, make_like_an_old_release, wait_for
+from halls import loopback, stop
 from operating import status_of
 
 SHAPE = ["--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1]
@@ -30,6 +31,11 @@ def check_remembers(fabric: Fabric) -> None:
     fabric.received(1, "weights").unlink()
     send(fabric, "earlier")
     assert not fabric.received(1, "weights").exists(), "it was delivered twice"
+
+
+def check_asks_whose(fabric: Fabric) -> None:
+    for program, node in ("weftd", "host1"), ("weft-controller", "controller"):
+        assert "`weft adopt" in fabric.spawn(fabric.program.with_name(program), node).communicate(timeout=PATIENCE)[1]
 
 
 @pytest.fixture(params=["marked", "unmarked"])
@@ -156,6 +162,95 @@ def test_a_fabric_without_a_salt_is_told_how_to_return(used: Fabric) -> None:
     salt.touch(0o600)
     salt.write_text("ab" * 32)
     check_remembers(used)
+
+
+@pytest.fixture
+def nameless(make_fabric: Callable[..., Fabric]) -> Fabric:
+    """The same, but it has never had an id or a salt, so its records name no fabric."""
+    fabric = make_fabric(hosts_per_leaf=1)
+    fabric.run("down")
+    make_like_an_old_release(fabric.directory)
+    (fabric.directory / "salt").unlink()
+    for node in "controller", "host0", "host1":
+        shutil.rmtree(fabric.directory / node)
+    fabric.up()
+    fabric.run("drain", "spine1")
+    send(fabric, "earlier")
+    fabric.run("down")
+    return fabric
+
+
+def test_an_upgrade_in_the_fabrics_own_directory_needs_no_adoption(nameless: Fabric) -> None:
+    make_like_an_old_release(nameless.directory)
+    check_remembers(nameless)
+
+
+def test_a_fabric_without_id_or_salt_keeps_its_records_through_a_rotation(nameless: Fabric) -> None:
+    nameless.up()
+    nameless.run("key", "rotate", "--timeout", "100s")
+    nameless.run("down")
+    check_remembers(nameless)
+
+
+def test_another_key_gets_them_only_by_adoption_which_then_shuts_out_the_first(nameless: Fabric) -> None:
+    key = nameless.directory / "key"
+    first = key.read_text()
+    key.write_text("cd" * 32)
+    check_asks_whose(nameless)
+    assert "host1/state" in nameless.run("adopt").stdout
+    check_remembers(nameless)
+    nameless.run("down")
+    key.write_text(first)
+    check_asks_whose(nameless)
+
+
+def test_records_that_were_set_aside_do_not_come_back_for_a_third_fabric(nameless: Fabric) -> None:
+    nameless.up(*SHAPE)
+    nameless.run("down")
+    nameless.run("init", "--force", *SHAPE, loopback())
+    cluster = nameless.directory / "cluster.toml"
+    cluster.write_text(re.sub(r'(?m)^id = ".*\n', "", cluster.read_text()))
+    check_asks_whose(nameless)
+    nameless.run("adopt")
+    check_remembers(nameless)
+
+
+def test_a_key_that_is_older_than_the_records_proves_nothing_of_another_state_root(make_fabric: Callable[..., Fabric],
+                                                                                   program: Path, tmp_path: Path) -> None:
+    other = Fabric(program, tmp_path / "other")
+    other.run("init", *SHAPE, "--unshaped", "--state-root", tmp_path / "disks", loopback())
+    make_like_an_old_release(other.directory)
+    (other.directory / "salt").unlink()
+    earlier = make_fabric("--state-root", tmp_path / "disks", hosts_per_leaf=1)
+    earlier.run("down")
+    make_like_an_old_release(tmp_path / "disks")
+    check_asks_whose(other)
+
+
+@pytest.mark.parametrize("command, node, made, has_salt", [
+    ("weftd", "host0", "transfers", True),  # Only a shared daemon makes that in advance, and it needs a salt.
+    ("weft-controller", "controller", "controller.sqlite", True),
+    ("weft-controller", "controller", "controller.sqlite", False)])
+def test_a_node_that_never_joined_needs_no_adoption(make_fabric: Callable[..., Fabric], tmp_path: Path, has_salt: bool,
+                                                    command: str, node: str, made: str) -> None:
+    disks = tmp_path / "disks"
+    fabric = make_fabric("--unshaped", "--state-root", disks, *["--shared"] * has_salt, hosts_per_leaf=1)
+    fabric.run("down")
+    shutil.rmtree(disks)
+    alone = fabric.spawn(fabric.program.with_name(command), node)
+    wait_for((disks / node / "state" / made).exists, made)
+    stop(alone)
+    for folder in fabric.directory, disks:
+        make_like_an_old_release(folder)
+    if not has_salt:
+        (fabric.directory / "salt").unlink()
+    fabric.up()
+    send(fabric, "first")
+
+
+@marked_only
+def test_a_fabric_with_an_id_adopts_nothing(used: Fabric) -> None:
+    assert "has an `id`" in used.run("adopt", status=2).stderr
 
 
 def test_the_controllers_record_outlives_one_start_with_the_wrong_salt(used: Fabric) -> None:

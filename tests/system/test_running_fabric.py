@@ -1,8 +1,10 @@
 """`weft run --fabric` and `weft fault`, on a fabric whose machines were started one by one."""
 import json
+import os
 import random
 import shutil
 import socket
+import time
 import tomllib
 
 import pytest
@@ -181,3 +183,18 @@ def test_only_the_token_opens_a_machine_agent(running, tmp_path):
     assert set(outcomes(run_on(running, TRAIN))) == {"ok"}
     for stranger in strangers:
         stranger.close()
+
+
+def test_a_disk_is_emptied_whole_while_a_consumer_removes_its_files(fabric: Fabric) -> None:
+    received, before = fabric.directory / "host0/state/received", fabric.pid("host0")
+    received.mkdir(exist_ok=True)
+    for number in range(20_000):
+        (received / str(number)).touch()
+    files, deadline = [received / name for name in os.listdir(received)], time.monotonic() + PATIENCE
+    fabric.run("fault", "kill", "host0", "--disk", "empty", "--after", "200ms", "--for", "20ms")
+    while files[0].exists():
+        assert time.monotonic() < deadline
+    for each in files[::10]:
+        each.unlink(missing_ok=True)
+    wait_for(lambda: fabric.pid("host0") not in (None, before), "a new daemon")
+    assert not any(each.exists() for each in files)

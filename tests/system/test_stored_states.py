@@ -1,5 +1,6 @@
 """What earlier releases stored opens whole. They wrote the states themselves: see stored_states.py."""
 import contextlib
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -26,6 +27,8 @@ def stored(request: pytest.FixtureRequest, program: Path, tmp_path: Path) -> Ite
 
 
 def test_transfers_keep_their_outcomes_and_half_sent_files_resume(stored: StoredFabric) -> None:
+    if stored.release != "0.3":
+        stored.run("adopt")
     stored.up()
     wait_for((stored.inbox / "resumes").exists, "the send that no application waits for")
     assert stored.is_half_sent("sent-again")
@@ -47,6 +50,8 @@ def test_drains_cabling_and_keys_hold_by_either_record_alone(stored: StoredFabri
     assert others
     for record in others:
         record.unlink()
+    if stored.release != "0.3" or "path-set" in lost:
+        stored.run("adopt")
     stored.up()
     wait_for_hosts(stored, 2)
     status = status_of(stored)
@@ -56,3 +61,25 @@ def test_drains_cabling_and_keys_hold_by_either_record_alone(stored: StoredFabri
     with Job(stored, list(stored.hosts), count=1024):
         stored.run("key")
     assert (stored.directory / "key").read_text() == key
+
+
+def records_of(fabric: StoredFabric) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in fabric.directory.glob("*/state/**/*") if path.is_file()}
+
+
+@pytest.mark.parametrize("stored, has_salt", [("0.1", True), ("0.1", False), ("0.2", True), ("0.2", False), ("0.3", False)],
+                         indirect=["stored"])
+def test_a_new_fabric_without_an_id_is_refused_the_disks(stored: StoredFabric, has_salt: bool) -> None:
+    for secret in "key", "token", "salt":
+        (stored.directory / secret).touch(0o600)
+        (stored.directory / secret).write_text(os.urandom(32).hex())
+    if not has_salt:
+        (stored.directory / "salt").unlink()
+    before = records_of(stored)
+    for program, node in ("weftd", stored.sender), ("weftd", stored.receiver), ("weft-controller", "controller"):
+        refused = stored.spawn(stored.program.with_name(program), node)
+        assert f"`weft adopt --fabric {stored.directory}`" in refused.communicate(timeout=PATIENCE)[1]
+        assert refused.returncode == 2
+    refusal = stored.run("up", status=None)
+    assert refusal.returncode != 0 and "`weft adopt" in refusal.stderr
+    assert records_of(stored) == before

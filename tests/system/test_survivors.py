@@ -287,20 +287,42 @@ def test_wrong_calls_harm_no_group(fabric: Fabric, job: Job, library: Library) -
 
 
 @pytest.mark.parametrize("learns_early", [False, True])
-def test_a_step_whose_root_is_lost_fails_on_every_rank(fabric: Fabric, job: Job, learns_early: bool) -> None:
+@pytest.mark.parametrize("lost", [0, 2])
+def test_a_step_whose_root_is_lost_fails_on_every_rank(fabric: Fabric, job: Job, lost: int, learns_early: bool) -> None:
     players = job.form(fabric, [0, 1, 2], NEVER)
     assert one_outcome(1, job.start(players, 1)) == (0, 1, 2)
-    root, *others = players
-    root.group.close()
-    if learns_early:  # As when the death fails the last step's barrier there. Its rank 0 is then another.
+    others = players[:lost] + players[lost + 1:]
+    players[lost].group.close()
+    if learns_early:  # As when the death fails the last step's barrier there. That rank is then another, or none.
         others[0].group, _ = others[0].group.shrink(1)
 
     def broadcast_twice(player: Player) -> float:
         value = np.array([10.0 + others.index(player)])
         with pytest.raises(weft.Error):
-            player.group.step(value, root=0)
+            player.group.step(value, root=lost)
         assert value[0] == 10 + others.index(player)
         player.group.step(value, root=0)
         return value[0]
 
     assert job.on_each(others, broadcast_twice) == [10, 10]
+
+
+def test_a_root_that_has_long_gone_is_refused_by_old_ranks_and_newcomers_alike(fabric: Fabric, job: Job) -> None:
+    players = job.form(fabric, [0, 1, 2, 2], NEVER)
+    assert job.step(players, 1) == (0, 1, 2, 3)
+    for player in players[2:]:
+        player.group.close()
+    stayers = players[:2]
+    assert job.step(stayers, 2) == (0, 1)
+    client = job.connect(fabric.socket(3))
+    tickets = [client.draw_ticket()]
+    (invitation,) = set(job.on_each(stayers, lambda each: each.group.admit(tickets)))
+
+    def go_on(player: Player) -> float:
+        value = np.array([10.0 + player.group.rank])
+        with pytest.raises(weft.InvalidError):
+            player.group.step(value, root=3)
+        player.group.step(value, root=0)
+        return value[0]
+
+    assert job.on_each([*stayers, Player(client.accept(invitation))], go_on) == [10, 10, 10]

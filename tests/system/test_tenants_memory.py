@@ -3,6 +3,7 @@
 A raw client lends pages that it has not allocated.
 """
 import ctypes
+import itertools
 import os
 import re
 import resource
@@ -16,6 +17,7 @@ import local_protocol as protocol
 from c_api import OK
 from fabrics import wait_for
 from local_protocol import SUCCEEDED, RawClient
+from test_api_faults import restart
 from test_tenants import ALICE, MALLORY, acting_as, check_alice_is_served, connect, fabric, folder, pytestmark, raw_client  # Fixtures, and marks.
 
 MB = 1 << 20
@@ -23,6 +25,7 @@ SHARE = 32 * MB
 MOST = 20 * MB  # Leaves room in a share for a second raw client to connect, and little more.
 FIRST = 16 * MB  # Beyond all that local_protocol uses.
 PUNCH_HOLE, KEEP_SIZE = 2, 1
+THP = Path("/sys/kernel/mm/transparent_hugepage/shmem_enabled")
 
 
 @pytest.fixture(autouse=True)
@@ -134,3 +137,31 @@ def test_the_library_needs_none_of_that_share(fabric, connect):
     for buffers, total in (untouched, 0), (ordinary, 3):
         assert [each.wait() for each in [rank.allreduce(*pair) for rank, pair in zip(ranks, buffers)]] == [OK] * 3
         assert all((output == total).all() for _, output in buffers)
+
+
+@pytest.mark.parametrize("user", [MALLORY, 0], ids=["tenant", "operator"])
+@pytest.mark.parametrize("memory", ["shared", "ordinary"])
+def test_tensors_that_are_used_again_get_huge_pages_and_need_none_of_that_share(fabric, connect, memory, user):
+    def huge_bytes():
+        return int(re.search(r"ShmemPmdMapped: +(\d+)", Path(f"/proc/{fabric.pid('host1')}/smaps_rollup").read_text())[1]) << 10
+
+    def sums_in_huge_pages():
+        step = next(steps)
+        for source, _ in buffers:
+            source[:] = values + step
+        assert [each.wait() for each in [rank.allreduce(*pair) for rank, pair in zip(ranks, buffers)]] == [OK] * 2
+        assert all((output == 2 * (values + step)).all() for _, output in buffers)
+        return huge_bytes() >= values.nbytes // 2  # A page that is touched as it moves may stay mapped in small ones.
+
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 1) or not THP.exists() or "[deny]" in THP.read_text():
+        pytest.skip("this kernel gives shared memory no huge pages")
+    resource.prlimit(fabric.pid("host1"), resource.RLIMIT_RSS, (0, 0))
+    values, steps, hosts = np.arange(MB), itertools.count(), [1, 2]
+    clients = [connect(user, host) for host in hosts]
+    key = clients[0].draw_id()
+    ranks = [client.join(key, rank, hosts) for rank, client in enumerate(clients)]
+    buffers = [[untouched_buffer(client, MB) if memory == "shared" else values.copy() for _ in range(2)] for client in clients]
+    wait_for(sums_in_huge_pages, "huge pages")
+    if user == os.geteuid():  # A client that has changed its user since it connected cannot reconnect.
+        restart(fabric, 1)
+        wait_for(sums_in_huge_pages, "huge pages in the next daemon")

@@ -12,7 +12,7 @@ inputs_for() {
   case $1 in
     cluster | words) echo 1000000 ;;
     codec | scenario) echo 500000 ;;
-    membership) echo 20000 ;;
+    announcement | membership) echo 20000 ;;
     frames) echo 200000 ;;
     channel) echo 4000 ;;
     insider | outsider | paths) echo 250 ;;

@@ -20,7 +20,7 @@ cases() {
       */wider/* | */sim-buckets.* | */sim-few-paths.* | */sim-herd.* | */sim-hot-receivers.*)
         echo "$file --aims"
         ;;
-      *) is_waiting "$file" || echo "$file" ;;
+      *) echo "$file" ;;
     esac
   done
 }

@@ -3,9 +3,7 @@
 build_in build programs
 need python
 scenario=scenarios/run-bfloat16.toml
-if is_waiting "$scenario"; then
-  say "Not running $scenario: see scenarios/waiting.txt"
-elif ((CORES < 32)); then
+if ((CORES < 32)); then
   say "Not running $scenario: its limits are for 32 cores"
 else
   python3 tools/judge.py build/weft "$scenario"

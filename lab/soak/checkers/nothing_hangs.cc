@@ -40,7 +40,27 @@ class NothingHangs final : public Checker {
 
   void replanned(HostId host, const OperationId& id, Instant) override {
     const auto wait = waiting_.find({host, id});
-    if (wait != waiting_.end()) wait->second.progress = wait->second.streams_finished = 0;
+    if (wait == waiting_.end()) return;
+    wait->second.progress = wait->second.streams_finished = 0;
+    wait->second.acknowledged.clear();
+  }
+
+  // A daemon may die before it hears that bytes were saved. Its successor is then the first to be
+  // told, which is progress even while the operation's total is still below its old peak.
+  void stream_acknowledged(HostId host, const OperationId& id, int stream, uint64_t offset,
+                           Instant now) override {
+    const auto wait = waiting_.find({host, id});
+    if (wait == waiting_.end() || wait->second.task->durable) return;
+    uint64_t& highest = wait->second.acknowledged[stream];
+    if (offset > highest && !wait->second.restarts.empty()) note_move(id, now);
+    highest = std::max(highest, offset);
+  }
+
+  // It may stop again before the next look.
+  void node_started(NodeId node, Instant now) override {
+    if (node.is_host()) {
+      watch_daemon(node.index(), now);
+    }
   }
 
   // What it has done since the last look would otherwise die with it.
@@ -65,7 +85,9 @@ class NothingHangs final : public Checker {
   void look() override {
     const Plan& plan = state_.plan;
     const Instant now = state_.fabric.now();
-    watch_daemons(now);
+    for (HostId id = 0; id < std::ssize(daemons_); ++id) {
+      watch_daemon(id, now);
+    }
     if (now < next_look_) return;
     next_look_ = now + plan.timeout / 64;
     for (auto& [key, wait] : waiting_) {
@@ -95,6 +117,8 @@ class NothingHangs final : public Checker {
     bool was_submitted = false;
     bool was_dropped = false;       // By a daemon that died.
     std::vector<Instant> restarts;  // When it was submitted again after that.
+
+    std::map<int, uint64_t> acknowledged;  // By outgoing stream, to any of its host's daemons.
   };
 
   struct Daemon {
@@ -147,11 +171,11 @@ class NothingHangs final : public Checker {
 
   void note_move(const OperationId& id, Instant at) { moved_at_[id] = std::max(moved_at_[id], at); }
 
-  void watch_daemons(Instant now) {
-    for (HostId id = 0; id < std::ssize(daemons_); ++id) {
-      Daemon& daemon = daemons_[id];
-      const bool is_running = state_.fabric.host(id).is_running();
-      if (std::exchange(daemon.is_running, is_running) != is_running) daemon.changed_at = now;
+  void watch_daemon(HostId id, Instant now) {
+    Daemon& daemon = daemons_[id];
+    const bool is_running = state_.fabric.host(id).is_running();
+    if (std::exchange(daemon.is_running, is_running) != is_running) {
+      daemon.changed_at = now;
     }
   }
 

@@ -8,34 +8,13 @@
 #include "lab/sim/simulation.h"
 #include "lab/soak/clients/scripted_rank.h"
 #include "lab/soak/clients/served_host.h"
+#include "lab/soak/draws.h"
 
 namespace weft::soak {
 namespace {
 
-constexpr Duration kTimeout = 2s;
-constexpr Duration kLatestFault = 150ms;  // Most work takes about as long.
-constexpr Duration kLongestHarmlessFault = 200ms;
 constexpr Duration kLongestTurn = 2ms;
-constexpr Duration kHang = 5 * kTimeout;  // After the last fault.
-
-Duration up_to(Duration most, Random& random) {
-  return scaled(most, random.unit());
-}
-
-Fault draw_fault(const Shape& shape, Random& random) {
-  Fault fault{.at = up_to(kLatestFault, random)};
-  fault.until =
-      fault.at + up_to(random.chance(0.08) ? 2 * kTimeout : kLongestHarmlessFault, random);
-  const NodeId host = NodeId::host(static_cast<HostId>(random.below(shape.hosts())));
-  if (random.chance(0.7)) {
-    fault.kind = random.chance(0.7) ? FaultKind::kKill : FaultKind::kPause;
-    fault.node = host;
-  } else {
-    fault.kind = FaultKind::kBlackhole;
-    fault.links = {{host, shape.neighbour(host, kFirstPlane)}};
-  }
-  return fault;
-}
+constexpr int kTimeoutsOfAHang = 5;  // After the last outage.
 
 // A process with one client, and a rank in any number of groups.
 struct Application {
@@ -54,8 +33,9 @@ struct Application {
 
 class ClientRun {
  public:
-  ClientRun(const Plan& plan, const TraceOptions& trace)
+  ClientRun(const Plan& plan, Calls calls, const TraceOptions& trace)
       : plan_(plan),
+        calls_(calls),
         trace_(trace),
         settings_(sim::settings_in_simulation(plan.scenario)),
         random_(mix(plan.scenario.seed, 1)),
@@ -68,7 +48,7 @@ class ClientRun {
     for (HostId host = 0; host < plan_.shape().hosts(); ++host) add_host(host);
     for (uint64_t left = 1 + random_.below(3); left > 0; --left) add_group();
     Duration time{};
-    while (time < plan_.faults_end + kHang &&
+    while (time < plan_.faults_end + kTimeoutsOfAHang * plan_.timeout &&
            !std::ranges::all_of(applications_, &Application::is_over)) {
       simulation_.run_until(time += 10 * kLongestTurn);
     }
@@ -89,7 +69,7 @@ class ClientRun {
     application.host = host;
     if (random_.chance(0.04)) {
       application.fate = static_cast<Application::Fate>(1 + random_.below(3));
-      application.fate_at = simulation_.origin() + up_to(kLatestFault, random_);
+      application.fate_at = simulation_.origin() + up_to(random_, plan_.fault_phase_ends);
     }
     const auto connect = [this, &application] {
       Result<Descriptor> socket = hosts_[application.host].connect();
@@ -102,10 +82,11 @@ class ClientRun {
   }
 
   void add_group() {
-    const auto ranks = static_cast<int>(2 + random_.below(4));
+    const auto ranks = static_cast<int>(2 + random_.below(calls_ == Calls::kPlain ? 4 : 7));
     ScriptedRank::Group& group = groups_.emplace_back();
-    group = {
-        .key = {random_.next(), 1}, .timeout = kTimeout, .script = draw_script(ranks, random_)};
+    group = {.key = {random_.next(), 1},
+             .timeout = plan_.timeout,
+             .script = draw_script(ranks, calls_, random_)};
     for (int rank = 0; rank < ranks; ++rank) {
       Application& application = applications_[random_.below(applications_.size())];
       group.hosts.push_back(application.host);
@@ -127,7 +108,7 @@ class ClientRun {
       if (node(host).now() >= application.fate_at) meet_fate(application);
     }
     hosts_[host].serve();
-    node(host).at(node(host).now() + up_to(kLongestTurn, random_),
+    node(host).at(node(host).now() + up_to(random_, kLongestTurn),
                   [this, host] { take_turn(host); });
   }
 
@@ -144,14 +125,10 @@ class ClientRun {
   }
 
   bool may_calls_fail() const {
-    const auto is_long = [](const Fault& each) {
-      return each.until - each.at > kLongestHarmlessFault;
-    };
     const auto ends = [](const Application& each) {
       return each.fate != Application::Fate::kLives;
     };
-    return std::ranges::any_of(plan_.scenario.faults, is_long) ||
-           std::ranges::any_of(applications_, ends);
+    return plan_.has_outage || std::ranges::any_of(applications_, ends);
   }
 
   std::optional<Violation> judge(const Application& application, const ScriptedRank& rank) const {
@@ -169,6 +146,7 @@ class ClientRun {
     Record counters;
     for (HostId host = 0; host < plan_.shape().hosts(); ++host) node(host).add_counters(counters);
     outcome.data_packets = counters.data_packets;
+    for (const ServedHost& host : hosts_) outcome.changes_of_plan += host.changes_of_plan();
     for (const Application& application : applications_) {
       for (const ScriptedRank& rank : application.ranks) {
         outcome.tasks_succeeded += rank.calls_succeeded();
@@ -183,6 +161,7 @@ class ClientRun {
   }
 
   const Plan& plan_;
+  const Calls calls_;
   const TraceOptions& trace_;
   const Settings settings_;
   Random random_;
@@ -194,28 +173,12 @@ class ClientRun {
 
 }  // namespace
 
-Plan draw_plan_for_clients(uint64_t seed) {
-  Random random(seed);
-  Plan plan;
-  plan.scenario.seed = seed;
-  // The library's and the sessions' intervals are fixed, so the fabric is as slow as a testbed.
-  Settings& settings = plan.scenario.settings;
-  settings.shape = {
-      .leaves = 2, .spines = 2, .hosts_per_leaf = 1 + static_cast<int>(random.below(2))};
-  settings.link_rate = Rate::from_bits_per_second(100e6);
-  settings.payload_bytes = 1024;
-  plan.scenario.delays.link_delay = 100us;
-  plan.round_trip = sim::settings_in_simulation(plan.scenario).base_round_trip();
-  plan.timeout = kTimeout;
-  for (uint64_t left = random.below(5); left > 0; --left) {
-    const Fault& fault = plan.scenario.faults.emplace_back(draw_fault(settings.shape, random));
-    plan.faults_end = std::max(plan.faults_end, fault.until);
-  }
-  return plan;
+Outcome run_clients(const Plan& plan, const TraceOptions& trace) {
+  return ClientRun(plan, Calls::kPlain, trace).run();
 }
 
-Outcome run_clients(const Plan& plan, const TraceOptions& trace) {
-  return ClientRun(plan, trace).run();
+Outcome run_combined_clients(const Plan& plan, const TraceOptions& trace) {
+  return ClientRun(plan, Calls::kOfAllKinds, trace).run();
 }
 
 }  // namespace weft::soak

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <numeric>
+
+#include "lab/soak/draws.h"
 
 namespace weft::soak {
 namespace {
@@ -24,15 +27,96 @@ Collective draw_call(int ranks, uint64_t most_count, Random& random) {
   return call;
 }
 
-Words output_of(const Collective& call, const Inputs& inputs, int rank) {
-  if (call.kind == kBroadcast || call.kind == kSend) {
-    return rank == call.root ? Words() : inputs.at(call.root);
+// Some are empty.
+std::vector<uint64_t> draw_counts(int parts, uint64_t most_count, Random& random) {
+  std::vector<uint64_t> counts(parts);
+  for (uint64_t& count : counts) count = random.chance(0.2) ? 0 : 1 + random.below(most_count);
+  return counts;
+}
+
+void draw_pair_counts(Collective& call, int ranks, uint64_t most_count, Random& random) {
+  for (int from = 0; from < ranks; ++from) {
+    if (call.kind == kUnevenScatter && from != call.root) continue;
+    const bool gathers = call.kind == kUnevenGather;
+    call.pair_counts[from].sent = draw_counts(gathers ? 1 : ranks, most_count, random);
+    int to = gathers ? call.root : 0;
+    for (const uint64_t count : call.pair_counts[from].sent) {
+      call.pair_counts[to++].received.push_back(count);
+    }
   }
-  const bool sums = call.kind == kAllReduce || call.kind == kReduceScatter;
-  Words output(sums ? call.count : 0);
+}
+
+Collective draw_call_of_any_kind(int ranks, uint64_t most_count, Random& random) {
+  Collective call = draw_call(ranks, most_count, random);
+  if (random.chance(0.5)) {
+    call.kind = one_of(random, {kAllReduce, kAllReduce, kReduce, kBarrier, kUnevenAllToAll,
+                                kUnevenGather, kUnevenScatter});
+    call.root = between(random, 0, ranks - 1);
+  }
+  if (call.kind == kSend) {
+    call.tag = one_of(random, {0, 1, INT32_MAX});
+  } else if (call.kind == kAllReduce && random.chance(0.4)) {
+    using enum Algorithm;  // Those that take any number of hosts.
+    call.algorithm = one_of(random, {kRing, kAutoFixed, kRecursiveDoubling, kCirculant, kTwoLevel});
+  } else if ((call.kind == kAllGather || call.kind == kReduceScatter) && random.chance(0.5)) {
+    call.counts = draw_counts(ranks, most_count, random);
+  } else if (call.kind >= kUnevenAllToAll) {
+    draw_pair_counts(call, ranks, most_count, random);
+  }
+  return call;
+}
+
+// The words of one rank's input that go into another's output.
+struct Stretch {
+  size_t first = 0;
+  size_t count = 0;
+};
+
+Stretch stretch_between(const Collective& call, int from, int to) {
+  const auto part_of = [to](const std::vector<uint64_t>& counts) {
+    return Stretch{std::accumulate(counts.begin(), counts.begin() + to, size_t{0}), counts[to]};
+  };
+  const Stretch whole{0, call.count};
+  switch (call.kind) {
+    case kAllReduce:
+      return whole;
+    case kReduce:
+      return to == call.root ? whole : Stretch();
+    case kBroadcast:
+      return from == call.root && to != from ? whole : Stretch();
+    case kSend:
+      return from == call.root && to == call.peer ? whole : Stretch();
+    case kAllGather:
+      return call.counts.empty() ? whole : Stretch{0, call.counts[from]};
+    case kReduceScatter:
+    case kAllToAll:
+      return call.counts.empty() ? Stretch{to * call.count, call.count} : part_of(call.counts);
+    case kUnevenAllToAll:
+      return part_of(call.pair_counts.at(from).sent);
+    case kUnevenGather:
+      return to == call.root ? Stretch{0, call.pair_counts.at(from).sent[0]} : Stretch();
+    case kUnevenScatter:
+      return from == call.root ? part_of(call.pair_counts.at(from).sent) : Stretch();
+    default:
+      return {};
+  }
+}
+
+size_t words_in_input(const Collective& call, int rank, int ranks) {
+  size_t words = 0;
+  for (int to = 0; to < ranks; ++to) {
+    const Stretch stretch = stretch_between(call, rank, to);
+    words = std::max(words, stretch.first + stretch.count);
+  }
+  return words;
+}
+
+Words output_of(const Collective& call, const Inputs& inputs, int rank) {
+  const bool sums = call.kind == kAllReduce || call.kind == kReduceScatter || call.kind == kReduce;
+  Words output(sums ? stretch_between(call, rank, rank).count : 0);
   for (const auto& [from, input] : inputs) {
-    const size_t first = input.size() > call.count ? rank * call.count : 0;
-    for (size_t index = 0; index < call.count; ++index) {
+    const auto [first, count] = stretch_between(call, from, rank);
+    for (size_t index = 0; index < count; ++index) {
       (sums ? output[index] : output.emplace_back()) += input[first + index];
     }
   }
@@ -42,14 +126,15 @@ Words output_of(const Collective& call, const Inputs& inputs, int rank) {
 // The first `common` words of each rank's memory are those that calls share.
 void add_call(Script& script, const Collective& call, size_t common, Random& random) {
   const auto ranks = static_cast<int>(script.ranks.size());
-  const size_t words =
-      call.count * (call.kind == kReduceScatter || call.kind == kAllToAll ? ranks : 1);
   Inputs inputs;
   for (int rank = 0; rank < ranks; ++rank) {
     if (call.kind == kSend && rank != call.root && rank != call.peer) continue;
+    const size_t words = words_in_input(call, rank, ranks);
     const size_t at = random.below(common - words + 1);
     script.ranks[rank].steps.push_back({call, call.kind == kSend && rank == call.peer, at});
-    const uint32_t* const input = &script.ranks[rank].last_memory[at];
+    std::erase_if(script.ranks[rank].steps.back().collective.pair_counts,
+                  [rank](const auto& each) { return each.first != rank; });
+    const uint32_t* const input = script.ranks[rank].last_memory.data() + at;
     inputs[rank].assign(input, input + words);
   }
   for (const auto& [rank, input] : inputs) {
@@ -68,7 +153,7 @@ void add_call(Script& script, const Collective& call, size_t common, Random& ran
 
 }  // namespace
 
-Script draw_script(int ranks, Random& random) {
+Script draw_script(int ranks, Calls kinds, Random& random) {
   // Only large calls are copied apart from their start, and only many fill a queue.
   const bool is_large = random.chance(0.03);
   const uint64_t most_count = is_large ? 200'000 / ranks : 1 + random.below(400);
@@ -80,8 +165,9 @@ Script draw_script(int ranks, Random& random) {
     for (uint32_t& word : rank.first_memory) word = static_cast<uint32_t>(random.next());
     rank.last_memory = rank.first_memory;
   }
+  const auto draw = kinds == Calls::kPlain ? draw_call : draw_call_of_any_kind;
   for (uint64_t made = 0; made < calls; ++made) {
-    add_call(script, draw_call(ranks, most_count, random), common, random);
+    add_call(script, draw(ranks, most_count, random), common, random);
   }
   return script;
 }

@@ -31,7 +31,10 @@ struct Script {
   std::vector<Rank> ranks;
 };
 
+// Plain calls are even, and have no tag and no named algorithm.
+enum class Calls { kPlain, kOfAllKinds };
+
 // All ranks' steps follow one order, so they can all end.
-Script draw_script(int ranks, Random& random);
+Script draw_script(int ranks, Calls kinds, Random& random);
 
 }  // namespace weft::soak

@@ -51,6 +51,10 @@ void ServedHost::serve() {
   const Instant now = host_.own_now();
   own.sessions.remove_if([&](clients::Session& session) { return !read(session, now); });
   if (now >= own.next_expiry) own.next_expiry = own.groups.expire(now, {});
+  while (const std::optional<Completion> completion = own.daemon.host.take_completion()) {
+    changes_of_plan_ += completion->superseded_by ? 1 : 0;
+    own.next_expiry = std::min(own.next_expiry, own.groups.complete(*completion, now));
+  }
   own.next_expiry = std::min(own.next_expiry, own.groups.take_completions(now));
 }
 

@@ -21,6 +21,8 @@ class ServedHost {
   // Does all that is due. Only from one of the host's own actions.
   void serve();
 
+  uint64_t changes_of_plan() const { return changes_of_plan_; }
+
  private:
   struct Life {
     Life(const clients::Daemon& served_by, sim::SimulatedHost& host)
@@ -45,6 +47,7 @@ class ServedHost {
   sim::SimulatedHost& host_;
   const Settings& settings_;
   std::unique_ptr<Life> life_;
+  uint64_t changes_of_plan_ = 0;
   std::vector<char> buffer_ = std::vector<char>(clients::kLongestMessage);
 };
 

@@ -179,20 +179,26 @@ void HostPorts::collect_frames(Lane& lane, bypass::TrafficClass traffic_class, s
 void HostPorts::deliver(HostId host, const Packet& packet, Instant time) {
   Lane* lane = packet.lane < pools_.size() ? by_host_[host][packet.lane] : nullptr;
   if (lane == nullptr) return;
-  if (const auto slot = lane->pool->give(host, packet, time)) lane->arrived.push_back(*slot);
+  if (const auto slot = lane->pool->give(host, packet, time)) {
+    lane->arrived[bypass::class_of(packet)].push_back(*slot);
+  }
 }
 
 void HostPorts::flush() {
   for (Lane* lane : attached_) {
-    const std::span missed =
-        std::span(lane->arrived).subspan(lane->rings->received.push(lane->arrived));
-    for (const FrameSlot& slot : missed) lane->pool->take_back(lane->host, slot.buffer);
-    if (!missed.empty()) lane->rings->missed += missed.size();
+    for (const bypass::TrafficClass traffic_class : {kPriorityClass, kDataClass}) {
+      const std::span arrived(lane->arrived[traffic_class]);
+      const std::span missed = arrived.subspan(lane->rings->received[traffic_class].push(arrived));
+      for (const FrameSlot& slot : missed) lane->pool->take_back(lane->host, slot.buffer);
+      if (!missed.empty()) lane->rings->missed += missed.size();
+    }
   }
   for (Lane* lane : attached_) {
-    if (!lane->arrived.empty()) lane->rings->wake_host.serve(lane->socket);
-    if (!lane->arrived.empty() || lane->has_sent) exchange_buffers(*lane);
-    lane->arrived.clear();
+    const bool has_arrivals =
+        !lane->arrived[kDataClass].empty() || !lane->arrived[kPriorityClass].empty();
+    if (has_arrivals) lane->rings->wake_host.serve(lane->socket);
+    if (has_arrivals || lane->has_sent) exchange_buffers(*lane);
+    for (auto& slots : lane->arrived) slots.clear();
   }
 }
 

@@ -41,7 +41,7 @@ class HostPorts {
     bypass::LinkRings* rings = nullptr;
     uint32_t frames_seen = 0;
     bool has_sent = false;  // Since the last flush.
-    std::vector<bypass::FrameSlot> arrived;
+    std::array<std::vector<bypass::FrameSlot>, bypass::kClasses> arrived;
 
     uint32_t frames_sent() const {
       return rings->sent[bypass::kDataClass].written() +

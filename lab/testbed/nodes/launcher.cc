@@ -283,7 +283,15 @@ Status Launcher::change_disk(NodeId node, DiskFate fate) {
   if (fate == DiskFate::kKept) return {};
   const fs::path state = cluster_.state_directory(node);
   std::error_code error;
-  fs::remove_all(state, error);
+  // In one step. Deleting in place stops halfway if a consumer removes a file meanwhile, which
+  // leaves the records of deliveries without their files.
+  const fs::path lost = state.string() + ".lost";
+  std::error_code ignored;
+  fs::remove_all(lost, ignored);
+  if (fs::exists(state, error)) {
+    fs::rename(state, lost, error);
+  }
+  fs::remove_all(lost, ignored);
   if (!error && fate == DiskFate::kOld) {
     fs::copy(cluster_.node_directory(node) / "old-state", state, fs::copy_options::recursive,
              error);

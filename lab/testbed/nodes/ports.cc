@@ -31,9 +31,11 @@ Ports::Ports(EventLoop& loop, const Cluster& cluster, NodeId self)
       self_(self),
       is_shaped_(cluster.plan().network.shaped),
       meters_load_(is_shaped_ && LoadMeter::is_meaningful(cluster.settings())),
+      load_bin_(LoadMeter::bin_for(cluster.settings())),
       oldest_age_(UdpLink::oldest_age(cluster.settings())),
       links_(cluster.settings(), self, fresh_seed()),
-      tap_(loop, cluster, self) {}
+      tap_(loop, cluster, self),
+      offered_(meters_load_ ? cluster.settings().shape.ports(self) : 0) {}
 
 void Ports::expect(Port port) {
   if (!std::exchange(ends_[port].is_readable, true)) readable_.push_back(port);
@@ -112,12 +114,20 @@ Instant Ports::flush() {
 void Ports::offer(Port egress, const Packet& packet, Instant time) {
   // Where only the link's history matters, the order of offers does not.
   if (!meters_load_) return links_.offer(egress, packet, time);
-  offers_.push({time, egress, packet.link_bytes()});
+  const Instant start = time - time.time_since_epoch() % load_bin_;
+  std::deque<Offered>& bins = offered_[egress];
+  auto bin = bins.end();
+  while (bin != bins.begin() && std::prev(bin)->bin_start >= start) --bin;
+  if (bin == bins.end() || bin->bin_start != start) bin = bins.insert(bin, {start});
+  bin->link_bytes += packet.link_bytes();
 }
 
 void Ports::meter_offers() {
-  for (; !offers_.empty() && offers_.top().time <= horizon(); offers_.pop()) {
-    links_.offer(offers_.top().port, offers_.top().link_bytes, offers_.top().time);
+  for (Port port = 0; port < std::ssize(offered_); ++port) {
+    std::deque<Offered>& bins = offered_[port];
+    for (; !bins.empty() && bins.front().bin_start <= horizon(); bins.pop_front()) {
+      links_.offer(port, bins.front().link_bytes, bins.front().bin_start);
+    }
   }
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
-#include <queue>
 #include <vector>
 
 #include "config/key_watch.h"
@@ -68,12 +68,10 @@ class Ports {
     Instant urgent_free_at{};  // When the last packet of that class would truly have left.
   };
 
-  struct Offer {
-    Instant time;
-    Port port;
-    int link_bytes;
-
-    bool operator<(const Offer& other) const { return time > other.time; }
+  // What a link was offered in one of its load meter's bins.
+  struct Offered {
+    Instant bin_start;
+    int link_bytes = 0;
   };
 
   Ports(EventLoop& loop, const Cluster& cluster, NodeId self);
@@ -90,6 +88,7 @@ class Ports {
   NodeId self_;
   bool is_shaped_;
   bool meters_load_;
+  Duration load_bin_;
   Duration oldest_age_;
   std::optional<KeyWatch> keys_;
   std::optional<Codec> codec_;  // Only at a host: a switch holds no key for packets.
@@ -99,8 +98,9 @@ class Ports {
   std::map<std::pair<int, Port>, Discards> native_discards_;
   std::vector<End> ends_;
   std::vector<Port> readable_;
-  std::priority_queue<Offer> offers_;  // Since the horizon: an earlier one may yet come.
-  Discards discards_;                  // Besides those that the codec and the links count.
+  // By port, in order, since the horizon: an earlier packet may yet come.
+  std::vector<std::deque<Offered>> offered_;
+  Discards discards_;  // Besides those that the codec and the links count.
 };
 
 }  // namespace weft

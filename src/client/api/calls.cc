@@ -34,7 +34,22 @@ weft_status start(weft_group* group, PlainCall plain, weft_type type, weft_reque
                                   plain.receives, *group->membership());
     if (!call) return call.error();
     call->type_name = std::move(named.name);
+    call->is_awaited = request == nullptr;
     return hand_over(client, client.start(group->membership(), std::move(*call)), request);
+  });
+}
+
+weft_status start(weft_group* group, const weft_call* call, const weft_accessor* input,
+                  const weft_accessor* output, weft_request** request, bool is_awaited) {
+  return with_client(client_of(group), [&](Client& client) -> Status {
+    if (call == nullptr) return invalid("weft_start was given a null call");
+    Result<Call> made = check_call(*group, *call);
+    if (!made) return made.error();
+    if (!made->inputs.reach_by(input) || !made->outputs.reach_by(output)) {
+      return invalid("an accessor needs both a function to read and one to write");
+    }
+    made->is_awaited = is_awaited;
+    return hand_over(client, client.start(group->membership(), std::move(*made)), request);
   });
 }
 
@@ -139,15 +154,12 @@ weft_status weft_start(weft_group* group, const weft_call* call, weft_request** 
 weft_status weft_start_with_accessors(weft_group* group, const weft_call* call,
                                       const weft_accessor* input, const weft_accessor* output,
                                       weft_request** request) {
-  return with_client(client_of(group), [&](Client& client) -> Status {
-    if (call == nullptr) return invalid("weft_start was given a null call");
-    Result<Call> made = check_call(*group, *call);
-    if (!made) return made.error();
-    if (!made->inputs.reach_by(input) || !made->outputs.reach_by(output)) {
-      return invalid("an accessor needs both a function to read and one to write");
-    }
-    return hand_over(client, client.start(group->membership(), std::move(*made)), request);
-  });
+  return start(group, call, input, output, request, request == nullptr);
+}
+
+weft_status weft_start_awaited(weft_group* group, const weft_call* call, const weft_accessor* input,
+                               const weft_accessor* output, weft_request** request) {
+  return start(group, call, input, output, request, true);
 }
 
 weft_status weft_barrier(weft_group* group, weft_request** request) {
@@ -171,8 +183,13 @@ weft_status weft_find_sender(weft_group* group, int* from_rank) {
 }
 
 weft_status weft_find_sender_with_tag(weft_group* group, int tag, int* from_rank) {
-  return find(client_of(group), from_rank,
-              [&](Client& client) { return client.find_sender(*group->membership(), tag); });
+  return weft_find_sender_within(group, tag, WEFT_FOREVER, from_rank);
+}
+
+weft_status weft_find_sender_within(weft_group* group, int tag, double seconds, int* from_rank) {
+  return find(client_of(group), from_rank, [&](Client& client) {
+    return client.find_sender(*group->membership(), tag, deadline_after(seconds));
+  });
 }
 
 weft_status weft_offer_send(weft_group* group, int to_rank, int announces, int* is_awaited) {

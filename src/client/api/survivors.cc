@@ -29,6 +29,14 @@ Result<membership::Newcomer> to_newcomer(const weft_ticket& given, const Client&
   return membership::Newcomer{*host, ticket.incarnation};
 }
 
+// Ranks that had not yet learnt of the loss have begun this step. One that refused it at once would
+// meet them with its next, and stay a step behind.
+Error fail_step_of_lost_root(weft_group& group, int root) {
+  if (const auto empty = make_step(group, {}); !empty) return empty.error();
+  return {ErrorCode::kPeerLost, "the group has shrunk, and has no rank " + std::to_string(root) +
+                                    " any more: make the step again with another root"};
+}
+
 }  // namespace
 
 weft_status weft_step(weft_group* group, const weft_call* calls, size_t num_calls,
@@ -44,6 +52,7 @@ weft_status weft_step(weft_group* group, const weft_call* calls, size_t num_call
         return invalid("a step may lose a host, so it cannot use halving-doubling; use auto-fixed");
       }
       if (call.kind == WEFT_ALLREDUCE) call.rank = 0;
+      if (group->has_shrunk_below(call.rank)) return fail_step_of_lost_root(*group, call.rank);
       // A rank that has missed a plain call, in a group that then failed, must not meet it here.
       const std::string label = std::string(call.label != nullptr ? call.label : "") + "(step)";
       call.label = label.c_str();

@@ -3,26 +3,43 @@
 #include <cstring>
 
 #if defined(__x86_64__)
-#include <emmintrin.h>
+#include <immintrin.h>
 #endif
 
 namespace weft {
 
-void copy_slot(std::byte* to, const std::byte* from, size_t bytes, [[maybe_unused]] Stores stores) {
-  size_t at = 0;
 #if defined(__x86_64__)
-  if (streams(stores, to, bytes)) {
-    for (; at < bytes; at += kCacheLine) {
-      fetch_line(from, at + kFetchAhead);
-#pragma GCC unroll 4
-      for (size_t part = 0; part < kCacheLine; part += sizeof(__m128i)) {
-        _mm_stream_si128(reinterpret_cast<__m128i*>(to + at + part),
-                         _mm_loadu_si128(reinterpret_cast<const __m128i_u*>(from + at + part)));
-      }
-    }
-    return;
+namespace {
+
+// Each line is loaded before the last is stored. A load waits for an earlier store to the same
+// place in another page, and malloc() puts large buffers just 16 bytes into theirs.
+[[gnu::target("avx")]] void stream_lines(std::byte* to, const std::byte* from, size_t lines) {
+  const auto* source = reinterpret_cast<const __m256i_u*>(from);
+  auto* target = reinterpret_cast<__m256i*>(to);
+  __m256i low = _mm256_loadu_si256(source);
+  __m256i high = _mm256_loadu_si256(source + 1);
+  for (; lines > 1; --lines, source += 2, target += 2) {
+    const __m256i next_low = _mm256_loadu_si256(source + 2);
+    const __m256i next_high = _mm256_loadu_si256(source + 3);
+    _mm256_stream_si256(target, low);
+    _mm256_stream_si256(target + 1, high);
+    low = next_low;
+    high = next_high;
+  }
+  _mm256_stream_si256(target, low);
+  _mm256_stream_si256(target + 1, high);
+}
+
+}  // namespace
+#endif
+
+void copy_slot(std::byte* to, const std::byte* from, size_t bytes, [[maybe_unused]] Stores stores) {
+#if defined(__x86_64__)
+  if (bytes > 0 && streams(stores, to, bytes) && __builtin_cpu_supports("avx")) {
+    return stream_lines(to, from, bytes / kCacheLine);
   }
 #endif
+  size_t at = 0;
   for (; at + kCacheLine <= bytes; at += kCacheLine) {
     fetch_line(from, at + kFetchAhead);
     fetch_line(to, at + kFetchAhead);

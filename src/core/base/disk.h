@@ -167,6 +167,9 @@ class Disk {
 
   virtual CalendarTime calendar_time(Instant now) = 0;
 
+  // Whether a source can change and keep its version, as with coarse time stamps.
+  virtual bool may_hide_changes() const { return true; }
+
   // The exception, for a node that is starting and has no packets to serve yet: as run(), but waits
   // a moment for the job. Unless the disk is hung or very slow, the task is over at its first poll.
   template <typename Job>

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <utility>
+
+#include "core/base/prefetcher.h"
 
 namespace weft {
 
@@ -39,7 +42,16 @@ class Ring {
     while (!empty()) pop();
   }
 
+  // The items that will leave first, and the place of the next to come.
+  void prefetch() const {
+    if (capacity_ == 0) return;
+    fetch_ahead(&front(), std::min(size_, kItemsFetchedAhead) * sizeof(Item));
+    fetch_ahead(&(*this)[size_], sizeof(Item));
+  }
+
  private:
+  static constexpr uint32_t kItemsFetchedAhead = 12;
+
   void grow() {
     const uint32_t capacity = capacity_ == 0 ? 8 : capacity_ * 2;
     auto items = std::make_unique<Item[]>(capacity);

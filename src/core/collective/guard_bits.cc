@@ -92,7 +92,7 @@ template <typename Number, typename Own, typename IsLarge>
 void add(const GuardedSum sum, IsLarge is_large) {
   const auto exact_at = [=](size_t index) {
     const double partial = load<Native<Number>>(sum.partial + index * sizeof(Number));
-    const uint64_t guard = static_cast<uint64_t>(sum.guards[index])
+    const uint32_t guard = static_cast<uint32_t>(sum.guards[index])
                            << (kSpareBits - sum.bits + is_large(partial));
     return std::bit_cast<double>(std::bit_cast<uint64_t>(partial) | guard) +
            load<Native<Own>>(sum.own.bytes + index * sizeof(Own));
@@ -105,10 +105,9 @@ void add(const GuardedSum sum, IsLarge is_large) {
     }
     return;
   }
-  const uint32_t threshold = golden_fraction(sum.position_in_ring);
   const uint32_t mask = (1U << sum.to_bits) - 1;
-#pragma omp simd
-  for (size_t index = 0; index < count; ++index) {
+  // With these variables inside the marked loop, GCC would use vectors of half the width.
+  const auto round_at = [=](size_t index, uint32_t threshold) {
     const double exact = exact_at(index);
     const unsigned spare = kSpareBits + is_large(exact);
     const unsigned dropped = spare - sum.to_bits;
@@ -116,6 +115,12 @@ void add(const GuardedSum sum, IsLarge is_large) {
     sum.to_guards[index] = static_cast<std::byte>(static_cast<uint32_t>(rounded) >> dropped & mask);
     store<Native<Number>>(sum.to + index * sizeof(Number),
                           static_cast<Number>(std::bit_cast<double>(rounded >> spare << spare)));
+  };
+  uint32_t threshold = golden_fraction(sum.position_in_ring + sum.first_element);
+#pragma omp simd linear(threshold : golden_fraction(1))
+  for (size_t index = 0; index < count; ++index) {
+    round_at(index, threshold);
+    threshold += golden_fraction(1);
   }
 }
 

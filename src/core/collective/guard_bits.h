@@ -42,7 +42,10 @@ struct GuardedSum {
 
   // Rounding to the nearest would err in one direction at every host that adds the same value. So
   // each rounds up from a threshold of its own, and those of neighbours make up for each other.
+  // A few hosts' thresholds do not average a half, so each element begins one further in the same
+  // sequence. Then no host's roundings lean to one side.
   int position_in_ring = 0;
+  uint64_t first_element = 0;  // Its index in the tensor.
 
   void run(const Headroom& headroom) const;
 };

@@ -235,7 +235,8 @@ void MemoryStorage::add_guarded(const Range& range, uint64_t skipped, uint64_t b
                        .to = to,
                        .to_guards = guards_of(range.to + skipped),
                        .to_bits = static_cast<unsigned>(range.to.guard_bits),
-                       .position_in_ring = member_};
+                       .position_in_ring = member_,
+                       .first_element = (range.to.offset + skipped) / sizeof(float)};
   sum.run(headroom_);
 }
 

@@ -47,6 +47,17 @@ bool are_namesakes(const FabricConfig& one, const FabricConfig& other) {
          one.plan_digest != other.plan_digest;
 }
 
+// False too if the later one no longer lists ancestors of that age.
+bool is_known_to_bypass(const FabricConfig& later, const FabricConfig& earlier) {
+  const auto& ancestors = later.cabling_ancestors;
+  const uint32_t number = earlier.cabling.number;
+  if (earlier.cabling.is_first() || ancestors.empty() || number < ancestors.begin()->first) {
+    return false;
+  }
+  const auto same = ancestors.find(number);
+  return same == ancestors.end() || same->second != static_cast<uint32_t>(earlier.plan_digest);
+}
+
 }  // namespace
 
 ConfigPublisher::ConfigPublisher(const Settings& settings, const Topology& planned, uint64_t seed,
@@ -104,11 +115,19 @@ bool ConfigPublisher::has_rival_cabling(const FabricConfig& copy) const {
   if (is_only_planned_ || copy.cabling.origin != draft_.cabling.origin) return false;
   if (are_namesakes(copy, draft_)) return true;
   // Nobody but this term can have built on a cabling that it applied.
-  if (copy.cabling.number > draft_.cabling.number) return has_applied_cabling_;
+  if (copy.cabling.number > draft_.cabling.number) {
+    return has_applied_cabling_ || is_known_to_bypass(copy, draft_);
+  }
   const auto& applied = cablings_.applied;
   if (applied.empty() || copy.cabling.number < applied.begin()->first) return false;
   const auto own = applied.find(copy.cabling.number);
   return own == applied.end() || own->second != copy.plan_digest;
+}
+
+bool ConfigPublisher::lacks_cabling(CablingVersion version, uint64_t plan_digest) const {
+  if (plan_digest == draft_.plan_digest) return false;
+  const FabricConfig copy{.plan_digest = plan_digest, .cabling = version};
+  return version.is_after(draft_.cabling) || has_rival_cabling(copy);
 }
 
 Status ConfigPublisher::keep_losers() {
@@ -155,6 +174,7 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
     cablings_.applied.clear();
     has_applied_cabling_ = false;
     use_plan(newer->plan, newer->bytes);
+    draft_.cabling_ancestors.clear();
     learn_drains(copy, nullptr, &before);
   } else if (has_news && has_other_numbers && !copy.drains.empty()) {
     const OtherPlan* older = plan_of(copy, plan);
@@ -162,6 +182,9 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
     learn_drains(copy, &older->topology, nullptr);
   } else if (has_news) {
     learn_drains(copy, nullptr, nullptr);
+  }
+  if (copy.plan_digest == draft_.plan_digest && draft_.cabling_ancestors.empty()) {
+    draft_.cabling_ancestors = copy.cabling_ancestors;
   }
   is_only_planned_ &= copy.cabling != draft_.cabling;
   const bool was_list_believed = !draft_.may_lack_members;
@@ -358,6 +381,9 @@ Status ConfigPublisher::set_topology(const Topology& topology) {
   if (draft_.cabling.number > 0) cablings_.applied[draft_.cabling.number] = draft_.plan_digest;
   // The rivals' copies are answered by this one.
   if (!cablings_.displaced.empty()) cablings_ = {};
+  auto& ancestors = draft_.cabling_ancestors;
+  ancestors[draft_.cabling.number] = static_cast<uint32_t>(draft_.plan_digest);
+  while (ancestors.size() > FabricConfig::kMostAncestors) ancestors.erase(ancestors.begin());
   use_topology(topology);
   cablings_.applied[draft_.cabling.number] = draft_.plan_digest;
   // Or the next switch to be given one of these numbers would be drained from the start.
@@ -370,6 +396,7 @@ Status ConfigPublisher::set_topology(const Topology& topology) {
     take_back_orders(before);
     drain_requests_ = requests_before;
     draft_.members = before.members;
+    draft_.cabling_ancestors = before.cabling_ancestors;
     cablings_ = cablings_before;
     return status;
   }

@@ -32,6 +32,9 @@ class ConfigPublisher {
   // The same for the store's record, which comes first.
   void restore(SavedRecord record);
 
+  // Whether a copy with this cabling would replace the draft's, or be a rival to it.
+  bool lacks_cabling(CablingVersion version, uint64_t plan_digest) const;
+
   // Says that no host has ever joined, so that all who will are known.
   void start_new_fabric() { draft_.may_lack_members = false; }
 

@@ -74,7 +74,9 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
                   : static_cast<int>(std::ranges::count(planned_, true)) - planned_[self]),
       peer_stride_(stride_through(shape_.hosts())),
       last_peer_(self),
-      next_hello_(now) {
+      next_hello_(now),
+      announcement_turn_(now + Duration(static_cast<Duration::rep>(
+                                   incarnation_ % timing_.announcement_period.count()))) {
   restore(saved, now);
 }
 
@@ -306,6 +308,17 @@ void ControlClient::send_pages(Instant now) {
   next_pages_ = under_way_.empty() ? kNever : now + kPagesAtOnce * ControlTiming::kPageSpacing;
 }
 
+void ControlClient::announce_cabling(Instant now) {
+  pb::Envelope envelope;
+  pb::CablingAnnouncement& announcement = *envelope.mutable_cabling_announcement();
+  announcement.set_incarnation(incarnation_);
+  announcement.set_cabling_version(config_.cabling.bits());
+  announcement.set_plan_digest(config_.plan_digest);
+  for (int index = 0; index < controllers_; ++index) send(envelope, NodeId::controller(index));
+  const Duration period = timing_.announcement_period;
+  announcement_turn_ = now + period - (now - announcement_turn_) % period;
+}
+
 // No patch is quicker than a plan of one page.
 std::span<const uint64_t> ControlClient::parts_worth_naming() const {
   return plan_->bytes.size() > kPlanPageBytes ? plan_->part_digests : std::span<const uint64_t>();
@@ -315,6 +328,7 @@ std::span<const uint64_t> ControlClient::parts_worth_naming() const {
 // been old.
 void ControlClient::expire(Instant now) {
   if (now >= next_pages_) send_pages(now);
+  if (now >= next_announcement()) announce_cabling(now);
   if (now < next_hello_) return;
   pb::Envelope envelope;
   envelope.mutable_hello()->set_incarnation(incarnation_);

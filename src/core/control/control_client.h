@@ -41,8 +41,9 @@ class Reporter {
 
 // A host's end of the control protocol.
 //
-// It repeats a hello until a controller has admitted it, and from then on only answers polls. It
-// has no lease and no timeout, so nothing changes for a host when the controller goes away.
+// It repeats a hello until a controller has admitted it, and from then on only answers polls and
+// announces its cabling, if that is not the fabric's first. It has no lease and no timeout, so
+// nothing changes for a host when the controller goes away.
 class ControlClient {
  public:
   // `saved` is what record() returned in an earlier incarnation, or anything else: it is checked.
@@ -60,7 +61,7 @@ class ControlClient {
   void receive(const ControlMessage& message, Reporter& reporter, Instant now);
   std::optional<ControlMessage> take_message();
 
-  Instant deadline() const { return std::min(next_hello_, next_pages_); }
+  Instant deadline() const { return std::min({next_hello_, next_pages_, next_announcement()}); }
   void expire(Instant now);
 
   // A path set for each plane, if they are newer than the last ones taken, or else none. They must
@@ -97,6 +98,12 @@ class ControlClient {
   void answer_hello(NodeId asker, const pb::Hello& hello, Instant now);
   void send_plan(PlanPages pages, uint64_t version, uint64_t incarnation, NodeId to, Instant now);
   void send_pages(Instant now);
+  void announce_cabling(Instant now);
+
+  // No backup is older than the first cabling.
+  Instant next_announcement() const {
+    return config_.cabling.is_first() ? kNever : announcement_turn_;
+  }
   std::span<const uint64_t> parts_worth_naming() const;
   HostId next_peer();
   void send(const pb::Envelope& envelope, NodeId to);
@@ -149,6 +156,7 @@ class ControlClient {
   int peer_stride_;
   int last_peer_;
   Instant next_hello_;
+  Instant announcement_turn_;  // Each host has its own phase, so they never come in a burst.
   Duration retry_{};
   int hellos_ = 0;
   Ring<ControlMessage> outbox_;

@@ -94,6 +94,18 @@ void find_mismatches(const LeaderTerm& term, Instant now, std::vector<Problem>& 
   }
 }
 
+void find_missing_cablings(const LeaderTerm& term, Instant now, std::vector<Problem>& problems) {
+  for (const CablingSearch::Missing& cabling : term.missing_cablings()) {
+    if (!cabling.liveness.is_silent(now)) continue;
+    problems.push_back(
+        {ProblemKind::kMismatch, "cabling",
+         fmt::format("a host holds a version {} of the cabling that the controller has not seen, "
+                     "as after a restore from a backup, and has not sent it. It is {} there. "
+                     "Start it, and let the controller reach it",
+                     cabling.version.number, cabling.holder.numbered_name())});
+  }
+}
+
 void find_silent_nodes(const LeaderTerm& term, const std::map<NodeId, Instant>& failed, Instant now,
                        std::vector<Problem>& problems) {
   for (const NodeId node : term.expected_nodes()) {
@@ -419,6 +431,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
                      "them, and apply a later one to clear this",
                      term.topology().version().number, place)});
   }
+  find_missing_cablings(term, now, problems);
   find_mismatches(term, now, problems);
   find_silent_nodes(term, switches, now, problems);
   find_overfull_report(term, now, problems);

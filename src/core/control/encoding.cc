@@ -140,6 +140,10 @@ void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_may_lack_members(config.may_lack_members);
   out.set_plan_digest(config.plan_digest);
   out.set_cabling_version(config.cabling.bits());
+  for (const auto& [number, digest] : config.cabling_ancestors) {
+    out.add_ancestor_numbers(number);
+    out.add_ancestor_digests(digest);
+  }
   out.set_protocol(config.protocol);
   write_members(config.members, out);
   for (const Drain& drain : config.drains) out.add_drains(drain.bits());
@@ -158,6 +162,10 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
   if (in.drains_version() > in.version()) return std::nullopt;
   if (in.drains_base() > in.drains_version()) return std::nullopt;
   if (in.has_drains_base()) config.drains_base = in.drains_base();
+  if (in.ancestor_numbers_size() != in.ancestor_digests_size()) return std::nullopt;
+  for (int at = 0; at < in.ancestor_numbers_size(); ++at) {
+    config.cabling_ancestors[in.ancestor_numbers(at)] = in.ancestor_digests(at);
+  }
   std::optional<Bitmap> members = read_members(in, shape.hosts());
   if (!members) return std::nullopt;
   config.members = std::move(*members);

@@ -95,6 +95,11 @@ struct FabricConfig {
   uint64_t plan_digest = 0;  // Of the serialized PathPlan that goes with it.
   CablingVersion cabling;    // That plan's.
 
+  // The last few cablings that were in force before it: the lower halves of their plans' digests,
+  // by number. They show whether it was built on a given cabling, or on a rival to that.
+  static constexpr size_t kMostAncestors = 16;
+  std::map<uint32_t, uint32_t> cabling_ancestors;
+
   // The version of the protocol that the fabric speaks. It never goes down. Zero: not yet chosen.
   uint8_t protocol = 0;
 

@@ -80,6 +80,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       began_(now),
       publisher_(settings, topology, seed, store),
       poller_(settings, self, seed, publisher_, now),
+      search_(settings, self, seed, publisher_),
       switch_poller_(settings, self, seed),
       telemetry_(settings, publisher_.topology()),
       loads_(settings, self, now),
@@ -104,10 +105,22 @@ void LeaderTerm::follow_topology(Instant now) {
   telemetry_.follow_topology();
 }
 
+void LeaderTerm::follow_learnt_topology(uint64_t plan_before, Instant now) {
+  if (plan_digest() == plan_before) return;
+  has_heard_whole_plan_ = false;
+  follow_topology(now);
+}
+
 void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   std::optional<pb::Envelope> envelope = unwrap(message);
   const NodeId from = message.from;
-  if (!envelope || !topology().contains(from)) return;
+  if (!envelope) return;
+  if (from.is_host() && shape_.contains(from)) {
+    const uint64_t before_search = plan_digest();
+    search_.receive(from, *envelope, now);
+    follow_learnt_topology(before_search, now);
+  }
+  if (!topology().contains(from)) return;
   const uint64_t plan_before = plan_digest();
   if (from.is_switch()) {
     const pb::SwitchCounters& counters = envelope->switch_counters();
@@ -121,7 +134,7 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   } else if (envelope->has_answer() && poller_.receive_answer(from, envelope->answer(), now)) {
     last_heard_ = now;
     telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
-    if (plan_digest() != plan_before) follow_topology(now);
+    follow_learnt_topology(plan_before, now);
     if (are_members_checked()) publisher_.set_members_in_doubt(false);
     if (publisher_.draft().drains_base) publisher_.set_heard_everyone(has_heard_everyone());
   }
@@ -192,12 +205,14 @@ void LeaderTerm::publish(Instant now) {
   const Duration batch =
       std::max(timing_.first_retry / 2, 3 * poller_.hosts_heard() * timing_.poll_spacing);
   next_publication_ = now + (last_save_ ? batch : ControlTiming::kLongestRetry);
-  if (last_save_) poller_.distribute(now);
+  if (!last_save_) return;
+  serving_since_ = std::min(serving_since_, now);
+  poller_.distribute(now);
 }
 
 Instant LeaderTerm::deadline() const {
-  return std::min({publish_at(), next_sweep_, poller_.deadline(), switch_poller_.deadline(),
-                   loads_.next_poll(), loads_.deadline()});
+  return std::min({publish_at(), next_sweep_, poller_.deadline(), search_.deadline(),
+                   switch_poller_.deadline(), loads_.next_poll(), loads_.deadline()});
 }
 
 void LeaderTerm::expire(Instant now, Ring<ControlMessage>& outbox) {
@@ -208,6 +223,7 @@ void LeaderTerm::expire(Instant now, Ring<ControlMessage>& outbox) {
     switch_poller_.poll_all(now);
   }
   poller_.expire(now, outbox);
+  search_.expire(now, outbox);
   switch_poller_.expire(now, outbox);
   loads_.expire(telemetry_, now, outbox);
 }
@@ -284,12 +300,29 @@ std::vector<NodeId> LeaderTerm::hosts_awaited_by(const Topology& next, Instant n
     const bool can_confirm = state.heard && state.liveness.answers(now) && poller_.can_join(host);
     return (state.has_shown_config || has_heard_whole_plan_) && (can_confirm || !must_confirm);
   });
+  for (const CablingSearch::Missing& cabling : search_.missing()) hosts.push_back(cabling.holder);
   return hosts;
+}
+
+// The time counts from when hosts are known to have been within reach.
+bool LeaderTerm::is_searching_for_cablings(Instant now) const {
+  return serving_since_ > now - timing_.time_to_listen() ||
+         std::ranges::any_of(search_.missing(), [now](const CablingSearch::Missing& cabling) {
+           return !cabling.liveness.is_silent(now);
+         });
 }
 
 Status LeaderTerm::check_hosts_answer(const Topology& next, Instant now) const {
   const std::vector<NodeId> awaited = hosts_awaited_by(next, now);
   if (awaited.empty()) return {};
+  // The name that its number has here may be another host's.
+  if (const std::vector<CablingSearch::Missing> missing = search_.missing(); !missing.empty()) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("a host holds a version {} of the cabling that the controller has not "
+                             "seen, and has not sent it. It is {} there. Nothing was changed. "
+                             "Start it, or add --ignore-silent",
+                             missing[0].version.number, missing[0].holder.numbered_name())};
+  }
   return Error{
       ErrorCode::kRefused,
       fmt::format("too few hosts answer: {} did not, such as {}. They could not confirm this "
@@ -322,6 +355,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
   if (status) status = publisher_.set_topology(next);
   if (!status) return status;
   has_heard_whole_plan_ |= !force && !ignores_silent;
+  search_.give_up();
   follow_topology(now);
   telemetry_.note(
       fmt::format("an operator applied version {} of the cabling", next.version().number), now);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <span>
 
+#include "core/control/cabling_search.h"
 #include "core/control/config_publisher.h"
 #include "core/control/link_loads.h"
 #include "core/control/load_relay.h"
@@ -42,6 +43,11 @@ class LeaderTerm {
   // The hosts that must answer before this cabling is saved: those that may hold one which it would
   // undo, and those that could not confirm it.
   std::vector<NodeId> hosts_awaited_by(const Topology& next, Instant now) const;
+
+  // Whether a host that runs, but is not in the plan, may be about to show a later cabling. An
+  // operator's cabling should wait for that.
+  bool is_searching_for_cablings(Instant now) const;
+  std::vector<CablingSearch::Missing> missing_cablings() const { return search_.missing(); }
 
   bool may_be_member(NodeId host) const;
 
@@ -91,6 +97,7 @@ class LeaderTerm {
   void sweep(Instant now);
   void ask_for_reports(const std::vector<NodeId>& hosts, bool is_brief, Instant now);
   void follow_topology(Instant now);
+  void follow_learnt_topology(uint64_t plan_before, Instant now);
   Status check_serving() const;
   Status check_hosts_answer(const Topology& next, Instant now) const;
   Status check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains,
@@ -108,6 +115,7 @@ class LeaderTerm {
 
   ConfigPublisher publisher_;
   Poller poller_;
+  CablingSearch search_;
   SwitchPoller switch_poller_;
   TelemetryStore telemetry_;
   std::deque<LinkLoads> load_history_;  // Of recent sweeps, the oldest first.
@@ -117,6 +125,7 @@ class LeaderTerm {
   // The hosts that this term has added since then can hold no later cabling.
   bool has_heard_whole_plan_ = false;
 
+  Instant serving_since_ = kNever;
   Instant last_heard_;
   Instant next_publication_;
   Status last_save_;

@@ -45,7 +45,7 @@ struct PollState {
 };
 
 // The controller's end of the control protocol. It polls each host until the host has answered and
-// holds the published config. Hosts speak only when polled, so the controller's load is bounded
+// holds the published config. Hosts answer only when polled, so the controller's load is bounded
 // whatever they do.
 class Poller {
  public:

@@ -21,7 +21,8 @@ constexpr uint16_t kTurns = 0xffff;
 struct Entry {
   TransferId id = 0;  // For a turn, the hash of its name.
 
-  // A transfer's size and the hash of its manifest, or a turn's incarnation and serial.
+  // A transfer's size and the hash of its manifest, a turn's incarnation and serial, or the
+  // fingerprints of its note.
   std::array<uint64_t, 2> words{};
 
   uint16_t sender = 0;
@@ -47,6 +48,11 @@ Key key_of(TransferKey transfer) {
   if (transfer.sender < kNumbers) return {static_cast<uint16_t>(transfer.sender), transfer.id};
   return {static_cast<uint16_t>(kNumbers + transfer.sender % (kTurns - kNumbers)),
           transfer.id ^ mix(transfer.sender, 0)};
+}
+
+// A note's fingerprints have an entry of their own. Releases up to 0.3 wrote none.
+TransferId id_of_fingerprints(uint64_t name_hash, const TurnNote& note) {
+  return mix(name_hash, note.turn_hash());
 }
 
 std::string bucket_path(Key key) {
@@ -118,10 +124,19 @@ Result<std::optional<TurnNote>> find_turn_in_archive(Directory& directory, uint6
   using Found = std::optional<TurnNote>;
   const Result<std::optional<Entry>> found = find_latest(directory, {kTurns, name_hash});
   if (!found) return found.error();
-  return *found ? Found({(*found)->words[0], (*found)->words[1]}) : Found();
+  if (!*found) return Found();
+  const TurnNote turn{(*found)->words[0], (*found)->words[1]};
+  const Result<std::optional<Entry>> fingerprints =
+      find_latest(directory, {kTurns, id_of_fingerprints(name_hash, turn)});
+  if (!fingerprints) return fingerprints.error();
+  const auto [placed, replaced] = fingerprints->value_or(Entry()).words;
+  return Found({turn.incarnation, turn.serial, placed, replaced});
 }
 
 Status add_turn_to_archive(Directory& directory, uint64_t name_hash, const TurnNote& note) {
+  const TransferId id = id_of_fingerprints(name_hash, note);
+  Status added = append(directory, {id, {note.placed, note.replaced}, kTurns});
+  if (!added) return added;
   return append(directory, {name_hash, {note.incarnation, note.serial}, kTurns});
 }
 

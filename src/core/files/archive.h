@@ -8,9 +8,9 @@
 #include "core/files/receiver_layout.h"
 #include "core/files/turn_notes.h"
 
-// How transfers ended long ago, and which turn last took each name, in 32 bytes each. Applications
-// choose identities and may send under one again at any time, and a sender may come back after any
-// time. So "never twice" and "the later send wins" need this much to be kept for good.
+// How transfers ended long ago, in 32 bytes each, and which turn last took each name, in 64.
+// Applications choose identities and may send under one again at any time, and a sender may come
+// back after any time. So "never twice" and "the later send wins" need this much kept for good.
 namespace weft {
 
 struct ArchivedTransfer {

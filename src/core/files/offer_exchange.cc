@@ -51,12 +51,13 @@ void send_datagram(FileContext& context, HostId peer, const files::Datagram& dat
       datagram.has_answer()
           ? OperationId{answer.id(), mix(answer.nonce().session(), answer.state())}
           : OperationId{datagram.offer().id(), datagram.offer().nonce().session()};
-  const std::span<const std::byte> body = std::as_bytes(std::span(bytes));
-  if (datagram.has_answer()) {
-    context.transport.send_answer(peer, body, is_repeat, subject, context.share_of(user), now);
-  } else {
-    context.transport.send_message(peer, body, is_repeat, subject, context.share_of(user), now);
-  }
+  Packet packet;
+  packet.kind = PacketKind::kMessage;
+  packet.length = static_cast<uint16_t>(bytes.size());
+  packet.payload = Payload::copy_of(std::as_bytes(std::span(bytes)));
+  context.transport.send_datagram(
+      std::move(packet), {peer, subject, context.share_of(user), is_repeat, datagram.has_answer()},
+      now);
 }
 
 Status check_file_name(const std::string& name) {

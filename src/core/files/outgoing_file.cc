@@ -29,6 +29,18 @@ constexpr Duration kPatience = GarbageCollector::kRetention;
 // host.
 constexpr Duration kLongestUnjournaled = 500ms;
 
+// Null if there is none.
+const char* obstacle_to_resuming(const files::SenderJournal& journal, const FileContext& context) {
+  if (!journal.has_turn()) return "its daemon restarted before the receiver had answered";
+  if (!context.settings.shape.contains(NodeId::host(journal.receiver()))) {
+    return "its receiver is no longer in the fabric";
+  }
+  if (!journal.is_hashed() && journal.source_digest() == 0 && context.disk.may_hide_changes()) {
+    return "an earlier release took no digest of it, so it may have changed since the call";
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
@@ -67,11 +79,9 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
     context.background_jobs.push(record.erase(now));
     return nullptr;
   }
-  if (!journal.has_turn() || !context.settings.shape.contains(NodeId::host(journal.receiver()))) {
-    const std::string message = fmt::format(
-        "{} cannot send {}: {}; send it again", host_name(context.self), journal.source(),
-        journal.has_turn() ? "its receiver is no longer in the fabric"
-                           : "its daemon restarted before the receiver had answered");
+  if (const char* obstacle = obstacle_to_resuming(journal, context)) {
+    const std::string message = fmt::format("{} cannot send {}: {}; send it again",
+                                            host_name(context.self), journal.source(), obstacle);
     failures.add_in_place_of_journal(failure_of(journal, {ErrorCode::kUnavailable, message}), now);
     return nullptr;
   }

@@ -88,7 +88,7 @@ Status remove_note_if_archived(Directory& directory, uint64_t name_hash) {
   const Result<std::optional<TurnNote>> archived = find_turn_in_archive(directory, name_hash);
   if (!archived) return archived.error();
   // Another send may have taken the name since the note was archived.
-  if (*entry && (!*archived || (*archived)->turn_hash() != (*entry)->note.turn_hash())) return {};
+  if (*entry && *archived != (*entry)->note) return {};
   return directory.remove(note_path(name_hash));
 }
 

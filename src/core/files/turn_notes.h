@@ -16,13 +16,14 @@ struct TurnNote {
   uint64_t incarnation = 0;
   uint64_t serial = 0;
 
-  // Fingerprints of files, or 0. The archive does not keep them, since they only ever permit a
-  // replacement.
+  // Fingerprints of files, or 0. They only ever permit a replacement.
   uint64_t placed = 0;
   uint64_t replaced = 0;  // It has the name again if a power cut undoes the rename.
 
   // Stands for the turn, and is never 0.
   uint64_t turn_hash() const;
+
+  bool operator==(const TurnNote&) const = default;
 };
 
 Result<std::optional<TurnNote>> read_note(Directory& directory, uint64_t name_hash);

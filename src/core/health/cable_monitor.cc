@@ -59,9 +59,7 @@ CableMonitor::CableMonitor(const Settings& settings, const Timing& timing, const
       map_(map),
       random_(random),
       up_(up),
-      loops_(map.loops_through(up)),
-      made_at_(now),
-      first_round_trip_(timing.round_trip) {
+      loops_(map.loops_through(up)) {
   for (const Link link : {up, up.reversed()}) {
     links_[direction_of(link)].state = links.state_of(link);
     if (links.has_failed(link)) apply(direction_of(link), LinkEvent::kFailure, now);
@@ -84,7 +82,10 @@ void CableMonitor::restart(Instant now) {
   for (const int length : {0, settings_.slot_bytes()}) {
     detectors_.emplace_back(loops_, length, random_.next());
   }
-  for (const Direction direction : Loops::kDirections) apply(direction, LinkEvent::kRetracted, now);
+  for (const Direction direction : Loops::kDirections) {
+    apply(direction, LinkEvent::kRetracted, now);
+    links_[direction].retracted_at = Instant::min();
+  }
   check(now);
 }
 
@@ -523,6 +524,9 @@ std::vector<LinkState> CableMonitor::judge_losses(Instant now) {
     // These show whether it was only a burst, or the prober's own cable.
     if (found && links_[direction].phase != LinkPhase::kConfirming) {
       small_owed_ = kSmallForBlackhole;
+    }
+    if (!found && links_[direction].phase == LinkPhase::kConfirming) {
+      links_[direction].retracted_at = now;
     }
     apply(direction, found ? LinkEvent::kEvidence : LinkEvent::kRetracted, now);
     links_[direction].awaits_loss = found && found->failed() && may_be_own_loss(direction);

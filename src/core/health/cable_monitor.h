@@ -89,7 +89,8 @@ class CableMonitor {
   struct OneWay {
     LinkState state;
     LinkPhase phase = LinkPhase::kHealthy;
-    Instant since;  // When the phase began.
+    Instant since;                          // When the phase began.
+    Instant retracted_at = Instant::min();  // When a confirmation last ended without a verdict.
     ReportedLoss reported;
     bool awaits_loss = false;  // Its verdict does, while it is being confirmed.
     bool may_resume = false;   // Its probation has ended for lost probes, which may yet return.
@@ -150,9 +151,9 @@ class CableMonitor {
     bool of_cable = false;      // The loss is heavy, and not that of the prober's own cable.
     bool of_direction = false;  // It is in this direction.
   };
+  bool is_repeated_burst(Direction direction, Size size) const;
   Proof proof_against(Direction direction, Size size, Instant now) const;
   bool is_gray(Direction direction, Size size, Instant now) const;
-  Duration queueing_at_losses(const LossDetector& detector, Instant now) const;
   std::optional<LinkState> find_loss(Direction direction, Instant now) const;
   bool has_measured_in_probation(Direction direction) const;
   std::optional<LinkState> find_rate(Direction direction) const;
@@ -167,8 +168,6 @@ class CableMonitor {
   Random& random_;
   Link up_;
   Loops loops_;
-  Instant made_at_;
-  Duration first_round_trip_;
   std::array<OneWay, 2> links_;  // By direction.
 
   std::vector<LossDetector> detectors_;  // By size.

@@ -29,8 +29,6 @@ constexpr int kFreshness = 100;
 // But full-size probes can take this many packets' time to meet a few losses of 2%.
 constexpr int kPacketsOfFreshness = 4000;
 
-constexpr int kLongestOverflow = 200;  // In round trips.
-
 // The cable's own loop adds up the losses of both directions. So it may lose too much to be mild,
 // while neither direction loses enough to fail. A much longer run that has failed neither decides.
 bool is_mild(const LossDetector& detector) {
@@ -60,6 +58,15 @@ Instant CableMonitor::fresh_since(Instant now) const {
   return now - std::max(round_trips(kFreshness), kPacketsOfFreshness * timing_.packet) - lateness_;
 }
 
+// A host's cable has one loop, which gets all of its probes. So many return while a verdict waits
+// that they undo the evidence of each burst. That rightly forgives one burst, but not the next. A
+// host's only cable stays in use whatever the verdict, so there the stricter proof costs nothing.
+bool CableMonitor::is_repeated_burst(Direction direction, Size size) const {
+  const OneWay& link = links_[direction];
+  return up_.touches_host() && settings_.shape.planes > 1 && detectors_[size].has_met_lull() &&
+         link.phase == LinkPhase::kConfirming && link.retracted_at > fresh_since(link.since);
+}
+
 CableMonitor::Proof CableMonitor::proof_against(Direction direction, Size size, Instant now) const {
   // Only small probes are many enough to tell 0.3% each way from a failure.
   if (size == kFull && small_probes_explain(kFaintLoss)) return {};
@@ -76,8 +83,9 @@ CableMonitor::Proof CableMonitor::proof_against(Direction direction, Size size, 
   // Detours cross other cables too and overstate the loss, so the cable's own loop tells if it can.
   const Loops::Kind loop = telling_loop(direction);
   const LossEvidence& evidence = detector.evidence(loop);
-  const bool of_cable = (is_expected ? evidence.may_have_failed() : evidence.has_failed()) &&
-                        evidence.lost_at() > fresh && detector.excess(loop) >= excess;
+  const bool is_heavy = (is_expected ? evidence.may_have_failed() : evidence.has_failed()) ||
+                        is_repeated_burst(direction, size);
+  const bool of_cable = is_heavy && evidence.lost_at() > fresh && detector.excess(loop) >= excess;
   if (!loops_.has_detours()) return {of_cable, of_cable};
   const LossEvidence& detours = detector.evidence(direction);
   return {of_cable, detector.all_lost_at(direction) > fresh && detector.excess(direction) > 0 &&
@@ -110,15 +118,6 @@ bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
          detector.excess(Loops::kCable) >= excess;
 }
 
-// A queue that was full before the first probe delays them all alike. On the host's own cable it
-// still shows, as a round trip that has grown. That may have other causes, so it counts only a
-// while.
-Duration CableMonitor::queueing_at_losses(const LossDetector& detector, Instant now) const {
-  const bool counts = up_.touches_host() && now < made_at_ + round_trips(kLongestOverflow);
-  return std::max(detector.least_queueing_at_loss(),
-                  counts ? timing_.round_trip - first_round_trip_ : Duration());
-}
-
 std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant now) const {
   if (links_[direction].state.failed()) return std::nullopt;
   for (const Size size : {kSmall, kFull}) {
@@ -129,10 +128,12 @@ std::optional<LinkState> CableMonitor::find_loss(Direction direction, Instant no
     double loss = detector.loss();
     const Proof proof = proof_against(direction, size, now);
     if (proof.of_cable && proof.of_direction) {
-      loss = evidence.lost_in_a_row() >= kLossesInABlackhole ? 1 : std::min(evidence.loss(), 0.99);
+      // Between two bursts, only the whole run tells how much is lost.
+      if (evidence.is_troubled()) loss = evidence.loss();
+      loss = evidence.lost_in_a_row() >= kLossesInABlackhole ? 1 : std::min(loss, 0.99);
       // Control packets can overflow the priority queue. A faulty link also loses some without a
       // queue, or goes on losing all.
-      if (is_full_queue(queueing_at_losses(detector, now), settings_, timing_) &&
+      if (is_full_queue(detector.least_queueing_at_loss(), settings_, timing_) &&
           evidence.lost_in_a_row() < kLossesBeyondAnOverflow) {
         continue;
       }

@@ -167,19 +167,30 @@ const Path* FabricMap::sound_path_to(LeafId leaf, std::span<const Path* const> o
 }
 
 // Until a challenge has its response, one host believes nothing of the other, so both go first.
-Ring<Packet>& FabricMap::queue_for(const Packet& packet) {
+Ring<FabricMap::Waiting>& FabricMap::queue_for(const Packet& packet) {
   const bool is_urgent =
       packet.kind == PacketKind::kResponse || packet.kind == PacketKind::kChallenge;
   return is_urgent ? urgent_ : outbox_;
 }
 
-void FabricMap::send(Packet packet, HostId to, const Path* path) {
-  if (queue_for(packet).size() < kLongestOutbox) send_surely(std::move(packet), to, path);
+bool FabricMap::admit_to(const Ring<Waiting>& queue) {
+  if (queue.size() < kLongestOutbox) return true;
+  ++shed_messages_;
+  return false;
 }
 
-void FabricMap::send_surely(Packet packet, HostId to, const Path* path) {
+void FabricMap::send_news(Packet packet, HostId to, const Path* path) {
+  enqueue({.packet = std::move(packet), .is_news = true}, to, path);
+}
+
+void FabricMap::send(Packet packet, HostId to, const Path* path) {
+  if (admit_to(queue_for(packet))) enqueue({std::move(packet)}, to, path);
+}
+
+void FabricMap::enqueue(Waiting waiting, HostId to, const Path* path) {
   if (path == nullptr && leaf_of(to) != own_leaf()) return;
-  Ring<Packet>& queue = queue_for(packet);
+  Packet& packet = waiting.packet;
+  Ring<Waiting>& queue = queue_for(packet);
   packet.protocol = paths_->protocol;
   packet.source = self();
   packet.path = path_within_rack(plane());
@@ -190,7 +201,15 @@ void FabricMap::send_surely(Packet packet, HostId to, const Path* path) {
     std::ranges::copy(path->switches, packet.segments.nodes.begin());
     packet.segments.nodes[path->length()] = packet.destination;
   }
-  queue.push(std::move(packet));
+  if (waiting.is_news) ++news_waiting_;
+  queue.push(std::move(waiting));
+}
+
+std::optional<Packet> FabricMap::transmit() {
+  if (urgent_.empty() && outbox_.empty()) return std::nullopt;
+  Waiting next = (urgent_.empty() ? outbox_ : urgent_).pop();
+  if (next.is_news) --news_waiting_;
+  return std::move(next.packet);
 }
 
 std::string FabricMap::explain_cut(HostId far, bool own_cable_works) const {

@@ -95,15 +95,24 @@ class FabricMap {
   void note_only_way(LeafId leaf, PathId path) { only_ways_[leaf] = path; }
   const Path* only_way_to(LeafId leaf) const;
 
-  // Queues a message, however many are waiting. So the caller must hold back while is_full().
-  void send_surely(Packet packet, HostId to, const Path* path);
-  bool is_full() const { return outbox_.size() >= kLongestOutbox; }
+  // Queues news of a link, however much is waiting. So the caller must keep it while there is no
+  // room. Other messages do not count against that room, or a flood of them could starve the news.
+  void send_news(Packet packet, HostId to, const Path* path);
+  bool has_room_for_news() const { return news_waiting_ < kLongestOutbox; }
 
-  // The same for a question or an answer. A full queue sheds it, and it is asked again.
+  // Queues a question or an answer. A full queue sheds it, and it is asked again.
   void send(Packet packet, HostId to, const Path* path);
   void send(Packet packet, HostId to) { send(std::move(packet), to, sound_path_to(leaf_of(to))); }
-  std::optional<Packet> transmit() { return (urgent_.empty() ? outbox_ : urgent_).try_pop(); }
-  bool has_backlog() const { return !outbox_.empty() || !urgent_.empty(); }
+
+  // One of several packets goes whole or not at all: if it is admitted, send each part.
+  bool admit_message() { return admit_to(outbox_); }
+  void send_part(Packet packet, HostId to, const Path* path) {
+    enqueue({std::move(packet)}, to, path);
+  }
+
+  uint64_t shed_messages() const { return shed_messages_; }
+  std::optional<Packet> transmit();
+  bool has_urgent_backlog() const { return !urgent_.empty(); }
 
   // The failed links that cut this host off from another, in words; empty if none does.
   std::string explain_cut(HostId far, bool own_cable_works) const;
@@ -111,7 +120,14 @@ class FabricMap {
  private:
   static constexpr size_t kLongestOutbox = 4096;
 
-  Ring<Packet>& queue_for(const Packet& packet);
+  struct Waiting {
+    Packet packet;
+    bool is_news = false;
+  };
+
+  Ring<Waiting>& queue_for(const Packet& packet);
+  bool admit_to(const Ring<Waiting>& queue);
+  void enqueue(Waiting waiting, HostId to, const Path* path);
   std::vector<SegmentList> detours(Link up, bool goes_up) const;
   std::string explain_cut_of_leaf(LeafId leaf, bool outwards) const;
   std::string describe(Link link) const;
@@ -124,8 +140,10 @@ class FabricMap {
   std::map<LeafId, std::vector<HostId>> incomplete_leaves_;  // Their members.
   std::vector<Link> uplinks_;
   std::map<LeafId, PathId> only_ways_;
-  Ring<Packet> outbox_;
-  Ring<Packet> urgent_;
+  Ring<Waiting> outbox_;
+  Ring<Waiting> urgent_;
+  size_t news_waiting_ = 0;
+  uint64_t shed_messages_ = 0;
 };
 
 }  // namespace weft

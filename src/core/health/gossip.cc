@@ -92,7 +92,7 @@ bool Gossip::withdraw(int plane) {
 // Once the paths that are believed to work have brought no confirmation, it tries them all.
 void Gossip::send(Announcement& announcement, Instant now) {
   announcement.due_at = now + timing_.probe_return * (1 << announcement.attempts);
-  if (map_.is_full()) return;
+  if (!map_.has_room_for_news()) return;
   const Packet packet = announcement.notice.to_packet();
   const NodeId about = switch_of(announcement.notice.states.front().link);
   for (const LeafId leaf : announcement.unconfirmed) {
@@ -106,7 +106,7 @@ void Gossip::send(Announcement& announcement, Instant now) {
     // Each attempt gives each path the next relay, so that one dead host cannot spoil them all.
     uint64_t relay = (mix(about.bits(), leaf) >> 1) + announcement.attempts;
     for (const Path* path : paths) {
-      if (!hosts.empty()) map_.send_surely(packet, hosts[relay++ % hosts.size()], path);
+      if (!hosts.empty()) map_.send_news(packet, hosts[relay++ % hosts.size()], path);
     }
   }
   ++announcement.attempts;
@@ -128,14 +128,14 @@ Instant Gossip::relays_at() const {
 void Gossip::tell_neighbours(Instant now) {
   if (now < relays_at()) return;
   relays_paid_until_ = std::max(relays_paid_until_, now) + timing_.probe_return;
-  if (map_.is_full()) return;
+  if (!map_.has_room_for_news()) return;
   for (const auto& [plane, by_link] : std::exchange(to_relay_, {})) {
     std::vector<LinkState> states;
     for (const auto& [link, state] : by_link) states.push_back(state);
     for (const Notice& notice : split({.plane = plane}, states)) {
       const Packet packet = notice.to_packet();
       for (const HostId host : map_.hosts_on(map_.own_leaf())) {
-        if (host != map_.self().index()) map_.send_surely(packet, host, nullptr);
+        if (host != map_.self().index()) map_.send_news(packet, host, nullptr);
       }
     }
   }
@@ -162,15 +162,21 @@ void Gossip::compare_tables() {
             queries_ % 8 == 0 ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
 }
 
+// A host that was cut off has missed news too, and must not tell another that it knows all.
+bool Gossip::can_vouch() const {
+  return has_caught_up_ && links_.condition_of(map_.own_cable()) != Condition::kBlackholed;
+}
+
 void Gossip::send_table(HostId to, Purpose last_part, const Path* path) {
+  if (!map_.admit_message()) return;
   std::vector<LinkState> states = links_.states();
   std::erase_if(states, [this](const LinkState& state) { return !links_.is_shared(state.link); });
   std::vector<Notice> parts =
-      split({.subject = links_.digest(), .has_caught_up = has_caught_up_}, states);
+      split({.subject = links_.digest(), .has_caught_up = can_vouch()}, states);
   parts.back().purpose = last_part;
   // One path keeps the parts in order.
   if (path == nullptr) path = map_.sound_path_to(map_.leaf_of(to));
-  for (const Notice& part : parts) map_.send(part.to_packet(), to, path);
+  for (const Notice& part : parts) map_.send_part(part.to_packet(), to, path);
 }
 
 void Gossip::receive(const Notice& notice, HostId from, Instant now) {
@@ -193,7 +199,7 @@ void Gossip::receive(const Notice& notice, HostId from, Instant now) {
       return;
     case Purpose::kQuery:
       if (!agrees) return send_table(from, Purpose::kTable);
-      return map_.send(Notice{Purpose::kTable, notice.subject, has_caught_up_}.to_packet(), from);
+      return map_.send(Notice{Purpose::kTable, notice.subject, can_vouch()}.to_packet(), from);
     case Purpose::kTable:
       has_caught_up_ |= agrees && notice.has_caught_up;
       if (!agrees) send_table(from, Purpose::kUpdate);

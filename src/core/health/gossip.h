@@ -67,6 +67,7 @@ class Gossip {
   void relay(const Notice& news, Instant now);
   Instant relays_at() const;
   void tell_neighbours(Instant now);
+  bool can_vouch() const;
   void send_table(HostId to, Notice::Purpose last_part, const Path* path = nullptr);
 
   const Timing& timing_;

@@ -23,9 +23,6 @@ constexpr int kLossesInAnOutage = 8;
 // The cable's own loop returns so often amid an outage of the detours only if that lies elsewhere.
 constexpr int kCrossingsThatClear = 16;
 
-// A loss of 2% all but never spares so many probes in a row.
-constexpr int kCleanRun = 400;
-
 }  // namespace
 
 LossDetector::LossDetector(const Loops& loops, int length, uint64_t id)
@@ -119,10 +116,6 @@ void LossDetector::count(const Probe& probe, Instant now) {
   }
   if (probe.has_returned) {
     loop.returned_sent_at = probe.sent_at;
-    // Detours cross other links, whose rare losses must not complete what an old fault began.
-    if (probe.loop != Loops::kCable && loop.evidence.returned_in_a_row() % kCleanRun == 0) {
-      loop.excess /= 2;
-    }
     return;
   }
   loop.lost_sent_at = probe.sent_at;

@@ -18,6 +18,10 @@ constexpr int kMostAsks = 4 * kAsksPerProber;
 // A silent peer causes delays without end, so after an answer the next waits this many asks' time.
 constexpr int kPausesBetweenDelays = 10;
 
+// Delays take turns by lot. Only about so many draw for each turn, because each draw wakes the
+// host, and with thousands of paths hundreds may be waiting.
+constexpr int kDrawsPerTurn = 8;
+
 }  // namespace
 
 void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards, Instant now) {
@@ -95,7 +99,10 @@ void LossReporter::suspect(Link link, Sign sign, HostId near_host, NodeId far_le
   const auto [entry, is_new] = open_.try_emplace(link);
   OpenReport& open = entry->second;
   const bool was_cleared = std::exchange(open.is_cleared, false);
-  if (is_new || (open.worst == Sign::kDelay && sign != Sign::kDelay)) deadline_ = open.due_at = now;
+  if (is_new || (open.worst == Sign::kDelay && sign != Sign::kDelay)) {
+    set_due(link, open, now);
+    deadline_ = now;
+  }
   if (!is_new && !was_cleared && sign == Sign::kDelay) return;
   open.trouble_at = now;
   open.worst = std::max(open.worst, sign);
@@ -104,10 +111,18 @@ void LossReporter::suspect(Link link, Sign sign, HostId near_host, NodeId far_le
   open.near_host = near_host;
 }
 
-void LossReporter::clear(OpenReport& open, Instant now) const {
-  open = {.is_cleared = true,
-          .due_at = now + kPausesBetweenDelays * timing_.probe_return,
-          .turn = open.turn};
+void LossReporter::set_due(Link link, OpenReport& open, Instant due_at) {
+  by_time_.erase({std::exchange(open.due_at, due_at), link});
+  by_time_.emplace(due_at, link);
+}
+
+void LossReporter::close(Link link) {
+  if (const auto closed = open_.extract(link)) by_time_.erase({closed.mapped().due_at, link});
+}
+
+void LossReporter::clear(Link link, OpenReport& open, Instant now) {
+  set_due(link, open, now + kPausesBetweenDelays * timing_.probe_return);
+  open = {.is_cleared = true, .due_at = open.due_at, .turn = open.turn};
 }
 
 bool LossReporter::ask(Link link, OpenReport& open, Instant now) {
@@ -115,7 +130,8 @@ bool LossReporter::ask(Link link, OpenReport& open, Instant now) {
   // A host on a slow cable finds everybody late, and must not fill the cable with saying so.
   if (open.worst == Sign::kDelay) {
     if (now < next_delay_at_) {
-      open.due_at = next_delay_at_ + scaled(timing_.probe_return, random_.unit());
+      const double turns = std::max(1.0, static_cast<double>(open_.size()) / kDrawsPerTurn);
+      set_due(link, open, next_delay_at_ + scaled(timing_.probe_return, turns * random_.unit()));
       return true;
     }
     next_delay_at_ = now + timing_.probe_return;
@@ -131,11 +147,11 @@ bool LossReporter::ask(Link link, OpenReport& open, Instant now) {
   open.is_loss_unheard = losses > 0;
   const LossReport report{link, losses, is_independent ? open.far_leaf : NodeId(),
                           now - open.trouble_at, open.worst == Sign::kExplainedLoss};
-  open.due_at = now + timing_.probe_return * (1 + open.asks / kAsksPerBackoff);
+  set_due(link, open, now + timing_.probe_return * (1 + open.asks / kAsksPerBackoff));
   if (prober == map_.self().index()) {
     open.unanswered = 0;
     open.is_loss_unheard = false;
-    if (prober_.receive(report, now)) clear(open, now);
+    if (prober_.receive(report, now)) clear(link, open, now);
   } else {
     // After silence, labels are not trusted every time.
     const LeafId leaf = map_.leaf_of(prober);
@@ -152,22 +168,25 @@ void LossReporter::receive_answer(Link link, bool is_cleared, Instant now) {
   if (found == open_.end()) return;
   found->second.unanswered = 0;
   found->second.is_loss_unheard = false;
-  if (is_cleared && found->second.new_losses == 0) clear(found->second, now);
+  if (is_cleared && found->second.new_losses == 0) clear(link, found->second, now);
 }
 
 void LossReporter::link_changed(const LinkState& state) {
-  if (state.failed()) open_.erase(state.link);
+  if (state.failed()) close(state.link);
 }
 
 void LossReporter::expire(Instant now) {
   if (now < deadline_) return;
-  deadline_ = kNever;
-  for (auto next = open_.begin(); next != open_.end();) {
-    auto& [link, open] = *next;
-    const bool goes_on = now < open.due_at || ask(link, open, now);
-    if (goes_on) deadline_ = std::min(deadline_, open.due_at);
-    next = goes_on ? std::next(next) : open_.erase(next);
+  std::vector<Link> due;
+  for (const auto& [due_at, link] : by_time_) {
+    if (due_at > now) break;
+    due.push_back(link);
   }
+  std::ranges::sort(due);
+  for (const Link link : due) {
+    if (!ask(link, open_.at(link), now)) close(link);
+  }
+  deadline_ = by_time_.empty() ? kNever : by_time_.begin()->first;
 }
 
 }  // namespace weft

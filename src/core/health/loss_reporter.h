@@ -2,6 +2,8 @@
 
 #include <array>
 #include <map>
+#include <set>
+#include <utility>
 
 #include "core/health/prober.h"
 
@@ -56,7 +58,9 @@ class LossReporter {
   bool suspects_host_cables(Sign sign, PathId path);
   void suspect(Link link, Sign sign, HostId near_host, NodeId far_leaf, Instant now);
 
-  void clear(OpenReport& open, Instant now) const;
+  void set_due(Link link, OpenReport& open, Instant due_at);
+  void clear(Link link, OpenReport& open, Instant now);
+  void close(Link link);
 
   // Returns whether the report is to be repeated.
   bool ask(Link link, OpenReport& open, Instant now);
@@ -68,6 +72,7 @@ class LossReporter {
   Random& random_;
 
   std::map<Link, OpenReport> open_;
+  std::set<std::pair<Instant, Link>> by_time_;  // Hundreds may be open, and few are due at once.
   Instant deadline_ = kNever;
   Instant next_delay_at_ = Instant::min();
   std::array<PathId, 2> last_lossy_paths_ = {kNoPath, kNoPath};

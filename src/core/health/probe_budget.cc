@@ -14,6 +14,10 @@ struct Costs {
 constexpr Costs kBesideData{.fast = 6, .routine = 40};
 constexpr Costs kWhileIdle{.fast = 4, .routine = 10};
 
+// A third of one port is at most a sixth of a host that has another. Such ports are slower than a
+// single one would be, and need this share to find bit errors in time.
+constexpr int kFastCostWithOtherPort = 3;
+
 // Small probes cost the processor far more for their bytes.
 constexpr int kFastSmallCost = 16;
 
@@ -88,6 +92,7 @@ void ProbeBudget::spend(const Packet& probe, Link up, ProbeRate rate, int least_
   } else {
     // Probes return on top of data, so they take more only if its senders can soon make room.
     const auto safe = static_cast<int>(kWhileIdle.routine * std::min(timing_.sluggishness(), 1.0));
+    if (has_other_port_) cost = kFastCostWithOtherPort;
     cost = std::max({cost, safe, has_traffic(now) ? std::min(least_cost, costs.routine) : 0});
   }
   paid_until_ = std::max(paid_until_, now - savings) + cost * time;

@@ -37,6 +37,9 @@ class ProbeBudget {
   // The host's cable was last seen to run at this part of its nominal rate.
   void set_cable_share(double share) { cable_share_ = share; }
 
+  // Whether a working port into another plane can take the data that probes displace.
+  void set_has_other_port(bool has) { has_other_port_ = has; }
+
  private:
   struct Sent {
     uint64_t stream_id;
@@ -72,6 +75,7 @@ class ProbeBudget {
   Instant traffic_at_ = Instant::min();
   Instant fell_behind_at_ = Instant::min();
   double cable_share_ = 1;
+  bool has_other_port_ = false;
 
   std::deque<Sent> away_;  // A probe counts once, since a copy may be a replay of any age.
   Queue own_cable_;

@@ -160,14 +160,27 @@ void Prober::distrust_probes(Instant now) {
 Prober::Monitors::iterator Prober::choose(Instant now) {
   double in_flight = 0;
   for (const auto& [up, monitor] : monitors_) in_flight += monitor.in_flight();
+  const auto rate_now = [&](const Monitors::value_type& each) {
+    const double as_if_all = each.second.in_flight() * static_cast<double>(monitors_.size());
+    const bool has_room = std::min(in_flight, as_if_all) < timing_.probe_window;
+    const ProbeRate rate = has_room ? each.second.rate(now) : ProbeRate::kNone;
+    return now >= budget_.opens_at(each.first, rate) ? rate : ProbeRate::kNone;
+  };
   auto next = bytes_this_turn_ >= settings_.slot_bytes() ? monitors_.upper_bound(last_served_)
                                                          : monitors_.lower_bound(last_served_);
   for (size_t left = monitors_.size(); left > 0; --left, ++next) {
     if (next == monitors_.end()) next = monitors_.begin();
-    const double as_if_all = next->second.in_flight() * static_cast<double>(monitors_.size());
-    if (std::min(in_flight, as_if_all) >= timing_.probe_window) continue;
-    last_rate_ = next->second.rate(now);
-    if (now >= budget_.opens_at(next->first, last_rate_)) return next;
+    last_rate_ = rate_now(*next);
+    if (last_rate_ == ProbeRate::kNone) {
+      continue;
+    }
+    // The monitor after a fast one can take all routine probes. Other hosts can clear the uplinks
+    // that it starves, but not this host's own cable.
+    const auto own = monitors_.find(map_.own_cable());
+    const bool yields = last_rate_ == ProbeRate::kRoutine && next->first != last_served_ &&
+                        own != monitors_.end() && links_.has_failed(own->first) &&
+                        rate_now(*own) == ProbeRate::kRoutine;
+    return yields ? own : next;
   }
   return monitors_.end();
 }

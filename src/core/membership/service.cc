@@ -257,7 +257,7 @@ void Service::send(const Heading& heading, const Message& message, HostId to, Us
   for (const Packet& packet : encoder_.packets_of(heading, message)) {
     // A question must not take the place of an answer to the same host.
     const OperationId subject{heading.group, uint64_t{message.is_question()}};
-    transport_.send_datagram(packet, to, checks_path, subject, user, now);
+    transport_.send_datagram(packet, {to, subject, user, /*is_repeat=*/checks_path}, now);
   }
 }
 

@@ -95,7 +95,6 @@ bool Freshness::admit(const Packet& packet, Instant now) {
     return is_of_run(packet, clock.its_start) && date >= clock.our_start &&
            is_recent(date, now, clock.lead);
   }
-  if (host >= latest_starts_.size()) latest_starts_.resize(host + 1, Date::min());
   Date& latest_start = latest_starts_[host];
   if (date < calendar_.date_of(started_) || !is_recent(date, now)) return false;
   if (sender_started_before(packet, latest_start)) return false;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/calendar.h"
+#include "core/base/sparse_table.h"
 #include "core/settings/timing.h"
 #include "core/wire/packet.h"
 
@@ -86,7 +87,7 @@ class Freshness {
   const uint64_t run_id_;
   const Instant started_;
 
-  std::vector<Date> latest_starts_;  // By host.
+  SparseTable<Date> latest_starts_{Date::min()};  // By host.
   std::map<HostId, Peer> peers_;
   // Oldest first. To a daemon that has fallen behind every packet is stale, and if holding one cost
   // more than serving it, the daemon would never catch up.

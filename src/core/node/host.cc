@@ -160,6 +160,13 @@ std::optional<ControlMessage> Host::take_control() {
   return control_.take_message();
 }
 
+void Host::prefetch(Prefetcher& prefetcher, size_t most_streams) const {
+  fetch_ahead(this, sizeof(Host));
+  for (const Steering& plane : steering_) fetch_ahead(&plane, sizeof(Steering));
+  for (int plane = 0; plane < planes_.size(); ++plane) planes_.paths(plane).prefetch();
+  transport_.prefetch(prefetcher, most_streams);
+}
+
 Instant Host::deadline() const {
   Instant deadline =
       std::min({lanes_.deadline(), files_.deadline(), control_.deadline(), membership_.deadline()});

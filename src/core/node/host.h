@@ -77,6 +77,9 @@ class Host : private Reporter {
   std::optional<ControlMessage> take_control();
   void expect_plan(std::string plan) { control_.expect_plan(std::move(plan)); }
 
+  // Names the state that the next packets will need, unless it has more streams than that.
+  void prefetch(Prefetcher& prefetcher, size_t most_streams) const;
+
   // Time. Calling expire() early is harmless.
   Instant deadline() const;
   void expire(Instant now);
@@ -128,24 +131,8 @@ class Host : private Reporter {
     transport_.ask_whether_departed(id, peer, now, user);
   }
 
-  // A host that is waiting for this one to submit an operation of the group.
-  std::optional<HostId> caller_of(GroupId group) const { return transport_.caller_of(group); }
-
-  // The sequences of those operations.
-  std::vector<Sequence> awaited_operations(GroupId group) const {
-    return transport_.awaited_operations(group);
-  }
-
-  // The sequences that were asked after before they were submitted here. A rank of this host asks
-  // by note_query().
-  std::vector<Sequence> queried_operations(GroupId group) const {
-    return transport_.queried_operations(group);
-  }
-  bool was_queried(const OperationId& id) const { return transport_.was_queried(id); }
-  void note_query(const OperationId& id) { transport_.note_query(id); }
-
-  // Whether another host has this operation too, and has said so before it was submitted here.
-  bool is_awaited(const OperationId& id) const { return transport_.is_awaited(id); }
+  // The operations that other hosts wait for this one to submit.
+  EarlyOpens& early_opens() { return transport_.early_opens(); }
 
   // Whether it has a path set and has caught up on the state of links. Requests wait until then.
   bool is_ready() const { return transport_.is_ready(); }
@@ -177,7 +164,7 @@ class Host : private Reporter {
   void set_key_fingerprint(std::string keys) { key_fingerprint_ = std::move(keys); }
   uint64_t stale_packets() const { return freshness_.stale_packets(); }
 
-  TransportCounters counters() const { return lanes_.counters(); }
+  TransportCounters counters() const;
   std::vector<OperationReport> operations(Instant now) const { return transport_.operations(now); }
   std::vector<PathReport> paths_to(LeafId leaf) const;
   std::vector<LinkState> link_states() const;  // Of all planes.

@@ -35,6 +35,7 @@ void report_counters(const TransportCounters& counters, pb::Telemetry& telemetry
   out.set_bytes_received(counters.bytes_received);
   out.set_duplicate_packets(counters.duplicate_packets);
   out.set_rejected_packets(counters.rejected_packets);
+  out.set_shed_messages(counters.shed_messages);
 }
 
 void report_discards(const Discards& discards, uint64_t stale, pb::Telemetry::Discards& out) {
@@ -139,6 +140,12 @@ void trace_plane(const PathTable& table, LeafId leaf, std::optional<PathStatus> 
 }
 
 }  // namespace
+
+TransportCounters Host::counters() const {
+  TransportCounters all = lanes_.counters();
+  for (const Steering& plane : steering_) all.shed_messages += plane.shed_messages();
+  return all;
+}
 
 void Host::report(pb::Telemetry& telemetry, Instant now) {
   const TransportCounters all = counters();

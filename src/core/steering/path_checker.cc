@@ -32,7 +32,7 @@ void PathChecker::report_trouble(HostId peer, Instant now) {
 // Data will follow the result only if no path is sound, and then its size matters. That depends on
 // the direction, so each host pads its own packets, whichever began the path check.
 void PathChecker::send(PathCheck check, HostId peer) {
-  if (map_.is_full()) return;
+  if (!map_.admit_message()) return;
   const std::span<const Path> paths = map_.paths_to(map_.leaf_of(peer));
   const bool is_for_data =
       check.step + 1 < PathCheck::kSteps &&
@@ -49,7 +49,7 @@ void PathChecker::send(PathCheck check, HostId peer) {
     left = left.subspan(part.size());
     check.heard.assign(part.begin(), part.end());
     const Packet packet = check.to_packet();
-    for (const Path& path : paths) map_.send_surely(packet, peer, &path);
+    for (const Path& path : paths) map_.send_part(packet, peer, &path);
   } while (!left.empty());
 }
 

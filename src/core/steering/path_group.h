@@ -120,7 +120,7 @@ class PathGroup {
   // now been all but left.
   bool learn_drop(PathId path, Duration mean_delay, bool all_are_long, Instant now);
   void learn_of_overflow(Link link);
-  void count_loss(PathId path) { ++states_[path].lost_packets; }
+  void count_loss(PathId path) { ++lost_packets_[path]; }
   Duration queueing_delay(PathId path) const { return states_[path].delay; }
 
   // How much longer a path takes than the others when all are empty, since cables differ. It is
@@ -131,23 +131,38 @@ class PathGroup {
   std::vector<PathReport> report() const;
   void list_troubled(std::vector<TroubledPath>& troubled) const;
 
+  void prefetch(Prefetcher& prefetcher) const;
+
+  // What learn() will need.
+  void prefetch_state(PathId path) const {
+    if (!states_.has_room_for(path)) return;
+    fetch_ahead(&states_[path], sizeof(State));
+    chooser_->prefetch_state(path);
+  }
+
  private:
+  void prefetch_next_paths(Prefetcher& prefetcher) const;
+  void prefetch_their_states(Prefetcher& prefetcher) const;
+  const PathId& next_for_control() const {
+    return for_control_[mix(control_turn_ + 1) % for_control_.size()];
+  }
+
   struct State {
     Duration delay{};
     Duration extra_length{};
     Path path;
-    uint32_t lost_packets = 0;
     uint16_t references = 0;
-    Condition condition = Condition::kHealthy;  // The worst of its links'.
+    Condition condition : 4 = Condition::kHealthy;  // The worst of its links'.
+    uint8_t earlier_passes : 4 = 0;  // Of the path checks before the latest, without a break.
+    bool passed : 1 = false;         // The latest.
     bool exists : 1 = false;
     bool drained : 1 = false;
     bool in_doubt : 1 = false;
     bool proven : 1 = false;
-    bool passed = false;         // The latest path check.
-    uint8_t earlier_passes = 0;  // Of the checks before that one, without a break.
-    bool suspended = false;
-    bool set_aside = false;
+    bool suspended : 1 = false;
+    bool set_aside : 1 = false;
   };
+  static_assert(sizeof(State) == 32, "a large simulation has 200 million of these");
 
   struct Suspension {
     Instant since;
@@ -171,9 +186,11 @@ class PathGroup {
   std::optional<PathId> scout_suspended_path(Instant now);
   std::optional<PathId> take_turn_of_retries();
   std::optional<Silence> silence_of(PathId path) const;
+  uint32_t lost_packets_of(PathId path) const;
   PathStatus status_of(PathId path) const;
   void remove_drift();
   void select();
+  void select_for_control(const std::vector<PathId>& usable);
 
   const Tuning& tuning_;
   const Timing& timing_;
@@ -182,6 +199,7 @@ class PathGroup {
   SampleLine samples_;
 
   ByPath<State> states_;
+  std::map<PathId, uint32_t> lost_packets_;
   std::map<PathId, Silence> silences_;
   std::map<PathId, Suspension> suspensions_;  // The latest of each path that has had one.
   std::vector<PathId> order_;

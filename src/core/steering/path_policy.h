@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "core/base/prefetcher.h"
 #include "core/base/random.h"
 #include "core/settings/settings.h"
 #include "core/settings/timing.h"
@@ -72,6 +74,11 @@ class PathChooser {
   // The part of the paths in use that it has not given up because they overflow.
   virtual double open_part() const { return 1; }
 
+  // Hints for the cache: what choose() needs, what it may give next, and what learn() needs.
+  virtual void prefetch(Prefetcher& /*prefetcher*/) const {}
+  virtual std::array<PathId, 2> likely_choices() const { return {kNoPath, kNoPath}; }
+  virtual void prefetch_state(PathId /*path*/) const {}
+
   // For operators: the path's share relative to the others, on any scale.
   virtual double weight_of(PathId /*path*/) const { return 1; }
 };
@@ -81,6 +88,8 @@ class PathPolicy {
  public:
   virtual ~PathPolicy() = default;
   virtual std::unique_ptr<PathChooser> chooser_for(LeafId leaf) = 0;
+
+  virtual void prefetch() const {}  // What its choosers share.
 
   // Only where shares_loads().
   virtual void learn(FabricLoads&& /*loads*/) {}

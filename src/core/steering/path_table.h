@@ -72,6 +72,8 @@ class PathTable {
   // The part of its nominal rate at which the cable into that host is held to run.
   double cable_share(HostId host) const;
 
+  void prefetch() const { policy_->prefetch(); }
+
   std::vector<PathReport> report(LeafId leaf) const;
   std::vector<TroubledPath> troubled_paths() const;
 

@@ -60,7 +60,7 @@ void Planes::address_control(Packet& packet, HostId peer) {
 }
 
 void Planes::report_unanswered(HostId peer, PathId path, Instant now) {
-  if (peer < peers_.size()) peers_[peer].unanswered = static_cast<uint8_t>(1 << plane_of(path));
+  if (size() > 1) peers_[peer].unanswered = static_cast<uint8_t>(1 << plane_of(path));
   along(path).report_unanswered(peer, path, now);
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/sparse_table.h"
 #include "core/steering/lane_steering.h"
 
 namespace weft {
@@ -21,7 +22,6 @@ class Planes {
       planes_.push_back(&plane);
       tables_.push_back(&plane.paths());
     }
-    if (size() > 1) peers_.resize(shape.hosts());
   }
 
   int size() const { return shape_.planes; }
@@ -36,6 +36,7 @@ class Planes {
   };
   // Only where there are several planes.
   Ranking rank(HostId peer);
+  void prefetch(HostId peer) const { peers_.prefetch(peer); }
 
   // Gives a control packet a plane, and a path in it.
   void address_control(Packet& packet, HostId peer);
@@ -82,7 +83,7 @@ class Planes {
   HostId self_;
   std::vector<LaneSteering*> planes_;
   std::vector<PathTable*> tables_;
-  std::vector<Peer> peers_;  // By host.
+  SparseTable<Peer> peers_{Peer()};  // By host.
   uint64_t control_turn_ = 0;
 };
 

@@ -226,8 +226,8 @@ void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
   if (!map_.knows(to)) return;
   may_have_packet_ = true;
   const std::span<const Path> paths = map_.paths_to(map_.leaf_of(to));
-  // Behind a queue, the last one is more likely late than lost, and copies would make that worse.
-  if (!by_every_path || paths.empty() || map_.has_backlog()) return map_.send(packet, to);
+  // Behind its like, the last one is more likely late than lost, and copies would make that worse.
+  if (!by_every_path || paths.empty() || map_.has_urgent_backlog()) return map_.send(packet, to);
   for (const Path& path : paths) map_.send(packet, to, &path);
 }
 
@@ -265,7 +265,12 @@ void Steering::expire(Instant now) {
   announce(prober_.advance(now), now);
   announce(own_cable_.advance(now), now);
   follow_changes(now);
-  if (planes_.size() > 1) paths_.set_silent(prober_.is_own_cable_silent());
+  if (planes_.size() > 1) {
+    paths_.set_silent(prober_.is_own_cable_silent());
+    prober_.budget().set_has_other_port(std::ranges::any_of(planes_, [this](const Steering& other) {
+      return &other != this && other.has_sound_cable();
+    }));
+  }
   if (now >= reminder_at_) announce_own_cable_elsewhere(now);
   may_have_packet_ = true;
   deadline_ =

@@ -91,6 +91,7 @@ class Steering final : public LaneSteering {
   // Queues a small message, by one path that is believed to work or, if the link keeps up, by them
   // all.
   void send(const Packet& packet, HostId to, bool by_every_path);
+  uint64_t shed_messages() const { return map_.shed_messages(); }
 
   Instant deadline() const { return deadline_; }
   void expire(Instant now);

@@ -1,20 +1,26 @@
 #include "core/topology/path_lists.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace weft {
+namespace {
 
-Path PlannedRoute::between(LeafId from, LeafId to) const {
-  Path path{id, {NodeId::leaf(from)}};
+// In place, since copying a path that has just been written field by field stalls the processor.
+void write_path(const PlannedRoute& route, LeafId from, LeafId to, Path& blank) {
+  blank.id = route.id;
+  blank.switches[0] = NodeId::leaf(from);
   size_t length = 1;
-  for (const NodeId node : via) path.switches[length++] = node;
-  path.switches[length] = NodeId::leaf(to);
-  return path;
+  for (const NodeId node : route.via) blank.switches[length++] = node;
+  blank.switches[length] = NodeId::leaf(to);
 }
 
-bool PathChanges::includes(const Path& path) const {
-  return std::ranges::any_of(
-      path.switches, [this](NodeId node) { return node.is_spine() && spines[node.index()]; });
+}  // namespace
+
+Path PlannedRoute::between(LeafId from, LeafId to) const {
+  Path path;
+  write_path(*this, from, to, path);
+  return path;
 }
 
 PathLists::PathLists(std::shared_ptr<const PlaneMap> map, LeafId home, std::vector<uint16_t> order)
@@ -32,11 +38,13 @@ std::vector<Path> PathLists::list(size_t leaf) const {
   std::vector<Path> paths;
   if (!reaches(leaf)) return paths;
   const size_t rack = *map_->rack_under(leaf);
-  paths.reserve(order_.size());
+  paths.resize(order_.size());
+  size_t count = 0;
   for (const uint16_t index : order_) {
     const PlannedRoute& route = map_->routes[index];
-    if (route.reaches[rack]) paths.push_back(route.between(home_, static_cast<LeafId>(leaf)));
+    if (route.reaches[rack]) write_path(route, home_, static_cast<LeafId>(leaf), paths[count++]);
   }
+  paths.resize(count);
   return paths;
 }
 

@@ -50,7 +50,13 @@ struct PathChanges {
   bool are_only_drains = false;
   bool drains_all = false;  // Every link of the plane is now drained.
 
-  bool includes(const Path& path) const;
+  bool includes(const Path& path) const {
+    // Leaves and spines take turns.
+    for (size_t hop = 1; hop < path.switches.size() && path.switches[hop].is_spine(); hop += 2) {
+      if (spines[path.switches[hop].index()]) return true;
+    }
+    return false;
+  }
 };
 
 // One host's paths in one plane, by destination leaf: those to use first, then the spares. There
@@ -68,7 +74,9 @@ class PathLists {
   size_t size() const { return reached_.size(); }
   bool reaches(size_t leaf) const { return reached_[leaf]; }
   std::vector<Path> list(size_t leaf) const;
-  const std::vector<Path>& operator[](size_t leaf) const;  // The same, but kept.
+
+  // The same, but kept: callers hold one leaf's paths while they send to another.
+  const std::vector<Path>& operator[](size_t leaf) const;
 
   // The first links of all its paths, in rising order.
   std::vector<Link> uplinks() const;

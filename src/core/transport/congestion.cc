@@ -54,12 +54,12 @@ void Congestion::learn_delay(Destination& to, Duration delay, int packets, Insta
   delay = to.delays.add_delay(delay, to.window.in_flight());
   const Duration least = std::min(delay, to.delays.least_delay());
   const Duration common = least + scaled(delay - least, settings_.tuning.excess_part);
-  to.window.learn(common, delay, packets);
+  to.window.learn(common, delay, packets, to.part_of_planes);
   to.queue.add_delay(least, timing_, now, packets);
   if (!to.crosses_spines) return;
   const Duration in_fabric = to.is_crowded ? Duration() : common;
   uplinks_[to.plane].delay += (in_fabric - uplinks_[to.plane].delay) / kDelaysInMean;
-  uplinks_[to.plane].window.learn(in_fabric, delay, packets);
+  uplinks_[to.plane].window.learn(in_fabric, delay, packets, to.part_of_planes);
 }
 
 void Congestion::learn_noise(Duration error) {

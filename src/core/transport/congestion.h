@@ -27,6 +27,9 @@ struct Destination {
       false;  // Several are, and its link is full: a queue on the way may be that link's.
   double fair_share = 1;  // PathRoom::share, when the latest packet was sent.
 
+  // The part of all planes by which data can go there.
+  float part_of_planes = 1;
+
   // What its acknowledgements last said of its processor.
   int receive_window = INT_MAX;
   Duration receive_wait{};
@@ -36,8 +39,8 @@ struct Destination {
   // same ones, and those that held back would only be making room for the rest.
   bool uses_every_path = false;
 
-  PathId delivered_by = kNoPath;         // The path of the latest data to arrive.
-  bool delivered_though_failed = false;  // That path was already labelled failed then.
+  PathId delivered_by = kNoPath;      // The path of the latest data to arrive.
+  bool crawls_though_failed = false;  // That data had queued, on a path already labelled failed.
 
   // With several planes: one that has stopped delivering carries only scouts, until one arrives.
   int lost_in_a_row = 0;
@@ -69,11 +72,12 @@ class Congestion {
   Destination& destination(HostId host, int plane, bool crosses_spines);
 
   // When a packet may next be sent: kNever until an acknowledgement makes room.
-  Instant opens_at(const Destination& to) const {
+  Instant opens_at(const Destination& to, Duration longest_pause) const {
     const int in_flight = to.window.in_flight();
     if (to.queue.holds_back(in_flight) || in_flight >= to.receive_window) return kNever;
-    const Instant own = to.window.opens_at();
-    return to.crosses_spines ? std::max(own, uplinks_[to.plane].window.opens_at()) : own;
+    const Instant own = to.window.opens_at(longest_pause);
+    if (!to.crosses_spines) return own;
+    return std::max(own, uplinks_[to.plane].window.opens_at(longest_pause));
   }
 
   // In packets, once opens_at() has come.

@@ -3,22 +3,15 @@
 namespace weft {
 
 void EarlyOpens::keep(const OperationId& id, uint16_t ordinal, const Packet& packet) {
-  const auto [entry, is_new] = entries_.try_emplace({id, packet.source.index(), ordinal});
-  entry->second.packet = packet.with_own_payload();
-  if (!is_new) return;
-  entry->second.arrival = ++arrivals_;
-  by_arrival_[arrivals_] = entry->first;
-  if (entries_.size() <= kMost) return;
-  entries_.erase(by_arrival_.begin()->second);
-  by_arrival_.erase(by_arrival_.begin());
+  opens_[{id, packet.source.index(), ordinal}] = packet.with_own_payload();
+  if (opens_.size() > kMost) opens_.take(opens_.oldest());
 }
 
 std::vector<Packet> EarlyOpens::take(const OperationId& id) {
   std::vector<Packet> packets;
-  auto entry = entries_.lower_bound({id});
-  for (; entry != entries_.end() && entry->first.id == id; entry = entries_.erase(entry)) {
-    packets.push_back(std::move(entry->second.packet));
-    by_arrival_.erase(entry->second.arrival);
+  auto entry = opens_.by_key().lower_bound({id});
+  while (entry != opens_.by_key().end() && entry->first.id == id) {
+    packets.push_back(*opens_.take(entry++->first));
   }
   return packets;
 }
@@ -37,20 +30,20 @@ std::vector<Sequence> EarlyOpens::queried_operations(GroupId group) const {
 }
 
 bool EarlyOpens::is_awaited(const OperationId& id) const {
-  const auto entry = entries_.lower_bound({id});
-  return (entry != entries_.end() && entry->first.id == id) || asked_after_.contains(id);
+  const auto entry = opens_.by_key().lower_bound({id});
+  return (entry != opens_.by_key().end() && entry->first.id == id) || asked_after_.contains(id);
 }
 
 std::optional<HostId> EarlyOpens::caller_of(GroupId group) const {
-  const auto entry = entries_.lower_bound({{group, 0}});
-  if (entry == entries_.end() || entry->first.id.group != group) return std::nullopt;
+  const auto entry = opens_.by_key().lower_bound({{group, 0}});
+  if (entry == opens_.by_key().end() || entry->first.id.group != group) return std::nullopt;
   return entry->first.host;
 }
 
 std::vector<Sequence> EarlyOpens::awaited_operations(GroupId group) const {
   std::vector<Sequence> sequences;
-  auto entry = entries_.lower_bound({{group, 0}});
-  for (; entry != entries_.end() && entry->first.id.group == group; ++entry) {
+  auto entry = opens_.by_key().lower_bound({{group, 0}});
+  for (; entry != opens_.by_key().end() && entry->first.id.group == group; ++entry) {
     sequences.push_back(entry->first.id.sequence);
   }
   return sequences;

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "core/base/lru_map.h"
 #include "core/base/ring.h"
 #include "core/transport/request.h"
 #include "core/wire/packet.h"
@@ -45,14 +45,7 @@ class EarlyOpens {
     auto operator<=>(const Origin&) const = default;
   };
 
-  struct Entry {
-    Packet packet;
-    uint64_t arrival = 0;
-  };
-
-  std::map<Origin, Entry> entries_;
-  std::map<uint64_t, Origin> by_arrival_;
-  uint64_t arrivals_ = 0;
+  LruMap<Origin, Packet> opens_;
   std::set<OperationId> asked_after_;
   Ring<OperationId> queries_;  // The same, the oldest first.
 };

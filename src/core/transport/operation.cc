@@ -357,10 +357,11 @@ void Operation::gather_progress(Instant now) {
     // Slices tell of their progress by themselves, but not of its last trifle.
     progress_.advance(std::max(std::min(slice.progress_.here(), now), progress_.here()));
     // An acknowledgement of new data is progress for its sender, but only if it arrives. So its
-    // leaving counts only on a choked link, where a query that would find that out may never leave.
+    // leaving counts only on a choked link, where a query that would find that out may never leave,
+    // and only for as long as that sender was heard: one that waits for it keeps asking.
     if (outbox_.is_backlogged(now) || slice.outbox_.is_backlogged(now)) {
       for (const Receiver& receiver : slice.receivers_) {
-        progress_.hear(std::min(receiver.news_sent_at(), now));
+        progress_.hear(std::min({receiver.news_sent_at(), receiver.heard_at, now}));
       }
     }
   });
@@ -511,6 +512,16 @@ void Operation::flush_acks(Instant now) {
   for (Receiver& receiver : receivers_) {
     if (receiver.arranged != AckNeed::kNone) outbox_.for_acks().push_last_ack(receiver, now);
   }
+}
+
+void Operation::prefetch(Prefetcher& prefetcher) const {
+  fetch_ahead(saved_);
+  fetch_ahead(senders_.ready());
+  fetch_ahead(request_.schedule.incoming);
+  fetch_ahead(request_.schedule.outgoing);
+  for (const auto& sender : senders_) prefetcher.follow(*sender);
+  for (const Receiver& receiver : receivers_) prefetcher.follow(receiver);
+  prefetcher.follow(*request_.storage);
 }
 
 }  // namespace weft

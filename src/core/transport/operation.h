@@ -30,6 +30,9 @@ class Operation {
 
   // Until this it only counts the time.
   void start(Instant now);
+  size_t open_streams() const { return senders_.size() + saved_.size(); }
+  void prefetch(Prefetcher& prefetcher) const;
+
   bool has_started() const { return started_; }
 
   // The errors are for a peer that disagrees about the operation, or is not the one that began it.

@@ -10,22 +10,19 @@ constexpr size_t kMostIncarnationsPerGroup = 2048;  // Twice the ranks that a ho
 }  // namespace
 
 Outcomes::Group& Outcomes::touch(GroupId id) {
-  Group& group = groups_[id];
-  by_use_.erase(group.used_at);
-  if (kept_.contains(id)) return group;
-  if (by_use_.size() == kMostGroups) forget(by_use_.begin()->second);
-  group.used_at = ++uses_;
-  by_use_[group.used_at] = id;
-  return group;
+  if (!kept_.contains(id)) by_use_.renew(id);
+  if (by_use_.size() > kMostGroups) forget(by_use_.oldest());
+  return groups_[id];
 }
 
 void Outcomes::keep(GroupId group, bool is_kept) {
   if (is_kept) {
     kept_.insert(group);
+    by_use_.take(group);
   } else {
     kept_.erase(group);
+    if (groups_.contains(group)) touch(group);
   }
-  if (groups_.contains(group)) touch(group);
 }
 
 void Outcomes::record_success(GroupId group, Incarnation incarnation, Sequence first,
@@ -44,10 +41,8 @@ void Outcomes::record_failure(GroupId group, const Error& error, UserId user) {
 }
 
 void Outcomes::forget(GroupId group) {
-  const auto found = groups_.find(group);
-  if (found == groups_.end()) return;
-  by_use_.erase(found->second.used_at);
-  groups_.erase(found);
+  by_use_.take(group);
+  groups_.erase(group);
 }
 
 std::optional<Incarnation> Outcomes::succeeded_for(const OperationId& id) const {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <cstdint>
 #include <map>
 #include <optional>
 #include <set>
 
+#include "core/base/lru_map.h"
 #include "core/base/sequence_set.h"
 #include "core/transport/request.h"
 
@@ -33,15 +33,13 @@ class Outcomes {
     std::map<Incarnation, SequenceSet> succeeded;
     std::optional<Error> failure;
     UserId user = kOperator;  // Who pays for telling peers of the failure.
-    uint64_t used_at = 0;
   };
 
   Group& touch(GroupId id);
 
   std::map<GroupId, Group> groups_;
-  std::map<uint64_t, GroupId> by_use_;  // Those that are not kept.
+  LruMap<GroupId, std::monostate> by_use_;  // Those that are not kept.
   std::set<GroupId> kept_;
-  uint64_t uses_ = 0;
 };
 
 }  // namespace weft

@@ -398,12 +398,13 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
   if (!first.has_started() && culprit->suspect.host == self) {
     return explain_why_unstarted(first);
   }
-  if (awaited.empty()) {
+  // One that has just been resumed has no senders yet, but an earlier daemon's suspect.
+  if (awaited.empty() && first.has_started()) {
     return {ErrorCode::kTimedOut, "its storage does not save", self};
   }
-  const HostId peer = std::ranges::max_element(awaited, {}, [](const auto& each) {
-                        return each.second.lacks_data;
-                      })->first;
+  const auto lacks_data = [](const auto& each) { return each.second.lacks_data; };
+  const HostId peer = awaited.empty() ? culprit->suspect.host
+                                      : std::ranges::max_element(awaited, {}, lacks_data)->first;
   Error error{ErrorCode::kTimedOut, "", peer};
   const std::optional<Evidence> seen = find_culprit(/*believes_warnings=*/false);
   if (seen) {

@@ -15,6 +15,10 @@ class RankService {
   virtual std::optional<int> departed_rank_needed_by(const OperationId& id) const = 0;
   virtual void note_departure_elsewhere(const GroupRank& rank) = 0;
 
+  // A rank for which its host's others wait, so that a timeout elsewhere can name it.
+  virtual std::optional<int> late_rank_in(const OperationId& id) const = 0;
+  virtual void note_late_rank(const OperationId& id, int rank, Instant now) = 0;
+
   // A host says that the group has failed: this one when it announces that, and any other whose
   // announcement or answer arrives.
   virtual void note_abort(GroupId group, HostId from, Instant now) = 0;

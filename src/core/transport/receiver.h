@@ -76,6 +76,12 @@ class Receiver {
   uint32_t serial() const { return serial_; }  // Of the latest open.
   uint64_t sender_id() const { return sender_id_; }
 
+  void prefetch(Prefetcher& /*prefetcher*/) const {
+    map_.prefetch();
+    fetch_ahead(receipts_.data(), (receipts_.size() + 1) * sizeof(Receipt));
+    if (bitmap_) fetch_ahead(&(*bitmap_)[received_ / 8 % kBitmapBytes], 1);
+  }
+
   // What the transport has already arranged, so that it queues each receiver once.
   AckNeed arranged = AckNeed::kNone;
   Instant ack_due_at;

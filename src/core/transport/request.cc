@@ -74,6 +74,7 @@ TransportCounters& TransportCounters::operator+=(const TransportCounters& other)
   }
   duplicate_packets += other.duplicate_packets;
   rejected_packets += other.rejected_packets;
+  shed_messages += other.shed_messages;
   return *this;
 }
 

@@ -73,12 +73,6 @@ constexpr OperationId start_of_queue(const OperationId& id) {
           id.sequence < kFirstSendSequence ? 0 : id.sequence >> kSendNumberBits << kSendNumberBits};
 }
 
-constexpr OperationId end_of_queue(const OperationId& id) {
-  constexpr uint64_t kLastSendNumber = (uint64_t{1} << kSendNumberBits) - 1;
-  return {id.group, id.sequence < kFirstSendSequence ? kFirstSendSequence - 1
-                                                     : id.sequence | kLastSendNumber};
-}
-
 constexpr bool are_in_one_queue(const OperationId& a, const OperationId& b) {
   return a.group == b.group && queue_of(a.sequence) == queue_of(b.sequence);
 }
@@ -217,6 +211,7 @@ struct TransportCounters {
   uint64_t bytes_received = 0;
   uint64_t duplicate_packets = 0;
   uint64_t rejected_packets = 0;  // Malformed, or for a stream that is no more.
+  uint64_t shed_messages = 0;     // Control messages that gave way in a full queue of this host.
 
   TransportCounters& operator+=(const TransportCounters& other);
 };

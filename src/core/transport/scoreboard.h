@@ -106,6 +106,12 @@ class Scoreboard {
     }
   }
 
+  void prefetch() const {
+    entries_.prefetch();
+    fetch_ahead(places_);
+    fetch_ahead(records_);
+  }
+
  private:
   static constexpr uint64_t kNoSlot = UINT64_MAX;
 

@@ -67,7 +67,7 @@ class Sender {
   // For one without a packet: the incoming stream that its gate waits on, unless it lacks a grant.
   std::optional<int> awaited_stream() const {
     if (scoreboard_.next_new() >= limit_) return std::nullopt;
-    return map_.awaited_stream(saved_);
+    return map_.blocking_stream(saved_);
   }
 
   bool is_blocked(Instant now) const { return ways_[context_.port].is_blocked(now); }
@@ -93,6 +93,12 @@ class Sender {
 
   // Whether the receiver has ever accepted this stream, in this life of the daemon or an earlier.
   bool was_accepted() const;
+
+  void prefetch(Prefetcher& prefetcher) const {
+    map_.prefetch();
+    scoreboard_.prefetch();
+    ways_.prefetch(prefetcher);
+  }
 
   // Where Senders, which alone uses this, has listed it.
   using PlaceInLine = std::pair<int, uint64_t>;  // Its turn, and then the order of reaching that.

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "core/base/check.h"
+#include "core/base/prefetcher.h"
 #include "core/transport/schedule.h"
 #include "core/wire/payload.h"
 
@@ -55,6 +56,9 @@ class Storage {
   // Outgoing stream number `stream` is saved at its receiver up to `offset`, and so is never read
   // again before that.
   virtual void saved_by_receiver(int /*stream*/, uint64_t /*offset*/) {}
+
+  // Names its own records, not the bytes.
+  virtual void prefetch(Prefetcher& /*prefetcher*/) const {}
 
   // The rest is for a storage that is slower than the link, and holds only a stretch in memory.
 

@@ -44,7 +44,8 @@ class StreamMap {
     return terms_ == nullptr ? nullptr : &terms_[&range - ranges_.data()];
   }
 
-  // A stream that must advance before the frontier can, if one is known to.
+  // A stream that must advance before the frontier can, if one is known to. None if it waits only
+  // for its input.
   std::optional<int> blocking_stream(std::span<const uint64_t> saved) const {
     if (frontier_range_ == ranges_.size()) return std::nullopt;
     const Range& range = ranges_[frontier_range_];
@@ -86,14 +87,10 @@ class StreamMap {
     return static_cast<int>(std::min({frontier(saved, slot), end, slot + most}) - slot);
   }
 
-  // For a stream without terms whose frontier is held back: one that must advance before it can.
-  // None if it waits for its input.
-  std::optional<int> awaited_stream(std::span<const uint64_t> saved) const {
-    const Range& range = ranges_[frontier_range_];
-    const auto passed = [&](Gate gate) { return bytes_passed(gate, range, saved); };
-    const Gate slowest = std::ranges::min(range.gates, {}, passed);
-    if (&range == staged_range_ && staged_bytes_ < passed(slowest)) return std::nullopt;
-    return static_cast<int>(slowest.stream);
+  void prefetch() const {
+    for (const size_t index : {recent_, frontier_range_}) {
+      if (index < ranges_.size()) fetch_ahead(&ranges_[index], 2 * sizeof(Range));
+    }
   }
 
  private:

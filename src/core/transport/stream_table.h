@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/check.h"
+#include "core/base/prefetcher.h"
 #include "core/base/random.h"
 
 namespace weft {
@@ -62,6 +63,8 @@ class StreamTable {
     const bool is_held = index < holders_.size() && holders_[index].stream_id == stream_id;
     return is_held ? &holders_[index] : nullptr;
   }
+
+  void prefetch() const { fetch_ahead(holders_); }
 
  private:
   static constexpr uint64_t kIndexMask = (1 << 24) - 1;

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <list>
-#include <map>
 #include <tuple>
 
+#include "core/base/lru_map.h"
 #include "core/base/record_table.h"
 #include "core/transport/request.h"
 
@@ -23,22 +22,21 @@ class SuccessLog {
     Sequence first = 0;
     Sequence last = 0;
   };
-  using Runs = std::list<std::pair<RecordTable::Row, Run>>;
+  struct Entry : Run {
+    RecordTable::Row row = RecordTable::kNoRow;
+  };
+  using Start = std::tuple<GroupId, Incarnation, Sequence>;
+  using Runs = LruMap<Start, Entry>::Entries;
 
   SuccessLog(RecordTable& table, size_t most_runs);
 
   void append(const OperationId& id, Incarnation incarnation);
-  const Runs& runs() const { return runs_; }  // The oldest first.
+  const Runs& runs() const { return runs_.by_age(); }  // The oldest first.
 
  private:
-  using Start = std::tuple<GroupId, Incarnation, Sequence>;
-
-  void erase(Runs::iterator run);
-
   RecordTable& table_;
   size_t most_runs_;
-  Runs runs_;
-  std::map<Start, Runs::iterator> by_start_;
+  LruMap<Start, Entry> runs_;
 };
 
 }  // namespace weft

@@ -50,23 +50,15 @@ bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slot
 void Tickets::keep(Ticket ticket) {
   const Ticket::Name name = ticket.name;
   take(name);
-  if (entries_.size() == kMost) take(Ticket::Name(by_number_.begin()->second));
-  by_number_[++kept_] = name;
+  if (tickets_.size() == kMost) take(tickets_.oldest());
   by_receiver_id_[ticket.receiver_id] = name;
-  entries_[name] = {std::move(ticket), kept_};
+  tickets_[name] = std::move(ticket);
 }
 
 std::optional<Ticket> Tickets::take(const Ticket::Name& name) {
-  auto node = entries_.extract(name);
-  if (!node) return std::nullopt;
-  by_number_.erase(node.mapped().number);
-  by_receiver_id_.erase(node.mapped().ticket.receiver_id);
-  return std::move(node.mapped().ticket);
-}
-
-Ticket* Tickets::find(const Ticket::Name& name) {
-  const auto found = entries_.find(name);
-  return found != entries_.end() ? &found->second.ticket : nullptr;
+  std::optional<Ticket> ticket = tickets_.take(name);
+  if (ticket) by_receiver_id_.erase(ticket->receiver_id);
+  return ticket;
 }
 
 Ticket* Tickets::find_by_receiver_id(uint64_t receiver_id) {
@@ -76,9 +68,9 @@ Ticket* Tickets::find_by_receiver_id(uint64_t receiver_id) {
 
 std::vector<Ticket::Name> Tickets::with_early_data(const OperationId& operation) const {
   std::vector<Ticket::Name> names;
-  for (auto next = entries_.lower_bound({operation});
-       next != entries_.end() && next->first.operation == operation; ++next) {
-    const Ticket& ticket = next->second.ticket;
+  for (auto next = tickets_.by_key().lower_bound({operation});
+       next != tickets_.by_key().end() && next->first.operation == operation; ++next) {
+    const Ticket& ticket = next->second->second;
     if (!ticket.early_data.empty() && ticket.early_data[0].packet.stream_id == ticket.receiver_id) {
       names.push_back(next->first);
     }

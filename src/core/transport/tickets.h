@@ -1,10 +1,10 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <unordered_map>
 #include <vector>
 
+#include "core/base/lru_map.h"
 #include "core/settings/driver_state.h"
 #include "core/transport/request.h"
 #include "core/wire/arrival.h"
@@ -72,22 +72,15 @@ class Tickets {
   std::optional<Ticket> take(const Ticket::Name& name);
 
   // Null if there is none.
-  Ticket* find(const Ticket::Name& name);
+  Ticket* find(const Ticket::Name& name) { return tickets_.find(name); }
   Ticket* find_by_receiver_id(uint64_t receiver_id);
 
   // Of repeated calls only.
   std::vector<Ticket::Name> with_early_data(const OperationId& operation) const;
 
  private:
-  struct Entry {
-    Ticket ticket;
-    uint64_t number = 0;
-  };
-
-  std::map<Ticket::Name, Entry> entries_;
-  std::map<uint64_t, Ticket::Name> by_number_;
+  LruMap<Ticket::Name, Ticket> tickets_;
   std::unordered_map<uint64_t, Ticket::Name> by_receiver_id_;
-  uint64_t kept_ = 0;
 };
 
 }  // namespace weft

@@ -22,14 +22,6 @@ void date_query(Packet& packet, Instant now) {
   packet.payload = query->to_packet().payload;
 }
 
-Packet message_of(std::span<const std::byte> body) {
-  Packet packet;
-  packet.kind = PacketKind::kMessage;
-  packet.length = static_cast<uint16_t>(body.size());
-  packet.payload = Payload::copy_of(body);
-  return packet;
-}
-
 }  // namespace
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
@@ -232,6 +224,8 @@ void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Err
   if (user == kOperator) user = user_of(group);
   if (user == kOperator || outbox_of(user).packets_waiting() <= kMostAheadOfAnnouncement) {
     announcements_.push_back({Abort{group, error}.to_packet(), hosts, now, user});
+  } else {
+    ++context_.counters.shed_messages;
   }
   deadline_ = std::min(deadline_, now);
   fail(group, error, user);
@@ -241,7 +235,7 @@ void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Err
 void Transport::remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now,
                                   UserId user) {
   if (!is_ready()) return;
-  send(Abort{group, error}.to_packet(), peer, OperationId{group}, user);
+  send(Abort{group, error}.to_packet(), {peer, OperationId{group}, user});
   // No group gets as far as this collective, so it has not succeeded there.
   ask_whether_departed({group, kFirstSendSequence - 1}, peer, now, user);
 }
@@ -319,47 +313,32 @@ UserId Transport::user_of(GroupId group) const {
   return is_here ? first->second->request().user : outcomes_.user_of_failed(group);
 }
 
-Outbox& Transport::outbox_of(UserId user) {
+// In a tenant's turns an answer would wait behind that tenant's other control packets, and beside
+// heavy groups those can take longer than any timeout. In the common queue, the answers to one
+// tenant's many files would hold up everybody else's. So tenants' answers take turns there.
+Outbox& Transport::outbox_of(UserId user, bool for_answers) {
   if (user == kOperator) return outbox_;
-  const auto ask_for_turns = [this, user] { turns_.enlist(user); };
-  return tenants_outboxes_.try_emplace(user, outbox_, ask_for_turns).first->second;
+  const auto ask_for_turns = [this, user, for_answers] {
+    for_answers ? outbox_.serve(tenants_answers_.at(user)) : turns_.enlist(user);
+  };
+  auto& outboxes = for_answers ? tenants_answers_ : tenants_outboxes_;
+  return outboxes.try_emplace(user, outbox_, ask_for_turns).first->second;
 }
 
-PathId Transport::send(Packet packet, HostId destination, std::optional<OperationId> subject,
-                       UserId user) {
+PathId Transport::send(Packet packet, const Envelope& envelope) {
+  const auto& [destination, subject, user, is_repeat, is_answer] = envelope;
   if (destination >= context_.settings.shape.hosts()) return kNoPath;
   context_.steering.address_control(packet, destination);
   const PathId path = packet.path;
-  Outbox& outbox = outbox_of(user == kOperator && subject ? user_of(subject->group) : user);
+  Outbox& outbox =
+      outbox_of(user == kOperator && subject ? user_of(subject->group) : user, is_answer);
   subject ? outbox.push_latest(std::move(packet), *subject) : outbox.push(std::move(packet));
   return path;
 }
 
-void Transport::send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
-                             std::optional<OperationId> subject, UserId user, Instant now) {
-  send_datagram(message_of(body), destination, is_repeat, subject, user, now);
-}
-
-void Transport::send_datagram(Packet packet, HostId destination, bool is_repeat,
-                              std::optional<OperationId> subject, UserId user, Instant now) {
-  const PathId path = send(std::move(packet), destination, subject, user);
-  if (is_repeat) context_.steering.report_unanswered(destination, path, now);
-}
-
-// In a tenant's turns it would wait behind that tenant's other control packets, and beside heavy
-// groups those can take longer than any timeout. In the common queue, the answers to one tenant's
-// many files would hold up everybody else's. So tenants take turns there.
-void Transport::send_answer(HostId destination, std::span<const std::byte> body, bool is_repeat,
-                            const OperationId& subject, UserId user, Instant now) {
-  if (user == kOperator) return send_message(destination, body, is_repeat, subject, user, now);
-  if (destination >= context_.settings.shape.hosts()) return;
-  Packet packet = message_of(body);
-  context_.steering.address_control(packet, destination);
-  const PathId path = packet.path;
-  const auto ask_for_turns = [this, user] { outbox_.serve(tenants_answers_.at(user)); };
-  Outbox& answers = tenants_answers_.try_emplace(user, outbox_, ask_for_turns).first->second;
-  answers.push_latest(std::move(packet), subject);
-  if (is_repeat) context_.steering.report_unanswered(destination, path, now);
+void Transport::send_datagram(Packet packet, const Envelope& envelope, Instant now) {
+  const PathId path = send(std::move(packet), envelope);
+  if (envelope.is_repeat) context_.steering.report_unanswered(envelope.destination, path, now);
 }
 
 // A packet for which there is no path, or none yet, is dropped here as a router would drop it.
@@ -377,7 +356,9 @@ bool Transport::transmit(Port port, Instant now, Instant start, Burst& burst) {
     if (packet.segments.current().is_none()) continue;
     Egress& egress = ports_[context_.steering.plane_of(packet.path)];
     if (&egress == &own) return true;
-    egress.control.push(std::move(packet));
+    if (egress.control.push(std::move(packet), context_.timing, now)) {
+      ++context_.counters.shed_messages;
+    }
     if (egress.is_idle) egress.paced_until = now;
   }
   own.is_idle = !take_waiting();
@@ -450,7 +431,7 @@ void Transport::announce(Instant now) {
   for (Announcement& announcement : announcements_) {
     if (now < announcement.due_at) continue;
     for (HostId host : announcement.hosts) {
-      if (host != context_.self) send(announcement.abort, host, {}, announcement.user);
+      if (host != context_.self) send(announcement.abort, {host, {}, announcement.user});
     }
     const int round_trips = 1 << (2 * ++announcement.times_sent);
     announcement.due_at = now + round_trips * context_.timing.round_trip;

@@ -50,16 +50,7 @@ class Transport {
   void keep_successes_in(RecordTable& table);
   void keep_outcomes(GroupId group, bool is_kept);
   const Outcomes& outcomes() const { return outcomes_; }
-  std::optional<HostId> caller_of(GroupId group) const { return early_opens_.caller_of(group); }
-  std::vector<Sequence> awaited_operations(GroupId group) const {
-    return early_opens_.awaited_operations(group);
-  }
-  std::vector<Sequence> queried_operations(GroupId group) const {
-    return early_opens_.queried_operations(group);
-  }
-  bool was_queried(const OperationId& id) const { return early_opens_.was_queried(id); }
-  void note_query(const OperationId& id) { early_opens_.note_query(id); }
-  bool is_awaited(const OperationId& id) const { return early_opens_.is_awaited(id); }
+  EarlyOpens& early_opens() { return early_opens_; }
   void storage_advanced(const OperationId& id, Instant now);
 
   void set_rank_service(RankService* ranks) { ranks_ = ranks; }
@@ -70,7 +61,7 @@ class Transport {
 
   // Sends this host a packet by way of its leaf. If that comes back, it counts as an answer.
   void send_echo(Instant now) {
-    send(ProgressQuery{.sent_at = now}.to_packet(), context_.self, OperationId());
+    send(ProgressQuery{.sent_at = now}.to_packet(), {context_.self, OperationId()});
   }
   const LiveHosts& liveness() const { return context_.liveness; }
 
@@ -121,20 +112,17 @@ class Transport {
   // To be called when the state of some host's cable has changed.
   void note_news_of_host_cables(Instant now);
 
-  // A datagram for another host's file service, which may be lost, late or replayed. `is_repeat`
-  // says that earlier ones have been lost, so the path that this takes is checked.
-  // It replaces one about the same `subject` that has not left yet.
-  void send_message(HostId destination, std::span<const std::byte> body, bool is_repeat,
-                    std::optional<OperationId> subject, UserId user, Instant now);
-
-  // The same for a packet of any other service. The user's earlier ones leave first.
-  void send_datagram(Packet packet, HostId destination, bool is_repeat,
-                     std::optional<OperationId> subject, UserId user, Instant now);
+  // A packet for another host's service, which may be lost, late or replayed. The user's earlier
+  // ones leave first.
+  struct Envelope {
+    HostId destination = 0;
+    std::optional<OperationId> subject;  // It replaces one about the same that has not left yet.
+    UserId user = kOperator;
+    bool is_repeat = false;  // Earlier ones have been lost, so the path that it takes is checked.
+    bool is_answer = false;  // It leaves before any data, whoever its user is.
+  };
+  void send_datagram(Packet packet, const Envelope& envelope, Instant now);
   size_t packets_waiting(UserId user) { return outbox_of(user).packets_waiting(); }
-
-  // The same for one that answers another. It leaves before any data, whoever its user is.
-  void send_answer(HostId destination, std::span<const std::byte> body, bool is_repeat,
-                   const OperationId& subject, UserId user, Instant now);
 
   // Everything that concerns a stream, an operation or a group.
   void receive(Port port, std::span<const Arrival> arrivals, Instant now);
@@ -161,6 +149,9 @@ class Transport {
   // Of those that are not queued, the `most` that have been idle longest, in that order.
   std::vector<OperationReport> operations(Instant now, size_t most = SIZE_MAX) const;
 
+  // As in Host.
+  void prefetch(Prefetcher& prefetcher, size_t most_streams) const;
+
  private:
   // The news of a failure, which is sent a few times rather than acknowledged: a host that misses
   // them all hears it from the next peer that it asks for anything, or by remind_of_failure().
@@ -185,10 +176,9 @@ class Transport {
   void receive_ack(const Packet& packet, Instant now);
   void receive_open(const Packet& packet, Instant now);
   void answer(const Packet& open_packet, const Ack& ack, Instant now);
-  PathId send(Packet packet, HostId destination, std::optional<OperationId> subject = {},
-              UserId user = kOperator);
+  PathId send(Packet packet, const Envelope& envelope);
   UserId user_of(GroupId group) const;
-  Outbox& outbox_of(UserId user);
+  Outbox& outbox_of(UserId user, bool for_answers = false);
   std::optional<double> transmit_control_of(UserId tenant, Packet& packet, Instant now);
 
   Status check(const Request& request) const;

@@ -108,4 +108,13 @@ void Transport::receive_ack(const Packet& packet, Instant now) {
   follow_up(operation, now);
 }
 
+void Transport::prefetch(Prefetcher& prefetcher, size_t most_streams) const {
+  for (const auto& [id, operation] : operations_) {
+    if (operation->open_streams() >= most_streams) return;
+    most_streams -= operation->open_streams() + 1;
+    prefetcher.follow(*operation);
+  }
+  streams_.prefetch();
+}
+
 }  // namespace weft

@@ -18,7 +18,7 @@ Error left_without_starting(int rank, HostId host, std::string_view description)
 }
 
 void Transport::ask_whether_departed(const OperationId& id, HostId peer, Instant now, UserId user) {
-  if (is_ready()) send(ProgressQuery{id.group, id.sequence, now}.to_packet(), peer, id, user);
+  if (is_ready()) send(ProgressQuery{id.group, id.sequence, now}.to_packet(), {peer, id, user});
 }
 
 bool Transport::has_lost_a_rank(GroupId group) const {
@@ -32,7 +32,7 @@ bool Transport::report_departure(const OperationId& id, HostId asker) {
   if (!rank || operations_.contains(id)) return false;
   send(
       ProgressReport{.group = id.group, .sequence = id.sequence, .departed_rank = rank}.to_packet(),
-      asker, id);
+      {asker, id});
   return true;
 }
 

@@ -31,7 +31,7 @@ void Transport::receive_open(const Packet& packet, Instant now) {
     return answer(packet, {.standing = Ack::Standing::kCompleted, .incarnation = *ranks}, now);
   }
   if (const Error* failure = outcomes_.failure_of(id.group)) {
-    send(Abort{id.group, *failure}.to_packet(), packet.source.index(), OperationId{id.group});
+    send(Abort{id.group, *failure}.to_packet(), {packet.source.index(), OperationId{id.group}});
     return;
   }
   const auto found = operations_.find(id);
@@ -61,10 +61,10 @@ void Transport::receive_open(const Packet& packet, Instant now) {
 void Transport::answer(const Packet& open_packet, const Ack& ack, Instant now) {
   Packet packet = ack.to_packet();
   packet.stream_id = open_packet.stream_id;
-  const HostId peer = open_packet.source.index();
-  const PathId path = send(std::move(packet), peer, OperationId());  // Its stream id says enough.
-  // No receiver is here to notice that its answers are being lost.
-  if (open_packet.attempt > 1) context_.steering.report_unanswered(peer, path, now);
+  // Its stream id is subject enough. No receiver is here to notice that its answers are being lost.
+  const bool is_repeat = open_packet.attempt > 1;
+  send_datagram(std::move(packet),
+                {open_packet.source.index(), OperationId(), kOperator, is_repeat}, now);
 }
 
 }  // namespace weft

@@ -27,13 +27,13 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   }
   const OperationId asked{query.group, query.sequence};
   const auto reply = [&](ProgressReport::Standing standing, Instant advanced_at, UserId user) {
-    send(ProgressReport{asked.group, asked.sequence, advanced_at, standing, query.sent_at}
-             .to_packet(),
-         asker, asked, user);
+    ProgressReport report{asked.group, asked.sequence, advanced_at, standing, query.sent_at};
+    if (ranks_ != nullptr) report.late_rank = ranks_->late_rank_in(asked);
+    send(report.to_packet(), {asker, asked, user});
   };
   if (outcomes_.succeeded_for(asked)) return reply(kSucceeded, {}, kOperator);
   if (const Error* failure = outcomes_.failure_of(asked.group)) {
-    send(Abort{asked.group, *failure}.to_packet(), asker, OperationId{asked.group});
+    send(Abort{asked.group, *failure}.to_packet(), {asker, OperationId{asked.group}});
     return;
   }
   if (report_departure(asked, asker)) return;
@@ -72,6 +72,9 @@ void Transport::receive_report(const ProgressReport& report, HostId peer, Instan
   if (found == operations_.end()) return;
   Operation& operation = *found->second;
   if (report.asked_at <= now) operation.watch().note_answer(peer, report);
+  if (report.late_rank && ranks_ != nullptr) {
+    ranks_->note_late_rank(found->first, *report.late_rank, std::min(report.asked_at, now));
+  }
   if (report.standing == kWaiting) {
     operation.progress().hear(std::min(report.advanced_at, now));
     operation.report_progress(now);

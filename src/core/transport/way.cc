@@ -79,8 +79,7 @@ int Way::admit(Instant now, Instant& paced_until) {
   if (!std::exchange(is_sending_, true) && destination_.window.is_idle()) {
     destination_.window.start_among(contenders(), context_.random, now);
   }
-  if (const Instant opens_at =
-          std::max({context_.congestion.opens_at(destination_), share_opens_at(), held_until_});
+  if (const Instant opens_at = std::max({windows_open_at(), share_opens_at(), held_until_});
       opens_at > now) {
     paced_until = std::min(paced_until, opens_at);
     return 0;
@@ -191,7 +190,8 @@ void Way::address_urgent(Packet& packet) {
 
 // A crawling path is suspended or failed for its long queue, so all paths in use may be ones that
 // pass only small packets. That queue does not hold up the priority class. A path that has failed
-// since it last delivered may really be dead, and gets no data while another has not failed.
+// since it last delivered, or that delivered with no queue, is more likely dead or lossy. It gets
+// no data while another has not failed.
 void Way::address_urgent_by(Packet& packet, std::optional<PathId> wanted) {
   const PathId path = wanted.value_or(destination_.delivered_by);
   if (paths_ == nullptr || !paths_->contains(path) || paths_->is_drained(path)) {
@@ -203,7 +203,7 @@ void Way::address_urgent_by(Packet& packet, std::optional<PathId> wanted) {
   };
   const bool may_have_failed =
       paths_->uses_failed_paths() ||
-      (path == destination_.delivered_by && destination_.delivered_though_failed &&
+      (path == destination_.delivered_by && destination_.crawls_though_failed &&
        std::ranges::none_of(paths_->ids(), is_in_reserve));
   if (paths_->is_failed(path) && !may_have_failed) return address_urgent(packet);
   table_.address(packet, peer_, path);
@@ -291,6 +291,10 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
       context_.timing.configured_round_trip() * ack.wait / Ack::kWaitsInRoundTrip;
   destination_.has_overflowed = ack.has_overflowed;
   share_ = ack.share * static_cast<float>(cable_share);
+  if (Planes& planes = context_.steering; planes.size() > 1) {
+    destination_.part_of_planes =
+        static_cast<float>(planes.rank(peer_).best.count()) / static_cast<float>(planes.size());
+  }
   if (is_sending_ && !ack.receipts.empty()) destination_.window.follow_contenders(contenders());
   if (outcome.has_data_arrived) {
     if (const auto silent = scout_watch_.take_silent_path(context_.timing, now)) {
@@ -314,7 +318,6 @@ void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant n
   }
   if (receipt.of == Receipt::Of::kData && paths_ != nullptr) {
     destination_.delivered_by = receipt.path;
-    destination_.delivered_though_failed = paths_->is_failed(receipt.path);
   }
   if (receipt.of == Receipt::Of::kScout) {
     scout_watch_.scout_arrived(receipt.path);
@@ -329,6 +332,8 @@ void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant n
   const Duration jump = delay - delays.latest_delay();
   // A copy may be a replay of any age, and must not pass for a queue that all paths share.
   if (receipt.of == Receipt::Of::kData) {
+    destination_.crawls_though_failed =
+        delay > context_.timing.round_trip && paths_ != nullptr && paths_->is_failed(receipt.path);
     context_.congestion.learn_delay(destination_, std::max(delay, Duration()), receipt.count, now);
   }
   const PathSample sample{receipt.path,
@@ -351,8 +356,9 @@ void Way::learn_search_scout(const Receipt& receipt, Duration stalled_for) {
     return;
   }
   search_->scout_arrived(receipt.path, size);
-  const bool may_take_failed =
-      stalled_for > kRoundTripsForVerdicts * context_.timing.configured_round_trip();
+  // Probes have the whole link. A lane's round trip grows with the number of lanes.
+  const Duration round_trip = Timing(context_.settings).configured_round_trip();
+  const bool may_take_failed = stalled_for > kRoundTripsForVerdicts * round_trip;
   const std::vector<PathId> best = search_->best_paths(*paths_, may_take_failed);
   if (!best.empty()) paths_->keep_to(best);
 }

@@ -102,7 +102,7 @@ class Way {
   bool crosses_spines() const { return paths_ != nullptr; }
   bool has_no_path() const { return paths_ != nullptr && !paths_->is_reachable(); }
   bool is_blocked(Instant now) const {
-    return context_.congestion.opens_at(destination_) > now ||
+    return windows_open_at() > now ||
            (paths_ != nullptr && context_.congestion.pacer(port_).opens_at() > context_.start);
   }
 
@@ -121,8 +121,21 @@ class Way {
     return destination_.receive_window != INT_MAX && silence < context_.timing.host_stall;
   }
 
+  void prefetch(Prefetcher& prefetcher) const {
+    fetch_ahead(&destination_, sizeof(Destination));
+    fetch_ahead(&share_, sizeof(share_));
+    if (paths_ != nullptr) prefetcher.follow(*paths_);
+  }
+  void prefetch_for(const Receipt& receipt) const {
+    if (paths_ != nullptr) paths_->prefetch_state(receipt.path);
+  }
+
  private:
   int contenders() const;
+  Instant windows_open_at() const {
+    constexpr int kPausesPerTimeout = 4;
+    return context_.congestion.opens_at(destination_, request_.timeout / kPausesPerTimeout);
+  }
   Instant share_opens_at() const;
   int burst_length() const;
   int run_length(const Slots& slots) const;

@@ -19,6 +19,9 @@ Ways::Turn Ways::turn_among_planes(Port port, std::optional<int> lost_in, Instan
   const Planes::Ranking ranking = context_.steering.rank(peer_);
   if (!ranking.cabled[port] || way.has_no_path()) return Turn::kNone;
 
+  // The usual case, in which the other planes make no difference.
+  if (ranking.best[port] && way.silent_since() == kNever && lost_in != port) return Turn::kAnyData;
+
   int delivering = 0;
   Instant all_silent_since = Instant::min();
   for (size_t plane = 0; plane < ways_.size(); ++plane) {
@@ -69,6 +72,7 @@ void Ways::divide(const Ack& ack, Visitor visit) const {
 }
 
 Scoreboard::ByPlane Ways::apply(const Ack& ack, Scoreboard& scoreboard, Instant now) {
+  for (const Receipt& receipt : ack.receipts) along(receipt.path).prefetch_for(receipt);
   divide(ack,
          [&](int plane, const Ack& part) { ways_[plane]->watch_for_crawl(part, scoreboard, now); });
   Scoreboard::ByPlane delivered = scoreboard.in_flight_by_plane();

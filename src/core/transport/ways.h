@@ -64,7 +64,16 @@ class Ways {
     return ways_.front()->may_be_in_receive_queue(silence);
   }
 
+  void prefetch(Prefetcher& prefetcher) const {
+    fetch_ahead(ways_);
+    context_.steering.prefetch(peer_);
+    prefetcher.later<&Ways::prefetch_each>(*this);
+  }
+
  private:
+  void prefetch_each(Prefetcher& prefetcher) const {
+    for (const auto& way : ways_) prefetcher.follow(*way);
+  }
   Way& along(PathId path) const { return *ways_[context_.steering.plane_of(path)]; }
   Turn turn_among_planes(Port port, std::optional<int> lost_in, Instant now, Instant& paced_until);
 

@@ -35,10 +35,10 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       buffer(ticks(timing.full_queue) / ticks(timing.packet)),
       floor(static_cast<float>(settings.tuning.window_floor) * full_rate) {}
 
-void Window::learn(Duration delay, Duration delay_in_all, int packets) {
+void Window::learn(Duration delay, Duration delay_in_all, int packets, float part_of_planes) {
   last_delay_ = ticks(delay);
   const float stretch = 1 + ticks(delay_in_all) / law_->round_trip;
-  const float rate = std::min(size_ / (law_->full_rate * stretch), 1.0F);
+  const float rate = part_of_planes * std::min(size_ / (law_->full_rate * stretch), 1.0F);
 
   const float target = target_scale_ * (target_ + law_->target_rise * (1 - rate * rate));
   const float error = (target - last_delay_) / (law_->round_trip + last_delay_);
@@ -69,6 +69,7 @@ void Window::start_among(int contenders, Random& random, Instant now) {
   if (law_->incast_allowance == 0) return;
   contenders_ = 0;
   follow_contenders(contenders);
+  paused_at_ = now;
   opens_at_ = size_ < 1 ? now + scaled(spacing(), random.unit()) : now;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 
@@ -49,13 +50,18 @@ class Window {
   // A window of a packet or two cannot be clocked by acknowledgements alone, and is paced as well.
   bool is_small() const { return size_ < kSmall; }
 
-  // kNever until an acknowledgement makes room.
-  Instant opens_at() const { return static_cast<float>(in_flight_) < size_ ? opens_at_ : kNever; }
+  // kNever until an acknowledgement makes room. A pause goes by the last delay that was heard of,
+  // and may far outlast that queue. So each sender says how long a one it can afford.
+  Instant opens_at(Duration longest_pause = Duration::max()) const {
+    if (static_cast<float>(in_flight_) >= size_) return kNever;
+    return paused_at_ + std::min(opens_at_ - paused_at_, longest_pause);
+  }
 
   // Senders with equal spacings would keep for good whatever bunches they began in, and overflow
   // the queue once in each period. So the spacing of a window under one packet is drawn at random.
   void packet_sent(Random& random, Instant now) {
     ++in_flight_;
+    paused_at_ = opens_at_ = now;
     if (is_small()) {
       const double part = size_ < 1 ? kLeastSpacing + 2 * (1 - kLeastSpacing) * random.unit() : 1;
       opens_at_ = now + scaled(spacing(), part);
@@ -70,8 +76,9 @@ class Window {
   // How many may be in flight.
   int packets() const { return static_cast<int>(std::ceil(size_)); }
 
-  // What each of so many packets met in this queue, and in all three.
-  void learn(Duration delay, Duration delay_in_all, int packets = 1);
+  // What each of so many packets met in this queue, and in all three. A sender that can use only
+  // part of the planes counts as that much slower, and so gets a larger share of each that is left.
+  void learn(Duration delay, Duration delay_in_all, int packets = 1, float part_of_planes = 1);
 
   // With a shallow buffer, delay cannot grow enough to show how far over the window is. The
   // window also stops growing for a while, or growth and cuts would balance at a steady loss.
@@ -109,6 +116,7 @@ class Window {
   int in_flight_ = 0;
   int receipts_until_growth_ = 0;
   bool has_sent_since_cut_ = false;
+  Instant paused_at_;
   Instant opens_at_;
 };
 

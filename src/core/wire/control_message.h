@@ -14,6 +14,10 @@ struct ControlMessage {
   NodeId from;
   NodeId to;
   std::vector<std::byte> body;
+
+  // Not on the wire. The host that is meant may not be the one that has this number in the sender's
+  // files, so a driver also sends it to the last other address that has spoken under the number.
+  bool may_be_elsewhere = false;
 };
 
 // An operator's tool that asks nodes directly, as when the controller is down. It has no fixed

@@ -97,6 +97,14 @@ Receipt get_receipt(ByteReader& reader, uint64_t received, bool is_long) {
 // In the stream id of a query or a report.
 constexpr int kTagShift = 32;
 
+// Between the two, a report has one more than its late rank, or 0.
+constexpr int kLateRankShift = 8 * sizeof(HighRankBits);
+
+std::optional<int> late_rank_in(const Packet& packet) {
+  const auto field = static_cast<int>(static_cast<uint32_t>(packet.stream_id) >> kLateRankShift);
+  return field > 0 ? std::optional(field - 1) : std::nullopt;
+}
+
 // A report is laid out as a query, with nine bytes more, and two for a rank that has gone.
 void put_progress(ByteWriter& writer, uint64_t group, Sequence sequence, Instant time) {
   writer.put(group);
@@ -113,9 +121,7 @@ std::optional<Message> get_progress(const Packet& packet, ByteReader& reader) {
   const auto ticks = static_cast<int64_t>(reader.get<uint64_t>());
   // Room is left to add a timeout.
   const bool is_sane = ticks > INT64_MIN / 2 && ticks < INT64_MAX / 2;
-  if (!reader.ok() || !is_sane || static_cast<uint32_t>(packet.stream_id) > UINT8_MAX) {
-    return std::nullopt;
-  }
+  if (!reader.ok() || !is_sane) return std::nullopt;
   return Message{group, sequence, Instant(Duration(ticks))};
 }
 
@@ -305,7 +311,7 @@ Packet ProgressQuery::to_packet() const {
 std::optional<ProgressQuery> ProgressQuery::from(const Packet& packet) {
   ByteReader reader(packet.body());
   const auto query = get_progress<ProgressQuery>(packet, reader);
-  return reader.left() == 0 ? query : std::nullopt;
+  return reader.left() == 0 && !late_rank_in(packet) ? query : std::nullopt;
 }
 
 Packet ProgressReport::to_packet() const {
@@ -314,6 +320,7 @@ Packet ProgressReport::to_packet() const {
                                  kProgressBytes + 9 + (departed_rank ? sizeof(uint16_t) : 0));
   put_progress(writer, group, sequence, advanced_at);
   packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits_of(sequence);
+  packet.stream_id |= static_cast<uint32_t>(late_rank.value_or(-1) + 1) << kLateRankShift;
   writer.put<uint8_t>(static_cast<uint8_t>(standing) | (departed_rank ? kHasDeparture : 0) |
                       departed_rank.value_or(0) >> 16 << kHighRankShift);
   writer.put(static_cast<uint64_t>(asked_at.time_since_epoch().count()));
@@ -332,6 +339,7 @@ std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
   if (!report || !reader.ok() || reader.left() != 0) return std::nullopt;
   report->standing = static_cast<Standing>(flags & kStandingMask);
   report->asked_at = Instant(Duration(asked_at));
+  report->late_rank = late_rank_in(packet);
   return report;
 }
 

@@ -163,6 +163,9 @@ struct ProgressReport {
   // The operation will never start here, since it needs this rank. Also the answer to an open.
   std::optional<int> departed_rank;
 
+  // Other ranks there have started the operation, and wait for this one.
+  std::optional<int> late_rank;
+
   Packet to_packet() const;
   static std::optional<ProgressReport> from(const Packet& packet);
 };

@@ -15,8 +15,8 @@
 // Ethernet frames, and knows neither keys nor the protocol.
 namespace weft::bypass {
 
-inline constexpr int kReceiveSlots = 1024;  // Of each lane.
-inline constexpr int kSendSlots = 256;      // Of each lane and class.
+inline constexpr int kReceiveSlots = 1024;  // Of each lane and class.
+inline constexpr int kSendSlots = 256;      // Likewise.
 inline constexpr int kMostFramesAtOnce = 32;
 
 // Where in its buffer a frame is written: after DPDK's headroom, and so that the payload begins a
@@ -30,12 +30,13 @@ struct ReceivedFrame {
   Instant arrived_at;
 };
 
-// One lane's queues at one port: one that receives, and one that sends for each class.
+// One lane's queues at one port: for each class, one that receives and one that sends.
 class FrameQueues {
  public:
   virtual ~FrameQueues() = default;
 
-  // The frames last until release(), which must come before the next call.
+  // Up to kMostFramesAtOnce of data, and those of the priority class however much more data waits,
+  // in the order of their arrival. They last until release(), which must come before the next call.
   virtual std::span<const ReceivedFrame> receive() = 0;
   virtual void release() = 0;
 

@@ -17,6 +17,9 @@ constexpr int kFramesPerDoorbell = 8;
 
 constexpr Duration kRetryFullQueue = 10us;
 
+// A large transfer has gaps as long as a turn of its sender, which PollBudget would not wait out.
+constexpr Duration kLongestGapInStream = 1ms;
+
 }  // namespace
 
 // Each has its own Codec, for the reasons that NativeNic has.
@@ -69,13 +72,15 @@ void BypassNic::receive(const Receiver& receiver) {
       const std::byte* next = index + 1 < frames.size() ? frames[index + 1].bytes.data() : nullptr;
       Packet packet;
       if (!read_frame(frames[index].bytes, next, lane_, *decoder_, packet)) continue;
-      last_arrival_ = std::clamp(frames[index].arrived_at, last_arrival_, now);
-      arrivals_.add({last_arrival_, std::move(packet)});
+      Instant& arrived_at = last_arrival_[class_of(packet)];
+      arrived_at = std::clamp(frames[index].arrived_at, arrived_at, now);
+      arrivals_.add({arrived_at, std::move(packet)});
     }
     arrivals_.hand_to(receiver);
     queues_->release();
     missed_ = queues_->missed();
     if (std::ssize(frames) < kMostFramesAtOnce) return;
+    if (is_fast_) streams_until_ = now + kLongestGapInStream;
   }
 }
 
@@ -99,8 +104,7 @@ void BypassNic::send(const Burst& burst, Instant start) {
 }
 
 void BypassNic::add(const Packet& packet) {
-  std::byte* frame =
-      queues_->add(packet.is_urgent() ? kPriorityClass : kDataClass, frame_size(packet));
+  std::byte* frame = queues_->add(class_of(packet), frame_size(packet));
   if (frame == nullptr) {
     lacked_buffers_ = true;
     return;
@@ -134,16 +138,26 @@ Instant BypassNic::flush() {
   return next_poll();
 }
 
+// Polling ends once another thread has taken the core, since a sleeper is woken ahead of that.
+bool BypassNic::is_streaming(Instant now) {
+  const Duration turn = now - std::exchange(polled_at_, now);
+  if (idle_since_ != kNever && turn > PollBudget::kLongestPoll && !has_worked_) {
+    streams_until_ = now;
+  }
+  return now < streams_until_;
+}
+
 Instant BypassNic::next_poll() {
   const Instant now = loop_.now();
+  const bool streams = is_streaming(now);
   const bool has_worked = std::exchange(has_worked_, false);
   if (!has_worked && awaits_interrupt_) return kNever;
-  if (!has_worked && now < poll_budget_.grant(std::min(idle_since_, now))) {
+  if (!has_worked && (streams || now < poll_budget_.grant(std::min(idle_since_, now)))) {
     idle_since_ = std::min(idle_since_, now);
     sched_yield();  // Whoever is to send the next frame may need this very core.
     return now;
   }
-  if (const Instant since = std::exchange(idle_since_, kNever); since != kNever) {
+  if (const Instant since = std::exchange(idle_since_, kNever); since != kNever && !streams) {
     poll_budget_.note_poll(since, now, has_worked);
   }
   awaits_interrupt_ = !has_worked;

@@ -40,7 +40,8 @@ class BypassNic final : public Nic {
   std::string device() const override { return port_.device; }
   int fixed_run_length() const override { return 1; }
   int least_burst_length() const override { return is_fast_ ? kLongestBurst : 1; }
-  int receive_capacity() const override { return kReceiveSlots; }
+  // Frames that wait in a longer queue leave the cache before they are read.
+  int receive_capacity() const override { return is_fast_ ? kReceiveSlots / 4 : kReceiveSlots; }
   Discards discards() const override {
     return Discards{.socket_overflows = missed_} += codec_.discards();
   }
@@ -52,6 +53,7 @@ class BypassNic final : public Nic {
   void add(const Packet& packet);
   bool hand_over();
   Instant next_poll();
+  bool is_streaming(Instant now);
 
   EventLoop& loop_;
   NodeId self_;
@@ -66,7 +68,7 @@ class BypassNic final : public Nic {
   bool is_fast_ = false;
   EthernetHeader ethernet_;
   ArrivalBatch arrivals_;
-  Instant last_arrival_{};
+  std::array<Instant, kClasses> last_arrival_{};
   uint64_t missed_ = 0;
 
   int added_ = 0;  // Frames, since they were last handed over.
@@ -78,6 +80,8 @@ class BypassNic final : public Nic {
   bool has_worked_ = false;      // In this turn.
   Instant idle_since_ = kNever;  // While it polls in vain.
   bool awaits_interrupt_ = false;
+  Instant polled_at_{};
+  Instant streams_until_{};
 };
 
 }  // namespace weft::bypass

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/wire/codec.h"
+#include "daemon/bypass/adapter.h"
 #include "srv6/gateway.h"
 
 namespace weft::bypass {
@@ -17,6 +18,10 @@ inline constexpr size_t kFrameHeaderBytes = sizeof(EthernetHeader) + kHeaderByte
 
 inline int frame_size(const Packet& packet) {
   return int{sizeof(EthernetHeader)} + packet.size();
+}
+
+inline TrafficClass class_of(const Packet& packet) {
+  return packet.is_urgent() ? kPriorityClass : kDataClass;
 }
 
 void write_frame(const EthernetHeader& header, const Packet& packet, Codec& codec, std::byte* to);

@@ -108,10 +108,11 @@ size_t MemoryEnd::send(TrafficClass traffic_class, std::span<const Frame> frames
   return sent;
 }
 
-size_t MemoryEnd::receive(std::span<Frame> frames) {
-  if (!has_carrier() || rings_->received.size() == 0) return 0;
+size_t MemoryEnd::receive(TrafficClass traffic_class, std::span<Frame> frames) {
+  if (!has_carrier() || rings_->received[traffic_class].size() == 0) return 0;
   Slots slots;
-  const std::span received = rings_->received.pop(std::span(slots).first(frames.size()));
+  const std::span received =
+      rings_->received[traffic_class].pop(std::span(slots).first(frames.size()));
   for (const FrameSlot& slot : received) {
     fetch_lines(memory_->frame_in(slot.buffer), 0, kFrameHeaderBytes);
   }

@@ -28,7 +28,7 @@ class MemoryEnd {
 
   // Both take up to kMostFramesAtOnce, and return how many they have sent or filled in.
   size_t send(TrafficClass traffic_class, std::span<const Frame> frames);
-  size_t receive(std::span<Frame> frames);
+  size_t receive(TrafficClass traffic_class, std::span<Frame> frames);
 
   void set_interrupt(bool is_on);
   uint64_t missed() const { return missed_before_ + (has_carrier() ? rings_->missed.load() : 0); }

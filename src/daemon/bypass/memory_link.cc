@@ -1,10 +1,10 @@
 #include "daemon/bypass/memory_link.h"
 
 #include <fcntl.h>
-#include <linux/mman.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include "io/huge_pages.h"
 #include "io/local_socket.h"
 
 namespace weft::bypass {
@@ -14,7 +14,6 @@ namespace {
 constexpr uint32_t kBuffersPerHost = 4 * kReceiveSlots;
 constexpr uint32_t kBuffersInSwitches = 16384;
 
-constexpr size_t kHugePage = 2 << 20;
 constexpr size_t kMostHugePages = 20;  // Enough for two hosts.
 
 }  // namespace
@@ -53,27 +52,21 @@ Result<std::unique_ptr<LinkMemory>> LinkMemory::map(const Descriptor& file, int 
   if (fstat(file.get(), &status) != 0 || status.st_size != static_cast<off_t>(memory->size())) {
     return Error{ErrorCode::kInvalid, "the switches were started under another cluster file"};
   }
-  size_t room = memory->size() + kHugePage;
-  void* start = mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (start == MAP_FAILED) return system_error("cannot reserve addresses for the switches' memory");
-  memory->reserved_ = start;
-  memory->start_ = static_cast<std::byte*>(std::align(kHugePage, memory->size(), start, room));
-  if (mmap(start, memory->size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.get(), 0) ==
-      MAP_FAILED) {
-    return system_error("cannot map the switches' memory");
-  }
+  void* const start = map_for_huge_pages(file.get(), 0, memory->size(), PROT_READ | PROT_WRITE);
+  if (start == MAP_FAILED) return system_error("cannot map the switches' memory");
+  memory->start_ = static_cast<std::byte*>(start);
   madvise(start, memory->size(), MADV_DONTDUMP);
   return memory;
 }
 
 void LinkMemory::ask_for_huge_pages() const {
-  const size_t bytes = std::min(size() / kHugePage, kMostHugePages) * kHugePage;
+  const size_t bytes = std::min(size() / kHugePageBytes, kMostHugePages) * kHugePageBytes;
   madvise(start_, bytes, MADV_POPULATE_WRITE);
-  madvise(start_, bytes, MADV_COLLAPSE);
+  collapse_into_huge_pages({start_, bytes});
 }
 
 LinkMemory::~LinkMemory() {
-  if (reserved_ != nullptr) munmap(reserved_, size() + kHugePage);
+  if (start_ != nullptr) munmap(start_, size());
 }
 
 }  // namespace weft::bypass

@@ -129,7 +129,7 @@ bool take_wake_ups(const Descriptor& socket);
 // Those of one lane of one host.
 struct LinkRings {
   std::array<SharedRing<kSendSlots>, kClasses> sent;
-  SharedRing<kReceiveSlots> received;
+  std::array<SharedRing<kReceiveSlots>, kClasses> received;
 
   // Empty buffers, for the host and from it. A host also sends in those that it has received. There
   // are more spare ones than fill `sent`, so a slow link holds a host up and loses it nothing.
@@ -173,8 +173,7 @@ class LinkMemory {
   LinkMemory(int hosts, int mtu);
   size_t size() const { return first_buffer_ + buffers_ * stride_; }
 
-  void* reserved_ = nullptr;    // A huge page more than it needs...
-  std::byte* start_ = nullptr;  // ...so that it can begin at one.
+  std::byte* start_ = nullptr;
   size_t first_buffer_;
   size_t stride_;
   uint32_t buffers_;

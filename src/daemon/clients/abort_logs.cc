@@ -29,13 +29,6 @@ void warn_of(const fs::path& path) {
                system_error("cannot make " + path.string()).message);
 }
 
-void remove_on(Worker& worker, const fs::path& path) {
-  worker.add([path] {
-    unlink(path.c_str());
-    return true;
-  });
-}
-
 }  // namespace
 
 void AbortLogs::keep_in(const fs::path& folder) {
@@ -60,9 +53,8 @@ void AbortLogs::keep_in(const fs::path& folder) {
 fs::path AbortLogs::make_log(UserId tenant) {
   std::string path = "/dev/shm/weft-aborts-XXXXXX";
   if (!Descriptor(mkostemp(path.data(), O_CLOEXEC)).is_open()) warn_of(path);
-  linker_.add([path, link = entry_of(tenant)] {
+  linker_.run_once([path, link = entry_of(tenant)] {
     if (symlink(path.c_str(), link.c_str()) != 0) warn_of(link);
-    return true;
   });
   return path;
 }
@@ -82,8 +74,8 @@ void AbortLogs::hold(UserId user) {
 void AbortLogs::take_back(UserId user) {
   const auto log = tenants_.find(user);
   if (log == tenants_.end() || --log->second.holders > 0) return;
-  remove_on(linker_, entry_of(user));
-  remove_on(remover_, log->second.path);
+  linker_.run_once([link = entry_of(user)] { unlink(link.c_str()); });
+  remover_.run_once([path = log->second.path] { unlink(path.c_str()); });
   tenants_.erase(log);
 }
 
@@ -117,14 +109,10 @@ void AbortLogs::settle(UserId user, SendNotes& send) {
 
 void AbortLogs::erase_left_send(UserId user, uint32_t offset) {
   if (user == kOperator) {
-    linker_.add([log = operators_, offset] {
-      clients::erase_left_send(*log, offset);
-      return true;
-    });
+    linker_.run_once([log = operators_, offset] { clients::erase_left_send(*log, offset); });
   } else if (tenants_.contains(user)) {
-    remover_.add([path = tenants_.at(user).path, offset] {
+    remover_.run_once([path = tenants_.at(user).path, offset] {
       clients::erase_left_send(open_own(path), offset);
-      return true;
     });
   }
 }

@@ -186,13 +186,12 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
       now);
 }
 
-void FileDispatcher::take_place(InLine order, Instant now) {
-  DiskTaskOf<ProvenSource> proof = run_on<ProvenSource>(
-      file_threads(), [file = order.source] { return prove_source(file); }, now);
-  proof_timer_.set(proof->deadline());
-  unproven_.emplace(++places_given_,
-                    Unproven{std::move(order.request), std::move(order.reply), std::move(proof),
-                             now, order.user.share_id(), order.is_cancelled});
+void FileDispatcher::take_place(Order order, Instant now) {
+  order.proof = run_on<ProvenSource>(
+      file_threads(), [file = std::move(order.source)] { return prove_source(file); }, now);
+  order.advanced_at = now;
+  proof_timer_.set(order.proof->deadline());
+  unproven_.emplace(++places_given_, std::move(order));
 }
 
 size_t FileDispatcher::places_used() const {
@@ -203,7 +202,7 @@ size_t FileDispatcher::places_used_by(const User& user) const {
   if (!user.is_tenant()) return 0;  // The operator has no share to keep to.
   return daemon_.host.files().places_used_by(user.id()) +
          std::ranges::count(unproven_, user.share_id(),
-                            [](const auto& entry) { return entry.second.share; });
+                            [](const auto& entry) { return entry.second.user.share_id(); });
 }
 
 bool FileDispatcher::has_place_for(const User& user, const FileRequest& request) const {
@@ -231,7 +230,7 @@ void FileDispatcher::follow_line(Instant now) {
   offer_places(now);
   // For one order in each round, since the descriptor of a send that ends is not closed at once.
   std::set<UserId> asked;
-  for (const InLine& order : line_) {
+  for (const Order& order : line_) {
     if (order.request.is_awaited && asked.insert(order.user.share_id()).second &&
         !has_place_for(order.user, order.request)) {
       daemon_.host.files().make_room_for(order.user.id(), now);
@@ -240,7 +239,7 @@ void FileDispatcher::follow_line(Instant now) {
   hand_out_completions();
   Instant ahead = std::max(daemon_.host.files().last_progress(), send_ended_at_);
   for (const auto& [number, order] : unproven_) ahead = std::max(ahead, order.advanced_at);
-  line_.remove_if([&](InLine& order) {
+  line_.remove_if([&](Order& order) {
     const Duration timeout = order.request.timeout;
     if (ahead > order.advanced_at + timeout / kNotesPerTimeout ||
         (ahead > order.advanced_at && now >= order.advanced_at + timeout)) {
@@ -316,10 +315,10 @@ void FileDispatcher::follow_proofs(Instant now) {
   // Each is looked up afresh, since passing one on may end others.
   for (uint64_t number = 0; unproven_.upper_bound(number) != unproven_.end();) {
     number = unproven_.upper_bound(number)->first;
-    Unproven& order = unproven_.at(number);
+    Order& order = unproven_.at(number);
     const FileRequest& request = order.request;
     uint64_t& first = firsts[{request.user, request.receiver, request.name}];
-    const Unproven* const earlier = unproven_.contains(first) ? &unproven_.at(first) : nullptr;
+    const Order* const earlier = unproven_.contains(first) ? &unproven_.at(first) : nullptr;
     if (const Status status = follow_proof(order, earlier, now); !status) {
       fail_send(request, order.reply, status.error(), now);
       unproven_.erase(number);
@@ -327,7 +326,7 @@ void FileDispatcher::follow_proofs(Instant now) {
       if (first == 0) first = number;
       next = std::min(next, order.proof ? order.proof->deadline() : now + kLineCheckPeriod);
     } else {
-      Unproven proven = std::move(unproven_.extract(number).mapped());
+      Order proven = std::move(unproven_.extract(number).mapped());
       submit(std::move(proven.request), std::move(proven.reply), now);
     }
   }
@@ -335,7 +334,7 @@ void FileDispatcher::follow_proofs(Instant now) {
 }
 
 // `earlier` is the first order for the same name, if that is another.
-Status FileDispatcher::follow_proof(Unproven& order, const Unproven* earlier, Instant now) const {
+Status FileDispatcher::follow_proof(Order& order, const Order* earlier, Instant now) const {
   FileRequest& request = order.request;
   if (const std::optional<Result<ProvenSource>> proven = take_outcome(order.proof, now)) {
     if (!proven->ok()) return proven->error();
@@ -512,7 +511,7 @@ void FileDispatcher::forget(const Account& account, Instant now) {
   };
   for (auto& [number, order] : unproven_) leave(order);
   std::ranges::for_each(line_, leave);
-  line_.remove_if([&](const InLine& order) {
+  line_.remove_if([&](const Order& order) {
     if (order.request.is_awaited || order.source) return false;
     fail_send(order.request, order.reply, lost_with_client(daemon_, order.request.name), now);
     return true;

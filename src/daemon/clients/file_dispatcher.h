@@ -51,24 +51,16 @@ class FileDispatcher {
     bool is_cancelled = false;
   };
 
-  // An order whose descriptor another thread is examining, since its file system may be hung.
-  struct Unproven {
-    FileRequest request;
-    Reply reply;
-    DiskTaskOf<ProvenSource> proof;  // Null once it waits only for earlier sends to its name.
-    Instant advanced_at;
-    UserId share = kOperator;
-    bool is_cancelled = false;  // The receiver has yet to say whether that was in time.
-  };
-
-  // An order that waits for one of the host's places.
-  struct InLine {
+  // An order to send that the file service has yet to see. It waits for one of the host's places,
+  // and then for another thread to examine its descriptor, since its file system may be hung.
+  struct Order {
     FileRequest request;
     Reply reply;
     User user;
     Instant advanced_at;
-    std::shared_ptr<Descriptor> source;  // None if the client will give the order again.
-    bool is_cancelled = false;
+    std::shared_ptr<Descriptor> source;  // In line: none if the client will give the order again.
+    DiskTaskOf<ProvenSource> proof;      // Null once it waits only for earlier sends to its name.
+    bool is_cancelled = false;           // The receiver has yet to say whether that was in time.
   };
 
   // An order that the file service has taken, and has yet to journal.
@@ -100,9 +92,9 @@ class FileDispatcher {
                  bool was_offered, Instant now);
   void follow_line(Instant now);
   void offer_places(Instant now);
-  void take_place(InLine order, Instant now);
+  void take_place(Order order, Instant now);
   void follow_proofs(Instant now);
-  Status follow_proof(Unproven& order, const Unproven* earlier, Instant now) const;
+  Status follow_proof(Order& order, const Order* earlier, Instant now) const;
   void cancel_unbegun(const FileCompletion& cancellation);
   void submit(FileRequest request, Reply reply, Instant now);
   void follow_journals(Instant now);
@@ -116,10 +108,10 @@ class FileDispatcher {
   std::multimap<TransferId, Waiter> waiters_;
   UnseenFailures unseen_failures_;
   CallerId last_caller_ = kNoCaller;
-  std::map<uint64_t, Unproven> unproven_;  // In the order in which they got their places.
+  std::map<uint64_t, Order> unproven_;  // In the order in which they got their places.
   uint64_t places_given_ = 0;
   Timer proof_timer_;
-  std::list<InLine> line_;  // Bounded by the clients' requests.
+  std::list<Order> line_;  // Bounded by the clients' requests.
   std::map<const Slot*, Offered> offered_;
   Instant send_ended_at_;
   Timer line_timer_;

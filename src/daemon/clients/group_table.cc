@@ -80,33 +80,17 @@ Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const
   return entry.group.get();
 }
 
-void GroupTable::leave(LocalGroup& group, int rank, Instant now) {
-  record_departure({group.id(), rank}, groups_.at(group.id()).user);
-  group.leave(rank, now);
-  votes_.detach(group, rank, now);
-  note_if_vacant(group);
-}
-
-void GroupTable::lose(LocalGroup& group, int rank, Instant now) {
-  record_departure({group.id(), rank}, groups_.at(group.id()).user);
-  group.lose(rank, now);
-  votes_.detach(group, rank, now);
-  note_if_vacant(group);
-}
-
-void GroupTable::miss(const GroupRank& rank, UserId user, Instant now) {
+void GroupTable::depart(const GroupRank& rank, UserId user, Departure how, Instant now) {
   const auto entry = groups_.find(rank.group);
+  LocalGroup* const group = entry != groups_.end() ? entry->second.group.get() : nullptr;
   // A successor under the old id is refused by its peers, who say why.
-  if (entry != groups_.end() && entry->second.group->has(rank.rank)) return;
-  record_departure(rank, user);
-  if (entry == groups_.end()) return;
-  entry->second.group->miss(rank.rank, now);
-  votes_.detach(*entry->second.group, rank.rank, now);
-}
-
-void GroupTable::record_departure(const GroupRank& rank, UserId user) {
+  if (how == Departure::kUnseen && group != nullptr && group->has(rank.rank)) return;
   memberships_.note_gone(rank, user);
   failures_.drop_if_unneeded(rank.group);
+  if (group == nullptr) return;
+  group->depart(rank.rank, how, now);
+  votes_.detach(*group, rank.rank, now);
+  if (!group->has_ranks()) users_[entry->second.user].vacant[entry->second.last_join] = rank.group;
 }
 
 void GroupTable::note_departure_elsewhere(const GroupRank& rank) {
@@ -114,16 +98,20 @@ void GroupTable::note_departure_elsewhere(const GroupRank& rank) {
   if (entry != groups_.end()) entry->second.group->note_departure_elsewhere(rank.rank);
 }
 
+std::optional<int> GroupTable::late_rank_in(const OperationId& id) const {
+  const auto entry = groups_.find(id.group);
+  return entry != groups_.end() ? entry->second.group->late_rank_in(id.sequence) : std::nullopt;
+}
+
+void GroupTable::note_late_rank(const OperationId& id, int rank, Instant now) {
+  const auto entry = groups_.find(id.group);
+  if (entry != groups_.end()) entry->second.group->note_late_rank(id.sequence, rank, now);
+}
+
 std::optional<RankService::WaitForRoom> GroupTable::wait_for_room(const OperationId& id,
                                                                   Instant now) {
   const auto entry = groups_.find(id.group);
   return entry != groups_.end() ? entry->second.group->wait_for_room(id, now) : std::nullopt;
-}
-
-void GroupTable::note_if_vacant(const LocalGroup& group) {
-  if (group.has_ranks()) return;
-  const Entry& entry = groups_.at(group.id());
-  users_[entry.user].vacant.emplace(entry.last_join, group.id());
 }
 
 void GroupTable::forget_idle_groups(UserState& own) {
@@ -144,7 +132,7 @@ void GroupTable::forget_idle_groups(UserState& own) {
 std::optional<HostId> GroupTable::caller_of(const User& user, const GroupKey& key) const {
   const GroupId id = user.group_id(key);
   const auto entry = groups_.find(id);
-  if (entry == groups_.end()) return daemon_.host.caller_of(id);
+  if (entry == groups_.end()) return daemon_.host.early_opens().caller_of(id);
   // The rank that has made the group here may be the listener, so the caller need not be local.
   const Roster& roster = entry->second.group->roster();
   for (int rank = 0; rank < roster.ranks(); ++rank) {
@@ -220,7 +208,9 @@ Instant GroupTable::expire(Instant now, const OnVanished& on_vanished) {
     if (rank.has_gone == 0) vanished.insert(rank.group);
   }
   if (on_vanished && !vanished.empty()) on_vanished(vanished);
-  for (const MembershipTable::Record& rank : gone) miss(rank.name(), rank.user, now);
+  for (const MembershipTable::Record& rank : gone) {
+    depart(rank.name(), rank.user, Departure::kUnseen, now);
+  }
   failures_.expire(now);
   votes_.make_standing_calls(now);
   Instant next = std::min(memberships_.deadline(), failures_.deadline());

@@ -24,10 +24,7 @@ class GroupTable : public RankDirectory, private RankService {
   // The group stays for as long as the rank is present.
   Result<LocalGroup*> join(const User& user, const Owner& owner, const Join& join,
                            std::span<const HostId> hosts, Instant now);
-  void leave(LocalGroup& group, int rank, Instant now);
-  void lose(LocalGroup& group, int rank, Instant now);
-  // For a rank that this daemon has never served.
-  void miss(const GroupRank& rank, UserId user, Instant now);
+  void depart(const GroupRank& rank, UserId user, Departure how, Instant now);
 
   VoteRequests& votes() { return votes_; }
 
@@ -73,12 +70,12 @@ class GroupTable : public RankDirectory, private RankService {
     std::map<uint64_t, GroupId, std::greater<>> vacant;  // With no rank present, by last join.
   };
 
-  void note_if_vacant(const LocalGroup& group);
   void forget_idle_groups(UserState& own);
-  void record_departure(const GroupRank& rank, UserId user);
   void note_failure(GroupId id);
   void note_abort(GroupId id, HostId from, Instant now) override;
   void note_departure_elsewhere(const GroupRank& rank) override;
+  std::optional<int> late_rank_in(const OperationId& id) const override;
+  void note_late_rank(const OperationId& id, int rank, Instant now) override;
   std::optional<WaitForRoom> wait_for_room(const OperationId& id, Instant now) override;
   std::optional<int> departed_rank_needed_by(const OperationId& id) const override {
     return memberships_.find_gone(id);

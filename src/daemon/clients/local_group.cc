@@ -20,27 +20,11 @@ constexpr Duration kLongestPlan = 1s;
 // How often it tells a peer that it waits.
 constexpr Duration kCallPeriod = 1s;
 
-// The transport knows only hosts. Adds which ranks live on the one that a timeout blames.
-Error name_ranks(Error error, const Roster& roster) {
-  constexpr size_t kMostNamed = 16;
-  if (error.code != ErrorCode::kTimedOut || !error.culprit) return error;
-  const HostId host = *error.culprit;
-  if (roster.member_at(host) == Roster::kNoMember) return error;
-  const std::span<const int> ranks = roster.ranks_of(roster.member_at(host));
-  error.message += fmt::format(" ({} has rank {}{})", host_name(host),
-                               fmt::join(ranks.first(std::min(ranks.size(), kMostNamed)), ", "),
-                               ranks.size() > kMostNamed ? " and more" : "");
-  return error;
-}
-
 }  // namespace
 
-void LocalGroup::leave(int rank, Instant now) {
+void LocalGroup::depart(int rank, Departure how, Instant now) {
   present_.erase(rank);
-  miss(rank, now);
-}
-
-void LocalGroup::miss(int rank, Instant now) {
+  if (how == Departure::kLost) return fail(rank_lost(rank, daemon_.self), now);
   for (const auto& [sequence, entry] : operations_) {
     Status status = check_nobody_left(*entry.operation);
     if (entry.operation->has_part_of(rank)) {
@@ -52,11 +36,6 @@ void LocalGroup::miss(int rank, Instant now) {
   }
   // They would hear when they next ask, but then each of them would tell all the others.
   if (const Status status = check_nobody_waits_elsewhere(); !status) fail(status.error(), now);
-}
-
-void LocalGroup::lose(int rank, Instant now) {
-  present_.erase(rank);
-  fail(rank_lost(rank, daemon_.self), now);
 }
 
 Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant now) {
@@ -230,7 +209,7 @@ Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, In
   // Within one host, all its ranks have come. It waits for nobody, and is soon over.
   if (peer == daemon_.self) return operation.take_room(Claim::kAwaited);
   // The host remembers only so many calls, and planning takes a while.
-  entry->second.is_awaited = entry->second.is_awaited || daemon_.host.is_awaited(id);
+  entry->second.is_awaited = entry->second.is_awaited || daemon_.host.early_opens().is_awaited(id);
   Result<bool> fits =
       operation.take_room(entry->second.is_awaited ? Claim::kAwaited : Claim::kFirst);
   if (!fits || *fits || entry->second.is_awaited || now < entry->second.call_at) return fits;
@@ -298,7 +277,7 @@ Status LocalGroup::check_nobody_left(const LocalOperation& operation) const {
 }
 
 Status LocalGroup::check_nobody_waits_elsewhere() const {
-  for (const Sequence sequence : daemon_.host.awaited_operations(id_)) {
+  for (const Sequence sequence : daemon_.host.early_opens().awaited_operations(id_)) {
     const std::optional<int> rank = memberships_.find_gone({id_, sequence});
     if (!rank || operations_.contains(sequence) ||
         daemon_.host.outcomes().succeeded_for({id_, sequence})) {
@@ -356,17 +335,19 @@ Result<bool> LocalGroup::offer_send(Sequence sequence, bool announces, Instant n
   const OperationId id{id_, sequence};
   const HostId receiver = roster_->host_of(receiving_rank(sequence));
   if (receiver == daemon_.self) {
-    if (announces) daemon_.host.note_query(id);
+    if (announces) daemon_.host.early_opens().note_query(id);
     return operations_.contains(sequence);
   }
-  if (daemon_.host.is_awaited(id)) return true;
+  if (daemon_.host.early_opens().is_awaited(id)) return true;
   if (announces) daemon_.host.ask_whether_departed(id, receiver, now, share_);
   return false;
 }
 
 // The transport would first ask after the send when the receive had waited for a while.
 void LocalGroup::answer_offer(Sequence sequence, Instant now) {
-  if (sequence < kFirstSendSequence || !daemon_.host.was_queried({id_, sequence})) return;
+  if (sequence < kFirstSendSequence || !daemon_.host.early_opens().was_queried({id_, sequence})) {
+    return;
+  }
   const HostId sender = roster_->host_of(sending_rank(sequence));
   if (sender == daemon_.self) return;
   daemon_.host.ask_whether_departed({id_, sequence}, sender, now, share_);
@@ -400,7 +381,7 @@ Instant LocalGroup::complete(const Completion& completion, Instant now) {
   } else if (completion.status) {
     conclude(entry, {}, now);
   } else {
-    record_failure(name_ranks(completion.status.error(), *roster_), now);
+    record_failure(name_ranks(completion.status.error()), now);
     conclude(entry, *failure_, now);
   }
   const Instant again = start_from(sequence, now);
@@ -430,8 +411,9 @@ Result<int> LocalGroup::next_sender_to(int rank, uint32_t tag, Instant now) {
     const std::optional<int> sender = sender_in(sequence, rank, tag);
     if (sender && entry.operation->awaits_receive()) senders.insert(*sender);
   }
-  std::vector<Sequence> awaited = daemon_.host.awaited_operations(id_);
-  std::ranges::copy(daemon_.host.queried_operations(id_), std::back_inserter(awaited));
+  std::vector<Sequence> awaited = daemon_.host.early_opens().awaited_operations(id_);
+  std::ranges::copy(daemon_.host.early_opens().queried_operations(id_),
+                    std::back_inserter(awaited));
   for (const Sequence sequence : awaited) {
     const std::optional<int> sender = sender_in(sequence, rank, tag);
     // An open stays there while its receive is being planned, and after a restart one can arrive
@@ -491,8 +473,42 @@ void LocalGroup::withdraw_receives(int rank, const Error& error, Instant now) {
 void LocalGroup::hear_of_failure(Instant now) {
   if (failure_) return;
   if (const Error* failure = daemon_.host.outcomes().failure_of(id_)) {
-    record_failure(name_ranks(*failure, *roster_), now);
+    record_failure(name_ranks(*failure), now);
   }
+}
+
+std::optional<int> LocalGroup::late_rank_in(Sequence sequence) const {
+  const auto entry = operations_.find(sequence);
+  if (entry == operations_.end() || entry->second.operation->is_gathered()) return std::nullopt;
+  return entry->second.operation->missing_ranks().front();
+}
+
+void LocalGroup::note_late_rank(Sequence sequence, int rank, Instant now) {
+  const auto entry = operations_.find(sequence);
+  if (entry == operations_.end() || rank >= roster_->ranks()) return;
+  entry->second.late_ranks[roster_->host_of(rank)] = {rank, now};
+}
+
+// The transport knows only hosts. Adds which ranks live on the one that a timeout blames, and which
+// of them holds up the first unfinished collective.
+Error LocalGroup::name_ranks(Error error) const {
+  constexpr size_t kMostNamed = 16;
+  if (error.code != ErrorCode::kTimedOut || !error.culprit) return error;
+  const HostId host = *error.culprit;
+  if (roster_->member_at(host) == Roster::kNoMember) return error;
+  const std::span<const int> ranks = roster_->ranks_of(roster_->member_at(host));
+  error.message += fmt::format(" ({} has rank {}{})", host_name(host),
+                               fmt::join(ranks.first(std::min(ranks.size(), kMostNamed)), ", "),
+                               ranks.size() > kMostNamed ? " and more" : "");
+  if (operations_.empty() || operations_.begin()->first >= kFirstSendSequence) return error;
+  const auto& [sequence, first] = *operations_.begin();
+  int late = host == daemon_.self ? late_rank_in(sequence).value_or(-1) : -1;
+  if (const auto told = first.late_ranks.find(host);
+      told != first.late_ranks.end() && told->second.second > first.operation->last_progress().at) {
+    late = told->second.first;
+  }
+  if (late >= 0) error.message += fmt::format("; rank {} on {} is late", late, host_name(host));
+  return error;
 }
 
 void LocalGroup::record_failure(const Error& error, Instant now) {

@@ -25,6 +25,9 @@ struct Daemon {
   std::string name() const { return NodeId::host(self).name(); }
 };
 
+// A rank is lost if its client goes without a word. It goes unseen if this daemon never served it.
+enum class Departure { kLeft, kLost, kUnseen };
+
 // A group, as one host sees it: which of its ranks are here, and their unfinished operations.
 class LocalGroup {
  public:
@@ -51,10 +54,7 @@ class LocalGroup {
 
   // Ranks. `rank` is one of this host's.
   void admit(int rank) { present_.insert(rank); }
-  void leave(int rank, Instant now);
-  void lose(int rank, Instant now);
-  // It went while the daemon was down, or before.
-  void miss(int rank, Instant now);
+  void depart(int rank, Departure how, Instant now);
   void note_departure_elsewhere(int rank) {
     if (rank < roster_->ranks()) departed_elsewhere_.insert(rank);
   }
@@ -97,6 +97,10 @@ class LocalGroup {
   // If `id`, or the first of its queue, waits for room behind work that advances.
   std::optional<RankService::WaitForRoom> wait_for_room(const OperationId& id, Instant now);
 
+  // One that others of its host wait for: here, or as another host has said.
+  std::optional<int> late_rank_in(Sequence sequence) const;
+  void note_late_rank(Sequence sequence, int rank, Instant now);
+
   bool has_ranks() const { return !present_.empty(); }
   bool has_operations() const { return !operations_.empty(); }
 
@@ -109,6 +113,7 @@ class LocalGroup {
     Finish finish = Finish::kAlone;
     bool is_awaited = false;  // By another host, while it has no room here.
     Instant call_at{};
+    std::map<HostId, std::pair<int, Instant>> late_ranks;  // Elsewhere, and as of when.
   };
   using Operations = std::map<Sequence, Entry>;
 
@@ -129,6 +134,7 @@ class LocalGroup {
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void log_if_changed(const Collective& collective, const Relief& relief);
+  Error name_ranks(Error error) const;
   void record_failure(const Error& error, Instant now);
 
   const Daemon& daemon_;

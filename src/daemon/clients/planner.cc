@@ -59,10 +59,9 @@ std::shared_ptr<PendingPlan> Planner::start(const Collective& collective,
       (known != nullptr && known->size <= kMostCopiedAtOnce)) {
     job();
   } else {
-    worker_.add([this, job] {
+    worker_.run_once([this, job] {
       job();
       advanced_at_ = clock_now();
-      return true;
     });
   }
   return result;

@@ -27,10 +27,9 @@ std::set<uint64_t> PresenceWatch::test(std::set<uint64_t> bytes) {
   if (bytes.empty()) return unlocked;
   const auto answer = std::make_shared<std::promise<std::set<uint64_t>>>();
   unlocked_ = answer->get_future();
-  tester_.add([this, answer, bytes = std::move(bytes)]() mutable {
+  tester_.run_once([this, answer, bytes = std::move(bytes)]() mutable {
     std::erase_if(bytes, [this](uint64_t byte) { return !is_unlocked(file_, byte); });
     answer->set_value(std::move(bytes));
-    return true;
   });
   return unlocked;
 }

@@ -8,10 +8,9 @@ std::shared_ptr<ClientMemory> Reclaimer::adopt(std::shared_ptr<ClientMemory> mem
   return {address,
           [state = state_, owner = std::move(memory), place = std::move(place)](ClientMemory*) {
             ++state->mappings_waiting;
-            state->unmapper.add([&waiting = state->mappings_waiting, owner, place] {
+            state->unmapper.run_once([&waiting = state->mappings_waiting, owner, place] {
               owner->unmap_gradually();
               --waiting;
-              return true;
             });
           }};
 }

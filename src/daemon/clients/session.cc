@@ -84,15 +84,15 @@ bool Session::handle(Received& received, Instant now) {
     case MessageKind::kFindFileFailure:
       return order_file(received, now);
     case MessageKind::kFindCaller:
-      return find_caller(message);
+      return answer<FindCaller>(message, now);
     case MessageKind::kFindSender:
-      return find_sender(message, now);
+      return answer<FindSender>(message, now);
     case MessageKind::kFindHost:
-      return find_host(message);
+      return answer<FindHost>(message, now);
     case MessageKind::kOfferSend:
-      return offer_send(message, now);
+      return answer<OfferSend>(message, now);
     case MessageKind::kSendEcho:
-      return send_echo(message, now);
+      return answer<SendEcho>(message, now);
     default:
       return false;
   }
@@ -106,12 +106,7 @@ bool Session::must_wait_for_room() const {
 void Session::close(Instant now) {
   const bool has_left = !members_.empty() && account_->memory->table().has_left_all != 0;
   for (const auto& [number, member] : members_) {
-    refund(member);
-    if (has_left) {
-      services_.groups.leave(*member.group, member.rank, now);
-    } else {
-      services_.groups.lose(*member.group, member.rank, now);
-    }
+    release(member, has_left ? Departure::kLeft : Departure::kLost, now);
   }
   members_.clear();
   if (account_ == nullptr) return;
@@ -123,9 +118,10 @@ void Session::close(Instant now) {
   }
 }
 
-void Session::refund(const Member& member) {
+void Session::release(const Member& member, Departure how, Instant now) {
   ++account_->budget->members;
   account_->budget->roster_ranks += member.group->roster().ranks();
+  services_.groups.depart({member.group->id(), member.rank}, user_.id(), how, now);
 }
 
 void Session::stop_if_overdrawn(Instant now) {
@@ -345,15 +341,14 @@ bool Session::leave(std::string_view message, Instant now) {
   const std::optional<Leave> leave = take<Leave>(message);
   if (!leave) return false;
   if (const auto member = members_.extract(leave->member)) {
-    refund(member.mapped());
-    services_.groups.leave(*member.mapped().group, member.mapped().rank, now);
+    release(member.mapped(), Departure::kLeft, now);
   } else if (const std::optional<FormerMember> former = take<FormerMember>(message)) {
     if (former->rank < 0 || former->rank >= kMostRanks ||
         --account_->budget->past_successes < -kSpareForDepartures) {
       return false;
     }
-    services_.groups.miss({user_.group_id(former->key), static_cast<int>(former->rank)}, user_.id(),
-                          now);
+    services_.groups.depart({user_.group_id(former->key), static_cast<int>(former->rank)},
+                            user_.id(), Departure::kUnseen, now);
   }
   return true;
 }
@@ -383,102 +378,72 @@ bool Session::ask_for_vote(std::string_view message, Instant now) {
   return true;
 }
 
-bool Session::find_caller(std::string_view message) {
-  const std::optional<FindCaller> question = take<FindCaller>(message);
-  if (!question) return false;
-  const std::optional<Reply> reply = Reply::open(account_, question->slot);
-  if (!reply) return false;
-  const std::optional<HostId> caller = services_.groups.caller_of(user_, question->key);
-  reply->slot().found = caller ? *caller : -1;
-  reply->conclude({});
-  return true;
-}
-
-bool Session::find_sender(std::string_view message, Instant now) {
-  const std::optional<FindSender> question = take<FindSender>(message);
-  if (!question) return false;
-  const std::optional<Reply> reply = Reply::open(account_, question->slot);
-  if (!reply) return false;
-  const auto member = members_.find(question->member);
-  if (member == members_.end()) {
-    reply->conclude(unknown_rank(services_.daemon));
-    return true;
-  }
-  LocalGroup* const group = member->second.group;
-  const int rank = member->second.rank;
-  Result<int> answer = -1;
-  if (const std::optional<AskAfter> other = take<AskAfter>(message)) {
-    if (other->rank < 0 || other->rank >= group->roster().ranks()) return false;
-    const Result<bool> has_left = group->has_left(other->rank, rank, now);
-    if (!has_left) answer = has_left.error();
-    if (has_left && *has_left) answer = AskAfter::kHasLeft;
-  } else {
-    answer = group->next_sender_to(rank, static_cast<uint32_t>(question->tag), now);
-  }
-  reply->slot().found = answer ? *answer : -1;
-  reply->conclude(answer ? Status() : answer.error());
-  return true;
-}
-
-bool Session::offer_send(std::string_view message, Instant now) {
-  const std::optional<OfferSend> offer = take<OfferSend>(message);
-  if (!offer) return false;
-  const std::optional<Reply> reply = Reply::open(account_, offer->slot);
-  if (!reply) return false;
-  const auto member = members_.find(offer->member);
-  if (member == members_.end()) {
-    reply->conclude(unknown_rank(services_.daemon));
-    return true;
-  }
-  LocalGroup* const group = member->second.group;
-  const Collective send{
-      .kind = CollectiveKind::kSend, .root = member->second.rank, .peer = offer->receiver};
-  if (send.peer < 0 || send.peer >= group->roster().ranks() ||
-      offer->number >= most_operations(send)) {
-    return false;
-  }
-  const Result<bool> is_awaited =
-      group->offer_send(sequence_of(send, offer->number), offer->announces != 0, now);
-  reply->slot().found = is_awaited && *is_awaited ? 1 : 0;
-  reply->conclude(is_awaited ? Status() : is_awaited.error());
-  return true;
-}
-
-bool Session::find_host(std::string_view message) {
-  const std::optional<FindHost> question = take<FindHost>(message);
-  if (!question) return false;
-  const std::optional<Reply> reply = Reply::open(account_, question->slot);
-  if (!reply) return false;
-  const Host& host = services_.daemon.host;
-  const std::optional<HostId> found = host.path_set().host_called(message);
-  // Otherwise the library asks again, since a newer path set may have the name.
-  const bool is_certain = !host.path_set().leaf_of.empty() && !host.path_set().may_be_old;
-  reply->slot().found = found ? *found : -1;
-  if (found) {
-    const Labels& labels = host.path_set().labels;
-    const auto label = labels.find(NodeId::host(*found));
-    reply->slot().set_receiver_key(label != labels.end() ? label->second.key() : *found);
-  }
-  Status status = found ? Status() : host.admissibility();
-  if (is_certain && !found) {
-    status = Error{
-        ErrorCode::kRefused,
-        fmt::format("{} does not know {}: the cabling that it has been given has no such host",
-                    services_.daemon.name(), as_one_line(message.substr(0, kLongestName)))};
-  }
-  reply->conclude(status);
-  return true;
-}
-
-bool Session::send_echo(std::string_view message, Instant now) {
-  const std::optional<SendEcho> question = take<SendEcho>(message);
+template <typename Question>
+bool Session::answer(std::string_view message, Instant now) {
+  const std::optional<Question> question = take<Question>(message);
   const std::optional<Reply> reply = Reply::open(account_, question ? question->slot : kNoSlot);
   if (!reply) return false;
-  Host& host = services_.daemon.host;
-  host.send_echo(now);
-  reply->slot().found = static_cast<int32_t>(host.liveness().answers() & INT32_MAX);
-  reply->conclude({});
+  bool is_known = true;
+  if constexpr (requires { question->member; }) is_known = members_.contains(question->member);
+  const Answer found = is_known ? answer_to(Asked<Question>{*question, message, reply->slot(), now})
+                                : unknown_rank(services_.daemon);
+  if (!found) return false;
+  reply->slot().found = found->ok() ? **found : -1;
+  reply->conclude(found->ok() ? Status() : found->error());
   return true;
+}
+
+Session::Answer Session::answer_to(const Asked<FindCaller>& asked) const {
+  const std::optional<HostId> caller = services_.groups.caller_of(user_, asked.question.key);
+  return caller ? *caller : -1;
+}
+
+Session::Answer Session::answer_to(const Asked<FindSender>& asked) const {
+  const auto [group, rank] = members_.at(asked.question.member);
+  std::string_view tail = asked.tail;
+  const std::optional<AskAfter> other = take<AskAfter>(tail);
+  if (!other) return group->next_sender_to(rank, asked.question.tag, asked.now);
+  if (other->rank < 0 || other->rank >= group->roster().ranks()) return std::nullopt;
+  const Result<bool> has_left = group->has_left(other->rank, rank, asked.now);
+  if (!has_left) return has_left.error();
+  return *has_left ? AskAfter::kHasLeft : -1;
+}
+
+Session::Answer Session::answer_to(const Asked<OfferSend>& asked) const {
+  const OfferSend& offer = asked.question;
+  const auto [group, rank] = members_.at(offer.member);
+  const Collective send{.kind = CollectiveKind::kSend, .root = rank, .peer = offer.receiver};
+  if (send.peer < 0 || send.peer >= group->roster().ranks() ||
+      offer.number >= most_operations(send)) {
+    return std::nullopt;
+  }
+  const Result<bool> is_awaited =
+      group->offer_send(sequence_of(send, offer.number), offer.announces != 0, asked.now);
+  if (!is_awaited) return is_awaited.error();
+  return *is_awaited ? 1 : 0;
+}
+
+Session::Answer Session::answer_to(const Asked<FindHost>& asked) const {
+  const Host& host = services_.daemon.host;
+  const PathSet& paths = host.path_set();
+  if (const std::optional<HostId> found = paths.host_called(asked.tail)) {
+    const auto label = paths.labels.find(NodeId::host(*found));
+    asked.slot.set_receiver_key(label != paths.labels.end() ? label->second.key() : *found);
+    return *found;
+  }
+  // The library asks again, since a newer path set may have the name.
+  if (paths.leaf_of.empty() || paths.may_be_old) {
+    return host.admissibility() ? Result<int>(-1) : host.admissibility().error();
+  }
+  return Error{
+      ErrorCode::kRefused,
+      fmt::format("{} does not know {}: the cabling that it has been given has no such host",
+                  services_.daemon.name(), as_one_line(asked.tail.substr(0, kLongestName)))};
+}
+
+Session::Answer Session::answer_to(const Asked<SendEcho>& asked) const {
+  services_.daemon.host.send_echo(asked.now);
+  return static_cast<int>(services_.daemon.host.liveness().answers() & INT32_MAX);
 }
 
 bool Session::order_file(Received& received, Instant now) {

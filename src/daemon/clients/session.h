@@ -77,18 +77,31 @@ class Session {
   bool abort(std::string_view message, Instant now);
   bool leave(std::string_view message, Instant now);
   bool ask_for_vote(std::string_view message, Instant now);
-  bool find_caller(std::string_view message);
-  bool find_sender(std::string_view message, Instant now);
-  bool offer_send(std::string_view message, Instant now);
-  bool find_host(std::string_view message);
-  bool send_echo(std::string_view message, Instant now);
   bool order_file(Received& received, Instant now);
+
+  // A question is answered at once, in its slot, with a number or an error. It has no answer if the
+  // library would never ask it.
+  template <typename Question>
+  struct Asked {
+    Question question;
+    std::string_view tail;
+    Slot& slot;
+    Instant now;
+  };
+  using Answer = std::optional<Result<int>>;
+  template <typename Question>
+  bool answer(std::string_view message, Instant now);
+  Answer answer_to(const Asked<FindCaller>& asked) const;
+  Answer answer_to(const Asked<FindSender>& asked) const;
+  Answer answer_to(const Asked<OfferSend>& asked) const;
+  Answer answer_to(const Asked<FindHost>& asked) const;
+  Answer answer_to(const Asked<SendEcho>& asked) const;
 
   Result<std::shared_ptr<ClientMemory>> map_memory(const Received& received);
   bool is_overdrawn() const { return standing_ != nullptr && standing_->is_overdrawn; }
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
   void attach_record(LocalGroup& group, const Join& join, Instant now);
-  void refund(const Member& member);
+  void release(const Member& member, Departure how, Instant now);
 
   Descriptor socket_;
   User& user_;

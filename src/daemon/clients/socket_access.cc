@@ -35,11 +35,10 @@ void SocketAccess::review() {
 void SocketAccess::write_list() {
   std::string list = "u::rw-,g::rw-,m::rw-,o::rw-";
   for (const auto& [id, user] : barred_) list += fmt::format(",u:{}:---", id);
-  writer_.add([socket = socket_, list] {
+  writer_.run_once([socket = socket_, list] {
     if (const Status set = set_access_list(socket, list); !set) {
       spdlog::warn("{}", set.error().message);
     }
-    return true;
   });
 }
 

@@ -377,10 +377,9 @@ class DirectoryDisk final : public Disk {
     };
     auto task = std::make_unique<WorkerTask<std::monostate>>(outcome->get_future().share(), now,
                                                              outcome, progress);
-    worker_.add([this, wanted = std::weak_ptr(outcome), jobs_ahead] {
+    worker_.run_once([this, wanted = std::weak_ptr(outcome), jobs_ahead] {
       *jobs_ahead = directory_.steps()->of_jobs.load();
       if (auto held = wanted.lock()) directory_.start_sync(std::move(held));
-      return true;
     });
     return task;
   }
@@ -411,10 +410,7 @@ class DirectoryDisk final : public Disk {
     SyncTask task = start(std::move(job), 0, now);
     auto done = std::make_shared<std::promise<void>>();
     const std::future<void> waiting = done->get_future();
-    worker_.add([done] {
-      done->set_value();
-      return true;
-    });
+    worker_.run_once([done] { done->set_value(); });
     was_late_ = was_late_ || waiting.wait_for(kPatienceAtStart) != std::future_status::ready;
     return task;
   }

@@ -79,10 +79,7 @@ void Syncer::start(std::shared_ptr<std::promise<Status>> outcome) {
   files_.clear();
   folders_ = {};
   if (!is_new) return;
-  worker_.add([this] {
-    run_next();
-    return true;
-  });
+  worker_.run_once([this] { run_next(); });
 }
 
 void Syncer::run_next() {

@@ -757,6 +757,38 @@ def one_group_gives_a_frozen_daemon_up() -> None:
     assert total.equal(SIZE * ones())
 
 
+def limited_wait_in_an_exchange() -> None:
+    """The waiter looks for its receive's send, but not for as long as its daemon is frozen."""
+    dist.barrier()
+    tell(f"ready {RANK}")
+    hear("frozen")
+    received = torch.zeros(1, dtype=torch.int64)
+    works = [dist.isend(torch.tensor([1 + RANK]), 1 - RANK), dist.irecv(received, 1 - RANK)]
+    began = time.monotonic()
+    with pytest.raises(weft.StillPendingError):
+        works[0].wait(timedelta(milliseconds=100))
+    assert time.monotonic() - began < 2
+    for work in works:
+        work.wait()
+    assert received.item() == 2 - RANK
+
+
+def blocking_calls_wake_no_other_thread() -> None:
+    def sleeps_of_others() -> int:
+        others = [each for each in Path("/proc/self/task").iterdir() if each.name != str(os.getpid())]
+        lines = [line for each in others for line in (each / "status").read_text().splitlines()]
+        return sum(int(line.split()[1]) for line in lines if line.startswith("voluntary_ctxt_switches"))
+
+    torch.set_num_threads(1)
+    calls, sent, received = 40, torch.full([1 << 18], RANK, dtype=torch.int32), torch.zeros(1 << 18, dtype=torch.int32)
+    dist.barrier()
+    sleeps, began = sleeps_of_others(), time.monotonic()
+    for _ in range(calls):
+        dist.all_to_all_single(received, sent)
+    assert sleeps_of_others() - sleeps < calls / 2 + 5 * (time.monotonic() - began)
+    assert all((part == rank).all() for rank, part in enumerate(received.chunk(SIZE)))
+
+
 def last_work(ending):
     """Only rank 0 waits for it, and rank 1 is by then on its way out."""
     total, message = torch.ones(1), torch.full([1], RANK)

@@ -86,6 +86,13 @@ TEST_F(ArenaTest, KeepsALargeBlockOnlyOnceItsSizeHasRecurred) {
   EXPECT_EQ(mebibytes_held(), 4);
 }
 
+TEST_F(ArenaTest, KeepsALargeBlockThatFollowsALargerOne) {
+  use_block_of(500);
+  EXPECT_EQ(mebibytes_held(), 0);
+  use_block_of(100);
+  EXPECT_EQ(mebibytes_held(), 4);
+}
+
 TEST_F(ArenaTest, SmallerCallsShareThePagesOfALargeOne) {
   const auto use_together = [&](size_t count, uint64_t mebibytes) {
     std::vector<Arena::Mapped> blocks;

@@ -89,6 +89,60 @@ TEST(Buffers, RefuseMemoryThatCannotBeUsed) {
   munmap(pages, kSize);
 }
 
+TEST(Buffers, RefuseOneBadPageAnywhereInALargeRow) {
+  constexpr size_t kSize = 2 << 20;
+  const size_t page = sysconf(_SC_PAGESIZE);
+  Bytes flat(kSize);
+  for (const size_t bad : {size_t{0}, 3 * page, kSize / 2, kSize - 2 * page, kSize - page}) {
+    auto* const pages = static_cast<std::byte*>(
+        mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    const Buffers buffers({pages, kSize});
+    EXPECT_TRUE(buffers.write(0, flat) && buffers.read(0, flat));
+    mprotect(pages + bad, page, PROT_READ);
+    EXPECT_TRUE(buffers.read(0, flat)) << bad;
+    EXPECT_FALSE(buffers.write(0, flat)) << bad;
+    mprotect(pages, kSize, PROT_READ);
+    EXPECT_FALSE(buffers.write(0, flat));
+    mprotect(pages + bad, page, PROT_NONE);
+    EXPECT_FALSE(buffers.read(0, flat)) << bad;
+    munmap(pages + bad, page);
+    EXPECT_FALSE(buffers.read(0, flat)) << bad;
+    munmap(pages, kSize);
+  }
+}
+
+TEST(Buffers, RefuseAGuardPageAnywhereInALargeRow) {
+  constexpr int kInstallGuard = 102;  // MADV_GUARD_INSTALL, which older headers lack.
+  constexpr size_t kSize = 20 << 20;
+  const size_t page = sysconf(_SC_PAGESIZE);
+  Bytes flat(kSize - 32);
+  for (const size_t bad : {size_t{0}, 3 * page, kSize / 2, size_t{16 << 20}, kSize - page}) {
+    auto* const pages = static_cast<std::byte*>(
+        mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    const Buffers buffers({pages + 16, flat.size()});
+    EXPECT_TRUE(buffers.write(0, flat));
+    const bool is_guarded = madvise(pages + bad, page, kInstallGuard) == 0;
+    EXPECT_NE(buffers.read(0, flat), is_guarded) << bad;
+    EXPECT_NE(buffers.write(0, flat), is_guarded) << bad;
+    munmap(pages, kSize);
+    if (!is_guarded) GTEST_SKIP() << "guard pages need Linux 6.13";
+  }
+}
+
+TEST(Buffers, RefuseALargeRowThatPassesTheEndOfItsFile) {
+  constexpr size_t kSize = 2 << 20;
+  const int file = memfd_create("row", 0);
+  ASSERT_EQ(ftruncate(file, kSize), 0);
+  void* const pages = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  const Buffers buffers({static_cast<std::byte*>(pages), kSize});
+  Bytes flat(kSize);
+  EXPECT_TRUE(buffers.write(0, flat));
+  ASSERT_EQ(ftruncate(file, kSize / 4 * 3), 0);
+  EXPECT_FALSE(buffers.read(0, flat));
+  munmap(pages, kSize);
+  close(file);
+}
+
 TEST(Buffers, RefuseAHoleUnderAnyRowButNotOneBetweenRows) {
   const ptrdiff_t page = sysconf(_SC_PAGESIZE);
   auto* const pages = static_cast<std::byte*>(

@@ -341,6 +341,7 @@ struct Errors {
   double of_call = 0;         // RMS, over that of rounding the exact result once.
   double of_tree = 0;         // The same for a balanced tree of additions.
   double in_last_places = 0;  // The call's RMS error over the exact result's RMS, times 2^23.
+  double lean = 0;            // The call's mean error away from zero, over its RMS error.
 };
 
 Exact tree_sum(Element element, std::span<const Exact> terms) {
@@ -424,6 +425,7 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
   Exact once = 0;
   Exact of_call = 0;
   Exact of_tree = 0;
+  Exact growth = 0;
   for (size_t index = 0; index < count; ++index) {
     const Exact exact = sums[index] / divisor;
     const auto squared_error = [&](Exact value) {
@@ -432,11 +434,13 @@ Errors errors_of(const Collective& call, const Fabric& fabric, Size size, int pa
     squares += exact * exact;
     once += squared_error(exact);
     of_call += squared_error(value_at(call.element, result, index));
+    growth += std::abs(value_at(call.element, result, index)) - std::abs(exact);
     if (is_named) of_tree += squared_error(tree_sum(call.element, terms[index]) / divisor);
   }
   return {static_cast<double>(std::sqrt(of_call / once)),
           static_cast<double>(std::sqrt(of_tree / once)),
-          static_cast<double>(std::sqrt(of_call / squares) / FLT_EPSILON)};
+          static_cast<double>(std::sqrt(of_call / squares) / FLT_EPSILON),
+          static_cast<double>(growth / std::sqrt(of_call * count))};
 }
 
 TEST(ShortFloatsByAuto, ErrAtMostTwiceAsMuchAsOneRounding) {
@@ -522,6 +526,47 @@ TEST(Float32Ring, ErrsNoMoreThanABalancedTreeWhateverTheSignsAndSizes) {
     }
     fabric.input = [](Exact, Exact common) { return common; };
     EXPECT_LE(errors_of(call, fabric, Size::kLarge, 208).in_last_places, 0.5);
+  }
+}
+
+// By chance alone, the lean of n errors has a standard deviation of 1 / sqrt(n).
+constexpr uint64_t kCountForLean = 20'000;
+constexpr double kMostLean = 0.03;
+
+TEST(Float32Ring, LeansToNeitherSideOnAnyNumberOfHosts) {
+  for (const int hosts : {4, 5, 6, 7, 8, 9, 11, 14, 19, 27, 48}) {
+    Collective call{.algorithm = Algorithm::kRing, .count = kCountForLean};
+    Fabric fabric{.shape = {6, 4, 8}, .hosts = hosts, .lanes = hosts == 9 ? 3 : 1};
+    if (hosts % 3 == 2) {
+      call.reduction = kPremultipliedSum;
+      fabric.factor = 0.3;
+      fabric.ranks_on_host = 2;
+    }
+    for (const Exact mean : {0, 3}) {
+      for (const Exact scale : {1.0L, FLT_MAX / (9.0L * hosts)}) {
+        fabric.input = [=](Exact draw, Exact) { return scale * (mean + draw); };
+        EXPECT_NEAR(errors_of(call, fabric, Size::kLarge, 4096).lean, 0, kMostLean)
+            << hosts << " hosts, mean " << mean << ", scale " << scale;
+      }
+    }
+  }
+}
+
+TEST(EveryAlgorithm, LeansToNeitherSideInAnyType) {
+  using enum Algorithm;
+  for (const Algorithm algorithm :
+       {kAuto, kRing, kHalvingDoubling, kRecursiveDoubling, kCirculant, kTwoLevel}) {
+    for (const Element element : kFloats) {
+      for (const Reduction reduction : {kSum, kAverage}) {
+        const Collective call{.algorithm = algorithm,
+                              .element = element,
+                              .reduction = reduction,
+                              .count = kCountForLean};
+        const Fabric fabric{{3, 2, 2}, algorithm == kHalvingDoubling ? 4 : 6, 2};
+        EXPECT_NEAR(errors_of(call, fabric, Size::kLarge, 4096).lean, 0, kMostLean)
+            << name_of(algorithm) << " " << name_of(element) << " " << name_of(reduction);
+      }
+    }
   }
 }
 

@@ -38,6 +38,18 @@ TEST_F(LargestGroup, UsesEveryLane) {
   }
 }
 
+TEST_F(LargestGroup, HasRoomForTheStreamsOfARoot) {
+  const Collective call{.kind = CollectiveKind::kReduce, .count = 4ULL << 30};
+  const Result<Schedule> schedule = plan(call, roster, 0, settings);
+  EXPECT_TRUE(schedule) << schedule.error().message;
+}
+
+TEST_F(LargestGroup, HasRoomForTheStreamsOfAnAllToAll) {
+  const Collective call{.kind = CollectiveKind::kAllToAll, .count = 4096};
+  const Result<Schedule> schedule = plan(call, roster, 5000, settings);
+  EXPECT_TRUE(schedule) << schedule.error().message;
+}
+
 TEST_F(LargestGroup, GathersSmallPartsInFewPackets) {
   const Schedule schedule =
       *plan({.kind = CollectiveKind::kAllGather, .count = 2}, roster, 5000, settings);

@@ -40,6 +40,7 @@ class GossipNetwork {
   }
 
   const Timing& timing() const { return timing_; }
+  Instant now() const { return now_; }
   Host& host(HostId id) { return *hosts_[id]; }
 
   // With an empty table, as after a restart.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "unit/health/gossip_network.h"
 
 namespace weft {
@@ -135,13 +137,53 @@ TEST_P(GossipTest, MoreVerdictsThanFitInOneNoticeAllArrive) {
 
 TEST_P(GossipTest, NewsWaitsForRoomInAFullQueue) {
   FabricMap& map = network.host(kProber).map;
-  while (!map.is_full()) map.send(Notice{Purpose::kQuery}.to_packet(), 1);
+  while (map.has_room_for_news()) map.send_news(Notice{Purpose::kQuery}.to_packet(), 1, nullptr);
   drop_queries_and([](const Packet& packet, const Notice&) {
     return packet.source.index() != kProber;  // So its neighbours can hear only from itself.
   });
   network.announce(kProber, {kLink});
   network.run_for(2 * network.timing().probe_return);
   for (const HostId host : {1, 2, 3}) EXPECT_TRUE(network.host(host).links.has_failed(kLink));
+}
+
+// Questions arrive faster than the link takes their answers, so the queue is full whenever timers
+// run.
+TEST_P(GossipTest, AFloodOfQuestionsDoesNotStarveNews) {
+  GossipNetwork::Host& prober = network.host(kProber);
+  const auto flood = [&] {
+    const Notice query{Purpose::kQuery, prober.links.digest()};
+    for (int count = 0; count < 5000; ++count) prober.gossip.receive(query, 1, network.now());
+  };
+  const LinkState verdict = network.judge(kProber, kLink);
+  flood();
+  prober.gossip.announce(std::array{verdict}, network.now());
+  std::set<LeafId> told;
+  for (int round = 1; round <= 3; ++round) {
+    while (const std::optional<Packet> packet = prober.map.transmit()) {
+      if (Notice::from(*packet)->purpose != Purpose::kAnnouncement) continue;
+      told.insert(prober.map.leaf_of(packet->destination.index()));
+    }
+    flood();
+    prober.gossip.expire(network.now() + round * network.timing().probe_return);
+  }
+  EXPECT_EQ(told.size(), kShape.leaves);
+}
+
+TEST_P(GossipTest, ATableGoesWholeOrIsCountedAsShed) {
+  GossipNetwork::Host& prober = network.host(kProber);
+  for (const Link link : all_uplinks()) network.judge(kProber, link);
+  while (prober.map.transmit()) {
+  }
+  // Each answer has two parts, so one more packet leaves room for only half of the last.
+  prober.map.send(Notice{Purpose::kConfirmation}.to_packet(), 1);
+  constexpr size_t kQueries = 3000;
+  for (size_t count = 0; count < kQueries; ++count) {
+    prober.gossip.receive({Purpose::kQuery, prober.links.digest() + 1}, 1, network.now());
+  }
+  size_t states = 0;
+  while (const auto packet = prober.map.transmit()) states += Notice::from(*packet)->states.size();
+  EXPECT_GT(prober.map.shed_messages(), 0);
+  EXPECT_EQ(states, (kQueries - prober.map.shed_messages()) * all_uplinks().size());
 }
 
 // Its leaf has confirmed the announcement, so the prober will not repeat it.
@@ -257,6 +299,25 @@ TEST_P(GossipTest, RepeatsByTheOnlyWorkingPathTryEachRelayInTurn) {
   network.announce(kProber, {kLink});
   network.run_for(16 * network.timing().probe_return);  // Four repeats.
   EXPECT_THAT(network.hosts_using(kLink), IsEmpty());
+}
+
+TEST_P(GossipTest, AHostThatStartsDoesNotCatchUpFromOneThatWasCutOff) {
+  constexpr HostId kRestarted = 12;
+  constexpr HostId kCutOff = 13;
+  network.judge(kCutOff, network.host(kCutOff).map.own_cable());
+  int answers = 0;
+  network.drops = [&](const Packet& packet, const Notice& notice) {
+    const bool is_to_restarted = packet.destination == NodeId::host(kRestarted);
+    const bool is_from_cut_off = packet.source == NodeId::host(kCutOff);
+    answers += is_to_restarted && is_from_cut_off && notice.purpose == Purpose::kTable;
+    return is_to_restarted && !is_from_cut_off;
+  };
+  // It asks hosts at random, and after a while starts without an answer.
+  while (answers == 0) {
+    network.start(kRestarted);
+    network.run_for(network.timing().probe_return);
+    ASSERT_FALSE(network.host(kRestarted).gossip.has_caught_up());
+  }
 }
 
 }  // namespace

@@ -63,5 +63,13 @@ TEST_F(ProbeBudgetTest, GivesAllProbesTogetherASixthOfALinkThatCarriesData) {
   EXPECT_NEAR(share_at(ProbeRate::kRoutine, ProbeRate::kRoutine, true), 1.0 / 40, 0.002);
 }
 
+TEST_F(ProbeBudgetTest, GivesFastProbesAThirdOfAPortWhileAnotherWorks) {
+  budget.set_has_other_port(true);
+  EXPECT_NEAR(share_at(ProbeRate::kFast, ProbeRate::kFast, true), 1.0 / 3, 0.002);
+  EXPECT_NEAR(share_at(ProbeRate::kRoutine, ProbeRate::kRoutine, true), 1.0 / 40, 0.002);
+  budget.set_has_other_port(false);
+  EXPECT_NEAR(share_at(ProbeRate::kFast, ProbeRate::kFast, true), 1.0 / 6, 0.002);
+}
+
 }  // namespace
 }  // namespace weft

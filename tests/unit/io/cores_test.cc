@@ -23,13 +23,14 @@ cpu_set_t own_cores() {
   return cores;
 }
 
-TEST(Cores, OnlyThoseAllowedAreDealtAndOnlyIfEverySetGetsOne) {
+TEST(Cores, OnlyThoseAllowedAreDealtAndOnlyIfEverySetGetsTwo) {
   cpu_set_t allowed{};
   for (const int core : {2, 4, 6, 7, 40}) CPU_SET(core, &allowed);
   EXPECT_EQ(numbers_in(CoreShare{0, 2}.of(allowed).value()), (std::vector{2, 6, 40}));
   EXPECT_EQ(numbers_in(CoreShare{1, 2}.of(allowed).value()), (std::vector{4, 7}));
-  EXPECT_EQ(numbers_in(CoreShare{4, 5}.of(allowed).value()), (std::vector{40}));
-  EXPECT_FALSE((CoreShare{0, 6}.of(allowed).has_value()));
+  EXPECT_FALSE((CoreShare{0, 3}.of(allowed).has_value()));
+  CPU_SET(41, &allowed);
+  EXPECT_EQ(numbers_in(CoreShare{2, 3}.of(allowed).value()), (std::vector{6, 41}));
 }
 
 TEST(Cores, AConfinedThreadStartsThreadsThatAreNot) {

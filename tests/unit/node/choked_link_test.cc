@@ -27,6 +27,25 @@ TEST(ChokedLink, LetsTheOpenOfAStarvedOperationOvertakeThoseThatOnlyWait) {
   EXPECT_TRUE(hosts.has_succeeded(0, kMessage)) << hosts.first_error();
 }
 
+TEST(ChokedLink, CountsTheAnswersThatItShedsAndStillCarriesAMessage) {
+  constexpr int kQuestions = 5000;
+  BareHosts hosts({1, 1, 2}, 1);
+  hosts.run_for(kTimeout);
+  const int before = hosts.packets_sent(PacketKind::kResponse);
+  Packet challenge{.kind = PacketKind::kChallenge};
+  challenge.source = NodeId::host(1);
+  challenge.destination = NodeId::host(0);
+  challenge.path = path_within_rack(kFirstPlane);
+  for (int count = 0; count < kQuestions; ++count) hand_in(hosts.host(0), challenge, hosts.now());
+  hosts.send(0, 1, kMessage, kTimeout);
+  hosts.receive(0, 1, kMessage, kTimeout);
+  hosts.run_for(kTimeout);
+  const int answered = hosts.packets_sent(PacketKind::kResponse) - before;
+  EXPECT_LT(answered, kQuestions);
+  EXPECT_EQ(hosts.host(0).counters().shed_messages, kQuestions - answered);
+  EXPECT_TRUE(hosts.has_succeeded(0, kMessage)) << hosts.first_error();
+}
+
 TEST(ChokedLink, NeedNotCarryASecondOpenIfTheAnswerToTheFirstIsLost) {
   BareHosts hosts({1, 1, 2}, 1);
   hosts.run_for(kTimeout);
@@ -116,6 +135,28 @@ TEST(DarkLink, MakesNoProgressByALateAcknowledgement) {
     EXPECT_NEAR(to_seconds(wait_after_waking_in_the_dark(lanes, kLongerThanThePause)),
                 0.98 * to_seconds(kLongerThanThePause), 0.03)
         << lanes;
+  }
+}
+
+TEST(ChokedLink, MakesNoProgressByAcknowledgingToASenderThatHasFallenSilent) {
+  constexpr GroupId kGroups = 16;
+  BareHosts hosts({1, 1, 2}, 1);
+  hosts.run_for(kTimeout);
+  hosts.loses = [&](const Packet& packet) {
+    if (packet.kind == PacketKind::kData) {
+      hosts.limit_link(1, 6);
+    }
+    return packet.kind == PacketKind::kData && packet.offset > 0;
+  };
+  for (GroupId group = 1; group <= kGroups; ++group) {
+    hosts.receive(0, 1, {group, kFirstSendSequence}, kTimeout, /*lanes=*/1, /*slots=*/2);
+    hosts.send(0, 1, {group, kFirstSendSequence}, kTimeout, /*lanes=*/1, /*slots=*/2);
+  }
+  hosts.run_for(10 * BareHosts::kTick);
+  hosts.freeze(0);
+  hosts.run_for(kTimeout * 21 / 20);
+  for (GroupId group = 1; group <= kGroups; ++group) {
+    EXPECT_NE(hosts.ending(1, {group, kFirstSendSequence}), nullptr) << group;
   }
 }
 

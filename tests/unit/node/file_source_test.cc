@@ -121,6 +121,20 @@ TEST_F(DigestedSource, LendsItsDigestToAJournalThatWasNeverHashed) {
   EXPECT_FALSE(has_appeared());
 }
 
+TEST_F(DigestedSource, IsNeededToResumeWhereVersionsMayHideAChange) {
+  disk(kSender).set_timing({.digest = Rate::from_bits_per_second(20e6)});
+  disk(kSender).distrust_versions();
+  begin(kMegabyte);
+  run_for(20ms);
+  restart(kSender);
+  run_for(1s);
+  EXPECT_FALSE(has_appeared());
+  ASSERT_NE(sender().failures().find(request_.id), nullptr);
+  offer(contents_);
+  ASSERT_TRUE(sender().send(request_, now_));
+  expect_delivery();
+}
+
 TEST_F(DigestedSource, DoesNotJoinATransferOfOtherBytesWithTheSameVersion) {
   begin(40 * kMegabyte);
   run_until_saved(kMegabyte);

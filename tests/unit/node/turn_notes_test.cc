@@ -52,5 +52,21 @@ TEST_F(NoteOfTheFirstRelease, GivesWayToTheNextNote) {
   EXPECT_FALSE(allows(6));
 }
 
+TEST(ArchivedNote, LetsALaterSendReplaceTheFileThatItTellsOf) {
+  MemoryDisk disk;
+  const files::Turn first = issue_turn(disk, "model", 1, 1);
+  const files::Turn second = issue_turn(disk, "model", 1, 2);
+  const FileFacts facts = *(*disk.open("partial"))->facts();
+  const std::optional<TurnNote> note = *announce_turn(disk, facts, "model", first, 1);
+  ASSERT_TRUE(note);
+  ASSERT_EQ(*place_file(disk, "partial", facts, "model", *note), PlaceResult::kPlaced);
+
+  ASSERT_TRUE(archive_note(disk, hash_of_name("model")));
+  ASSERT_TRUE(remove_note_if_archived(disk, hash_of_name("model")));
+  ASSERT_FALSE(*disk.exists(fmt::format("{}/{:016x}", kTurnsFolder, hash_of_name("model"))));
+  EXPECT_TRUE(*may_take_name(disk, "model", second, 1));
+  EXPECT_FALSE(*may_take_name(disk, "model", first, 1));
+}
+
 }  // namespace
 }  // namespace weft

@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <fstream>
-#include <set>
 #include <sstream>
 
 #include "config/units.h"
@@ -48,11 +47,8 @@ TEST(Units, ReadsListsOfHosts) {
 }
 
 TEST(Scenario, ReadsEveryFileOfTheProject) {
-  std::set<std::string> waiting;
-  std::ifstream list(WEFT_SOURCE_DIR "/scenarios/waiting.txt");
-  for (std::string line; std::getline(list, line);) waiting.insert(line);
   for (const auto& entry : std::filesystem::directory_iterator(WEFT_SOURCE_DIR "/scenarios")) {
-    if (entry.path().extension() != ".toml" || waiting.contains(entry.path().filename())) continue;
+    if (entry.path().extension() != ".toml") continue;
     std::ostringstream text;
     text << std::ifstream(entry.path()).rdbuf();
     const Result<Scenario> scenario = parse_scenario(text.str(), entry.path().string());

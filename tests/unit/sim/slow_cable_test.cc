@@ -142,6 +142,19 @@ TEST(SlowCable, OnASlowFabricLeavesNoLongGapInNewData) {
   }
 }
 
+// The first window queues for seconds. A pause that went by that delay would outlast the timeout,
+// with the queue long empty.
+TEST(SlowCable, DoesNotMakeItsSenderPauseForAWholeTimeout) {
+  for (int seed = 1; seed <= 32; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_every_step_ok(simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 2, spines = 4, hosts_per_leaf = 3, link_rate = '20Mbps', payload = '8896B', link_delay = '1ms', host_jitter = '10ms'}
+      job = [{kind = 'allreduce', size = '8B'},
+             {kind = 'incast', hosts = '4-5', size = '750000B', start = '300ms', timeout = '2s'}]
+      fault = [{kind = 'degrade', link = 'leaf1>host4', share = 0.04}])"));
+  }
+}
+
 TEST(SlowCable, SumsRealBytesOfEightRanksOnEachOfThirteenHosts) {
   Plans plans;
   expect_every_step_ok(

@@ -31,6 +31,22 @@ TEST(SurvivingPath, IsUsedThoughLabelledFailedIfTheOtherDropsTheDataClass) {
              {kind = 'blackhole', link = 'leaf0>spine0', data_only = true, at = '5ms'}])");
 }
 
+// The wait for verdicts takes 5 s here. In a lane's round trips it would outlast the timeout.
+TEST(SurvivingPath, IsTakenAsSoonWithSeveralLanesAsWithOne) {
+  for (const int lanes : {1, 3, 8}) {
+    const ScenarioResult result = simulate(fmt::format(R"(
+      fabric = {{leaves = 2, spines = 2, hosts_per_leaf = 1, link_rate = '40Mbps', payload = '8896B', link_delay = '50us', lanes = {}}}
+      job = [{{kind = 'allreduce', size = '256KiB', steps = 100, timeout = '10s'}}]
+      fault = [{{kind = 'loss', link = 'leaf0>spine1', share = 0.1}},
+               {{kind = 'blackhole', link = 'leaf0>spine0', data_only = true, at = '4s'}}])",
+                                                       lanes));
+    expect_every_step_ok(result);
+    for (const auto& step : result["jobs"][0]["steps"]) {
+      EXPECT_LT(step["seconds"].get<double>(), 8) << lanes << " lanes";
+    }
+  }
+}
+
 // Only small messages follow the repair, and they must not outrun the scouts that would find it.
 TEST(SurvivingPath, IsLeftAgainIfItHasFailedAndTheOtherIsRepaired) {
   const ScenarioResult result = simulate(R"(

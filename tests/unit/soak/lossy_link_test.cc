@@ -13,5 +13,14 @@ TEST(Soak, FindsALinkThatLosesOnePacketInFifty) {
   }
 }
 
+// The last data to arrive took a link that had just failed for its losses, and the other path is
+// dead but has no verdict yet.
+TEST(Soak, SendsNoUrgentCopyByAFailedPathThatDoesNotCrawl) {
+  for (const uint64_t seed : {700147276, 700116911}) {
+    const std::optional<Violation> violation = run_plan(draw_plan(seed)).violation;
+    EXPECT_FALSE(violation) << seed << ": " << violation->what;
+  }
+}
+
 }  // namespace
 }  // namespace weft::soak

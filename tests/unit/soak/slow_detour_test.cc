@@ -19,5 +19,11 @@ TEST(Soak, CallsNoLinkSlowThatNoTrainHasMeasured) {
   EXPECT_FALSE(violation) << violation->what;
 }
 
+// One uplink is probed at the fast rate for the whole run, and the next is always on probation.
+TEST(Soak, BringsBackAHostsCableBesideUplinksThatWantEveryProbe) {
+  const std::optional<Violation> violation = run_plan(draw_plan(810129162)).violation;
+  EXPECT_FALSE(violation) << violation->what;
+}
+
 }  // namespace
 }  // namespace weft::soak

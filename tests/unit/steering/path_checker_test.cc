@@ -54,6 +54,13 @@ TEST_F(CheckedHost, AnswersBrieflyWhileItHasASoundPath) {
   EXPECT_LT(length, 100);
 }
 
+TEST_F(CheckedHost, CountsAnAnswerThatAFullQueueShedsAndGivesItWhenAskedAgain) {
+  while (map_.shed_messages() == 0) map_.send({}, 1);
+  EXPECT_EQ(answer({.id = 1}), 0);
+  EXPECT_EQ(map_.shed_messages(), 2);
+  EXPECT_GT(answer({.id = 2}), 0);
+}
+
 // A path may pass the shortest packets and drop acknowledgements.
 TEST_F(CheckedHost, AnswersAtGreaterLengthIfChecksKeepComing) {
   for (uint32_t id = 1; id <= 3; ++id) EXPECT_LT(answer({.id = id}), 100);

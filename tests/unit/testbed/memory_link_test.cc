@@ -74,7 +74,8 @@ class MemoryLinkTest : public testing::Test {
   // Whether each frame that waits for the second host is of the priority class.
   std::vector<bool> receive() {
     std::vector<bool> classes;
-    for (MemoryEnd::Frame frame{}; ends_[1]->receive({&frame, 1}) == 1;
+    for (MemoryEnd::Frame frame{}; ends_[1]->receive(kPriorityClass, {&frame, 1}) == 1 ||
+                                   ends_[1]->receive(kDataClass, {&frame, 1}) == 1;
          ends_[1]->give_back(frame.bytes)) {
       classes.push_back(
           has_priority(std::span(frame.bytes, frame.size).subspan(sizeof(bypass::EthernetHeader))));
@@ -103,6 +104,16 @@ TEST_F(MemoryLinkTest, AHostThatDoesNotReadMissesFramesAndHoldsNoMoreBuffers) {
   EXPECT_EQ(ends_[1]->missed(), 2 * kReceiveSlots);
   EXPECT_EQ(ports_->buffers_in_use(), at_first + kReceiveSlots);
   EXPECT_EQ(receive().size(), kReceiveSlots);
+}
+
+TEST_F(MemoryLinkTest, ThePriorityClassOvertakesAFullQueueOfUnreadData) {
+  start(false);
+  for (int count = 0; count <= kReceiveSlots; ++count) {
+    ASSERT_TRUE(send(count < kReceiveSlots ? kDataClass : kPriorityClass));
+    forward();
+  }
+  EXPECT_TRUE(receive().front());
+  EXPECT_EQ(ends_[1]->missed(), 0);
 }
 
 TEST_F(MemoryLinkTest, AHostThatOnlyReceivesGivesItsBuffersBack) {
@@ -153,8 +164,12 @@ TEST_F(MemoryLinkTest, ASlowLinkFillsTheSendQueueAndThePriorityClassOvertakesIt)
 
   // Each takes 1.072 s on each of its two links.
   const Instant began = clock_now();
-  for (Duration passed{}; passed < 5s; passed += 10ms) forward(began + passed);
-  EXPECT_EQ(receive(), (std::vector{false, true, false}));  // The first had begun to leave.
+  std::vector<bool> classes;
+  for (Duration passed{}; passed < 5s; passed += 10ms) {
+    forward(began + passed);
+    for (const bool is_urgent : receive()) classes.push_back(is_urgent);
+  }
+  EXPECT_EQ(classes, (std::vector{false, true, false}));  // The first had begun to leave.
   for (Duration passed = 5s; passed < 250s; passed += 10ms) forward(began + passed);
   EXPECT_FALSE(ends_[0]->is_backed_up());
   forward(began + 3h);

@@ -120,6 +120,7 @@ TEST(Messages, NameAnyOfAMillionRanks) {
   for (const auto rank : std::vector<std::optional<int>>{{}, 0, 65'535, 65'536, (1 << 20) - 1}) {
     const ProgressReport report = sent_and_read(ProgressReport{.departed_rank = rank});
     EXPECT_EQ(report.departed_rank, rank);
+    EXPECT_EQ(sent_and_read(ProgressReport{.late_rank = rank}).late_rank, rank);
     EXPECT_EQ(report.standing, ProgressReport::Standing::kWaiting);
   }
 }

@@ -21,6 +21,11 @@ const Item& only(const std::vector<Item>& items) {
   return items.front();
 }
 
+template <typename Options>
+Waiting waiting_of(const Options& options) {
+  return {options.timeout, !options.asyncOp};
+}
+
 void require_count(const at::Tensor& tensor, int64_t count) {
   require(tensor.numel() == count, "a tensor must have ", count, " elements, but has ",
           tensor.numel());
@@ -39,7 +44,7 @@ void require_pairs(const Tensors& wholes, const Tensors& parts, int times) {
 // A failure must leave all inputs intact, although some of the calls have succeeded. So they write
 // to scratch tensors, which a last call copies out: an all-to-all with only the rank's own part.
 void make_all_or_nothing(std::vector<TensorCall>& calls, const Group& group) {
-  TensorCall copy{.kind = WEFT_ALLTOALL, .moves_bytes = true, .timeout = calls.front().timeout};
+  TensorCall copy{.kind = WEFT_ALLTOALL, .moves_bytes = true, .waiting = calls.front().waiting};
   copy.input_counts.resize(group.size());
   for (TensorCall& call : calls) {
     for (at::Tensor& output : call.outputs) {
@@ -67,7 +72,11 @@ WorkPtr Backend::issue(const Shown& shown, std::span<const TensorCall> calls) {
   for (size_t each = 0; each + 1 < calls.size(); ++each) {
     start_in_turn(*group, std::move(translated[each]))->keep_until_end(calls[each]);
   }
-  work->follow(start_in_turn(*group, std::move(translated.back())), calls.back().inputs);
+  const bool is_awaited = translated.back().is_awaited = calls.back().waiting.is_at_once;
+  const std::shared_ptr<Task> task = start_in_turn(*group, std::move(translated.back()));
+  // The wait begins here, since nothing binds the caller to it.
+  if (is_awaited) interpreter::without_gil([&] { task->advance(kSlice); });
+  work->follow(task, calls.back().inputs);
   return work;
 }
 
@@ -81,14 +90,14 @@ const Tensors& Backend::one_for_each_rank(const Tensors& tensors) const {
 
 // The tensors of each type go in one call.
 WorkPtr Backend::reduce_together(const Shown& shown, weft_kind kind, const c10d::ReduceOp& op,
-                                 std::chrono::milliseconds timeout) {
+                                 Waiting waiting) {
   std::vector<TensorCall> calls;
   for (size_t each = 0; each < shown.inputs.size(); ++each) {
     auto call =
         std::ranges::find(calls, shown.inputs[each].scalar_type(),
                           [](const TensorCall& one) { return one.inputs[0].scalar_type(); });
     if (call == calls.end()) {
-      call = calls.insert(call, {.kind = kind, .op = &op, .timeout = timeout});
+      call = calls.insert(call, {.kind = kind, .op = &op, .waiting = waiting});
     }
     call->inputs.push_back(shown.inputs[each]);
     call->outputs.push_back(shown.results[each]);
@@ -97,7 +106,7 @@ WorkPtr Backend::reduce_together(const Shown& shown, weft_kind kind, const c10d:
     if (call.outputs.size() > 1) call.label = types_and_counts_of(call.outputs);
     if (kind == WEFT_REDUCE_SCATTER) call.inputs = parts_by_rank(call.inputs, size_);
   }
-  if (calls.empty()) calls.push_back({.kind = kind, .timeout = timeout});
+  if (calls.empty()) calls.push_back({.kind = kind, .waiting = waiting});
   if (calls.size() > 1) {
     calls.front().label += " of " + types_and_counts_of(shown.inputs);
     make_all_or_nothing(calls, *formed_group());
@@ -108,13 +117,13 @@ WorkPtr Backend::reduce_together(const Shown& shown, weft_kind kind, const c10d:
 WorkPtr Backend::allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) {
   if (only(tensors).is_sparse()) return allreduce_sparse(tensors, options);
   return reduce_together({OpType::ALLREDUCE, "weft:all_reduce", tensors, tensors}, WEFT_ALLREDUCE,
-                         options.reduceOp, options.timeout);
+                         options.reduceOp, waiting_of(options));
 }
 
 WorkPtr Backend::allreduce_coalesced(Tensors& tensors,
                                      const c10d::AllreduceCoalescedOptions& options) {
   return reduce_together({OpType::ALLREDUCE_COALESCED, "weft:all_reduce", tensors, tensors},
-                         WEFT_ALLREDUCE, options.reduceOp, options.timeout);
+                         WEFT_ALLREDUCE, options.reduceOp, waiting_of(options));
 }
 
 WorkPtr Backend::allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions& options) {
@@ -133,7 +142,7 @@ WorkPtr Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options) {
                                                                    .outputs = tensors,
                                                                    .op = &options.reduceOp,
                                                                    .rank = options.rootRank,
-                                                                   .timeout = options.timeout});
+                                                                   .waiting = waiting_of(options)});
 }
 
 WorkPtr Backend::reduce_scatter(Tensors& outputs, Lists& inputs,
@@ -146,21 +155,21 @@ WorkPtr Backend::reduce_scatter(Tensors& outputs, Lists& inputs,
                 .outputs = outputs,
                 .input_counts = counts_of(parts),
                 .op = &options.reduceOp,
-                .timeout = options.timeout});
+                .waiting = waiting_of(options)});
 }
 
 WorkPtr Backend::_reduce_scatter_base(at::Tensor& output, at::Tensor& input,
                                       const c10d::ReduceScatterOptions& options) {
   require_count(input, size_ * output.numel());
   return reduce_together({OpType::_REDUCE_SCATTER_BASE, "weft:reduce_scatter", {input}, {output}},
-                         WEFT_REDUCE_SCATTER, options.reduceOp, options.timeout);
+                         WEFT_REDUCE_SCATTER, options.reduceOp, waiting_of(options));
 }
 
 WorkPtr Backend::reduce_scatter_tensor_coalesced(Tensors& outputs, Tensors& inputs,
                                                  const c10d::ReduceScatterOptions& options) {
   require_pairs(inputs, outputs, size_);
   return reduce_together({OpType::COALESCED, "weft:reduce_scatter", inputs, outputs},
-                         WEFT_REDUCE_SCATTER, options.reduceOp, options.timeout);
+                         WEFT_REDUCE_SCATTER, options.reduceOp, waiting_of(options));
 }
 
 // ---- Moving data
@@ -171,7 +180,7 @@ WorkPtr Backend::broadcast(Tensors& tensors, const c10d::BroadcastOptions& optio
                 .inputs = {only(tensors)},
                 .outputs = tensors,
                 .rank = options.rootRank,
-                .timeout = options.timeout});
+                .waiting = waiting_of(options)});
 }
 
 WorkPtr Backend::allgather(Lists& outputs, Tensors& inputs, const c10d::AllgatherOptions& options) {
@@ -182,17 +191,16 @@ WorkPtr Backend::allgather(Lists& outputs, Tensors& inputs, const c10d::Allgathe
                 .inputs = inputs,
                 .outputs = parts,
                 .output_counts = counts_of(parts),
-                .timeout = options.timeout});
+                .waiting = waiting_of(options)});
 }
 
 // Several tensors go as bytes in one call, whose label has what the ranks must agree on.
-WorkPtr Backend::gather_together(const Shown& shown, Tensors parts,
-                                 std::chrono::milliseconds timeout) {
+WorkPtr Backend::gather_together(const Shown& shown, Tensors parts, Waiting waiting) {
   TensorCall call{.kind = WEFT_ALLGATHER,
                   .inputs = shown.inputs,
                   .outputs = std::move(parts),
                   .moves_bytes = shown.inputs.size() > 1,
-                  .timeout = timeout};
+                  .waiting = waiting};
   if (call.moves_bytes) call.label = types_and_counts_of(shown.inputs);
   return issue(shown, call);
 }
@@ -201,7 +209,7 @@ WorkPtr Backend::_allgather_base(at::Tensor& output, at::Tensor& input,
                                  const c10d::AllgatherOptions& options) {
   require_count(output, size_ * input.numel());
   return gather_together({OpType::_ALLGATHER_BASE, "weft:all_gather", {input}, {output}}, {output},
-                         options.timeout);
+                         waiting_of(options));
 }
 
 WorkPtr Backend::allgather_coalesced(Lists& outputs, Tensors& inputs,
@@ -214,14 +222,14 @@ WorkPtr Backend::allgather_coalesced(Lists& outputs, Tensors& inputs,
     parts.insert(parts.end(), of_rank.begin(), of_rank.end());
   }
   return gather_together({OpType::ALLGATHER_COALESCED, "weft:all_gather", inputs, parts}, parts,
-                         options.timeout);
+                         waiting_of(options));
 }
 
 WorkPtr Backend::allgather_into_tensor_coalesced(Tensors& outputs, Tensors& inputs,
                                                  const c10d::AllgatherOptions& options) {
   require_pairs(outputs, inputs, size_);
   return gather_together({OpType::COALESCED, "weft:all_gather", inputs, outputs},
-                         parts_by_rank(outputs, size_), options.timeout);
+                         parts_by_rank(outputs, size_), waiting_of(options));
 }
 
 Tensors Backend::parts_at_root(const Lists& lists, int64_t root, const at::Tensor& like) const {
@@ -236,7 +244,7 @@ WorkPtr Backend::gather(Lists& outputs, Tensors& inputs, const c10d::GatherOptio
                                                                 .inputs = inputs,
                                                                 .outputs = parts,
                                                                 .rank = options.rootRank,
-                                                                .timeout = options.timeout});
+                                                                .waiting = waiting_of(options)});
 }
 
 WorkPtr Backend::gather_into_tensor(at::Tensor& output, at::Tensor& input,
@@ -247,7 +255,7 @@ WorkPtr Backend::gather_into_tensor(at::Tensor& output, at::Tensor& input,
                                                                    .inputs = {input},
                                                                    .outputs = outputs,
                                                                    .rank = options.rootRank,
-                                                                   .timeout = options.timeout});
+                                                                   .waiting = waiting_of(options)});
 }
 
 WorkPtr Backend::scatter(Tensors& outputs, Lists& inputs, const c10d::ScatterOptions& options) {
@@ -256,7 +264,7 @@ WorkPtr Backend::scatter(Tensors& outputs, Lists& inputs, const c10d::ScatterOpt
                                                                    .inputs = parts,
                                                                    .outputs = outputs,
                                                                    .rank = options.rootRank,
-                                                                   .timeout = options.timeout});
+                                                                   .waiting = waiting_of(options)});
 }
 
 WorkPtr Backend::alltoall(Tensors& outputs, Tensors& inputs, const c10d::AllToAllOptions& options) {
@@ -267,7 +275,7 @@ WorkPtr Backend::alltoall(Tensors& outputs, Tensors& inputs, const c10d::AllToAl
                 .outputs = outputs,
                 .input_counts = counts_of(inputs),
                 .output_counts = counts_of(outputs),
-                .timeout = options.timeout});
+                .waiting = waiting_of(options)});
 }
 
 WorkPtr Backend::alltoall_base(at::Tensor& output, at::Tensor& input,
@@ -279,7 +287,7 @@ WorkPtr Backend::alltoall_base(at::Tensor& output, at::Tensor& input,
                         .outputs = {output},
                         .input_counts = counts_of(input, input_splits, size_),
                         .output_counts = counts_of(output, output_splits, size_),
-                        .timeout = options.timeout};
+                        .waiting = waiting_of(options)};
   require(call.input_counts[rank_] == call.output_counts[rank_], "rank ", rank_, " sends itself ",
           call.input_counts[rank_], " elements, but expects ", call.output_counts[rank_]);
   return issue({OpType::ALLTOALL_BASE, "weft:all_to_all", call.inputs, call.outputs}, call);
@@ -287,7 +295,7 @@ WorkPtr Backend::alltoall_base(at::Tensor& output, at::Tensor& input,
 
 WorkPtr Backend::barrier(const c10d::BarrierOptions& options) {
   return issue({OpType::BARRIER, "weft:barrier", {}, {}},
-               {.kind = WEFT_BARRIER, .timeout = options.timeout});
+               {.kind = WEFT_BARRIER, .waiting = waiting_of(options)});
 }
 
 void Backend::monitoredBarrier(const c10d::BarrierOptions& options, bool names_all) {

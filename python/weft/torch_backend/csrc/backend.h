@@ -114,11 +114,12 @@ class Backend final : public c10d::Backend {
     return issue(shown, {&call, 1});
   }
   WorkPtr reduce_together(const Shown& shown, weft_kind kind, const c10d::ReduceOp& op,
-                          std::chrono::milliseconds timeout);
-  WorkPtr gather_together(const Shown& shown, Tensors parts, std::chrono::milliseconds timeout);
+                          Waiting waiting);
+  WorkPtr gather_together(const Shown& shown, Tensors parts, Waiting waiting);
   const Tensors& one_for_each_rank(const Tensors& tensors) const;
   Tensors parts_at_root(const Lists& lists, int64_t root, const at::Tensor& like) const;
   std::shared_ptr<Group> formed_group() const;
+  void renumber(int rank, int size);
   void replace_group(std::shared_ptr<Group> next);
 
   const std::string socket_;

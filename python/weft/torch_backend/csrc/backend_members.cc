@@ -18,9 +18,17 @@ Backend::Backend(std::shared_ptr<Group> group, std::string socket)
 
 void Backend::await_reconfiguring(int rank, int size) {
   handle_ = draw_handle(group_->handles()->connection, rank);
+  renumber(rank, size);
+  is_formed_ = false;
+}
+
+void Backend::renumber(int rank, int size) {
+#ifdef C10D_BACKEND_HAS_RECONFIGURE
   rank_ = rank;
   size_ = size;
-  is_formed_ = false;
+#else
+  require(rank == rank_ && size == size_, "this version of PyTorch cannot reconfigure groups");
+#endif
 }
 
 std::shared_ptr<Group> Backend::group() const {
@@ -36,8 +44,7 @@ std::shared_ptr<Group> Backend::formed_group() const {
 // Aborts what is unfinished in the old one.
 void Backend::replace_group(std::shared_ptr<Group> next) {
   std::unique_lock lock(mutex_);
-  rank_ = next->rank();
-  size_ = next->size();
+  renumber(next->rank(), next->size());
   collectives_ = 0;
   is_formed_ = true;
   const std::shared_ptr<Group> old = std::exchange(group_, std::move(next));
@@ -96,7 +103,7 @@ Backend::WorkPtr Backend::reconfigure(const c10d::ReconfigureOptions& options) {
   });
   used_uuids_.insert(options.uuid);
   return issue({c10d::OpType::BARRIER, "weft:reconfigure", {}, {}},
-               {.kind = WEFT_BARRIER, .timeout = options.timeout.value_or(c10d::kUnsetTimeout)});
+               {.kind = WEFT_BARRIER, .waiting = {options.timeout.value_or(c10d::kUnsetTimeout)}});
 }
 #endif
 

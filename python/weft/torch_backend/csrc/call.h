@@ -42,7 +42,8 @@ struct Call {
   int rank = 0;
   int tag = 0;
   std::string label;
-  Seconds timeout{};  // If it is not positive, the group's.
+  Seconds timeout{};        // If it is not positive, the group's.
+  bool is_awaited = false;  // Whoever starts it must wait for it next.
 
   bool is_message() const { return kind == WEFT_SEND || kind == WEFT_RECEIVE; }
 

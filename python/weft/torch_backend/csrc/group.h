@@ -40,6 +40,7 @@ class Group : public std::enable_shared_from_this<Group> {
   std::shared_ptr<Task> start(Call call);
 
   void ask_for(const Task& receive);
+  void match_receives_before(Task& awaited) { inbox_.match_before(awaited); }
 
   // A task that its maker will finish.
   std::shared_ptr<Task> promise(Call call);

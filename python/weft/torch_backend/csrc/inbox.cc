@@ -1,5 +1,7 @@
 #include "inbox.h"
 
+#include <c10/util/ScopeExit.h>
+
 #include <climits>
 #include <utility>
 
@@ -12,15 +14,49 @@ namespace {
 constexpr Seconds kShortestPause{20e-6};
 constexpr Seconds kLongestPause{2e-3};
 
+// While the script launches its receives itself, to wake the thread for each would only delay it.
+constexpr Seconds kPauseWhileUnneeded{500e-6};
+
+constexpr Seconds kLongestLookByScript{200e-6};
+
 }  // namespace
 
 void Inbox::hold(Call call, std::shared_ptr<Task> task) {
   std::list<Receive>& receives = by_tag_[call.tag];
   receives.push_back({std::move(call), std::move(task)});
-  if (std::exchange(pause_, kShortestPause) > kShortestPause) posted_.notify_one();
-  if (!std::exchange(is_matching_, true)) {
-    run_apart([this, owner = group_.shared_from_this()] { match_until_empty(); });
+  has_news_ = is_in_use_ = true;
+  const Seconds pause = is_thread_needed_ ? kShortestPause : kPauseWhileUnneeded;
+  if (std::exchange(has_thread_, true)) return shorten_pause(pause);
+  pause_ = pause;
+  run_apart([this, owner = group_.shared_from_this()] { match_until_empty(); });
+}
+
+void Inbox::shorten_pause(Seconds pause) {
+  if (pause_ <= pause) return;
+  pause_ = pause;
+  posted_.notify_one();
+}
+
+bool Inbox::is_empty() {
+  return std::ranges::all_of(by_tag_, [](const auto& each) { return each.second.empty(); });
+}
+
+void Inbox::match_before(Task& awaited) {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(has_news_, false)) return;
+  const Instant deadline = now() + kLongestLookByScript;
+  while (awaited.place().first.kind == WEFT_SEND && !is_empty() && !is_asking_ &&
+         now() < deadline) {
+    lock.unlock();
+    const bool has_matched = match_all(deadline);
+    const bool has_ended = awaited.advance({});
+    lock.lock();
+    if (has_matched) is_thread_needed_ = false;
+    if (!has_ended) continue;
+    has_news_ = true;  // For its next wait.
+    return;
   }
+  if (!is_empty()) shorten_pause(kShortestPause);
 }
 
 void Inbox::ask_for(const Task& receive) {
@@ -32,6 +68,7 @@ void Inbox::ask_for(const Task& receive) {
     each.is_asked_for |= each.call.rank == route.peer;
   }
   launch_those_asked_for(receives->second);
+  if (receive.is_launched()) is_thread_needed_ = false;
 }
 
 std::shared_ptr<Task> Inbox::clear_the_way_for(const Call& call) {
@@ -53,25 +90,43 @@ std::shared_ptr<Task> Inbox::clear_the_way_for(const Call& call) {
   return in_the_way.empty() ? nullptr : in_the_way.front();
 }
 
+// It outlasts the last receive by a pause, so that a loop of exchanges need not start it each time.
 void Inbox::match_until_empty() {
   std::unique_lock lock(mutex_);
-  while (!by_tag_.empty()) {
+  while (!is_empty() || is_in_use_) {
+    is_in_use_ = false;
     posted_.wait_for(lock, pause_);
-    pause_ = std::min(2 * pause_, kLongestPause);
-    std::erase_if(by_tag_, [](const auto& each) { return each.second.empty(); });
-    std::vector<int> tags;
-    for (const auto& [tag, receives] : by_tag_) tags.push_back(tag);
+    pause_ = std::min(2 * pause_, is_in_use_ ? kPauseWhileUnneeded : kLongestPause);
     lock.unlock();
-    const auto matches = std::ranges::count_if(tags, [&](int tag) { return match(tag); });
+    const bool has_matched = match_all(kNever);
     lock.lock();
-    if (matches > 0) pause_ = kShortestPause;
+    if (!has_matched) continue;
+    pause_ = kShortestPause;
+    is_thread_needed_ = true;
   }
-  taken_.clear();
-  is_matching_ = false;
+  has_thread_ = false;
 }
 
-// Asks without the lock, since a question lasts for as long as the daemon is down.
-bool Inbox::match(int tag) {
+// Tells whether it has launched any. It leaves them to a thread that is asking already.
+bool Inbox::match_all(Instant deadline) {
+  std::unique_lock lock(mutex_);
+  if (is_asking_) return false;
+  std::erase_if(by_tag_, [](const auto& each) { return each.second.empty(); });
+  std::vector<int> tags;
+  for (const auto& [tag, receives] : by_tag_) tags.push_back(tag);
+  is_asking_ = true;
+  const auto end = c10::make_scope_exit([&] {
+    lock.lock();
+    is_asking_ = false;
+    taken_.clear();
+  });
+  lock.unlock();
+  return std::ranges::count_if(
+             tags, [&](int tag) { return now() < deadline && match(tag, deadline); }) > 0;
+}
+
+// Asks without the lock, since a question may last for as long as the daemon is down.
+bool Inbox::match(int tag, Instant deadline) {
   std::unique_lock lock(mutex_);
   if (by_tag_[tag].empty()) return false;
   taken_.clear();
@@ -84,12 +139,14 @@ bool Inbox::match(int tag) {
   try {
     int sender = kAnyRank;
     const auto handles = group_.handles();
-    const weft_status status = weft_find_sender_with_tag(handles->group.get(), tag, &sender);
+    const double seconds = deadline == kNever ? WEFT_FOREVER : slice_until(deadline).count();
+    const weft_status status = weft_find_sender_within(handles->group.get(), tag, seconds, &sender);
     if (status != WEFT_PENDING) check(status);
     lock.lock();
     is_found =
         status == WEFT_OK && !taken_.contains({tag, sender}) && launch_first(by_tag_[tag], sender);
-    if (!is_found) withdraw_overdue(by_tag_[tag]);
+    // A question with a deadline may have had no answer.
+    if (!is_found && deadline == kNever) withdraw_overdue(by_tag_[tag]);
     launch_those_asked_for(by_tag_[tag]);
   } catch (const Error& failure) {
     if (!lock) lock.lock();
@@ -117,7 +174,7 @@ void Inbox::launch_those_asked_for(std::list<Receive>& receives) {
 }
 
 void Inbox::launch(const Receive& receive) {
-  taken_.emplace(receive.call.tag, receive.call.rank);
+  if (is_asking_) taken_.emplace(receive.call.tag, receive.call.rank);
   try {
     receive.task->launch(receive.call);
   } catch (const Error& refusal) {

@@ -16,6 +16,9 @@ namespace weft::pytorch {
 // script asks for it. None passes one from any rank with its tag, whose send it could take away. It
 // loses nothing by that: any send that would have ended it ends the first instead.
 //
+// A thread apart looks for those sends. But a script that waits for a send of its own looks first,
+// since in an exchange that ends only when the peer has done the same.
+//
 // The group's mutex guards it.
 class Inbox {
  public:
@@ -23,6 +26,9 @@ class Inbox {
 
   void hold(Call call, std::shared_ptr<Task> task);
   void ask_for(const Task& receive);
+
+  // For a thread that is about to wait for the task. Call it without the mutex.
+  void match_before(Task& awaited);
 
   // Launches the receives that `call` must follow, as they share memory. Returns one that cannot
   // be.
@@ -36,7 +42,10 @@ class Inbox {
   };
 
   void match_until_empty();
-  bool match(int tag);
+  bool is_empty();
+  void shorten_pause(Seconds pause);
+  bool match_all(Instant deadline);
+  bool match(int tag, Instant deadline);
   bool launch_first(std::list<Receive>& receives, int sender);
   void launch_those_asked_for(std::list<Receive>& receives);
   void launch(const Receive& receive);
@@ -50,7 +59,11 @@ class Inbox {
   std::set<std::pair<int, int>> taken_;
   std::condition_variable_any posted_;
   Seconds pause_{};
-  bool is_matching_ = false;
+  bool has_thread_ = false;
+  bool is_asking_ = false;        // Only one thread may at a time.
+  bool has_news_ = false;         // A receive has been posted since the script last waited.
+  bool is_in_use_ = false;        // One has been posted during the thread's present pause.
+  bool is_thread_needed_ = true;  // The script did not launch the last receive itself.
 };
 
 }  // namespace weft::pytorch

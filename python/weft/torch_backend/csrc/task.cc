@@ -18,9 +18,9 @@ void Task::launch(const Call& call) {
   const std::shared_ptr<Group::Handles> handles = group_->handles();
   const weft_call view = call.view();
   weft_request* request = nullptr;
-  const weft_status status =
-      weft_start_with_accessors(handles->group.get(), &view, call.inputs.accessor.get(),
-                                call.outputs.accessor.get(), &request);
+  const auto start = call.is_awaited ? weft_start_awaited : weft_start_with_accessors;
+  const weft_status status = start(handles->group.get(), &view, call.inputs.accessor.get(),
+                                   call.outputs.accessor.get(), &request);
   if (status != WEFT_OK) {
     const Error refusal(status, weft_last_error());
     if (status == WEFT_INVALID) throw refusal;
@@ -76,6 +76,7 @@ void Task::await(Seconds limit) {
   try {
     for (;;) {
       hold_timeout(now() < held_until);
+      group_->match_receives_before(*this);
       if (advance(slice_until(deadline))) break;
       if (now() >= deadline) {
         throw error(WEFT_PENDING, name_, " has not ended after ", limit.count(), " s, and goes on");

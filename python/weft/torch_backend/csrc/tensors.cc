@@ -128,7 +128,7 @@ Call translate(const TensorCall& given, const char* name, Group& group) {
             .rank = static_cast<int>(given.rank),
             .tag = given.tag,
             .label = given.label,
-            .timeout = given.timeout};
+            .timeout = given.waiting.timeout};
   const at::ScalarType type = given.moves_bytes ? at::kByte : common_type_of(given);
   if (given.op != nullptr) set_reduction(call, *given.op, type);
   const size_t units = set_type(call, type, group);

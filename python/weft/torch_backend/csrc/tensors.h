@@ -10,6 +10,12 @@ namespace weft::pytorch {
 
 using Tensors = std::vector<at::Tensor>;
 
+// How the script waits for a call.
+struct Waiting {
+  std::chrono::milliseconds timeout{};
+  bool is_at_once = false;
+};
+
 // A Call, of tensors. Counts are in their elements.
 struct TensorCall {
   weft_kind kind;
@@ -22,7 +28,7 @@ struct TensorCall {
   int tag = 0;
   std::string label;
   bool moves_bytes = false;  // The tensors' types may then differ.
-  std::chrono::milliseconds timeout{};
+  Waiting waiting;
 };
 
 // Throws if Weft cannot take the tensors.

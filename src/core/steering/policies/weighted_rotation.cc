@@ -65,9 +65,31 @@ struct UplinkGauge : Gauge {
   std::optional<LeafId> overflowed_to;  // The leaf on the way to which it last overflowed.
 };
 
+// The gauges of a host's uplinks, which all destinations share. They lie side by side, to be few
+// cache lines.
+class Uplinks {
+ public:
+  uint32_t index_of(Link uplink) {
+    auto place = std::ranges::lower_bound(indices_, uplink, {}, &Index::first);
+    if (place == indices_.end() || place->first != uplink) {
+      place = indices_.emplace(place, uplink, gauges_.size());
+      gauges_.emplace_back();
+    }
+    return place->second;
+  }
+  UplinkGauge& operator[](uint32_t index) { return gauges_[index]; }
+  void prefetch() const { fetch_ahead(gauges_); }
+
+ private:
+  using Index = std::pair<Link, uint32_t>;
+
+  std::vector<Index> indices_;  // Sorted.
+  std::vector<UplinkGauge> gauges_;
+};
+
 class WeightedRotation final : public PathChooser {
  public:
-  WeightedRotation(const PolicyContext& context, LeafId leaf, std::map<Link, UplinkGauge>& uplinks)
+  WeightedRotation(const PolicyContext& context, LeafId leaf, Uplinks& uplinks)
       : tuning_(context.settings.tuning),
         timing_(context.timing),
         random_(context.random),
@@ -77,7 +99,7 @@ class WeightedRotation final : public PathChooser {
   void describe(std::span<const Path> paths) override {
     gauges_.make_room_for(paths);
     for (const Path& path : paths) {
-      gauges_[path.id].uplink = &all_uplinks_[path.uplink()];
+      gauges_[path.id].uplink = all_uplinks_.index_of(path.uplink());
     }
   }
 
@@ -89,8 +111,9 @@ class WeightedRotation final : public PathChooser {
       // They mostly keep their order.
       known = std::ranges::find(known, turns_.end(), path, &Turn::path);
       if (known == turns_.end()) known = std::ranges::find(turns_, path, &Turn::path);
-      turns.push_back(known != turns_.end() ? *known
-                                            : Turn{path, 1, static_cast<float>(random_.unit())});
+      turns.push_back(known != turns_.end()
+                          ? *known
+                          : Turn{path, false, 1, static_cast<float>(random_.unit())});
     }
     turns_ = std::move(turns);
     spares_.assign(spares.begin(), spares.end());
@@ -109,13 +132,14 @@ class WeightedRotation final : public PathChooser {
   bool learn_drop(PathId path, bool all_are_long, Instant now) override {
     Gauges& gauges = gauges_[path];
     gauges.drop_rate += (1 - gauges.drop_rate) / kPacketsInDropRate;
-    if (now < gauges.heeds_drops_at) return false;
+    Instant& heeds_drops_at = heeds_drops_at_[path];
+    if (now < heeds_drops_at) return false;
     const bool was_open = cap_at(path) > kTrickle;
     if (timing_.sluggishness() < 1) {
-      if (lower_cap(path)) gauges.heeds_drops_at = now + loop_;
+      if (lower_cap(path)) heeds_drops_at = now + loop_;
     } else if (!all_are_long) {
       // On so slow a fabric a cap would take seconds to rise again, and still fall too late.
-      gauges.heeds_drops_at = now + loop_;
+      heeds_drops_at = now + loop_;
       const float lowered = weight_at(path) - static_cast<float>(tuning_.drop_weight);
       if (lowered > kLeastShare) set_weight(path, lowered);
     }
@@ -123,15 +147,15 @@ class WeightedRotation final : public PathChooser {
   }
 
   void learn_of_overflow(PathId path, bool is_at_uplink) override {
-    Gauge& gauge = is_at_uplink ? *gauges_[path].uplink : gauges_[path].onward;
+    Gauge& gauge = is_at_uplink ? uplink_of(path) : gauges_[path].onward;
     gauge.cap = std::min(gauge.cap, kTrickle);
     set_shares();
   }
 
   void welcome_back(PathId path) override {
-    gauges_[path].onward.delay = -gauges_[path].uplink->delay;
+    gauges_[path].onward.delay = -uplink_of(path).delay;
     set_weight(path, kReturningWeight);
-    gauges_[path].onward.cap = gauges_[path].uplink->cap = 1;
+    gauges_[path].onward.cap = uplink_of(path).cap = 1;
     gauges_[path].drop_rate = 0;
   }
 
@@ -156,7 +180,7 @@ class WeightedRotation final : public PathChooser {
     const auto excess = static_cast<float>(ratio(sample.excess, loop_));
     const float surprise =
         std::clamp(excess, -kLongestDelay, kLongestDelay) - delay_at(sample.path);
-    gauges.uplink->delay += static_cast<float>(tuning_.uplink_part) * surprise;
+    all_uplinks_[gauges.uplink].delay += static_cast<float>(tuning_.uplink_part) * surprise;
     gauges.onward.delay += static_cast<float>(1 - tuning_.uplink_part) * surprise;
     samples_ += sample.packets;
     if (!sample.is_scout) gauges.drop_rate -= gauges.drop_rate / kPacketsInDropRate;
@@ -186,33 +210,41 @@ class WeightedRotation final : public PathChooser {
     return turn == turns_.end() ? 0 : turn->share;
   }
 
+  void prefetch(Prefetcher& /*prefetcher*/) const override {
+    fetch_ahead(turns_.data() + next_, 2 * sizeof(Turn));
+  }
+  std::array<PathId, 2> likely_choices() const override {
+    if (next_ + 2 > turns_.size()) return PathChooser::likely_choices();
+    return {turns_[next_].path, turns_[next_ + 1].path};
+  }
+  void prefetch_state(PathId path) const override { fetch_ahead(&gauges_[path], sizeof(Gauges)); }
+
  private:
   struct Turn {
     PathId path;
+    bool is_capped;
     float share;   // The chance of being used on a lap; the greatest is 1.
     float credit;  // Makes that chance exact. Its random start is the host's own phase.
-    bool is_capped = false;
   };
 
   struct Gauges {
-    UplinkGauge* uplink = nullptr;  // Shared, as the uplink is, by all destinations.
+    uint32_t uplink = 0;  // In Uplinks.
     Gauge onward;
     float drop_rate = 0;  // The part of its latest packets that full queues have dropped.
-    Instant heeds_drops_at;
   };
 
+  UplinkGauge& uplink_of(PathId path) const { return all_uplinks_[gauges_[path].uplink]; }
+
   float weight_at(PathId path) const {
-    return gauges_[path].uplink->weight + gauges_[path].onward.weight;
+    return uplink_of(path).weight + gauges_[path].onward.weight;
   }
-  float delay_at(PathId path) const {
-    return gauges_[path].uplink->delay + gauges_[path].onward.delay;
-  }
+  float delay_at(PathId path) const { return uplink_of(path).delay + gauges_[path].onward.delay; }
   void set_weight(PathId path, float weight) {
-    gauges_[path].onward.weight = weight - gauges_[path].uplink->weight;
+    gauges_[path].onward.weight = weight - uplink_of(path).weight;
   }
 
   float cap_at(PathId path) const {
-    return std::min(gauges_[path].uplink->cap, gauges_[path].onward.cap);
+    return std::min(uplink_of(path).cap, gauges_[path].onward.cap);
   }
 
   // Drops at the receiver's link, or at uplinks that are all full, fall on all paths alike.
@@ -246,8 +278,8 @@ class WeightedRotation final : public PathChooser {
     float cap = std::max(cap_at(path) - cut, std::exp(kLeastShare));
     gauges.onward.cap = std::min(gauges.onward.cap, cap);
     // One leaf's drops may be at its own link. Those of two point to the uplink that they share.
-    if (std::exchange(gauges.uplink->overflowed_to, leaf_).value_or(leaf_) != leaf_) {
-      gauges.uplink->cap = std::min(gauges.uplink->cap, cap);
+    if (std::exchange(all_uplinks_[gauges.uplink].overflowed_to, leaf_).value_or(leaf_) != leaf_) {
+      all_uplinks_[gauges.uplink].cap = std::min(all_uplinks_[gauges.uplink].cap, cap);
     }
     set_shares();
     return true;
@@ -259,9 +291,9 @@ class WeightedRotation final : public PathChooser {
     if (cap == 1 || (cap < kLowCap && gauges.drop_rate > kFewDrops)) return;
     const float step = std::min(kCapGrowth * cap, kLongestCapStep);
     gauges.onward.cap = std::min(gauges.onward.cap + step, 1.0F);
-    gauges.uplink->cap = std::min(gauges.uplink->cap + step, 1.0F);
-    if (gauges.onward.cap == 1 && gauges.uplink->overflowed_to == leaf_) {
-      gauges.uplink->overflowed_to.reset();
+    all_uplinks_[gauges.uplink].cap = std::min(all_uplinks_[gauges.uplink].cap + step, 1.0F);
+    if (gauges.onward.cap == 1 && all_uplinks_[gauges.uplink].overflowed_to == leaf_) {
+      all_uplinks_[gauges.uplink].overflowed_to.reset();
     }
   }
 
@@ -271,7 +303,7 @@ class WeightedRotation final : public PathChooser {
     // Gains count in round trips' worth of samples, so a slow sender, who matters less, moves less.
     const auto round_trips = static_cast<float>(
         std::min(ratio(std::exchange(samples_, 0) * timing_.packet, loop_), 1.0));
-    integrate([&](PathId path) -> Gauge& { return *gauges_[path].uplink; }, round_trips);
+    integrate([&](PathId path) -> Gauge& { return uplink_of(path); }, round_trips);
     integrate([&](PathId path) -> Gauge& { return gauges_[path].onward; }, round_trips);
     set_shares();
   }
@@ -360,8 +392,9 @@ class WeightedRotation final : public PathChooser {
   const Timing& timing_;
   Random& random_;
   LeafId leaf_;
-  std::map<Link, UplinkGauge>& all_uplinks_;
+  Uplinks& all_uplinks_;
   ByPath<Gauges> gauges_;
+  std::map<PathId, Instant> heeds_drops_at_;
 
   std::vector<Turn> turns_;
   size_t next_ = 0;
@@ -384,10 +417,11 @@ class WeightedRotationPolicy final : public PathPolicy {
   std::unique_ptr<PathChooser> chooser_for(LeafId leaf) override {
     return std::make_unique<WeightedRotation>(context_, leaf, uplinks_);
   }
+  void prefetch() const override { uplinks_.prefetch(); }
 
  private:
   PolicyContext context_;
-  std::map<Link, UplinkGauge> uplinks_;
+  Uplinks uplinks_;
 };
 
 }  // namespace
