@@ -67,7 +67,10 @@ CableMonitor::CableMonitor(const Settings& settings, const Timing& timing, const
   for (const Direction direction : Loops::kDirections) {
     if (links_[direction].state.doubts_reverse) test_reverse_of(direction, now);
   }
-  restart(now);
+  for (const int length : {0, settings_.slot_bytes()}) {
+    detectors_.emplace_back(loops_, length, random_.next());
+  }
+  check(now);
 }
 
 void CableMonitor::apply(Direction direction, LinkEvent event, Instant now) {
@@ -78,9 +81,8 @@ void CableMonitor::apply(Direction direction, LinkEvent event, Instant now) {
 }
 
 void CableMonitor::restart(Instant now) {
-  detectors_.clear();
-  for (const int length : {0, settings_.slot_bytes()}) {
-    detectors_.emplace_back(loops_, length, random_.next());
+  for (const LossDetector& detector : std::exchange(detectors_, {})) {
+    detectors_.push_back(detector.after_stall(random_.next()));
   }
   for (const Direction direction : Loops::kDirections) {
     apply(direction, LinkEvent::kRetracted, now);
@@ -446,14 +448,19 @@ void CableMonitor::probe_returned(const Packet& probe, Instant arrived_at, Insta
   // like.
   const Instant sent_at = now - Timestamp::of(now).since(probe.sent_at);
   if (*late < Loops::kCable && detectors_[kSmall].own_loop_crossed_at() > sent_at) {
-    for (LossDetector& each : detectors_) each.forget(*late);
+    for (LossDetector& each : detectors_) each.note_stall(*late);
   } else {
     restart(now);
   }
   // A probation that has ended for want of this probe would wait for all other hosts' turns, and
   // each of those would end in the same way.
   for (const Direction direction : Loops::kDirections) {
-    if (std::exchange(links_[direction].may_resume, false)) apply(direction, LinkEvent::kTurn, now);
+    OneWay& link = links_[direction];
+    const std::optional<Instant> began_at = std::exchange(link.ended_probation_since, {});
+    if (!began_at || link.phase != LinkPhase::kFailed) continue;
+    const Instant ended_at = link.since;
+    apply(direction, LinkEvent::kTurn, now);
+    if (sent_at <= ended_at) link.since -= std::max(sent_at, *began_at) - *began_at;
   }
 }
 
@@ -542,7 +549,7 @@ std::vector<LinkState> CableMonitor::judge_probation(Instant now) {
     OneWay& link = links_[direction];
     if (link.phase != LinkPhase::kProbation) continue;
     if (has_relapsed(direction)) {
-      link.may_resume = link.state.failed() && !link.state.is_slow();
+      if (link.state.failed() && !link.state.is_slow()) link.ended_probation_since = link.since;
       apply(direction, link.state.failed() ? LinkEvent::kFailure : LinkEvent::kLoss, now);
     } else if (has_recovered(direction, now)) {
       // A link that has stopped losing probes may still be too slow to use.

@@ -31,7 +31,7 @@ class CableMonitor {
   // the first of the two has failed.
   bool follow(const LinkState& state, Instant now);
 
-  // Forgets what probes have shown.
+  // Forgets what probes have shown against the cable. A probation keeps what it has earned.
   void restart(Instant now);
 
   // Whether a full-size probe has crossed the link since `time`, with no cause for alarm.
@@ -93,7 +93,9 @@ class CableMonitor {
     Instant retracted_at = Instant::min();  // When a confirmation last ended without a verdict.
     ReportedLoss reported;
     bool awaits_loss = false;  // Its verdict does, while it is being confirmed.
-    bool may_resume = false;   // Its probation has ended for lost probes, which may yet return.
+
+    // When the probation began that has ended for lost probes, which may yet return.
+    std::optional<Instant> ended_probation_since;
   };
 
   // Of the direction whose reverse has been found lossy.

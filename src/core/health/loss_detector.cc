@@ -30,6 +30,14 @@ LossDetector::LossDetector(const Loops& loops, int length, uint64_t id)
   for (int kind = 0; kind < Loops::kKinds; ++kind) forget(static_cast<Loops::Kind>(kind));
 }
 
+LossDetector LossDetector::after_stall(uint64_t id) const {
+  LossDetector next(routes_, length_, id);
+  for (int kind = 0; kind < Loops::kKinds; ++kind) {
+    next.loops_[kind].evidence = loops_[kind].evidence.after_stall();
+  }
+  return next;
+}
+
 Packet LossDetector::next_probe(LoopSet wanted, size_t routes, NodeId self, Instant now) {
   for (int kind = 0; kind < Loops::kKinds; ++kind) {
     if (routes_.routes[kind].empty()) wanted.reset(kind);

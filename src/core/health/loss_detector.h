@@ -21,6 +21,9 @@ class LossDetector {
 
   LossDetector(const Loops& loops, int length, uint64_t id);
 
+  // A new stream, which starts with what LossEvidence::after_stall() keeps of this one.
+  LossDetector after_stall(uint64_t id) const;
+
   uint64_t id() const { return id_; }
   size_t in_flight() const { return in_flight_; }
   double break_even() const { return length_ > 0 ? LossEvidence::kQuick : LossEvidence::kStrict; }
@@ -29,7 +32,7 @@ class LossDetector {
   // loop serves if none of them has any.
   Packet next_probe(LoopSet wanted, size_t routes, NodeId self, Instant now);
 
-  // If the probe had been counted as lost, returns its loop, whose evidence is then worthless.
+  // If the probe had been counted as lost, returns its loop, whose losses then prove nothing.
   std::optional<Loops::Kind> probe_returned(uint64_t number, Instant now);
 
   // Counts the probes that have returned, and as lost those that were sent by `overdue`.
@@ -38,6 +41,7 @@ class LossDetector {
 
   const LossEvidence& evidence(Loops::Kind loop) const { return loops_[loop].evidence; }
   void forget(Loops::Kind loop) { loops_[loop] = {.evidence = LossEvidence(break_even())}; }
+  void note_stall(Loops::Kind loop) { loops_[loop] = {.evidence = evidence(loop).after_stall()}; }
 
   // By how many probes a loop has lost more than the prober's own cable can explain.
   int excess(Loops::Kind loop) const { return loops_[loop].excess; }

@@ -32,6 +32,16 @@ class LossEvidence {
     if (is_lost) lost_at_ = now;
   }
 
+  // The latest losses may have been a stall's, so all that speaks against the route is dropped.
+  // What spoke for it before them still holds: without that, a route could never be found sound
+  // where stalls come more often than a probation lasts.
+  LossEvidence after_stall() const {
+    LossEvidence kept;
+    kept.per_return_ = per_return_;
+    kept.total_ = std::min(total_ - lost_in_a_row_ * kPerLoss, 0.0);
+    return kept;
+  }
+
   bool has_lost() const { return lost_at_ != Instant::min(); }
   bool has_lost_lately() const { return has_lost() && returned_in_a_row_ < kReturnsThatCalm; }
 

@@ -281,6 +281,68 @@ TEST_F(CableMonitorTest, ALateProbeResumesTheProbationThatItEnded) {
   EXPECT_THAT(run(2000), ElementsAre("leaf0>spine0 works"));
 }
 
+TEST_F(CableMonitorTest, AResumedProbationKeepsTheTimeThatItHadLasted) {
+  label(kUp, Condition::kLossy);
+  const auto lasts =
+      static_cast<int>(timing.probation(host.links.state_of(kUp)) / timing.round_trip);
+  monitor().start_probation(now);
+  EXPECT_THAT(run(lasts * 3 / 4), IsEmpty());
+  const Instant wakes_at = now + 10 * timing.round_trip;
+  delay = [&](const Packet&) { return std::max(wakes_at, now) - now + timing.round_trip / 2; };
+  EXPECT_THAT(run(lasts / 4), IsEmpty());
+  EXPECT_THAT(run(lasts / 4), ElementsAre("leaf0>spine0 works"));
+}
+
+// A probation in which the prober or a switch stalls far more often than one lasts.
+class StallingProbationTest : public CableMonitorTest,
+                              public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  std::vector<std::string> run_with_stalls() {
+    const auto [by_size, prober_stalls] = GetParam();
+    host.links.judge({.link = kUp, .condition = Condition::kLossy, .spares_small_packets = by_size},
+                     now);
+    Instant wakes_at = now;
+    delay = [&](const Packet&) { return std::max(wakes_at, now) - now + timing.round_trip / 2; };
+    std::vector<std::string> verdicts;
+    for (int stall = 1; stall <= 100 && verdicts.empty(); ++stall) {
+      monitor().start_probation(now);
+      verdicts = run(40);
+      if (!verdicts.empty()) break;
+      // Each outlasts the patience that those before it have taught.
+      const int round_trips = 4 << std::min(stall, 12);
+      if (prober_stalls) {
+        monitor().restart(now);
+      } else {
+        wakes_at = now + round_trips * timing.round_trip;
+        verdicts = run(1);
+        now = wakes_at - timing.round_trip;
+        if (verdicts.empty()) verdicts = run(2);
+      }
+      ++stalls;
+    }
+    return verdicts;
+  }
+
+  int stalls = 0;
+};
+
+TEST_P(StallingProbationTest, ReadmitsAHealedLink) {
+  EXPECT_THAT(run_with_stalls(), ElementsAre("leaf0>spine0 works"));
+  EXPECT_LE(stalls, 32);  // Without stalls, a probation takes 30 such runs.
+}
+
+TEST_P(StallingProbationTest, KeepsALossyLinkOut) {
+  Random random(1);
+  drops = [&](const Packet& probe) {
+    return crosses(probe, kUp) && (probe.length > 0 || !std::get<0>(GetParam())) &&
+           random.unit() < 0.02;
+  };
+  EXPECT_THAT(run_with_stalls(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, StallingProbationTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(CableMonitorTest, DetoursThatLoseElsewhereDoNotTakeAProbationsProbes) {
   label(kUp);
   int detours = 0;
