@@ -1,6 +1,7 @@
 """A job is told of an unreachable host in seconds, whatever its timeout, and may ask to fail then."""
 from ctypes import byref, c_int
 
+import numpy as np
 import pytest
 
 from c_api import INVALID, OK, PENDING, TIMED_OUT, Client, Library, Rank, check_sum, failure_of, wait_all
@@ -53,6 +54,21 @@ def test_a_rank_that_is_only_late_gets_the_whole_timeout(fabric: Fabric, library
     assert late.barrier().wait() == OK
     wait_all(waiting)
     assert failure_of(lambda: library.call("group_set_unreachable_timeout", late.handle, -1.0)).status == INVALID
+
+
+@pytest.mark.parametrize("awaited", [2, 3], ids=["directly", "through another host"])
+@pytest.mark.parametrize("call", ["barrier", "receive"])
+def test_a_rank_that_is_late_because_it_waits_for_a_dead_host_does_not_hide_that_host(
+        fabric: Fabric, library: Library, awaited: int, call: str) -> None:
+    ranks = library.form(fabric, [0, 0, 3, 1], timeout=6)
+    check_sum(ranks, 10)
+    fabric.run("fault", "kill", "host3")
+    requests = [ranks[0].barrier() if call == "barrier" else ranks[0].receive(np.zeros(1), 1)]
+    assert requests[0].wait(1) == PENDING
+    requests += [ranks[1].receive(np.zeros(1), awaited), ranks[3].receive(np.zeros(1), 2)]
+    for request in requests:
+        failure = failure_of(request.wait)
+        assert failure.status == TIMED_OUT and "host3" in str(failure)
 
 
 @pytest.mark.parametrize("fault", [("down", "host3-leaf1"), ("kill", "leaf1")], ids=["its cable", "its leaf"])

@@ -94,6 +94,9 @@ class Host : private Reporter {
   void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now) {
     transport_.watch_for_calls(in_queue, calls, now);
   }
+  Error with_first_cause(GroupId group, Error timeout) const {
+    return transport_.with_first_cause(group, std::move(timeout));
+  }
   std::optional<Completion> take_completion();
   bool withdraw(const OperationId& id, const Error& why, Instant now);  // See Transport.
 

@@ -34,6 +34,10 @@ constexpr double kPatienceOfAWitness = 0.97;
 // chain would cut a short timeout shorter. Hosts allow for that, by up to this part of the timeout.
 constexpr double kMostMisdating = 0.025;
 
+std::string but_first(HostId held_up, std::string_view why) {
+  return fmt::format("; but first, {} is held up: {}", host_name(held_up), why);
+}
+
 }  // namespace
 
 Duration QueueWatch::round_for(Duration timeout, const Context& context) {
@@ -435,17 +439,26 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
     error.code = ErrorCode::kMismatch;
   }
   if (!seen || seen->suspect.host != suspect.host || seen->suspect.symptom != suspect.symptom) {
-    error.message += fmt::format("; but first, {} is held up: {}", host_name(culprit->witness),
-                                 describe(suspect, peer));
+    error.message += but_first(culprit->witness, describe(suspect, peer));
   } else if (const auto asked = news_->kept_waiting.find(suspect.host);
              suspect.symptom == Symptom::kBusy && asked != news_->kept_waiting.end() &&
              asked->second > now - kRoundsOfAWarning * round()) {
     // The chain is a circle. Whoever has skipped a call came to its next one first.
-    error.message += fmt::format("; but first, {} is held up: {}", host_name(suspect.host),
-                                 weft::describe({self, Symptom::kBusy}));
+    error.message += but_first(suspect.host, weft::describe({self, Symptom::kBusy}));
     error.culprit = self;
   }
   return error;
+}
+
+bool QueueWatch::blame_unreachable_host(Error& timeout) const {
+  const std::optional<Evidence> culprit = find_culprit(/*believes_warnings=*/true);
+  if (!culprit || !culprit->suspect.is_unreachable() ||
+      certainty_of(*culprit) < Certainty::kUnreachable) {
+    return false;
+  }
+  timeout.message += but_first(culprit->witness, weft::describe(culprit->suspect));
+  timeout.culprit = culprit->suspect.host;
+  return true;
 }
 
 Error QueueWatch::explain_why_unstarted(const Operation& first) const {

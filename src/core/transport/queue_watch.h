@@ -51,6 +51,9 @@ class QueueWatch {
   void note_answer(HostId peer, const ProgressReport& report);
   bool suspects(HostId peer) const;
 
+  // If this queue waits for a host that is unreachable, makes that the culprit of `timeout`.
+  bool blame_unreachable_host(Error& timeout) const;
+
   // An idle operation asks and tries again this often.
   static Duration round_for(Duration timeout, const Context& context);
 

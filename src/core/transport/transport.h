@@ -36,6 +36,10 @@ class Transport {
   void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now);
   std::optional<Completion> take_completion() { return completions_.try_pop(); }
 
+  // For a timeout that no operation has seen, of a call that some local rank never made. That rank
+  // may be waiting for an unreachable host in another queue, and that host is then the culprit.
+  Error with_first_cause(GroupId group, Error timeout) const;
+
   // `user` need not be given for a group that has operations here.
   void abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,
              UserId user = kOperator);

@@ -18,6 +18,14 @@ void Transport::receive_warning(const StallWarning& warning, HostId witness, Ins
   }
 }
 
+Error Transport::with_first_cause(GroupId group, Error timeout) const {
+  for (Operation* operation : operations_of(group)) {
+    const bool is_watched = first_in_queue(operation->request().id) == operation;
+    if (is_watched && operation->watch().blame_unreachable_host(timeout)) break;
+  }
+  return timeout;
+}
+
 // Of the operations up to the one asked about, that which advanced last answers. With none, this
 // host's ranks are late, and that is what a timeout is for, unless they wait for room.
 void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {

@@ -559,13 +559,14 @@ Instant LocalGroup::expire(Instant now) {
     const Instant deadline =
         is_first ? deadline_of_queue(sequence, now).at() : now + operation.timeout();
     if (is_first && deadline <= now) {
-      fail({ErrorCode::kTimedOut,
-            fmt::format(
-                "rank {} on {} did not start \"{}\" within {:.3g} s of the others there: it "
-                "is stuck, dead, or was never started",
-                fmt::join(operation.missing_ranks(), ", "), daemon_.name(), operation.description(),
-                to_seconds(deadline - operation.last_progress().counted_from()))},
-           now);
+      const Error late{
+          ErrorCode::kTimedOut,
+          fmt::format("rank {} on {} did not start \"{}\" within {:.3g} s of the others there: it "
+                      "is stuck, dead, or was never started",
+                      fmt::join(operation.missing_ranks(), ", "), daemon_.name(),
+                      operation.description(),
+                      to_seconds(deadline - operation.last_progress().counted_from()))};
+      fail(daemon_.host.with_first_cause(id_, late), now);
       return kNever;
     }
     next = std::min({next, deadline, now + kGatheringCheckPeriod});
