@@ -1,5 +1,6 @@
 #include "lab/sim/inexact_data.h"
 
+#include <array>
 #include <bit>
 #include <cfloat>
 #include <cstring>
@@ -62,6 +63,12 @@ uint64_t InexactData::word(int rank, uint64_t index) const {
   const uint64_t own = mix(common + rank);
   return is_float(element_) ? float_word(kind_at(index), common, own)
                             : integer_word(kind_at(index), common, own);
+}
+
+double InexactData::factor(int rank, Reduction reduction) const {
+  constexpr std::array<double, 4> kFactors = {1, 1, -1, 2};
+  if (reduction != Reduction::kPremultipliedSum) return 1;
+  return kFactors[mix(seed_, rank) % kFactors.size()];
 }
 
 // Magnitudes are in the order of their bits. After the greatest come infinity, and then the NaNs.

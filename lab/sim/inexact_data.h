@@ -39,6 +39,7 @@ class InexactData {
 
   Kind kind_at(uint64_t index) const;
   uint64_t word(int rank, uint64_t index) const;
+  double factor(int rank, Reduction reduction) const;  // Its products are exact.
   void fill(std::span<std::byte> input, int rank) const;
 
  private:

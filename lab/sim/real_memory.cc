@@ -67,6 +67,8 @@ Storage& RealMemory::attach(const Schedule& schedule, size_t shared_epochs) {
   OperationMemory memory{.scratch = scratch_, .progress = progress_};
   for (Rank& rank : ranks_) {
     memory.ranks.push_back({rank.input, rank.output});
+    memory.ranks.back().factor = InexactData(task_.collective.element, task_.data_seed)
+                                     .factor(rank.rank, task_.collective.reduction);
     if (rank.staging == nullptr) continue;
     memory.ranks.back().staging = {{&rank.staging->board(), [&rank] { rank.staging->attend(); }}};
   }

@@ -16,6 +16,7 @@ void retype(Collective& call, uint64_t seed) {
   call.element =
       one_of(random, {kBfloat16, kBfloat16, kFloat16, kFloat32, kFloat64, kInt32, kInt64, kByte});
   call.reduction = one_of(random, {Reduction::kSum, Reduction::kAverage});
+  if (is_float(call.element) && random.chance(0.25)) call.reduction = Reduction::kPremultipliedSum;
   call.count = round_up(bytes, size_of(call.element)) / size_of(call.element);
 }
 

@@ -55,7 +55,8 @@ class Reference {
     long double exact = 0;
     long double magnitude = 0;
     for (int rank = 0; rank < ranks_; ++rank) {
-      const double term = sim::float_of(call_.element, data_.word(rank, index));
+      const long double factor = data_.factor(rank, call_.reduction);
+      const long double term = factor * sim::float_of(call_.element, data_.word(rank, index));
       exact += term;
       magnitude += std::abs(term);
     }
@@ -70,7 +71,7 @@ class Reference {
   bool is_close(Kind kind, double got, long double exact, long double magnitude) const {
     if (!std::isfinite(exact)) return got == exact || (std::isnan(got) && std::isnan(exact));
     long double tolerance = roundings() * (magnitude * unit_roundoff_ + limits_.least / 2.0L);
-    if (call_.reduction == Reduction::kSum) {
+    if (call_.reduction != Reduction::kAverage) {
       if (std::isinf(got)) return (got > 0 ? exact : -exact) + tolerance > limits_.greatest;
     } else if (kind == Kind::kEqual && exact != 0) {
       tolerance = std::max(std::ldexp(2 * unit_roundoff_, std::ilogb(exact)), limits_.least);

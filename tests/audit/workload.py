@@ -36,9 +36,8 @@ class Step:
     is_wide: bool = False  # Whether its values are such that only a wide reference can judge the result.
 
     def wide_data(self, size: int) -> Inexact:
-        is_chain = (self.algorithm, self.type, self.reduction) == (c_api.RING, "float32", c_api.SUM)
         return Inexact(zlib.crc32(self.name.encode()), self.type, size, self.input_count(size),
-                       self.reduction == c_api.AVERAGE, self.algorithm == c_api.AUTO, is_chain)
+                       self.reduction == c_api.AVERAGE, self.algorithm == c_api.AUTO)
 
     def input_count(self, size: int) -> int:
         return self.count * (size if self.kind in ("reduce_scatter", "alltoall") else 1)

@@ -100,10 +100,8 @@ def add_wide_reductions(rng: random.Random, batches: list[list[dict[str, Any]]],
 
 
 def wide_data(seed: int, op: dict[str, Any], n: int) -> Inexact:
-    """CI runs a storm, so the known error of the ring's float32 sums is left to the episode `inexact_many_hosts`."""
     count = op["count"] * (n if op["kind"] == "reduce_scatter" else 1)
-    is_chain = (op["alg"], op["dt"], op["red"]) == (RING, "float32", SUM)
-    return Inexact(seed + op["salt"], op["dt"], n, count, op["red"] == AVERAGE, op["alg"] in (AUTO, FIXED), is_chain)
+    return Inexact(seed + op["salt"], op["dt"], n, count, op["red"] == AVERAGE, op["alg"] in (AUTO, FIXED))
 
 
 def values(seed, op, rank, n):

@@ -38,7 +38,6 @@ class Inexact:
     count: int
     is_average: bool
     is_auto: bool = True
-    may_round_at_each_rank: bool = False
 
     def kinds(self) -> np.ndarray:
         drawn = np.random.default_rng([self.seed, 0]).integers(0, 16, self.count, np.uint8)
@@ -85,15 +84,14 @@ class Inexact:
         digits, least, greatest_bits = FLOATS[self.type]
         divisor = self.ranks if self.is_average else 1
         exact, magnitude = sum(map(widen, inputs)) / divisor, sum(abs(widen(each)) for each in inputs) / divisor
-        depth = self.ranks if self.may_round_at_each_rank else (self.ranks - 1).bit_length() + self.is_average
-        roundings = max(4, depth)
+        roundings = max(4, (self.ranks - 1).bit_length() + self.is_average)
         tolerance = roundings * (magnitude * 2.0 ** -digits + exact.dtype.type(least) / 2)
         if self.is_average:
             last_place = np.maximum(np.ldexp((exact != 0).astype(exact.dtype), np.frexp(exact)[1] - digits), least)
             is_close = abs(got - exact) <= np.where(kinds == EQUAL, last_place, tolerance)
-        else:  # A partial sum may overflow although the whole does not.
+        else:  # Only a total that may itself overflow excuses an infinity, and only one of its sign.
             greatest = widen(np.array([greatest_bits], f"u{inputs[0].itemsize}").view(self.type))
-            is_close = np.where(np.isfinite(got), abs(got - exact) <= tolerance, magnitude + tolerance > greatest)
+            is_close = np.where(np.isinf(got), np.sign(got) * exact + tolerance > greatest, abs(got - exact) <= tolerance)
         is_same = (got == exact) | np.isnan(got) & np.isnan(exact)
         flaws = wrong_element(np.where(np.isfinite(exact), is_close, is_same), got, exact)
 

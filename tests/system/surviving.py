@@ -27,7 +27,7 @@ class SumOf(Inexact):
 
 
 def sum_of(step: int, names: Sequence[int]) -> SumOf:
-    return SumOf(step, "float32", len(names), ELEMENTS, False, may_round_at_each_rank=True, names=tuple(names))
+    return SumOf(step, "float32", len(names), ELEMENTS, False, names=tuple(names))
 
 
 @dataclass(frozen=True)

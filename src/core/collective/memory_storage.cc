@@ -266,7 +266,7 @@ uint64_t MemoryStorage::input_present(Place place, uint64_t bytes) const {
 // What is at `place`. Only an input may have yet to be reduced over the ranks, or widened.
 Payload MemoryStorage::operand_at(Place place, uint64_t bytes, unsigned widening) const {
   if (place.buffer != Buffer::kInput || place.rank != Place::kEveryRank ||
-      (memory_.ranks.size() == 1 && widening == 0 && memory_.ranks.front().factor == 1)) {
+      (!is_input_partial_ && widening == 0)) {
     return Payload::borrow(source(place));
   }
   Partials inputs;

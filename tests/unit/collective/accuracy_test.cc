@@ -234,31 +234,52 @@ std::vector<Exact> terms_at_the_ends_of_the_range(Element element, int rank, int
           -0.0};
 }
 
+void check_sum_at_the_ends_of_the_range(AverageTrial& trial,
+                                        const std::vector<double>& factors = {}) {
+  SCOPED_TRACE(describe(trial.collective, trial.roster));
+  const Element element = trial.collective.element;
+  const int ranks = trial.roster.ranks();
+  std::vector<Bytes> inputs(ranks);
+  std::vector<Exact> sums(
+      buffer_sizes(trial.collective, trial.roster, 0).input_bytes / size_of(element), -0.0L);
+  for (int rank = 0; rank < ranks; ++rank) {
+    const std::vector<Exact> terms = terms_at_the_ends_of_the_range(element, rank, ranks);
+    for (size_t index = 0; index < sums.size(); ++index) {
+      append(element, inputs[rank], terms[index % terms.size()]);
+      sums[index] += (factors.empty() ? 1 : factors[rank]) * terms[index % terms.size()];
+    }
+  }
+  const Bytes result = trial.run(inputs, factors);
+  for (size_t index = 0; index < sums.size(); ++index) {
+    const Exact right = rounded(element, sums[index]);
+    const Exact got = value_at(element, result, index);
+    ASSERT_TRUE(std::isnan(right) ? std::isnan(got)
+                                  : got == right && std::signbit(got) == std::signbit(right))
+        << "element " << index << " is " << got << ", not " << right;
+  }
+}
+
 TEST(Sum, OverflowsOnlyIfTheTotalDoes) {
   for (const Element element : kFloats) {
     for (uint64_t seed = 0; seed < 100; ++seed) {
       AverageTrial trial(element, seed);
       trial.collective.reduction = kSum;
-      SCOPED_TRACE(describe(trial.collective, trial.roster) + ", seed " + std::to_string(seed));
-      const int ranks = trial.roster.ranks();
-      std::vector<Bytes> inputs(ranks);
-      std::vector<Exact> sums(
-          buffer_sizes(trial.collective, trial.roster, 0).input_bytes / size_of(element), -0.0L);
-      for (int rank = 0; rank < ranks; ++rank) {
-        const std::vector<Exact> terms = terms_at_the_ends_of_the_range(element, rank, ranks);
-        for (size_t index = 0; index < sums.size(); ++index) {
-          append(element, inputs[rank], terms[index % terms.size()]);
-          sums[index] += terms[index % terms.size()];
-        }
-      }
-      const Bytes result = trial.run(inputs);
-      for (size_t index = 0; index < sums.size(); ++index) {
-        const Exact right = rounded(element, sums[index]);
-        const Exact got = value_at(element, result, index);
-        ASSERT_TRUE(std::isnan(right) ? std::isnan(got)
-                                      : got == right && std::signbit(got) == std::signbit(right))
-            << "element " << index << " is " << got << ", not " << right;
-      }
+      SCOPED_TRACE("seed " + std::to_string(seed));
+      check_sum_at_the_ends_of_the_range(trial);
+    }
+  }
+}
+
+// Factors of 1 on all ranks, on some and on none, since that one needs no product.
+TEST(PremultipliedSum, IsRightAtTheEndsOfTheRangeWhateverEachRanksFactor) {
+  for (const Element element : kFloats) {
+    for (uint64_t seed = 0; seed < 150; ++seed) {
+      AverageTrial trial(element, seed);
+      trial.collective.reduction = kPremultipliedSum;
+      std::vector<double> factors(trial.roster.ranks());
+      for (double& factor : factors) factor = trial.random.below(2) < seed % 3 ? 1 : -1;
+      SCOPED_TRACE("seed " + std::to_string(seed));
+      check_sum_at_the_ends_of_the_range(trial, factors);
     }
   }
 }
