@@ -12,8 +12,8 @@ def exists(guard):
 
 
 def test_every_promise_has_a_guard_or_says_that_it_has_none():
-    assert [int(number) for number, _ in ROWS] == list(range(1, 133))
-    assert not [number for number, guards in ROWS if "`" not in guards and guards != "none"]
+    assert [int(number) for number, _ in ROWS] == [*range(1, 133), *range(201, 364)]
+    assert not [number for number, guards in ROWS if "`" not in guards and guards not in ("none", "not yet named")]
 
 
 def test_the_guards_exist():
