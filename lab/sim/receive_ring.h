@@ -37,13 +37,15 @@ class ReceiveRing {
   // Calls `receive(port, batch)` once for each port that has packets, as LinkDriver does.
   template <typename Receive>
   void poll(Instant now, Receive receive) {
-    double packets = kPoll;
+    double packets = 0;
     for (Port port = 0; port < kMostPorts; ++port) {
       for (; !rings_[port].empty() && batch_.size() < kLongestBatch; --waiting_) {
         batch_.push_back(rings_[port].pop());
         packets += kHeader + (1 - kHeader) * batch_.back().packet.length / slot_bytes_;
       }
-      if (!batch_.empty()) receive(port, std::span<const weft::Arrival>(batch_));
+      if (batch_.empty()) continue;
+      packets += kPoll;
+      receive(port, std::span<const weft::Arrival>(batch_));
       batch_.clear();
     }
     spend(packets, now);

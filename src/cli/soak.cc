@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <map>
@@ -26,6 +27,7 @@ struct SoakOptions {
   uint64_t seeds = 1000;
   unsigned threads = std::max(1U, std::thread::hardware_concurrency());
   uint64_t most_failures = 10;
+  std::vector<uint64_t> except;
   std::optional<uint64_t> replay;
   int lanes = 1;
   bool packets = false;
@@ -102,6 +104,7 @@ class Soak {
     for (uint64_t index = 0; (index = next_++) < options_.seeds;) {
       if (failures_ >= options_.most_failures) return;
       const uint64_t seed = options_.first + index;
+      if (std::ranges::count(options_.except, seed) > 0) continue;
       crash_note = fmt::format("seed {} broke \"no crash\"\n", seed);
       const soak::Plan plan = options_.draw(seed);
       note(seed, plan, options_.runner()(plan, {}));
@@ -169,10 +172,25 @@ ExitStatus replay(const SoakOptions& options) {
   return outcome.violation ? kWrongAnswer : kSucceeded;
 }
 
+// Each mode has its own plans and checkers, and only --clients can be --combined.
+void refuse_mixed_modes(CLI::App& command) {
+  const std::vector<CLI::Option*> modes = command.get_options([](CLI::Option* option) {
+    return option->get_expected_max() == 0 && !option->check_lname("help") &&
+           !option->check_lname("exact-verdicts");
+  });
+  for (auto one = modes.begin(); one != modes.end(); ++one) {
+    for (auto other = one + 1; other != modes.end(); ++other) {
+      if (!(*one)->check_lname("clients") || !(*other)->check_lname("combined"))
+        (*one)->excludes(*other);
+    }
+  }
+}
+
 Action declare(CLI::App& command) {
   auto options = std::make_shared<SoakOptions>();
   command.add_option("--seeds", options->seeds, "How many seeds to run")->capture_default_str();
   command.add_option("--first", options->first, "The first seed")->capture_default_str();
+  command.add_option("--except", options->except, "Seeds to leave out");
   command.add_option("--threads", options->threads, "How many seeds to run in parallel")
       ->check(CLI::Range(1, 4096));
   command.add_option("--stop-after", options->most_failures, "Stop after so many have failed")
@@ -188,7 +206,7 @@ Action declare(CLI::App& command) {
   command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
   command.add_flag("--planes", options->planes, "Draw several planes, their faults, and lanes");
   command.add_flag("--combined", options->combined,
-                   "Add bursts and planes to the other modes, or to --clients");
+                   "Draw bursts and planes with the work of any other mode, or of --clients");
   command.add_flag("--small", options->small,
                    "Draw what packets and round trips cost a small all-reduce");
   command.add_flag("--inexact", options->inexact,
@@ -208,6 +226,7 @@ Action declare(CLI::App& command) {
   command.add_option("--lanes", options->lanes, "How many lanes each host has")
       ->check(CLI::Range(1, kMostLanes))
       ->capture_default_str();
+  refuse_mixed_modes(command);
   CLI::Option* one =
       command.add_option("--replay", options->replay, "Run one seed and print its events");
   command.add_flag("--packets", options->packets, "Print every packet too")->needs(one);

@@ -1,4 +1,4 @@
-"""Runs each script of bugs.toml as an expected failure. No outcome fails the tier: see README.md."""
+"""Runs each script of bugs.toml as an expected failure. Only one that crashes fails the tier: see README.md."""
 import os
 import subprocess
 import sys
@@ -76,12 +76,13 @@ def outcomes(request, program):
 
 
 @pytest.mark.timeout(0)
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("name", SCRIPTS, ids=lambda name: f"{SCRIPTS[name]['bug']}-{name}")
-def test_the_bug_is_gone(name, outcomes):
+def test_the_bug_is_gone(name, outcomes, request):
     status, output = outcomes[name].result()
+    assert status in (supervise.MENDED, supervise.SHOWN, supervise.NOT_SET_UP, supervise.OUT_OF_TIME), f"{name} crashed: {output}"
+    request.applymarker(pytest.mark.xfail(strict=False))
     if status == supervise.SHOWN:
         pytest.xfail(SCRIPTS[name]["what"])
     if status != supervise.MENDED:
         reasons = {supervise.NOT_SET_UP: "could not set itself up", supervise.OUT_OF_TIME: "ran out of time"}
-        pytest.skip(f"{name} {reasons.get(status, 'crashed')}: {output}")
+        pytest.skip(f"{name} {reasons[status]}: {output}")

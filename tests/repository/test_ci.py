@@ -52,7 +52,8 @@ def test_every_tier_runs_once_and_any_can_fail_the_run(checkout: Path, cores: in
 @pytest.mark.parametrize("tier, least", [("soak", "--seeds 64000"), ("worlds", "0 256 --least 0.99"),
                                          ("judge", "scenarios/sim-herd.toml --aims")])
 def test_a_tier_does_no_less_on_a_few_cores_of_a_large_machine(checkout: Path, tier: str, least: str) -> None:
-    (checkout / "scenarios").symlink_to(ROOT / "scenarios")
+    for folder in "scenarios", "tests":
+        (checkout / folder).symlink_to(ROOT / folder)
     for program in "build/weft", "bin/python3":
         write_program(checkout / program, 'echo "$@"')
     script = f"""set -e; WEFT_MACHINE_CORES=32; source tools/common.sh

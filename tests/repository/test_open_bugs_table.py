@@ -1,4 +1,4 @@
-"""No outcome fails the tier of open bugs, so a script that is missing would go unnoticed there."""
+"""On a small machine, only the quickest scripts of open bugs get their turn."""
 import tomllib
 from pathlib import Path
 

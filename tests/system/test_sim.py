@@ -69,3 +69,10 @@ def test_a_bad_option_is_named(program, tmp_path, option, value, named):
                           capture_output=True, text=True)
     assert done.returncode == 2
     assert named in done.stderr
+
+
+@pytest.mark.parametrize("modes, status", [("--elastic --combined", 2), ("--planes --inexact", 2), ("--clients --combined", 0),
+                                           ("--survivor --exact-verdicts", 0)])
+def test_the_soak_refuses_modes_that_it_cannot_mix(program, modes: str, status: int) -> None:
+    done = subprocess.run([program, "soak", "--seeds", "1", "--except", "1", *modes.split()], capture_output=True, text=True)
+    assert done.returncode == status and ("excludes" in done.stderr if status else "0 seeds from 1" in done.stdout)

@@ -27,6 +27,10 @@ class Completes final : public Checker {
     if (!task.durable) failed_[task.id.group].insert(NodeId::host(ending.host));
   }
 
+  void submitted(HostId, const Request& request, Instant) override {
+    if (request.relief) reliefs_[request.id].insert(*request.relief);
+  }
+
  private:
   using Nodes = std::set<NodeId>;
 
@@ -123,9 +127,9 @@ class Completes final : public Checker {
     return hosts;
   }
 
-  // In the usual plan and in every relieved one. Their choices go by how many hosts are relieved.
-  static bool choose_alike(const sim::Task& task, HostId host, const Settings& one,
-                           const Settings& other) {
+  // In the usual plan, with any number of hosts as guests, and by each relief that was planned.
+  bool choose_alike(const sim::Task& task, HostId host, const Settings& one,
+                    const Settings& other) const {
     const Roster& roster = *task.roster;
     Relief relief;
     const auto choices_by = [&](const Settings& settings) -> uint64_t {
@@ -138,7 +142,12 @@ class Completes final : public Checker {
       next = 1;
       relief = Relief::of(rates);
     }
-    return true;
+    const auto planned = reliefs_.find(task.id);
+    return planned == reliefs_.end() ||
+           std::ranges::all_of(planned->second, [&](const Relief& each) {
+             relief = each;
+             return choices_by(one) == choices_by(other);
+           });
   }
 
   // Other settings excuse nothing unless they lead to other choices.
@@ -178,6 +187,7 @@ class Completes final : public Checker {
 
   std::set<std::tuple<GroupId, std::string, std::optional<HostId>>> reported_;
   std::map<GroupId, Nodes> failed_;
+  std::map<OperationId, std::set<Relief>> reliefs_;
 };
 
 }  // namespace

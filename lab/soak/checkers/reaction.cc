@@ -98,10 +98,13 @@ class Reaction final : public Checker {
   bool could_have_been_told(NodeId host, Link link, const Failure& failure, Instant now) const {
     const Plan& plan = state_.plan;
     // It waits behind data at a slow relay and at this host, whose rings data may fill by half.
+    // That is no excuse for going beyond the promised 5 ms.
     const SimulatedDriver& driver = plan.scenario.delays.driver;
     const Duration in_rings = driver.receive_ring * driver.receive_cost;
-    const Duration news = kRoundTripsOfNews * plan.round_trip +
-                          (driver.is_slow(plan.scenario.settings) ? in_rings : 0s);
+    Duration news = kRoundTripsOfNews * plan.round_trip;
+    if (driver.is_slow(plan.scenario.settings)) {
+      news = std::max(news, std::min<Duration>(news + in_rings, 5ms));
+    }
     if (!plan.spared_spine || now < failure.judged_at + news) return false;
     const Instant since = std::max(failure.judged_at, now - kRoundTripsPromised * plan.round_trip);
     // News passes neither to nor from a host that the cabling lacks.
