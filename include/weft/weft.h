@@ -463,15 +463,20 @@ WEFT_API weft_status weft_start_awaited(weft_group* group, const weft_call* call
 
 typedef enum weft_fate {
   WEFT_STAYED = 0,
-  WEFT_LOST_BUT_COUNTED = 1, /* The rank is gone, but its input is in the results. */
+  WEFT_LOST_BUT_COUNTED = 1, /* Never given: the next step tells of such a loss. */
   WEFT_LOST = 2
 } weft_fate;
 
 /* Makes the all-reduces and broadcasts of one step, with one outcome: all ranks that get WEFT_OK
  * have equal bits, made of the same ranks' inputs. If hosts are lost, `group` becomes its
- * successor, so its rank and size may have changed, also after an error. The price is one barrier,
- * and a copy of each output that overlaps an input. Every call reads its input as it was before the
- * step, and meets only a call of a step. After WEFT_TIMED_OUT, the next must be the same step.
+ * successor, so its rank and size may have changed, also after an error. All ranks see that after
+ * the same step. The price is one barrier, and a copy of each output that overlaps an input or is a
+ * broadcast's. Every call reads its input as it was before the step, and meets only a call of a
+ * step. No two may have outputs that overlap. The step ends only when earlier calls of the group no
+ * longer need what it overwrites.
+ *
+ * After WEFT_TIMED_OUT or WEFT_UNAVAILABLE the step may yet count, so the next call must be the
+ * same step, with the same inputs and roots. If it has counted, any other gets WEFT_INVALID.
  *
  * `contributors` gets the number of ranks whose inputs are in the results. `fates` has an entry for
  * each rank that the group had before the call. Both may be NULL. If the root of a broadcast is
@@ -508,7 +513,8 @@ WEFT_API weft_status weft_draw_ticket(weft_client* client, weft_ticket* ticket);
 
 /* 2. On every rank of the group, with the same list, and with no operation unfinished. `group`
  * becomes its successor, which has the newcomers after its old ranks, and lacks hosts that were
- * lost meanwhile. Its ranks, and its hosts, may double at most. */
+ * lost meanwhile. Its ranks, and its hosts, may double at most. After WEFT_TIMED_OUT the newcomers
+ * may yet be admitted. A step or a shrink then gets WEFT_INVALID, until this call is repeated. */
 WEFT_API weft_status weft_group_admit(weft_group* group, const weft_ticket* tickets, size_t count);
 
 /* 3. On any one rank, before the group changes again. It serves all those newcomers. */

@@ -254,7 +254,6 @@ class Group:
         If hosts are lost the others go on, and all get the same bits. `rank` and `size` then change,
         as they may after an error. A rank that is left out gets ExcludedError.
         """
-        self._await_unfinished()
         calls, outputs, sources = [], [], []
         for array in arrays:
             sources.append(source := as_input(array))
@@ -265,8 +264,9 @@ class Group:
             calls[-1].set_inputs([source])
             calls[-1].set_outputs([output.target])
         with self._in_use() as handle:
-            for described, source in zip(calls, sources):
+            for described, source, output in zip(calls, sources, outputs):
                 described.type = self._type_of(source)
+                self._await_conflicts(_Use(source, output.target, None), StandIn in (type(source), type(output.target)))
             fates = (c_int * library().weft_group_size(handle))()
             listed = (Call * len(calls))(*calls)
             self._change("weft_step", handle, listed, len(calls), None, fates)

@@ -16,8 +16,9 @@ _STAYED, _LOST_BUT_COUNTED, _LOST = range(3)
 class StepOutcome:
     """The same on every survivor. Ranks are numbered as they were before the step."""
 
-    #: Those whose arrays are in the results. A rank that was lost late in the step is among them.
+    #: Those whose arrays are in the results.
     contributors: list[int]
+    #: The others. A rank that is lost once all have the results is named by the next step.
     lost: list[int]
 
     @classmethod

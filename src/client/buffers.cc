@@ -151,6 +151,12 @@ bool Buffers::have_readable_ends() const {
   });
 }
 
+bool Buffers::are_writable() const {
+  return has_accessor() || std::ranges::all_of(regions_, [](const Region& region) {
+           return region.has_usable_rows(/*for_writing=*/true);
+         });
+}
+
 bool Buffers::read(uint64_t offset, std::span<std::byte> to) const {
   if (has_accessor()) return accessor_.read(accessor_.context, offset, to.data(), to.size()) != 0;
   return copy<Access::kRead>(offset, to);

@@ -39,6 +39,7 @@ class Buffers {
   bool cover(const Buffers& other) const;
 
   bool have_readable_ends() const;
+  bool are_writable() const;
 
   // These return false if the memory cannot be read, or cannot be written. Only one thread may use
   // them at a time.

@@ -65,6 +65,9 @@ class CallEngine {
   // has.
   void drop_waiting(const Membership& membership);
   std::vector<Operation*> unfinished_in(const Membership& membership) const;
+  bool hurry_user_of(const Buffers& buffers, const Membership& membership) {
+    return queues_.hurry_user_of(buffers, membership);
+  }
   std::set<int> senders_awaited(const Membership& membership, uint32_t tag) const {
     return queues_.senders_awaited(membership, tag);
   }

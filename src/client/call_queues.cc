@@ -128,6 +128,14 @@ void CallQueues::hurry_send_at(uint64_t place) {
   move(queue, ready_);
 }
 
+bool CallQueues::hurry_user_of(const Buffers& buffers, const Membership& membership) {
+  const auto group = groups_.find(membership.number);
+  if (group == groups_.end()) return false;
+  const uint64_t reader = group->second.inputs.find_before(buffers, last_place_ + 1);
+  if (reader != 0) hurry_send_at(reader);
+  return reader != 0 || group->second.outputs.find_before(buffers, last_place_ + 1) != 0;
+}
+
 Operation* CallQueues::next() {
   while (!ready_.empty()) {
     const auto queue = ready_.begin();

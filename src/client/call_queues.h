@@ -56,6 +56,10 @@ class CallQueues {
   void note_submitted(Operation& call);
   void release_input(const Operation& call);  // Later calls may then write it.
 
+  // Whether a call of the group has yet to read or write any of these bytes. If so, it is treated
+  // as if a later call waited to write them.
+  bool hurry_user_of(const Buffers& buffers, const Membership& membership);
+
   bool has_waiting() const { return waiting_ > 0; }
   size_t under_way() const { return under_way_; }
   std::vector<Operation*> waiting_in(const Membership& membership) const;

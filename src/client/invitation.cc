@@ -5,14 +5,18 @@
 namespace weft::clients {
 namespace {
 
-// The hash of all the rest comes before it, and each rank's host and incarnation after.
+// The hash of all the rest comes before it, and each rank's host, incarnation and former rank
+// after.
 struct Heading {
   GroupKey key{};
   uint32_t timeout_ms = 0;
   uint32_t weight = 0;
   Duration unreachable_timeout{};
 };
-constexpr size_t kBytesPerRank = sizeof(HostId) + sizeof(Incarnation);
+constexpr size_t kBytesPerRank = sizeof(HostId) + sizeof(Incarnation) + sizeof(int);
+
+// Seeds the hash, so that an invitation in another format fails its check.
+constexpr uint64_t kFormat = 1;
 
 }  // namespace
 
@@ -24,14 +28,14 @@ std::string Invitation::encoded() const {
   std::string bytes = encode(
       Heading{key, to_milliseconds(timeout), static_cast<uint32_t>(weight), unreachable_timeout});
   for (size_t rank = 0; rank < hosts.size(); ++rank) {
-    bytes += encode(hosts[rank], encode(roll[rank]));
+    bytes += encode(hosts[rank], encode(roll[rank], encode(former_ranks[rank])));
   }
-  return encode(hash_of(bytes), bytes);
+  return encode(hash_of(bytes, kFormat), bytes);
 }
 
 std::optional<Invitation> Invitation::decode(std::string_view bytes) {
   const std::optional<uint64_t> hash = take<uint64_t>(bytes);
-  if (hash != hash_of(bytes)) return std::nullopt;
+  if (hash != hash_of(bytes, kFormat)) return std::nullopt;
   const std::optional<Heading> heading = take<Heading>(bytes);
   if (!heading || heading->timeout_ms == 0 || heading->unreachable_timeout <= 0s ||
       heading->weight < 1 || heading->weight > kGreatestWeight ||
@@ -43,6 +47,7 @@ std::optional<Invitation> Invitation::decode(std::string_view bytes) {
   while (!bytes.empty()) {
     invitation.hosts.push_back(take<HostId>(bytes).value_or(0));
     invitation.roll.push_back(take<Incarnation>(bytes).value_or(0));
+    invitation.former_ranks.push_back(take<int>(bytes).value_or(-1));
   }
   return invitation;
 }

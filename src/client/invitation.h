@@ -15,8 +15,11 @@ struct Invitation {
   Duration timeout{};
   Duration unreachable_timeout = Duration::max();
   Weight weight = kDefaultWeight;
+
+  // By rank.
   std::vector<HostId> hosts;
-  std::vector<Incarnation> roll;  // Both are by rank.
+  std::vector<Incarnation> roll;
+  std::vector<int> former_ranks;
 
   static size_t bytes_for(int ranks);
   std::string encoded() const;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "core/base/invalid.h"
 #include "core/membership/succession.h"
 
@@ -21,9 +23,9 @@ Duration timeout_for_admitting(Duration timeout) {
 
 }  // namespace
 
-Status pass_barrier(Client& client, const std::shared_ptr<Membership>& membership) {
-  Result<Call> call =
-      make_call({.kind = CollectiveKind::kBarrier}, nullptr, nullptr, false, *membership);
+Status pass_barrier(Client& client, const std::shared_ptr<Membership>& membership,
+                    const char* label) {
+  Result<Call> call = make_call(weft_call{.kind = WEFT_BARRIER, .label = label}, {}, *membership);
   const Result<Operation*> barrier = client.start(membership, std::move(*call));
   if (!barrier) return barrier.error();
   client.wait(**barrier, kNever);
@@ -35,9 +37,19 @@ int GroupPlace::former_rank(int rank) const {
   return former_ranks.empty() ? rank : former_ranks[rank];
 }
 
+Lineage::Lineage(Client& client, GroupPlace place)
+    : client_(client),
+      place_(std::move(place)),
+      latest_{place_.membership, {}, place_.most_ranks_before} {}
+
 std::shared_ptr<Membership> Lineage::membership() const {
   const std::lock_guard lock(mutex_);
   return place_.membership;
+}
+
+std::shared_ptr<Membership> Lineage::latest() const {
+  const std::lock_guard lock(mutex_);
+  return latest_.membership;
 }
 
 int Lineage::former_rank(int rank) const {
@@ -50,13 +62,29 @@ bool Lineage::has_shrunk_below(int rank) const {
   return rank >= place_.membership->roster.ranks() && rank < place_.most_ranks_before;
 }
 
+Invitation Lineage::invitation() const {
+  const std::lock_guard lock(mutex_);
+  Invitation invitation = client_.invitation_to(*place_.membership);
+  for (int rank = 0; rank < place_.membership->roster.ranks(); ++rank) {
+    invitation.former_ranks.push_back(place_.former_rank(rank));
+  }
+  return invitation;
+}
+
 void Lineage::abort(const Error& error) {
   const std::lock_guard lock(mutex_);
   is_interrupted_ = true;
-  client_.set_standing_call(*place_.membership, std::nullopt);
-  client_.abort(*place_.membership, error);
-  client_.interrupt_vote(*place_.membership);
+  client_.set_standing_call(*latest_.membership, std::nullopt);
+  client_.abort(*latest_.membership, error);
+  client_.interrupt_vote(*latest_.membership);
   if (!own_abort_) own_abort_ = error;
+}
+
+void Lineage::leave() {
+  const std::shared_ptr<Membership> shown = membership();
+  const std::shared_ptr<Membership> last = latest();
+  client_.leave(*shown);
+  if (last != shown) client_.leave(*last);
 }
 
 Result<Lineage::Change> Lineage::begin_change() {
@@ -64,76 +92,108 @@ Result<Lineage::Change> Lineage::begin_change() {
   if (!lock) return invalid("another thread is in a step or a vote of this group");
   if (is_shrunk_) return invalid("this group has been shrunk already: use its successor");
   is_interrupted_ = false;
+  client_.copy_settings(*membership(), *latest());
   return Change(*this, std::move(lock));
 }
 
+// Any other call would go on from a step that may stand, and that this rank alone has not applied.
+Result<Lineage::Change> Lineage::begin_change_between_steps() {
+  Result<Change> change = begin_change();
+  if (!change || !doubt_.step || doubt_.is_admitting) return change;
+  return invalid("the step that last failed here may yet count: make that step again first");
+}
+
 Result<GroupPlace> Lineage::join_successor(const membership::Successor& decided) {
-  const std::shared_ptr<Membership> parent = membership();
-  std::vector<int> former_ranks;
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Membership> parent = latest_.membership;
+  GroupPlace next;
   for (int rank = 0; rank < parent->roster.ranks(); ++rank) {
-    if (decided.keeps(parent->roster.member_of(rank))) former_ranks.push_back(rank);
+    if (keeps_rank(decided, parent->roster, rank)) {
+      next.former_ranks.push_back(latest_.former_rank(rank));
+    }
   }
-  former_ranks.insert(former_ranks.end(), decided.newcomers.size(), -1);
+  next.former_ranks.insert(next.former_ranks.end(), decided.newcomers.size(), -1);
+  // Newcomers know of no earlier rank, and all must refuse the same roots to stay in step.
+  if (decided.newcomers.empty()) {
+    next.most_ranks_before = std::max(latest_.most_ranks_before, parent->roster.ranks());
+  }
+  lock.unlock();
   auto joined = client_.join_successor(*parent, decided);
   if (!joined) return joined.error();
-  const std::lock_guard lock(mutex_);
-  // Newcomers know of no earlier rank, and all must refuse the same roots to stay in step.
-  const int most_ranks =
-      decided.newcomers.empty() ? std::max(place_.most_ranks_before, parent->roster.ranks()) : 0;
-  return GroupPlace{std::move(*joined), std::move(former_ranks), most_ranks};
+  next.membership = std::move(*joined);
+  return next;
 }
 
 Result<GroupPlace> Lineage::shrink(uint64_t held, std::optional<Duration> grace,
                                    uint64_t& least_held) {
-  Result<Change> change = begin_change();
+  Result<Change> change = begin_change_between_steps();
   if (!change) return change.error();
-  const std::shared_ptr<Membership> group = membership();
-  client_.abort(*group, {ErrorCode::kAborted,
-                         fmt::format("rank {} on {} has begun to shrink the group; shrink it too",
-                                     group->rank, client_.name())});
-  const Result<membership::Successor> decided =
-      change->vote({.held = held, .timeout = client_.timeout_of(*group), .grace = grace});
-  if (!decided) return decided.error();
-  least_held = decided->least_held;
-  Result<GroupPlace> next = join_successor(*decided);
-  is_shrunk_ = next.ok();
-  return next;
+  while (true) {
+    const std::shared_ptr<Membership> group = latest();
+    client_.abort(*group, {ErrorCode::kAborted,
+                           fmt::format("rank {} on {} has begun to shrink the group; shrink it too",
+                                       group->rank, client_.name())});
+    // With less, the others would make a step again that this rank has applied.
+    const uint64_t own = std::max(held, group->record.standing_call->held.load());
+    const Result<membership::Successor> decided =
+        change->vote({.held = own, .timeout = client_.timeout_of(*group), .grace = grace});
+    if (!decided) return decided.error();
+    if (!doubt_.is_admitting || decided->least_held != kHoldsAll) {
+      least_held = decided->least_held;
+      Result<GroupPlace> next = join_successor(*decided);
+      is_shrunk_ = next.ok();
+      return next;
+    }
+    // That was the vote of an admission which has failed, and nobody gave a number in it.
+    if (Status moved = change->move_on(*decided); !moved) return moved.error();
+  }
 }
 
-// Ranks whose last step failed in its barrier vote without the list. They come here afterwards, and
-// the successor then votes again.
+// The group may have voted already, since its last step failed in the barrier. That vote had no
+// list, so the successor votes again.
 Status Lineage::admit(const std::vector<membership::Newcomer>& newcomers) {
-  Result<Change> change = begin_change();
+  Result<Change> change = begin_change_between_steps();
   if (!change) return change.error();
   change->forget_former_ranks();
-  while (!newcomers.empty()) {
-    if (std::optional<Error> abort = change->own_abort()) return *abort;
-    const std::shared_ptr<Membership> group = membership();
-    if (Status fits = check_newcomers(newcomers, group->roster, client_.shape()); !fits) {
-      return fits;
-    }
-    // Only ranks that have met can vote. Should this fail, the vote finds who is missing.
-    if (!client_.has_started_a_collective(*group)) {
-      if (Status met = pass_barrier(client_, group); !met && group->roll().empty()) return met;
-    }
-    const Result<membership::Successor> decided =
-        change->vote({.held = kHoldsAll,
-                      .timeout = timeout_for_admitting(client_.timeout_of(*group)),
-                      .newcomers = newcomers});
+  if (newcomers.empty()) return {};
+  Status outcome = check_newcomers(newcomers, latest()->roster, client_.shape());
+  if (!outcome) return outcome;
+  while (outcome) {
+    const Result<membership::Successor> decided = vote_to_admit(*change, newcomers);
     if (Status moved = decided ? change->move_on(*decided) : decided.error(); !moved) {
-      // It may have a successor, so it must do nothing more.
-      client_.abort(*group, {ErrorCode::kAborted, moved.error().message});
+      // They may have a successor, so they must do nothing more.
+      for (const auto& group : {membership(), latest()}) {
+        client_.abort(*group, {ErrorCode::kAborted, moved.error().message});
+      }
       return moved;
     }
     if (decided->newcomers == newcomers) break;
-    const bool lists_differ = decided->least_held == kHoldsAll && decided->lost.empty();
+    const bool lists_differ = decided->least_held == kHoldsAll && decided->keeps_all();
     if (lists_differ || !decided->newcomers.empty() || change->has_tried_enough()) {
-      return Error{ErrorCode::kMismatch,
-                   "the group's ranks do not all admit these tickets: give every rank the same "
-                   "list, between the same steps"};
+      outcome = Error{ErrorCode::kMismatch,
+                      "the group's ranks do not all admit these tickets: give every rank the same "
+                      "list, between the same steps"};
+    } else {
+      outcome = check_newcomers(newcomers, latest()->roster, client_.shape());
     }
   }
-  return {};
+  change->show_latest();
+  return outcome;
+}
+
+Result<membership::Successor> Lineage::vote_to_admit(
+    Change& change, const std::vector<membership::Newcomer>& newcomers) {
+  if (std::optional<Error> abort = change.own_abort()) return *abort;
+  const std::shared_ptr<Membership> group = latest();
+  // Only ranks that have met can vote. Should this fail, the vote finds who is missing.
+  if (!client_.has_started_a_collective(*group)) {
+    const Status met = pass_barrier(client_, group, "(admission)");
+    if (!met && group->roll().empty()) return met.error();
+  }
+  doubt_.is_admitting = true;
+  return change.vote({.held = kHoldsAll,
+                      .timeout = timeout_for_admitting(client_.timeout_of(*group)),
+                      .newcomers = newcomers});
 }
 
 std::optional<Error> Lineage::Change::own_abort() const {
@@ -148,8 +208,12 @@ void Lineage::Change::forget_former_ranks() {
 
 Result<membership::Successor> Lineage::Change::vote(const membership::Call& call) {
   Result<membership::Successor> decided =
-      lineage_->client_.vote(*lineage_->membership(), call, lineage_->is_interrupted_);
+      lineage_->client_.vote(*lineage_->latest(), call, lineage_->is_interrupted_);
   if (!decided && lineage_->is_interrupted_) return own_abort().value_or(decided.error());
+  if (decided && !decided->newcomers.empty() && call.newcomers.empty()) {
+    return invalid(
+        "the group has admitted the tickets of a call that failed here: repeat that call");
+  }
   return decided;
 }
 
@@ -159,17 +223,37 @@ Status Lineage::Change::move_on(const membership::Successor& decided) {
   if (!next) return next.error();
 
   std::unique_lock lock(own.mutex_);
-  for (int& rank : next->former_ranks) rank = own.place_.former_rank(rank);
-  const GroupPlace old = std::exchange(own.place_, std::move(*next));
-  if (own.own_abort_) own.client_.abort(*own.place_.membership, *own.own_abort_);
+  const std::shared_ptr<Membership> old = std::exchange(own.latest_, std::move(*next)).membership;
+  if (own.own_abort_) own.client_.abort(*own.latest_.membership, *own.own_abort_);
   lock.unlock();
 
-  // If any step has stood, ranks may be in different ones, and could not count alike.
-  const bool is_fruitless = decided.lost.empty() && decided.newcomers.empty() &&
-                            decided.least_held == old.membership->steps_before;
+  own.doubt_ = {};
+  const bool is_fruitless =
+      decided.keeps_all() && decided.newcomers.empty() && decided.least_held == old->steps_before;
   own.fruitless_votes_ = is_fruitless ? own.fruitless_votes_ + 1 : 0;
-  own.client_.leave(*old.membership);
+  if (old != own.membership()) own.client_.leave(*old);
   return {};
+}
+
+std::optional<int> Lineage::Change::latest_rank(int rank) const {
+  const std::lock_guard lock(lineage_->mutex_);
+  const std::vector<int>& former = lineage_->latest_.former_ranks;
+  if (former.empty()) return rank;
+  const auto found = std::ranges::find(former, rank);
+  if (found == former.end()) return std::nullopt;
+  return static_cast<int>(found - former.begin());
+}
+
+void Lineage::Change::show_latest() {
+  Lineage& own = *lineage_;
+  std::unique_lock lock(own.mutex_);
+  const std::shared_ptr<Membership> old = own.place_.membership;
+  if (old == own.latest_.membership) return;
+  own.client_.copy_settings(*old, *own.latest_.membership);
+  own.place_ = {own.latest_.membership, std::exchange(own.latest_.former_ranks, {}),
+                own.latest_.most_ranks_before};
+  lock.unlock();
+  own.client_.leave(*old);
 }
 
 bool Lineage::Change::has_tried_enough() {

@@ -33,8 +33,7 @@ struct Membership {
   uint64_t steps_before = 0;  // Of its predecessors.
 
   // For the one thread that is in a step.
-  uint64_t steps = 0;                                    // With those before.
-  std::vector<std::vector<std::byte>> results_in_doubt;  // Of a step whose vote has not ended.
+  uint64_t steps = 0;  // With those before.
 
   // Every rank's incarnation. Empty until this one has met them all.
   std::vector<Incarnation> roll() const;

@@ -77,6 +77,26 @@ bool Client::has_started_a_collective(const Membership& membership) {
   return membership.operations_started.of(0) > 0;
 }
 
+void Client::copy_settings(const Membership& from, Membership& to) {
+  if (&from == &to) return;
+  set_timeout(to, timeout_of(from));
+  const std::lock_guard lock(mutex_);
+  to.weight = from.weight;
+  to.set_unreachable_timeout(from.unreachable_timeout);
+}
+
+// The calls are the application's, which may release them at any time, so this cannot wait() for
+// one.
+void Client::await_users_of(const Buffers& buffers, const Membership& membership) {
+  std::unique_lock lock(mutex_);
+  while (calls_.hurry_user_of(buffers, membership)) {
+    if (help_to_copy(&membership, lock)) continue;
+    lock.unlock();
+    surroundings_.yield ? surroundings_.yield() : std::this_thread::sleep_for(200us);
+    lock.lock();
+  }
+}
+
 Result<std::shared_ptr<Membership>> Client::join_successor(const Membership& parent,
                                                            const membership::Successor& decided) {
   const std::optional<int> rank = membership::rank_in(decided, parent.roster, parent.rank);

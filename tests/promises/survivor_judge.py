@@ -181,11 +181,10 @@ def mutate(history: list[Record]) -> tuple[int, list[str]]:
 
 def summary(history: list[Record]) -> str:
     results = [*filter(is_result, history)]
-    counted = {event["step"] for event in results if event["counted"] != event["stayed"]}
     statuses = collections.Counter(event["status"] for event in of_kind(history, "step", "admit"))
     waves, faults = (len(of_kind(history, kind)) for kind in ("wave", "fault"))
     return (
-        f"{len({event['step'] for event in results})} steps, {len(counted)} with a lost rank's input, "
+        f"{len({event['step'] for event in results})} steps "
         f"in {waves} waves with {faults} short faults; calls: {dict(statuses)}"
     )
 

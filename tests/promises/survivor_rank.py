@@ -173,7 +173,8 @@ class Member:
         ]
         root = root_of(self.step, before) if self.step % 3 == 0 else None
         if root is not None:
-            calls.append(call_of("broadcast", weights, weights, rank=before.index(root)))
+            # First, so that it has often ended by the time that a fault fails the step.
+            calls.insert(0, call_of("broadcast", weights, weights, rank=before.index(root)))
 
         count, fates, began = Int(), (Int * len(before))(), now()
         self.die_within(self.seconds[phase], "step")
@@ -184,6 +185,7 @@ class Member:
         self.renumber([])
         event = dict(self.answer(code, began), root=root)
         event["is_intact"] = (code == 0 and output is source) or source.tobytes() == original.tobytes()
+        event["is_intact"] &= code == 0 or int(tokens[0]) == int(weights[0]) == token_of(self.step, self.number)
         if code == 0:
             counted = [member for member, fate in zip(before, fates) if fate != LOST]
             stayed = [member for member, fate in zip(before, fates) if fate == STAYED]

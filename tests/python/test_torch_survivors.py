@@ -43,6 +43,12 @@ def test_a_loss_just_before_an_admission_costs_no_other_rank(fabric: Fabric, tmp
     assert_success(job, [0, 1, *range(3, len(hosts))])
 
 
+@pytest.mark.parametrize("case", ["newcomer", "some_commits_in_doubt", "all_commits_in_doubt"])
+def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path: Path, case: str) -> None:
+    job = Job(fabric, tmp_path / "job").start_ranks([0, 1, 2], HERE / "ranks/elastic_states.py", case, tmp_path)
+    assert_success(job, [0, 1, 2])
+
+
 def test_only_a_job_that_can_go_on_gives_an_unreachable_host_up(fabric: Fabric, tmp_path: Path) -> None:
     def start(name: str, **variables: str) -> Job:
         with pytest.MonkeyPatch.context() as environment:

@@ -16,6 +16,7 @@ weft = importlib.import_module("weft")  # Only c_api has put it on the path.
 
 Value = TypeVar("Value")
 ELEMENTS = 6000
+NEVER = 3600.0  # A test that waited for this timeout would fail first.
 
 
 @dataclass(frozen=True)
@@ -116,6 +117,20 @@ class Job:
     def close(self) -> None:
         while self.clients:
             self.clients.pop().close()
+
+
+def form_without_steps(fabric: Fabric, job: Job) -> list[Player]:
+    """Three ranks that have met. Their daemons vote only when asked to."""
+    players = [Player(each.group.subset(range(3))) for each in job.form(fabric, range(3))]
+    job.on_each(players, lambda each: each.group.barrier().wait())
+    return players
+
+
+def find_no_majority(player: Player, call: Callable[["weft.Group"], object]) -> None:
+    player.group.set_timeout(0.1)
+    with pytest.raises(weft.TimedOutError, match="no majority"):
+        call(player.group)
+    player.group.set_timeout(LONG)
 
 
 @pytest.fixture

@@ -12,9 +12,7 @@ import pytest
 
 from c_api import INVALID, LONG, Library, failure_of
 from fabrics import PATIENCE, Fabric, wait_for
-from surviving import Job, Player, job, one_outcome, sum_of, weft
-
-NEVER = 3600.0  # A test that waited for this timeout would fail first.
+from surviving import NEVER, Job, Player, find_no_majority, form_without_steps, job, one_outcome, sum_of, weft
 
 
 def restart(fabric: Fabric, *hosts: int) -> None:
@@ -154,20 +152,6 @@ def test_a_newcomer_that_never_comes_is_lost_again(fabric: Fabric, job: Job) -> 
     invitation = player.group.admit([late.draw_ticket()])
     assert job.step([Player(player.group)], 1) == (0,)
     assert Player(late.accept(invitation)).step(1) is None
-
-
-def form_without_steps(fabric: Fabric, job: Job) -> list[Player]:
-    """Three ranks that have met. Their daemons vote only when asked to."""
-    players = [Player(each.group.subset(range(3))) for each in job.form(fabric, range(3))]
-    job.on_each(players, lambda each: each.group.barrier().wait())
-    return players
-
-
-def find_no_majority(player: Player, call: Callable[["weft.Group"], object]) -> None:
-    player.group.set_timeout(0.1)
-    with pytest.raises(weft.TimedOutError, match="no majority"):
-        call(player.group)
-    player.group.set_timeout(LONG)
 
 
 def test_steps_go_on_after_an_admission_that_found_no_majority(fabric: Fabric, job: Job) -> None:

@@ -28,7 +28,7 @@ void ElasticRank::take_turn() {
   if (random_.chance(0.3)) client_->drive_calls();
   if (random_.chance(0.6)) fiber_.resume();
   if (group_ != nullptr) {
-    const std::shared_ptr<clients::Membership> group = group_->membership();
+    const std::shared_ptr<clients::Membership> group = group_->latest();
     if (std::exchange(last_key_, group->key) != group->key) {
       world_.trace(fmt::format("is rank {} of {}", group->rank, fmt::join(group->hosts, ",")));
       world_.history.note_group(*group);
@@ -69,13 +69,20 @@ void ElasticRank::live(std::optional<int> first_rank) {
   world_.history.note_group(**joined);
   while (true) {
     job.steps_begun = std::max(job.steps_begun, step_ + 1);
-    const Status made = timed([this] { return make_step(); });
-    if (!made && made.error().code == ErrorCode::kTimedOut && random_.chance(0.7)) continue;
-    if (!made) return;
+    if (!persist([this] { return make_step(); })) return;
     ++steps_made_;
     if (++step_ >= job.steps) return;
     pause(job.longest_pause);
     if (!admit_applicants()) return;
+  }
+}
+
+// Most ranks that find no majority call again.
+Status ElasticRank::persist(const std::function<Status()>& call) {
+  while (true) {
+    Status status = timed(call);
+    if (status || status.error().code != ErrorCode::kTimedOut || !random_.chance(0.7))
+      return status;
   }
 }
 
@@ -125,7 +132,7 @@ bool ElasticRank::admit_applicants() {
   if (list.empty()) return true;
 
   Status admitted;
-  const Status stays = timed([&] {
+  const Status stays = persist([&] {
     admitted = group_->admit(list);
     // A group that has shrunk meanwhile may be too small for them.
     const bool goes_on = admitted || admitted.error().code == ErrorCode::kInvalid;
@@ -133,7 +140,7 @@ bool ElasticRank::admit_applicants() {
   });
   if (!stays) return false;
   ElasticJob::Answer answer{.step = step_};
-  if (admitted) answer.invitation = client_->invitation_to(*group_->membership());
+  if (admitted) answer.invitation = group_->invitation();
   for (const membership::Newcomer& each : list) job.answers.emplace(each.incarnation, answer);
   return true;
 }
@@ -143,11 +150,10 @@ Status ElasticRank::make_step() {
   for (size_t index = 0; index < tensor_.size(); ++index) {
     tensor_[index] = input_of(name_, step_, index);
   }
-  const Result<std::vector<RankName>> contributors =
-      world_.job.grace ? step_by_hand() : step_by_library();
-  if (!contributors) return contributors.error();
-  world_.trace(fmt::format("has step {}, of {} tensors", step_, contributors->size()));
-  world_.history.note_step(world_.job.key, step_, name_, *contributors, tensor_);
+  const Result<StepResult> result = world_.job.grace ? step_by_hand() : step_by_library();
+  if (!result) return result.error();
+  world_.trace(fmt::format("has step {}, of {} tensors", step_, result->contributors.size()));
+  world_.history.note_step(world_.job.key, step_, name_, *result);
   return {};
 }
 
@@ -157,21 +163,40 @@ clients::Call ElasticRank::sum_of(std::span<const float> input, float* output) c
 }
 
 // In place, and in two parts, of which one may end while the other fails.
-Result<std::vector<RankName>> ElasticRank::step_by_library() {
+Result<StepResult> ElasticRank::step_by_library() {
   const std::vector<RankName> ranks = names_in(*group_->membership());
   const std::span head = std::span(tensor_).first(1 + tensor_.size() / 8);
   const std::span tail = std::span(tensor_).subspan(head.size());
-  const auto fates =
-      clients::make_step(*group_, {sum_of(head, head.data()), sum_of(tail, tail.data())});
-  if (!fates) return fates.error();
-  std::vector<RankName> contributors;
-  for (size_t rank = 0; rank < ranks.size(); ++rank) {
-    if (fates->at(rank) != WEFT_LOST) contributors.push_back(ranks[rank]);
+  std::vector calls{sum_of(head, head.data()), sum_of(tail, tail.data())};
+  StepResult result;
+  copy_ = name_;
+  if (world_.job.has_broadcasts) {
+    const Collective broadcast{.kind = CollectiveKind::kBroadcast,
+                               .count = sizeof copy_ / sizeof(float),
+                               .root = static_cast<int>(mix(step_) % ranks.size())};
+    calls.insert(calls.begin(),
+                 *make_call(broadcast, &copy_, &copy_, false, *group_->membership()));
+    result.root = ranks[broadcast.root];
   }
-  return contributors;
+  const std::vector<float> input = tensor_;
+  const auto fates = clients::make_step(*group_, std::move(calls));
+  result.ranks_after = names_in(*group_->membership());
+  if (!fates) {
+    if (copy_ != name_ || tensor_ != input) {
+      world_.history.report("one outcome", "a step that failed has changed its inputs");
+    }
+    if (result.root == 0 || fates.error().code != ErrorCode::kPeerLost) return fates.error();
+    return result;
+  }
+  for (size_t rank = 0; rank < ranks.size(); ++rank) {
+    if (fates->at(rank) != WEFT_LOST) result.contributors.push_back(ranks[rank]);
+  }
+  result.sum = tensor_;
+  if (result.root != 0) result.copy = copy_;
+  return result;
 }
 
-Result<std::vector<RankName>> ElasticRank::step_by_hand() {
+Result<StepResult> ElasticRank::step_by_hand() {
   while (true) {
     const std::shared_ptr<clients::Membership> group = group_->membership();
     const std::vector<RankName> ranks = names_in(*group);
@@ -189,8 +214,7 @@ Result<std::vector<RankName>> ElasticRank::step_by_hand() {
     }
     holds_sum_ = false;
     if (held <= step_) continue;
-    tensor_ = sum_;
-    return ranks;
+    return StepResult{.contributors = ranks, .sum = sum_};
   }
 }
 

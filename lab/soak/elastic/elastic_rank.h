@@ -22,6 +22,8 @@ struct ElasticJob {
   Duration longest_pause{};       // Between steps.
   std::optional<Duration> grace;  // If given, ranks shrink by themselves, and not by make_step().
 
+  bool has_broadcasts = false;
+
   uint64_t steps_begun = 0;
   uint64_t steps = UINT64_MAX;
 
@@ -59,7 +61,7 @@ class ElasticRank {
   ElasticJob& job() const { return world_.job; }
   bool is_over() const { return is_dead_ || fiber_.has_ended(); }
   bool is_member() const { return !is_over() && group_ != nullptr; }
-  bool may_fail() const { return world_.history.may_fail(*group_->membership()); }
+  bool may_fail() const { return world_.history.may_fail(*group_->latest()); }
   uint64_t steps_made() const { return steps_made_; }
   uint64_t errors() const { return errors_; }
   Duration time_in_call() const {
@@ -71,9 +73,10 @@ class ElasticRank {
   Result<std::shared_ptr<clients::Membership>> rejoin();
   bool admit_applicants();
   Status make_step();
-  Result<std::vector<RankName>> step_by_library();
-  Result<std::vector<RankName>> step_by_hand();
+  Result<StepResult> step_by_library();
+  Result<StepResult> step_by_hand();
   clients::Call sum_of(std::span<const float> input, float* output) const;
+  Status persist(const std::function<Status()>& call);
   Status timed(const std::function<Status()>& call);
   void pause(Duration longest);
 
@@ -82,6 +85,7 @@ class ElasticRank {
   std::vector<float>
       tensor_;  // A client that is killed in a call uses these until it is destroyed.
   std::vector<float> sum_;
+  RankName copy_ = 0;
   int socket_ = -1;
   std::unique_ptr<clients::Client> client_;
   std::unique_ptr<clients::Lineage> group_;

@@ -118,6 +118,7 @@ class ElasticRun final : private sim::Watcher {
     job.timeout = kTimeout;
     job.longest_pause = kTimeout / one_of(random_, {4, 10});
     if (random_.chance(0.3)) job.grace = kTimeout / one_of(random_, {1, 5, 5});
+    job.has_broadcasts = job.key[0] % 2 == 0;
     for (int rank = 0; rank < std::ssize(hosts); ++rank) add_rank(job, hosts[rank], rank);
   }
 

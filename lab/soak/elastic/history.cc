@@ -57,11 +57,17 @@ void History::note_group(const clients::Membership& group) {
 }
 
 void History::note_step(const clients::GroupKey& job, uint64_t step, RankName rank,
-                        const std::vector<RankName>& contributors, const std::vector<float>& sum) {
-  const auto [known, is_first] = steps_.try_emplace({job, step}, StepResult{contributors, sum});
-  if (known->second.contributors != contributors || known->second.sum != sum) {
+                        const StepResult& result) {
+  const auto [known, is_first] = steps_.try_emplace({job, step}, result);
+  if (known->second != result) {
     report("one outcome", fmt::format("two ranks have different results of step {}", step));
   }
+  const auto& [contributors, ranks_after, sum, root, copy] = result;
+  if (contributors.empty()) {
+    if (std::ranges::count(ranks_after, root) == 0) return;
+    return report("one outcome", fmt::format("step {} has lost a root that is still there", step));
+  }
+  if (copy != root) report("right answers", fmt::format("step {} has had another root", step));
   if (std::ranges::count(contributors, rank) == 0) {
     report("one outcome", fmt::format("a rank's own tensor is not in its step {}", step));
   }

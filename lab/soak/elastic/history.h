@@ -19,6 +19,17 @@ std::vector<RankName> names_in(const clients::Membership& group);
 // From 1 to 2, so that sums are inexact, yet show every rank that is missing.
 float input_of(RankName rank, uint64_t step, size_t index);
 
+// All that a step tells a rank.
+struct StepResult {
+  std::vector<RankName> contributors;  // None if its root was lost.
+  std::vector<RankName> ranks_after;   // Only from the library's steps.
+  std::vector<float> sum;
+  RankName root = 0;  // If it has a broadcast.
+  RankName copy = 0;  // What that has brought.
+
+  bool operator==(const StepResult&) const = default;
+};
+
 // Sees what the ranks of elastic jobs are told and what their hosts decide, and holds that to the
 // promises.
 class History {
@@ -32,7 +43,7 @@ class History {
   void note_decision(const membership::Piece& decided, HostId sender);
   void note_group(const clients::Membership& group);
   void note_step(const clients::GroupKey& job, uint64_t step, RankName rank,
-                 const std::vector<RankName>& contributors, const std::vector<float>& sum);
+                 const StepResult& result);
 
   // Whether this rank's host is unsound, or the sound ones are no majority.
   bool may_fail(const clients::Membership& group);
@@ -41,11 +52,6 @@ class History {
   struct KnownGroup {
     std::vector<RankName> ranks;
     std::vector<RankName> first_of_each_host;
-  };
-
-  struct StepResult {
-    std::vector<RankName> contributors;
-    std::vector<float> sum;
   };
 
   std::optional<Violation> violation_;

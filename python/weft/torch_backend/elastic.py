@@ -14,17 +14,17 @@ import contextlib
 import functools
 import logging
 from datetime import timedelta
-from typing import Any, Callable, Iterator, Protocol, Sequence
+from typing import Any, Callable, Iterator, Sequence
 
 import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils._pytree import tree_map_only
 
 from .. import (AbortedError, Error, ExcludedError, InvalidError, MismatchError, PeerLostError, TimedOutError,
                 UnavailableError)
 from .groups import unreachable_timeout
 from .lobby import Lobby, Offer
+from .states import Stateful, from_rank, load_exactly, send_state
 
 _log = logging.getLogger("weft")
 
@@ -38,11 +38,8 @@ _LONGEST_LAST_VOTE = timedelta(seconds=10)
 # In a row, and with nobody lost. The script itself is then at fault.
 _MOST_FRUITLESS_VOTES = 3
 
-
-class Stateful(Protocol):
-    def state_dict(self) -> Any: ...
-
-    def load_state_dict(self, state: Any, /) -> Any: ...
+# In place of a step's number, for ranks that lack the job's state. A founder's own may become that.
+_FOUNDER, _NEWCOMER = -1, -2
 
 
 class ElasticJob:
@@ -76,6 +73,9 @@ class ElasticJob:
         self._offers: list[Offer] = []  # To be admitted before the next step.
         self._has_gradients = False
         self._has_state = False
+        self._is_vote_open = False  # It has found no majority, and only the first word in it counts.
+        self._kept_gradients: list[torch.Tensor | None] | None = None  # Of a step that such a vote has let stand.
+        self._cleared: list[torch.nn.Parameter] = []  # They had no gradients when the attempt began.
         self._fruitless_votes = 0
 
         dist.init_process_group(
@@ -91,7 +91,7 @@ class ElasticJob:
     def attempt(self) -> Iterator[DistributedDataParallel]:
         """For all of a step's collectives. If a host is lost meanwhile, the block just ends early."""
         parallel = self._settle()
-        self._has_gradients = False
+        self._cleared = [each for each in self._model.parameters() if each.grad is None]
         try:
             yield parallel
             self._has_gradients = True
@@ -108,6 +108,9 @@ class ElasticJob:
         if stands:
             self.step += 1
             self._fruitless_votes = 0
+            for parameter, gradient in zip(self._model.parameters(), self._kept_gradients or []):
+                parameter.grad = gradient
+            self._kept_gradients, self._cleared = None, []
         return stands
 
     def close(self) -> None:
@@ -142,7 +145,7 @@ class ElasticJob:
         try:
             dist.all_reduce(count := torch.tensor([len(offers)]))
             if count.item() > 0:
-                self._offers = _from_rank_0(offers)
+                self._offers = from_rank(0, offers)
                 dist.barrier()  # Nobody may vote to admit while another's step can still fail.
         except _LOSSES:
             return not self._has_failed()
@@ -157,18 +160,41 @@ class ElasticJob:
         size = dist.get_world_size()
         try:
             least = self._backend.go_on_with_survivors(2 * held + bool(self._offers), _GRACE)
+        except (TimedOutError, UnavailableError):
+            self._is_vote_open = True
+            raise
         except ExcludedError as error:
             _log.warning("weft: %s", error)
             self._is_excluded, self._is_founder, self._has_state = True, False, False
-            self._offers = []
+            self._offers, self._is_vote_open, self._kept_gradients = [], False, None
+            self._drop_gradients()
             return 0
+        self._is_vote_open = False
         least_held, all_have_offers = divmod(least, 2)
+        if least_held <= self.step:
+            self._drop_gradients()
         if not all_have_offers:
             self._offers = []
         self._fruitless_votes += dist.get_world_size() == size
         if self._fruitless_votes > _MOST_FRUITLESS_VOTES:
             raise MismatchError(f"step {self.step} keeps failing with no host lost: do all ranks make the same calls?")
         return least_held
+
+    def _drop_gradients(self) -> None:
+        """A script that clears them only after a step would add the next attempt's to these."""
+        while self._cleared:
+            self._cleared.pop().grad = None
+
+    def _finish_vote(self) -> None:
+        """For a script that makes a new attempt after an error. The step that it gave up may stand.
+
+        If another rank has applied that, this one gets its state. Otherwise the next commit brings
+        back these gradients, which a rank that is lost may have applied.
+        """
+        if self._vote(self.step + self._has_gradients) > self.step and self._kept_gradients is None:
+            self._kept_gradients = [None if each.grad is None else each.grad.clone() for each in self._model.parameters()]
+        self._has_gradients = False
+        self._drop_gradients()
 
     def _unwrap(self) -> None:
         if self._parallel is not None:
@@ -177,6 +203,9 @@ class ElasticJob:
 
     def _settle(self) -> DistributedDataParallel:
         """A new wrapper is made for new ranks, since an old one has rearranged its buckets."""
+        if self._is_vote_open:
+            self._finish_vote()
+        self._has_gradients = False
         while self._parallel is None or self._offers:
             self._unwrap()
             has_newcomers = self._is_excluded or bool(self._offers)
@@ -193,7 +222,7 @@ class ElasticJob:
                 self._share_state()
                 self._parallel = self._wrap(self._model)
             except RuntimeError as error:
-                if not isinstance(error, ExcludedError) and not self._has_failed():
+                if self._offers or (not isinstance(error, ExcludedError) and not self._has_failed()):
                     raise
                 self._vote(self.step)
         return self._parallel
@@ -206,24 +235,34 @@ class ElasticJob:
                 invitation = self._backend.admit([offer.ticket for offer in offers])
             except InvalidError:
                 return False
+            except (TimedOutError, UnavailableError):
+                self._offers = offers  # They may yet be admitted, so the next attempt must ask again.
+                raise
             if dist.get_rank() == 0:
                 self._lobby.invite(offers, invitation)
         return True
 
     def _share_state(self) -> None:
-        """Newcomers come last, so if any rank has the state, rank 0 has."""
-        dist.all_reduce(lacking := torch.tensor([int(not self._has_state)]))
-        if lacking.item() == 0:
+        """The first rank that has come furthest gives its state to those behind it."""
+        rank, size = dist.get_rank(), dist.get_world_size()
+        own = self.step if self._has_state else _FOUNDER if self._is_founder else _NEWCOMER
+        dist.all_reduce(extremes := torch.tensor([rank - own * size, own]), op=dist.ReduceOp.MIN)
+        first, least = extremes.tolist()
+        furthest, source = -(first // size), first % size
+        if least == furthest > _FOUNDER:
             return
-        if not _from_rank_0(self._has_state or self._is_founder):
+        if furthest == _NEWCOMER:
             raise UnavailableError("every rank that had the job's state is lost")
-        is_source = dist.get_rank() == 0
-        state = (self.step, [each.state_dict() for each in self._stateful]) if is_source else None
-        step, states = _tensors_from_rank_0(state)
-        if not is_source:
-            self.step = step
+        is_behind = rank != source and (own < furthest or not self._has_state)
+        state: Any = None
+        if rank == source:
+            state = self.step, self._kept_gradients, [each.state_dict() for each in self._stateful]
+        state = send_state(state, source, is_behind)
+        if is_behind:
+            step, gradients, states = state
             for each, its_state in zip(self._stateful, states, strict=True):
-                each.load_state_dict(its_state)
+                load_exactly(each, its_state)
+            self.step, self._kept_gradients = step, gradients
         self._has_state = True
 
 
@@ -233,19 +272,3 @@ def _admissible(offers: Sequence[Offer], backend: Any) -> list[Offer]:
         return []
     hosts = sorted({offer.host for offer in offers})[: len(set(backend.hosts))]
     return sorted(offer for offer in offers if offer.host <= hosts[-1])[: backend.size()]
-
-
-def _from_rank_0(value: Any) -> Any:
-    dist.broadcast_object_list(values := [value], src=0)
-    return values[0]
-
-
-def _tensors_from_rank_0(tree: Any) -> Any:
-    """Without pickling them, which would take several copies of all."""
-    def pass_on(tensor: torch.Tensor) -> torch.Tensor:
-        own = torch.empty_like(tensor, device="cpu") if tensor.is_meta else tensor.detach().cpu()
-        dist.broadcast(own, src=0)
-        return own
-
-    shapes = _from_rank_0(tree_map_only(torch.Tensor, lambda each: each.detach().to("meta"), tree))
-    return tree_map_only(torch.Tensor, pass_on, tree or shapes)

@@ -136,8 +136,8 @@ void weft_group_abort(weft_group* group, const char* reason) {
 
 void weft_group_destroy(weft_group* group) {
   if (group == nullptr) return;
-  with_client(client_of(group), [&](Client& client) {
-    client.leave(*group->membership());
+  with_client(client_of(group), [&](Client&) {
+    group->leave();
     weft_client& owner = group->owner();
     const std::lock_guard lock(owner.mutex);
     owner.groups.erase(group);

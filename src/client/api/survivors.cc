@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "client/api/handles.h"
+#include "client/buffer_index.h"
 #include "client/step.h"
 #include "core/base/random.h"
 
@@ -29,12 +30,32 @@ Result<membership::Newcomer> to_newcomer(const weft_ticket& given, const Client&
   return membership::Newcomer{*host, ticket.incarnation};
 }
 
-// Ranks that had not yet learnt of the loss have begun this step. One that refused it at once would
-// meet them with its next, and stay a step behind.
+// A rank that has come here by a shrink may have learnt of the loss before the others, who have
+// begun this step. If it refused the step at once, it would meet them with its next.
 Error fail_step_of_lost_root(weft_group& group, int root) {
-  if (const auto empty = make_step(group, {}); !empty) return empty.error();
-  return {ErrorCode::kPeerLost, "the group has shrunk, and has no rank " + std::to_string(root) +
-                                    " any more: make the step again with another root"};
+  const Error lost{ErrorCode::kPeerLost, "the group has shrunk, and has no rank " +
+                                             std::to_string(root) +
+                                             " any more: make the step again with another root"};
+  return make_step(group, {}, lost).error();
+}
+
+// Nothing is written on the root of a broadcast, but it must refuse what the others do.
+Buffers output_as_given(const weft_group& group, weft_call call, const Call& checked) {
+  if (call.kind != WEFT_BROADCAST || call.rank != weft_group_rank(&group)) return checked.outputs;
+  call.inputs = call.outputs;
+  call.num_inputs = call.num_outputs;
+  Result<Call> reading_it = check_call(group, call);
+  return reading_it ? std::move(reading_it->inputs) : Buffers();
+}
+
+bool any_share_bytes(std::span<const Buffers> all) {
+  BufferIndex earlier;
+  uint64_t place = 0;
+  for (const Buffers& each : all) {
+    if (earlier.find_before(each, ++place) != 0) return true;
+    earlier.add(each, place);
+  }
+  return false;
 }
 
 }  // namespace
@@ -44,6 +65,7 @@ weft_status weft_step(weft_group* group, const weft_call* calls, size_t num_call
   return with_client(client_of(group), [&](Client&) -> Status {
     if (calls == nullptr && num_calls > 0) return invalid("weft_step was given a null list");
     std::vector<Call> checked;
+    std::vector<Buffers> outputs;
     for (weft_call call : std::span(calls, num_calls)) {
       if (call.kind != WEFT_ALLREDUCE && call.kind != WEFT_BROADCAST) {
         return invalid("a step has only all-reduces and broadcasts, whose sizes suit any group");
@@ -53,12 +75,17 @@ weft_status weft_step(weft_group* group, const weft_call* calls, size_t num_call
       }
       if (call.kind == WEFT_ALLREDUCE) call.rank = 0;
       if (group->has_shrunk_below(call.rank)) return fail_step_of_lost_root(*group, call.rank);
-      // A rank that has missed a plain call, in a group that then failed, must not meet it here.
-      const std::string label = std::string(call.label != nullptr ? call.label : "") + "(step)";
+      const std::string label = std::string(call.label != nullptr ? call.label : "") + kStepLabel;
       call.label = label.c_str();
       Result<Call> made = check_call(*group, call);
       if (!made) return made.error();
+      outputs.push_back(output_as_given(*group, call, *made));
       checked.push_back(std::move(*made));
+    }
+    if (any_share_bytes(outputs)) {
+      return invalid(
+          "two calls of this step have outputs that overlap, and each reads its input as it was "
+          "before the step: make them in two steps");
     }
     const Result<std::vector<weft_fate>> outcome = make_step(*group, std::move(checked));
     if (!outcome) return outcome.error();
@@ -140,8 +167,8 @@ size_t weft_group_invitation_bytes(const weft_group* group) {
 }
 
 weft_status weft_group_invitation(const weft_group* group, void* invitation, size_t bytes) {
-  return with_client(client_of(group), [&](Client& client) -> Status {
-    const std::string encoded = client.invitation_to(*group->membership()).encoded();
+  return with_client(client_of(group), [&](Client&) -> Status {
+    const std::string encoded = group->invitation().encoded();
     if (invitation == nullptr || bytes != encoded.size()) {
       return invalid("an invitation to this group needs a buffer of {} bytes", encoded.size());
     }
@@ -158,11 +185,12 @@ weft_status weft_group_accept(weft_client* owner, const void* invitation, size_t
     }
     const auto decoded = Invitation::decode({static_cast<const char*>(invitation), bytes});
     if (!decoded) {
-      return invalid("this invitation is damaged, or is not from weft_group_invitation");
+      return invalid(
+          "this invitation is damaged, or is not from this release's weft_group_invitation");
     }
     const auto joined = client.join_as_newcomer(*decoded);
     if (!joined) return joined.error();
-    *group = adopt(*owner, {*joined});
+    *group = adopt(*owner, {*joined, decoded->former_ranks});
     return {};
   });
 }

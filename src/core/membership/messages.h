@@ -29,6 +29,7 @@ struct Successor {
   std::vector<Newcomer> newcomers;
 
   bool keeps(int member) const { return !std::ranges::binary_search(lost, member); }
+  bool keeps_all() const { return lost.empty(); }
   auto operator<=>(const Successor&) const = default;
 };
 

@@ -54,20 +54,24 @@ bool can_follow(const Successor& successor, const Roster& roster) {
          successor.newcomers.size() <= most_newcomers(roster);
 }
 
+bool keeps_rank(const Successor& successor, const Roster& parent, int rank) {
+  return successor.keeps(parent.member_of(rank));
+}
+
 std::vector<HostId> hosts_in(const Successor& successor, const Roster& parent) {
   std::vector<HostId> hosts;
   for (int rank = 0; rank < parent.ranks(); ++rank) {
-    if (successor.keeps(parent.member_of(rank))) hosts.push_back(parent.host_of(rank));
+    if (keeps_rank(successor, parent, rank)) hosts.push_back(parent.host_of(rank));
   }
   for (const Newcomer& newcomer : successor.newcomers) hosts.push_back(newcomer.host);
   return hosts;
 }
 
 std::optional<int> rank_in(const Successor& successor, const Roster& parent, int rank) {
-  if (!successor.keeps(parent.member_of(rank))) return std::nullopt;
+  if (!keeps_rank(successor, parent, rank)) return std::nullopt;
   int before = 0;
   for (int other = 0; other < rank; ++other) {
-    before += int{successor.keeps(parent.member_of(other))};
+    before += int{keeps_rank(successor, parent, other)};
   }
   return before;
 }
@@ -80,7 +84,7 @@ Status inherit(const Roster& parent, const LocalRank& rank, const Roster& succes
   const Successor& decision = saved->vote.accepted.successor;
   std::vector<Incarnation> roll;
   for (int old = 0; old < parent.ranks(); ++old) {
-    if (decision.keeps(parent.member_of(old))) {
+    if (keeps_rank(decision, parent, old)) {
       roll.push_back(incarnation_known_to(rank.record, parent, old));
     }
   }

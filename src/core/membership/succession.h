@@ -19,6 +19,8 @@ Status check_newcomers(std::span<const Newcomer> newcomers, const Roster& roster
 // Whether a vote of this group could have chosen it.
 bool can_follow(const Successor& successor, const Roster& roster);
 
+bool keeps_rank(const Successor& successor, const Roster& parent, int rank);
+
 // By the successor's ranks.
 std::vector<HostId> hosts_in(const Successor& successor, const Roster& parent);
 
