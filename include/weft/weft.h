@@ -177,9 +177,10 @@ WEFT_API void weft_group_abort(weft_group* group, const char* reason);
 
 /* Leaves. Ranks that are still finishing are not disturbed, unless this one has unfinished
  * sends or collectives, or a message has begun to arrive, in which case the group is aborted. Its
- * receives end with WEFT_ABORTED. A call that still needs it fails the group with WEFT_PEER_LOST,
- * naming it. A process that ends without leaving counts as dead: the other ranks get that error at
- * once. NULL is allowed. */
+ * receives end with WEFT_ABORTED, but for those that have arrived whole, which are delivered. Once
+ * this returns, its calls touch no memory but that from weft_alloc. A call that still needs it
+ * fails the group with WEFT_PEER_LOST, naming it. A process that ends without leaving counts as
+ * dead: the other ranks get that error at once. NULL is allowed. */
 WEFT_API void weft_group_destroy(weft_group* group);
 
 /* ---- Requests ------------------------------------------------------------------------------ */
@@ -190,8 +191,9 @@ WEFT_API void weft_group_destroy(weft_group* group);
  *
  * Otherwise leave an operation's buffers alone, inputs too, until it has ended: until weft_wait or
  * weft_test has returned something other than WEFT_PENDING, which releases the request, or
- * weft_peek or weft_notify has told so. After an error inputs are intact, in place too, and other
- * outputs hold anything. Of requests about files, a client may have 1,024 at once. */
+ * weft_peek or weft_notify has told so. After an error inputs are intact, in place too, but for
+ * bytes that a later call has overwritten with success. Other outputs hold anything. Of requests
+ * about files, a client may have 1,024 at once. */
 typedef struct weft_request weft_request;
 
 #define WEFT_FOREVER (-1.0)
@@ -438,7 +440,8 @@ typedef struct weft_accessor {
 /* weft_start, with an accessor for the input, the output or both; the other is NULL. The buffers'
  * addresses then only tell which calls overlap. Until the call ends, its accessors are called one
  * at a time, on any thread, and slice by slice beside the transfer. An input is written only to
- * restore it after an error. */
+ * restore it after an error. An output that lies over an input may first be read, for the same
+ * purpose. */
 WEFT_API weft_status weft_start_with_accessors(weft_group* group, const weft_call* call,
                                                const weft_accessor* input,
                                                const weft_accessor* output, weft_request** request);

@@ -1,7 +1,7 @@
 """Turns NumPy arrays into what the C API takes."""
 
 import functools
-from typing import Any, NamedTuple
+from typing import Any, Iterator, NamedTuple, Sequence
 
 import numpy
 from numpy.typing import DTypeLike, NDArray
@@ -102,46 +102,45 @@ def _has_holes(dtype: numpy.dtype) -> bool:
     return end < dtype.itemsize
 
 
-def _assign(target: Array, source: Array) -> None:
-    """Touches no hole. NumPy may copy whole records if both are of the same type."""
-    if not _has_holes(target.dtype):
-        target[...] = source
+def _fields_of(array: Array) -> Iterator[Array]:
+    """Views that have no holes, and together all of the array's other bytes."""
+    if not _has_holes(array.dtype):
+        yield array
         return
-    for name in target.dtype.names or ():
-        _assign(target[name], source[name])
+    for name in array.dtype.names or ():
+        yield from _fields_of(array[name])
 
 
-class StandIn(numpy.ndarray):
-    """A contiguous copy with zeros in any holes, which the library sees in place of `original`."""
-
-    original: Array
-
-    def refresh(self) -> None:
-        _assign(self, self.original)
-
-
-def _copy_of(array: Array) -> Array:
-    copy = numpy.zeros(array.shape, array.dtype).view(StandIn)
-    copy.original = array
-    copy.refresh()
-    return copy
-
-
-def _share_bytes(one: Array, other: Array) -> bool:
-    """Holes do not count."""
-    if not numpy.may_share_memory(one, other):
-        return False
-    for records, rest in (one, other), (other, one):
-        if _has_holes(records.dtype):
-            return any(_share_bytes(records[name], rest) for name in records.dtype.names or ())
-    return numpy.shares_memory(one, other)
+def _blocks_of(array: Array, start: int, stop: int) -> Iterator[Array]:
+    """Views that make up array.flat[start:stop]."""
+    if stop - start == array.size:
+        yield array
+        return
+    while start < stop:
+        width = array.size // len(array)
+        row, column = divmod(start, width)
+        if column == 0 and (rows := (stop - start) // width):
+            yield array[row : row + rows]
+            start += rows * width
+        else:
+            count = min(width - column, stop - start)
+            yield from _blocks_of(array[row], column, column + count)
+            start += count
 
 
-def conflict_unseen(one: Array | None, other: Array | None) -> bool:
-    """Whether they stand for some of the same bytes, and a stand-in hides that from the library."""
-    if one is None or other is None or not (isinstance(one, StandIn) or isinstance(other, StandIn)):
-        return False
-    return _share_bytes(*(each.original if isinstance(each, StandIn) else each for each in (one, other)))
+def views_of(array: Array, counts: Sequence[int] | None) -> list[Array]:
+    """What the library is given, end to end. Records with holes go field by field within each part."""
+    if not _has_holes(array.dtype):
+        return [array]
+    if counts is None or sum(counts) != array.size:  # The library refuses the latter.
+        counts = [array.size]
+    views: list[Array] = []
+    start = 0
+    for count in counts:
+        for field in zip(*map(_fields_of, _blocks_of(numpy.asarray(array), start, start + count))):
+            views += (block.view(f"V{block.itemsize}") for block in field if block.nbytes)
+        start += count
+    return views
 
 
 def address_of(array: Array) -> int:
@@ -149,7 +148,13 @@ def address_of(array: Array) -> int:
 
 
 def as_input(array: Array) -> Array:
-    return _copy_of(array) if _has_holes(_checked(array).dtype) else numpy.asarray(array)
+    return numpy.asarray(_checked(array))
+
+
+def as_output(array: Array) -> Array:
+    if not _checked(array).flags.writeable:
+        raise InvalidError("the output is read-only; pass a writable array as `out`")
+    return array
 
 
 def elements_of(
@@ -169,29 +174,5 @@ def elements_of(
             f"{array.dtype} cannot be reduced; convert it to floats, integers or bools of at most "
             "64 bits, in this machine's byte order"
         )
-    return array.nbytes // parts, NamedType(_BYTES, _name_of(array.dtype))
-
-
-class Output:
-    """Where a result goes. The fabric fills a stand-in if its records have holes."""
-
-    def __init__(self, array: Array, dtype: numpy.dtype | None = None, size: int | None = None):
-        self._array = _checked(array)
-        if not array.flags.writeable:
-            raise InvalidError("the output is read-only; pass a writable array as `out`")
-        if size is not None and (array.dtype != dtype or array.size != size):
-            raise InvalidError(
-                f"the output must be {size} {dtype}, but is {array.size} {array.dtype}"
-            )
-        self.target = _copy_of(array) if _has_holes(array.dtype) else array
-
-    def spare(self, array: Array, source: Array) -> None:
-        """The library keeps an input intact until success, but cannot if it sees only a copy."""
-        overlaps = functools.partial(numpy.may_share_memory, self.target)
-        if overlaps(array) and not overlaps(source):
-            self.target = _copy_of(self._array)
-
-    def finish(self) -> Array:
-        if self.target is not self._array:
-            _assign(self._array, self.target)
-        return self._array
+    in_fields = sum(field.nbytes for field in _fields_of(array))
+    return in_fields // parts, NamedType(_BYTES, _name_of(array.dtype))

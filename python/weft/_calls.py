@@ -6,7 +6,7 @@ import operator
 from ctypes import POINTER, c_char_p, c_double, c_int, c_size_t, c_void_p
 from typing import Sequence
 
-from ._arrays import Array, address_of, elements_of
+from ._arrays import Array, address_of, elements_of, views_of
 from ._errors import InvalidError
 
 Counts = Sequence[int]
@@ -54,12 +54,14 @@ class Call(ctypes.Structure):
     ]
 
     def set_inputs(self, arrays: Sequence[Array], counts: Counts | None = None) -> None:
-        self.inputs, self.num_inputs = _buffers_of(arrays), len(arrays)
+        buffers = _buffers_of(arrays, counts)
+        self.inputs, self.num_inputs = buffers, len(buffers)
         if counts is not None:
             self.input_counts = _raw_counts(arrays[0], counts)
 
     def set_outputs(self, arrays: Sequence[Array], counts: Counts | None = None) -> None:
-        self.outputs, self.num_outputs = _buffers_of(arrays), len(arrays)
+        buffers = _buffers_of(arrays, counts)
+        self.outputs, self.num_outputs = buffers, len(buffers)
         if counts is not None:
             self.output_counts = _raw_counts(arrays[0], counts)
 
@@ -83,8 +85,9 @@ def _buffer_of(array: Array) -> Buffer:
     return Buffer(address_of(array), _units_of(array), axes, array.ndim)
 
 
-def _buffers_of(arrays: Sequence[Array]) -> ctypes.Array:
-    return (Buffer * len(arrays))(*map(_buffer_of, arrays))
+def _buffers_of(arrays: Sequence[Array], counts: Counts | None) -> ctypes.Array:
+    views = [view for array in arrays for view in views_of(array, counts)]
+    return (Buffer * len(views))(*map(_buffer_of, views))
 
 
 def _raw_counts(like: Array, counts: Counts) -> ctypes.Array:

@@ -5,11 +5,11 @@ import math
 import threading
 import time
 from ctypes import byref, c_int, c_uint64, c_void_p, create_string_buffer
-from typing import TYPE_CHECKING, Callable, Iterator, Literal, NamedTuple, Sequence, get_args
+from typing import TYPE_CHECKING, Iterator, Literal, Sequence, get_args
 
 import numpy
 
-from ._arrays import Array, NamedType, Output, StandIn, as_input, conflict_unseen, elements_of
+from ._arrays import Array, NamedType, as_input, as_output, elements_of
 from ._calls import Call, Counts, Kind, checked_counts
 from ._errors import OK, PENDING, InvalidError
 from ._library import MOST_REQUESTS, TICKET_BYTES, call, create, last_error, library, number, numbers
@@ -45,24 +45,12 @@ def _reducing(kind: Kind, source: Array, op: Reduction, factor: float | None) ->
     return Call(kind, reduction=_PREMULTIPLIED_SUM, factor=factor)
 
 
-def _output_for(array: Array, source: Array, out: Array | None, shape: tuple[int, ...]) -> Output:
-    """`source` is the input `array` as the library sees it."""
-    output = Output(numpy.empty(shape, source.dtype) if out is None else out, source.dtype, math.prod(shape))
-    output.spare(array, source)
-    return output
-
-
-class _Use(NamedTuple):
-    """What an unfinished call keeps alive."""
-
-    source: Array | None
-    target: Array | None
-    owners: object
-
-    def conflicts_unseen(self, other: "_Use") -> bool:
-        unread = None if isinstance(other.source, StandIn) else other.source
-        pairs = (self.source, other.target), (self.target, unread), (self.target, other.target)
-        return any(conflict_unseen(*pair) for pair in pairs)
+def _output_for(source: Array, out: Array | None, shape: tuple[int, ...]) -> Array:
+    if out is None:
+        return numpy.empty(shape, source.dtype)
+    if as_output(out).dtype != source.dtype or out.size != math.prod(shape):
+        raise InvalidError(f"the output must be {math.prod(shape)} {source.dtype}, but is {out.size} {out.dtype}")
+    return out
 
 
 class Group:
@@ -84,7 +72,6 @@ class Group:
         self._undestroyed = [handle]
         self._callers: dict[object, int] = {}  # The thread of each call that uses the handle.
         self._unfinished: set[Request] = set()
-        self._with_stand_ins: set[Request] = set()
         # Keeps a call's arrays alive if a signal handler raises before it has its Request.
         self._starting: dict[int, list[Array]] = {}
         self._sweep_at = MOST_REQUESTS
@@ -110,10 +97,10 @@ class Group:
         "auto-fixed" never does.
         """
         source = as_input(array)
-        output = _output_for(array, source, array if out is None else out, source.shape)
+        output = _output_for(source, array if out is None else out, source.shape)
         described = _reducing(Kind.ALLREDUCE, source, op, factor)
         described.algorithm = _code_of(algorithm, Algorithm)
-        return self._start(described, output.finish, source, output.target)
+        return self._start(described, output, source, output)
 
     def reduce(
         self,
@@ -129,9 +116,9 @@ class Group:
         described = _reducing(Kind.REDUCE, source, op, factor)
         described.rank = number(root)
         if root != self.rank:
-            return self._start(described, lambda: None, source, None)
-        output = _output_for(array, source, array if out is None else out, source.shape)
-        return self._start(described, output.finish, source, output.target)
+            return self._start(described, None, source, None)
+        output = _output_for(source, array if out is None else out, source.shape)
+        return self._start(described, output, source, output)
 
     def reduce_scatter(
         self,
@@ -146,8 +133,8 @@ class Group:
         source = as_input(array)
         counts = self._parts_of(source, counts)
         described = _reducing(Kind.REDUCE_SCATTER, source, op, factor)
-        output = _output_for(array, source, out, (counts[self.rank],))
-        return self._start(described, output.finish, source, output.target, counts)
+        output = _output_for(source, out, (counts[self.rank],))
+        return self._start(described, output, source, output, counts)
 
     def allgather(
         self, array: Array, out: Array | None = None, *, counts: Counts | None = None
@@ -161,7 +148,7 @@ class Group:
         """As allgather(), but only the root gets the result, and only it needs `counts`."""
         described = Call(Kind.GATHER, rank=number(root))
         if root != self.rank:
-            return self._start(described, lambda: None, as_input(array), None)
+            return self._start(described, None, as_input(array), None)
         return self._gather(described, array, out, counts)
 
     def scatter(
@@ -170,22 +157,22 @@ class Group:
         """The root's `array` is `size` parts, of which rank r gets part r. Others give only `out`."""
         described = Call(Kind.SCATTER, rank=number(root))
         if root != self.rank:
-            output = Output(out)
-            return self._start(described, output.finish, None, output.target)
+            output = as_output(out)
+            return self._start(described, output, None, output)
         if array is None:
             raise InvalidError("the root of a scatter must give an array")
         source = as_input(array)
         counts = self._parts_of(source, counts)
-        output = _output_for(array, source, out, (counts[self.rank],))
-        return self._start(described, output.finish, source, output.target, counts)
+        output = _output_for(source, out, (counts[self.rank],))
+        return self._start(described, output, source, output, counts)
 
     def broadcast(self, array: Array, root: int) -> Request[Array]:
         """Copies the root's array into every other rank's."""
         described = Call(Kind.BROADCAST, rank=number(root))
         if root == self.rank:
-            return self._start(described, lambda: array, as_input(array), None)
-        output = Output(array)
-        return self._start(described, output.finish, None, output.target)
+            return self._start(described, array, as_input(array), None)
+        output = as_output(array)
+        return self._start(described, output, None, output)
 
     def alltoall(
         self,
@@ -200,23 +187,23 @@ class Group:
         sent = self._parts_of(source, counts)
         received = self._parts_of(source if out is None or counts is None else out, out_counts)
         is_even = counts is None and out_counts is None
-        output = _output_for(array, source, out, source.shape if is_even else (sum(received),))
-        return self._start(Call(Kind.ALLTOALL), output.finish, source, output.target, sent, received)
+        output = _output_for(source, out, source.shape if is_even else (sum(received),))
+        return self._start(Call(Kind.ALLTOALL), output, source, output, sent, received)
 
     def barrier(self) -> Request[None]:
         """Ends on no rank before every rank has started it."""
-        return self._start(Call(Kind.BARRIER), lambda: None, None, None)
+        return self._start(Call(Kind.BARRIER), None, None, None)
 
     def send(self, array: Array, to_rank: int, *, tag: int = 0) -> Request[None]:
         """Ends once the receiver holds every byte. Two ranks' messages with one tag keep their order."""
         described = Call(Kind.SEND, rank=number(to_rank), tag=number(tag))
-        return self._start(described, lambda: None, as_input(array), None)
+        return self._start(described, None, as_input(array), None)
 
     def receive(self, out: Array, from_rank: int, *, tag: int = 0) -> Request[Array]:
         """Fills `out`, which must have the size and type of what is sent."""
-        output = Output(out)
+        output = as_output(out)
         described = Call(Kind.RECEIVE, rank=number(from_rank), tag=number(tag))
-        return self._start(described, output.finish, None, output.target)
+        return self._start(described, output, None, output)
 
     def find_sender(self, *, tag: int = 0) -> int | None:
         """A rank whose send waits for a receive() that has not been started. They take turns."""
@@ -254,24 +241,20 @@ class Group:
         If hosts are lost the others go on, and all get the same bits. `rank` and `size` then change,
         as they may after an error. A rank that is left out gets ExcludedError.
         """
-        calls, outputs, sources = [], [], []
+        calls, sources = [], []
         for array in arrays:
             sources.append(source := as_input(array))
-            outputs.append(output := Output(array))
             calls.append(_reducing(Kind.ALLREDUCE, source, op, None) if root is None else Call(Kind.BROADCAST))
             calls[-1].rank = number(root or 0)
             calls[-1].algorithm = _code_of(algorithm, Algorithm)
             calls[-1].set_inputs([source])
-            calls[-1].set_outputs([output.target])
+            calls[-1].set_outputs([as_output(array)])
         with self._in_use() as handle:
-            for described, source, output in zip(calls, sources, outputs):
+            for described, source in zip(calls, sources):
                 described.type = self._type_of(source)
-                self._await_conflicts(_Use(source, output.target, None), StandIn in (type(source), type(output.target)))
             fates = (c_int * library().weft_group_size(handle))()
             listed = (Call * len(calls))(*calls)
             self._change("weft_step", handle, listed, len(calls), None, fates)
-        for output in outputs:
-            output.finish()
         return StepOutcome.of(fates[:])
 
     def shrink(self, held: int = 0, *, grace: float = 0) -> tuple["Group", int]:
@@ -417,13 +400,13 @@ class Group:
     def _gather(self, described: Call, array: Array, out: Array | None, counts: Counts | None) -> Request[Array]:
         source = as_input(array)
         counts = None if counts is None else checked_counts(counts, self.size)
-        output = _output_for(array, source, out, (self.size, *source.shape) if counts is None else (sum(counts),))
-        return self._start(described, output.finish, source, output.target, None, counts)
+        output = _output_for(source, out, (self.size, *source.shape) if counts is None else (sum(counts),))
+        return self._start(described, output, source, output, None, counts or [source.size] * self.size)
 
     def _start(
         self,
         described: Call,
-        finish: Callable[[], Result],
+        result: Result,
         source: Array | None,
         target: Array | None,
         source_counts: Counts | None = None,
@@ -441,29 +424,14 @@ class Group:
                 for request in list(self._unfinished):  # Some may have been dropped unwaited.
                     request.done()
                 self._sweep_at = max(MOST_REQUESTS, 2 * len(self._unfinished))
-            use = _Use(source, target, (self, self._connection))
-            has_stand_in = StandIn in map(type, arrays)
-            if has_stand_in or self._with_stand_ins:
-                self._await_conflicts(use, has_stand_in)
             self._starting[id(arrays)] = arrays
             status = library().weft_start(handle, byref(described), byref(started := c_void_p()))
             if status != OK:
                 del self._starting[id(arrays)]
                 raise last_error(status)
-            request = Request(started, finish, use, self._unfinished)
+            request = Request(started, lambda: result, (arrays, self, self._connection), self._unfinished)
             del self._starting[id(arrays)]
-            if has_stand_in:
-                self._with_stand_ins.add(request)
             return request
-
-    def _await_conflicts(self, use: _Use, has_stand_in: bool) -> None:
-        """The library orders calls by the bytes that it is given, so it cannot order these."""
-        self._with_stand_ins &= self._unfinished
-        for request in list(self._unfinished if has_stand_in else self._with_stand_ins):
-            if isinstance(earlier := request._in_use, _Use) and use.conflicts_unseen(earlier):
-                request.done(timeout=None)
-        if isinstance(use.source, StandIn):
-            use.source.refresh()
 
     def _type_of(self, array: Array) -> int:
         _, known = elements_of(array)

@@ -23,11 +23,9 @@ constexpr uint64_t kPageBytes = 64 << 10;
 
 constexpr uint64_t kTableBytes = round_up(sizeof(SlotTable), kPageBytes);
 
-// Addresses are handed out in turn only below this, since blocks that live long would otherwise
-// end up strewn over all of them, and leave no gap for a large tensor's scratch.
-constexpr uint64_t kRotatedBytes = uint64_t{1} << 30;
-
-// Each is a mapping, and counts as a page of private memory.
+// Each is a mapping, of which a process may have about 65,000, and counts as a page of private
+// memory.
+constexpr size_t kMostGuards = 4096;
 constexpr size_t kMostIdleGuards = 1024;
 
 rlim_t limit_on(int resource) {
@@ -95,7 +93,8 @@ Result<Arena> Arena::create() {
 Arena::Arena(Descriptor file)
     : file_(std::make_shared<Descriptor>(std::move(file))),
       mappings_(descriptor()),
-      never_overcommits_(never_overcommits()) {}
+      never_overcommits_(never_overcommits()),
+      offsets_(kTableBytes, kClientMemoryBytes) {}
 
 Status Arena::map(Blocks::iterator block) {
   auto& [offset, contents] = *block;
@@ -228,6 +227,7 @@ bool Arena::guard_ends(Extent extent) {
   const auto pages = shared_end_pages(extent);
   for (const std::optional<uint64_t> page : pages) {
     if (!page || guards_.contains(*page)) continue;
+    if (guards_.size() >= kMostGuards) return false;
     PrivateView view = map_privately(*page, page_bytes());
     if (view == nullptr) return false;
     guards_.emplace(*page, Guard{std::move(view)});
@@ -271,9 +271,10 @@ bool Arena::is_for_one_use(Extent borrowed) const {
 std::optional<uint64_t> Arena::take_part(uint64_t bytes) {
   if (withdrawn_ || bytes > kClientMemoryBytes) return std::nullopt;
   const uint64_t size = round_up(bytes, kPageBytes);
+  Spares& spares = spares_for(Use::kWhole);
   for (auto& [start, parts] : divided_) {
+    if (!spares.may_divide(blocks_.at(start).place.front(), size)) continue;
     const uint64_t whole = blocks_.at(start).reserved;
-    if (!Spares::can_divide(whole, size)) continue;
     uint64_t gap = start;
     for (auto part = parts.begin(); part != parts.end() && part->first - gap < size; ++part) {
       gap = part->first + part->second;
@@ -281,17 +282,16 @@ std::optional<uint64_t> Arena::take_part(uint64_t bytes) {
     if (gap + size <= start + whole) return parts.emplace(gap, size).first->first;
   }
 
-  Spares& spares = spares_for(Use::kWhole);
-  const std::optional<Extent> whole = spares.take_to_divide(size);
-  if (!whole) return std::nullopt;
-  const auto block = blocks_.find(whole->offset);
+  Spares::Place place = spares.take_to_divide(size);
+  if (place.empty()) return std::nullopt;
+  const uint64_t start = place.front().block.offset;
+  const auto block = blocks_.find(start);
   Undo drop([&] { release(block); });
   if (!map(block)) return std::nullopt;
-  spares.note_need(whole->bytes);
-  block->second.place.push_back({.block = *whole});
-  divided_.insert({whole->offset, {{whole->offset, size}}});
+  block->second.place = std::move(place);
+  divided_.insert({start, {{start, size}}});
   drop.cancel();
-  return whole->offset;
+  return start;
 }
 
 Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
@@ -318,13 +318,14 @@ Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
 
 void Arena::give_back(Extent extent) {
   const auto block = std::prev(blocks_.upper_bound(extent.offset));
+  Spares& spares = spares_for(block->second.use);
   if (const auto divided = divided_.find(block->first); divided != divided_.end()) {
     divided->second.erase(extent.offset);
     if (!divided->second.empty()) return;
     divided_.erase(divided);
+  } else {
+    spares.note_return(block->second.reserved, block->second.place);
   }
-  Spares& spares = spares_for(block->second.use);
-  spares.note_return(block->second.reserved);
   if (block->second.place.empty() || withdrawn_) return release(block);
   spares.keep(block->second.place);
   if (const auto surplus = spares.take_surplus()) release(blocks_.find(surplus->offset));
@@ -355,32 +356,20 @@ void Arena::release_spares() {
   }
 }
 
-// Goes on from the last block, not from the start, so that a freed address is not soon handed out
-// again, and its use is caught.
 Result<Arena::Blocks::iterator> Arena::reserve(uint64_t bytes) {
   if (withdrawn_) {
     return Error{ErrorCode::kUnavailable, "this client has given up on its daemon: connect again"};
   }
-  std::optional<uint64_t> offset = find_gap(cursor_, bytes);
-  if (!offset || *offset + bytes > kRotatedBytes) offset = find_gap(0, bytes);
+  std::optional<uint64_t> offset = offsets_.take(bytes);
   if (!offset) {
     release_spares();
-    offset = find_gap(0, bytes);
+    offset = offsets_.take(bytes);
   }
   if (!offset) return full(bytes);
-  if (*offset + bytes <= kRotatedBytes) cursor_ = *offset + bytes;
-  return blocks_.emplace(*offset, Block{bytes}).first;
-}
-
-std::optional<uint64_t> Arena::find_gap(uint64_t from, uint64_t bytes) const {
-  auto next = blocks_.upper_bound(from);
-  const auto& [start, before] = *std::prev(next);  // The table of slots lies at 0.
-  from = std::max(from, start + before.reserved);
-  for (; next != blocks_.end(); ++next) {
-    if (next->first - from >= bytes) return from;
-    from = next->first + next->second.reserved;
-  }
-  return kClientMemoryBytes - from >= bytes ? std::optional(from) : std::nullopt;
+  Undo give_offset_back([&] { offsets_.give_back(*offset); });
+  const auto block = blocks_.emplace(*offset, Block{bytes}).first;
+  give_offset_back.cancel();
+  return block;
 }
 
 void Arena::release(Blocks::iterator block) {
@@ -392,6 +381,7 @@ void Arena::release(Blocks::iterator block) {
     madvise(contents.address, contents.reserved, MADV_DONTNEED);
   }
   if (contents.address != nullptr) mappings_.release(contents.address);
+  offsets_.give_back(offset);
   blocks_.erase(block);
 }
 
@@ -433,6 +423,7 @@ Status Arena::commit_slot(uint32_t slot) {
 // A block that the process may not have as private memory stays shared. Only what operations use
 // of it is then moved, to shared memory that the daemon does not have.
 void Arena::withdraw(const InUse& in_use) {
+  if (withdrawn_) return;
   collapser_ = nullptr;
   release_spares();
   withdrawn_ = true;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/address_space.h"
 #include "client/mappings.h"
 #include "client/page_collapser.h"
 #include "client/spares.h"
@@ -31,6 +32,8 @@ class Arena {
   enum class Contents : uint8_t { kZeros, kAnything };
   Result<void*> allocate(uint64_t bytes, Contents wanted = Contents::kZeros);
   Status free(void* buffer);
+
+  bool contains(const void* pointer) const { return mappings_.offset_of(pointer).has_value(); }
 
   // Where these bytes lie, or nothing if they are ordinary memory.
   Result<std::optional<Extent>> find(const void* pointer, uint64_t bytes) const;
@@ -118,7 +121,6 @@ class Arena {
   Result<Blocks::iterator> take(uint64_t bytes, Use use);
   std::optional<uint64_t> take_part(uint64_t bytes);
   Result<Blocks::iterator> reserve(uint64_t bytes);
-  std::optional<uint64_t> find_gap(uint64_t from, uint64_t bytes) const;
   PrivateView map_privately(uint64_t offset, uint64_t bytes) const;
   bool populate(Extent pages) const;
   bool is_rationed() const;
@@ -135,12 +137,12 @@ class Arena {
   Mappings mappings_;
   SlotTable* table_ = nullptr;
   bool never_overcommits_;
+  AddressSpace offsets_;
   Blocks blocks_;
   // The blocks that are lent in parts, and the size of each part. Both by offset.
   std::map<uint64_t, std::map<uint64_t, uint64_t>> divided_;
   std::map<uint64_t, Guard> guards_;  // By offset. Idle ones stay, to spare system calls.
   size_t idle_guards_ = 0;
-  uint64_t cursor_ = 0;
   bool withdrawn_ = false;
   std::array<Spares, 2> spares_;  // By use.
   std::unique_ptr<PageCollapser> collapser_;

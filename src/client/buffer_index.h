@@ -10,10 +10,14 @@ namespace weft::clients {
 // The buffers of any number of calls, by address. Each call has a place in their order.
 class BufferIndex {
  public:
-  void add(const Buffers& buffers, uint64_t place);     // They must live until they are removed.
-  void remove(const Buffers& buffers, uint64_t place);  // They need not be there.
+  void add(const Buffers& buffers, uint64_t place);
 
-  // The place of a call before `place` that has any byte of `buffers`, or 0.
+  // For both, they need not be there. Neither can fail.
+  void remove(const Buffers& buffers, uint64_t place);
+  void move_to(BufferIndex& other, const Buffers& buffers, uint64_t place);
+
+  // The place of a call before `place` that has any byte of `buffers`, or 0. Of those that have the
+  // same buffer it is the latest, so that calls on one buffer each wait for another.
   uint64_t find_before(const Buffers& buffers, uint64_t place) const;
 
  private:
@@ -27,10 +31,10 @@ class BufferIndex {
     auto operator<=>(const Entry&) const = default;
   };
 
-  static Entry entry_of(std::span<std::byte> buffer, uint64_t place);
-  uint64_t find_before(const Entry& later, const Buffers& buffers) const;
+  static Entry entry_of(std::span<std::byte> hull, uint64_t place);
+  uint64_t find_before(const Footprint& sought, uint64_t later) const;
 
-  std::map<Entry, const Buffers*> entries_;
+  std::multimap<Entry, Footprint> entries_;
 };
 
 }  // namespace weft::clients

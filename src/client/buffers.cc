@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 #include <utility>
 
+#include "client/buffer_index.h"
 #include "client/usable_memory.h"
 #include "core/base/cache.h"
 
@@ -108,31 +108,10 @@ bool Buffers::overlap(const Buffers& other) const {
 }
 
 bool Buffers::share_bytes_with(const Buffers& other) const {
-  if (!overlap(other) || interleave_with(other)) return false;
-  return regions_.front().data == other.regions_.front().data || any_overlap(rows(), other.rows());
-}
-
-// As columns of one matrix do. To list their rows would take many times their own memory.
-bool Buffers::interleave_with(const Buffers& other) const {
-  if (regions_.size() != 1 || other.regions_.size() != 1) return false;
-  const auto [lower, upper] =
-      std::ranges::minmax(regions_.front(), other.regions_.front(), {}, &Region::data);
-  uint64_t period = 0;
-  for (const Region* region : {&lower, &upper}) {
-    for (const Axis& axis : region->axes) period = std::gcd(period, axis.distance());
-  }
-  if (period == 0) return false;
-  const uint64_t shift = (address_of(upper.data) - address_of(lower.data)) % period;
-  return shift >= lower.row_bytes && shift + upper.row_bytes <= period;
-}
-
-std::vector<std::span<std::byte>> Buffers::rows() const {
-  std::vector<std::span<std::byte>> rows;
-  for (const Region& region : regions_) {
-    const uint64_t count = region.count_rows();
-    for (uint64_t row = 0; row < count; ++row) rows.emplace_back(region.row(row), region.row_bytes);
-  }
-  return rows;
+  if (!overlap(other)) return false;
+  BufferIndex index;
+  index.add(other, 1);
+  return index.find_before(*this, 2) != 0;
 }
 
 bool Buffers::cover(const Buffers& other) const {
@@ -153,8 +132,12 @@ bool Buffers::have_readable_ends() const {
 
 bool Buffers::are_writable() const {
   return has_accessor() || std::ranges::all_of(regions_, [](const Region& region) {
-           return region.has_usable_rows(/*for_writing=*/true);
+           return region.is_skipped || region.has_usable_rows(true);
          });
+}
+
+void Buffers::skip_if(const std::function<bool(const std::byte*)>& test) {
+  for (Region& region : regions_) region.is_skipped |= test(region.data);
 }
 
 bool Buffers::read(uint64_t offset, std::span<std::byte> to) const {
@@ -178,34 +161,35 @@ std::byte* Buffers::Region::row(uint64_t number) const {
   return start;
 }
 
+std::span<std::byte> Buffers::Region::hull() const {
+  uint64_t below = 0;
+  uint64_t above = row_bytes;
+  for (const Axis& axis : axes)
+    (axis.stride < 0 ? below : above) += axis.distance() * (axis.count - 1);
+  return {data - below, below + above};
+}
+
+Footprint Buffers::Region::footprint(uint64_t slack) const {
+  std::vector<Footprint::Axis> rising;
+  rising.reserve(axes.size());
+  for (const Axis& axis : axes) rising.push_back({axis.distance(), axis.count});
+  return {address_of(hull().data()), row_bytes, std::move(rising), slack};
+}
+
 // The gaps between rows need not be usable. But one of less than a page lies in the rows' own
 // pages, so the kernel is asked about such rows together.
 bool Buffers::Region::has_usable_rows(bool for_writing) const {
   bool& is_known = for_writing ? is_known_writable : is_known_readable;
   if (is_known) return true;
-  std::vector<Axis> sorted = axes;
-  std::ranges::sort(sorted, {}, &Axis::distance);
-  Region joined{.data = data, .row_bytes = row_bytes};
-  for (const Axis& axis : sorted) {
-    if (axis.distance() >= joined.row_bytes + page_bytes()) {
-      joined.axes.push_back(axis);
-      continue;
-    }
-    const uint64_t reach = axis.distance() * (axis.count - 1);
-    if (axis.stride < 0) joined.data -= reach;
-    joined.row_bytes += reach;
-  }
+  const Footprint joined = footprint(page_bytes() - 1);
+  std::byte* const lowest = hull().data();
   for (uint64_t row = joined.count_rows(); row-- > 0;) {
-    if (!is_usable(joined.row(row), joined.row_bytes, for_writing)) return false;
+    if (!is_usable(lowest + joined.offset_of_row(row), joined.row_bytes(), for_writing)) {
+      return false;
+    }
   }
   is_known = true;
   return true;
-}
-
-uint64_t Buffers::Region::count_rows() const {
-  uint64_t count = 1;
-  for (const Axis& axis : axes) count *= axis.count;
-  return count;
 }
 
 template <Buffers::Access kAccess>
@@ -229,6 +213,7 @@ bool Buffers::copy(const Region& region, uint64_t offset, std::span<std::byte> f
   const auto move = [](std::byte* theirs, std::byte* ours, size_t bytes) {
     std::memcpy(kWrites ? theirs : ours, kWrites ? ours : theirs, bytes);
   };
+  if (region.is_skipped) return true;
   const uint64_t row_bytes = region.row_bytes;
   if (region.axes.empty() ? !is_usable(region.data + offset, flat.size(), kWrites)
                           : !region.has_usable_rows(kWrites)) {

@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
+#include "client/footprint.h"
 #include "weft/weft.h"
 
 namespace weft::clients {
@@ -35,11 +37,20 @@ class Buffers {
   // Exact, and slower: two columns of a matrix overlap, but share no bytes.
   bool share_bytes_with(const Buffers& other) const;
 
+  // Buffers that touch make one region.
+  size_t count_regions() const { return regions_.size(); }
+  std::span<std::byte> hull(size_t region) const { return regions_[region].hull(); }
+  Footprint footprint(size_t region) const { return regions_[region].footprint(); }
+
   // Whether all of the other's bytes are plainly among these.
   bool cover(const Buffers& other) const;
 
+  // Memory behind an accessor is taken on trust.
   bool have_readable_ends() const;
   bool are_writable() const;
+
+  // From now on, copies pass over the regions whose address passes the test.
+  void skip_if(const std::function<bool(const std::byte*)>& test);
 
   // These return false if the memory cannot be read, or cannot be written. Only one thread may use
   // them at a time.
@@ -59,6 +70,7 @@ class Buffers {
     std::byte* data = nullptr;
     uint64_t row_bytes = 0;
     std::vector<Axis> axes;  // The innermost first.
+    bool is_skipped = false;
     mutable bool is_known_readable = false;
     mutable bool is_known_writable = false;
 
@@ -66,13 +78,12 @@ class Buffers {
       return data == other.data && row_bytes == other.row_bytes && axes == other.axes;
     }
     std::byte* row(uint64_t number) const;
-    uint64_t count_rows() const;
+    std::span<std::byte> hull() const;
+    Footprint footprint(uint64_t slack = 0) const;
     bool has_usable_rows(bool for_writing) const;
   };
   enum class Access : uint8_t { kRead, kWrite };
 
-  bool interleave_with(const Buffers& other) const;
-  std::vector<std::span<std::byte>> rows() const;
   template <Access kAccess>
   bool copy(uint64_t offset, std::span<std::byte> flat) const;
   template <Access kAccess>

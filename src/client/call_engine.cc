@@ -10,6 +10,8 @@ namespace weft::clients {
 namespace {
 
 using enum Operation::Stage;
+using enum Operation::Copy::Kind;
+using enum Operation::Copy::State;
 
 bool is_collective(const Operation& call) {
   return call.call.collective.kind != CollectiveKind::kSend;
@@ -21,10 +23,9 @@ uint64_t largest_quick_copy(const Call& call) {
   return may_block ? 0 : CallEngine::kLargestQuickCopy;
 }
 
-bool has_quick_copy(const Operation& call) {
-  if (call.stage == kSubmitted) return false;
-  const uint64_t bytes =
-      call.stage == kDelivering ? call.loan.bytes_to_deliver() : call.loan.bytes_to_stage();
+bool is_quick(const Operation& call, Operation::Copy::Kind copy) {
+  if (copy != kInput && copy != kOutput) return false;
+  const uint64_t bytes = copy == kInput ? call.loan.bytes_to_stage() : call.loan.bytes_to_deliver();
   return bytes <= largest_quick_copy(call.call);
 }
 
@@ -72,7 +73,7 @@ Status CallEngine::check_early(Operation& call) {
   if (Status pinned = call.loan.pin(arena_, call.call); !pinned) return pinned;
   if (queues_.would_begin(call)) {
     Status lent = lend(call);
-    if (lent ? has_quick_copy(call) : queues_.under_way() == 0) return lent;
+    if (lent ? is_quick(call, kInput) : queues_.under_way() == 0) return lent;
   }
   return call.loan.probe_input();
 }
@@ -102,8 +103,8 @@ Status CallEngine::lend(Operation& call) {
   if (call.room == Room::kRefused) keep_only_pins();  // An exception has cut the last try short.
   call.room = Room::kRefused;
   Status status = call.loan.arrange(arena_, call.call, *call.membership, fabric_,
-                                    queues_.is_output_yet_to_be_read(call));
-  if (status && has_quick_copy(call)) status = call.loan.stage_input();
+                                    queues_.must_defer_output(call));
+  if (status && is_quick(call, kInput)) status = call.loan.stage_input();
   if (status) {
     call.room = Room::kLent;
   } else {
@@ -121,7 +122,7 @@ bool CallEngine::advance(Instant now) {
       } else if (Operation* const next = queues_.next()) {
         begin(*next, now);
       } else {
-        for (const Operation* each : queues_.update_inherited_timeouts()) pass_on_timeouts(*each);
+        pass_on_inherited_timeouts(/*is_due=*/false);
         // Before looking, so that whatever is concluded afterwards rings.
         if (queues_.has_waiting() || unattended_ > 0) doorbell.listen(Doorbell::kAnyConclusion);
         if (!collect()) return true;
@@ -133,22 +134,25 @@ bool CallEngine::advance(Instant now) {
   }
 }
 
-void CallEngine::check_timeouts(Instant now) {
+void CallEngine::check_timeouts(Instant now) try {
+  pass_on_inherited_timeouts(/*is_due=*/true);
   if (!queues_.has_waiting()) return;
   queues_.retry_overdue(now);
   advance(now);
+} catch (const std::bad_alloc&) {
+  return;  // The next check makes up for it.
 }
 
 void CallEngine::begin(Operation& call, Instant now) {
   if (const std::optional<Error>& failure = call.membership->failure;
-      failure && !call.has_arrived) {
+      failure && call.stage != kArrived) {
     return is_behind_a_collective(call) ? queues_.put_off(call) : end(call, *failure);
   }
   copies_.reserve(std::bit_ceil(copies_.size() + 1));
-  if (call.has_arrived) {
+  if (call.stage == kArrived) {
     queues_.begin(call);
     queues_.note_submitted(call);
-    return await_copy(call, kDelivering);
+    return await_copy(call, kOutput);
   }
   Status status = lend(call);
   call.needs_room_by = status ? kNever : now + call.timeout;
@@ -158,7 +162,7 @@ void CallEngine::begin(Operation& call, Instant now) {
     if (may_pass && !call.is_last_try) return queues_.put_off(call);
   }
   queues_.begin(call);
-  await_copy(call, kStaging);
+  await_copy(call, kInput);
   if (!status) return finish_copy(call, status);
   if (std::max(call.call.sizes.input_bytes, call.call.sizes.output_bytes) >
       largest_quick_copy(call.call)) {
@@ -166,10 +170,16 @@ void CallEngine::begin(Operation& call, Instant now) {
   }
 }
 
-void CallEngine::await_copy(Operation& call, Operation::Stage stage) {
+void CallEngine::await_copy(Operation& call, Operation::Copy::Kind kind) {
   copies_.push_back(&call);
-  call.stage = stage;
-  if (!has_quick_copy(call)) nudge(call);
+  if (kind == kInput) call.stage = kStaging;
+  if (kind == kOutput) call.stage = kDelivering;
+  call.copy = {kind, is_quick(call, kind) ? kQuick : kLarge};
+  if (call.copy.state == kLarge) nudge(call);
+}
+
+void CallEngine::drop_copy(Operation& call) {
+  if (std::exchange(call.copy.state, kNone) != kNone) std::erase(copies_, &call);
 }
 
 void CallEngine::add_waiter(Operation& call) {
@@ -191,34 +201,33 @@ void CallEngine::stop_expecting_caller(Operation& call, Instant now) {
 
 // Tells whoever is to see to the call's next step.
 void CallEngine::nudge(const Operation& call) const {
-  const bool is_due = !call.is_being_copied && std::ranges::count(copies_, &call) > 0;
   if (call.waiters > 0) {
     arena_.table().doorbell.ring(Doorbell::kCallMoved);
-  } else if (is_due) {
+  } else if (call.copy.state == kLarge) {
     arena_.table().doorbell.ring(Doorbell::kCopyDue);
   }
 }
 
 Operation* CallEngine::next_quick_copy() const {
-  const auto found =
-      std::ranges::find_if(copies_, [](const Operation* each) { return has_quick_copy(*each); });
+  const auto found = std::ranges::find_if(
+      copies_, [](const Operation* each) { return each->copy.state == kQuick; });
   return found != copies_.end() ? *found : nullptr;
 }
 
 Operation* CallEngine::take_copy(Operation* only) {
   for (Operation* each : copies_) {
     const bool is_ours = only != nullptr ? each == only : each->waiters == 0;
-    if (!is_ours || each->is_being_copied || has_quick_copy(*each)) continue;
-    each->is_being_copied = true;
+    if (!is_ours || each->copy.state != kLarge) continue;
+    each->copy.state = kTaken;
     return each;
   }
   return nullptr;
 }
 
 Status CallEngine::copy(const Operation& call) {
-  if (call.stage == kStaging) return call.loan.stage_input();
-  if (call.stage == kSubmitted) return call.loan.copy_slices();
-  return call.outcome ? call.loan.deliver_output() : call.loan.restore_input();
+  if (call.copy.kind == kInput) return call.loan.stage_input();
+  if (call.copy.kind == kSlices) return call.loan.copy_slices();
+  return call.copy.kind == kOutput ? call.loan.deliver_output() : call.loan.restore_input();
 }
 
 void CallEngine::release_input_if_copied(Operation& call) {
@@ -227,26 +236,34 @@ void CallEngine::release_input_if_copied(Operation& call) {
   }
 }
 
+// It ends only when the daemon has let go of it, and in its turn. A receive that has arrived must
+// not wait for that, since its rank may be leaving.
+void CallEngine::release_buffers_of_failed(const Operation& call) {
+  if (!call.loan.shares_input()) queues_.release_input(call);
+  if (!call.loan.shares_output()) queues_.release_output(call);
+}
+
 // For a submitted call whose slot has news, or that has just been copied for.
 void CallEngine::review(Operation& call) {
-  if (call.is_being_copied) return;
-  std::erase(copies_, &call);
+  if (call.copy.state == kTaken) return;
+  drop_copy(call);
   release_input_if_copied(call);
-  if (call.is_orphan && !call.is_asked_for && call.waiters == 0 && call.notifications.empty()) {
-    return;
+  if (!call.outcome) {
+    if (call.loan.must_restore_input()) return await_copy(call, kRestoration);
+    release_buffers_of_failed(call);
   }
   if (requests_.slot_of(call).is_concluded()) return conclude(call);
-  if (call.outcome && !call.is_orphan && call.loan.has_slices_due()) await_copy(call, kSubmitted);
+  if (call.outcome && call.loan.has_slices_due()) await_copy(call, kSlices);
 }
 
 // If this throws, the copy is still listed, and is made again.
 void CallEngine::finish_copy(Operation& call, const Status& status) {
-  call.is_being_copied = false;
+  if (call.copy.state == kTaken) call.copy.state = kLarge;
   if (!status) {
     driver_.abort_for(call, call.stage == kStaging ? "start a call" : "take a result",
                       status.error());
   }
-  if (call.outcome) call.outcome = status;
+  if (call.outcome || (!status && call.copy.kind == kRestoration)) call.outcome = status;
   if (call.stage == kSubmitted) {
     review(call);
   } else if (!status || call.stage == kDelivering) {
@@ -272,11 +289,10 @@ void CallEngine::submit(Operation& call) {
   pass_on_timeouts(call);
   const Finish finish = finish_after_opening(*call.sequence);
   driver_.launch(call, {encode(message, encode(finish, call.call.type_name))});
-  std::erase(copies_, &call);
+  drop_copy(call);
   queues_.note_submitted(call);
   release_input_if_copied(call);
-  if (call.loan.has_slices_due()) copies_.push_back(&call);
-  nudge(call);
+  call.loan.has_slices_due() ? await_copy(call, kSlices) : nudge(call);
 }
 
 void CallEngine::pass_on_timeouts(const Operation& call) {
@@ -293,6 +309,10 @@ void CallEngine::pass_on_timeouts(const Operation& call) {
   if (is_news) driver_.send({encode(ReviewTimeouts{.member = call.membership->number})});
 }
 
+void CallEngine::pass_on_inherited_timeouts(bool is_due) {
+  for (const Operation* each : queues_.update_inherited_timeouts(is_due)) pass_on_timeouts(*each);
+}
+
 // Returns whether any slot had been announced.
 bool CallEngine::collect() {
   bool has_found = false;
@@ -307,23 +327,24 @@ bool CallEngine::collect() {
 
 void CallEngine::conclude(Operation& call) {
   requests_.settle(call);
-  Status outcome = call.outcome ? requests_.outcome_of(call) : call.outcome;
+  Status outcome = requests_.outcome_of(call);
+  // A send that was stopped too late has arrived, and has no output that it could lack.
+  const bool has_sent = outcome && !is_collective(call) && !call.call.receives;
+  if (!call.outcome && !has_sent) outcome = call.outcome;
   // Collectives end in order: once ranks have disagreed, a later success may pair the wrong calls.
   if (outcome && is_collective(call)) {
-    if (queues_.under_way_with(call).front() != &call) return;
+    if (is_behind_a_collective(call)) return watch_those_before(call);
     if (call.number > call.membership->first_failed_collective) outcome = *call.membership->failure;
   }
-  if (outcome && queues_.is_output_yet_to_be_read(call)) {
-    queues_.wait_again(call);
-    call.stage = kWaiting;
-    call.has_arrived = true;
+  if (outcome) {
+    if (!queues_.wait_to_deliver(call)) return await_copy(call, kOutput);
+    call.stage = kArrived;
     return;
   }
-  if (outcome) return await_copy(call, kDelivering);
   const std::shared_ptr<Membership> membership = call.membership;
   if (call.loan.must_restore_input()) {
     call.outcome = std::move(outcome);
-    await_copy(call, kDelivering);
+    await_copy(call, kRestoration);
   } else {
     end(call, std::move(outcome));
   }
@@ -331,10 +352,12 @@ void CallEngine::conclude(Operation& call) {
 }
 
 void CallEngine::drop_waiting(const Membership& membership) {
+  if (queues_.has_dropped(membership)) return;
   for (Operation* call : queues_.waiting_in(membership)) {
-    // The sender of what has arrived may have been told of its success.
-    if (!call->has_arrived && !is_behind_a_collective(*call)) end(*call, *membership.failure);
+    is_behind_a_collective(*call) ? release_buffers_of_failed(*call)
+                                  : end(*call, *membership.failure);
   }
+  queues_.note_dropped(membership);
 }
 
 // Even failures keep their order: whoever has waited for the last may free the buffers of all.
@@ -343,7 +366,10 @@ bool CallEngine::is_behind_a_collective(const Operation& call) const {
   return is_collective(call) && !queue.empty() && queue.front() != &call;
 }
 
+// Every call ends here.
 void CallEngine::end(Operation& call, Status outcome) {
+  WEFT_CHECK(call.copy.state != kTaken && call.stage != kEnded);
+  WEFT_CHECK(call.stage != kSubmitted || requests_.slot_of(call).is_concluded());
   Operation* next = nullptr;
   if (is_collective(call)) {
     uint64_t& first_failed = call.membership->first_failed_collective;
@@ -351,8 +377,9 @@ void CallEngine::end(Operation& call, Status outcome) {
     if (is_behind_a_collective(call)) {
       call.outcome = std::move(outcome);
       call.stage = kFailed;
-      std::erase(copies_, &call);
-      return;
+      drop_copy(call);
+      release_buffers_of_failed(call);
+      return watch_those_before(call);
     }
     if (const auto queue = queues_.under_way_with(call); queue.size() > 1) next = queue[1];
   }
@@ -371,22 +398,23 @@ void CallEngine::publish(Operation& call, Status outcome) {
   for (Notification& each : call.notifications) each.outcome = outcome;
   call.outcome = std::move(outcome);
   call.stage = kEnded;
-  std::erase(copies_, &call);
+  drop_copy(call);
   queues_.remove(call);
   if (std::exchange(call.is_watched, false) && call.waiters == 0) --unattended_;
   if (!call.notifications.empty()) driver_.tell(call.notifications);
   nudge(call);
 }
 
-void CallEngine::ask_for(const Operation& call) {
-  if (call.is_orphan && call.stage == kSubmitted && !call.is_asked_for) {
-    requests_.in_slot(call.slot)->is_asked_for = true;
-    arena_.table().announce(call.slot);
-  }
-}
-
 void CallEngine::watch(Operation& call) {
   if (!std::exchange(call.is_watched, true) && call.waiters == 0) ++unattended_;
+}
+
+// Whoever waits for this one hears nothing of their slots.
+void CallEngine::watch_those_before(const Operation& collective) {
+  for (Operation* each : queues_.under_way_with(collective)) {
+    if (each == &collective) break;
+    watch(*each);
+  }
 }
 
 void CallEngine::notify(Operation& call, Notification notification, Instant now) {
@@ -395,14 +423,13 @@ void CallEngine::notify(Operation& call, Notification notification, Instant now)
   if (call.stage == kEnded) return driver_.tell(call.notifications);
   watch(call);
   stop_expecting_caller(call, now);
-  ask_for(call);
   advance(now);
 }
 
 void CallEngine::hold_timeout(Operation& call, bool is_held, Instant now) {
   call.is_held = is_held;
   if (call.stage == kEnded) return;
-  if (call.stage == kWaiting) queues_.set_held(call, is_held);
+  queues_.set_held(call, is_held);
   pass_on_timeouts(call);
   advance(now);
 }
@@ -418,15 +445,17 @@ std::vector<Operation*> CallEngine::unfinished_in(const Membership& membership) 
   return calls;
 }
 
-void CallEngine::stop_copying_slices(const Membership& membership) {
+void CallEngine::stop_calls(const Membership& membership) {
   for (Operation* call : queues_.under_way_in(membership)) {
     if (call->stage == kSubmitted) review(*call);
-    if (call->stage != kSubmitted || !membership.failure) continue;
-    // Only the daemon may fail a receive, since it also decides what the sender hears.
-    call->is_orphan = call->call.receives;
-    if (call->outcome && !call->is_orphan) call->outcome = *membership.failure;
+    if (call->stage != kSubmitted || !membership.failure || !call->outcome) continue;
+    // The sender hears what the slot decides, so a receive that the daemon has won is delivered.
+    if (!call->call.receives || requests_.slot_of(*call).withdraw(membership.failure->message)) {
+      call->outcome = *membership.failure;
+    }
     review(*call);
   }
+  if (membership.failure) drop_waiting(membership);
 }
 
 Operation* CallEngine::find_copy(const Membership* only) const {
@@ -436,18 +465,22 @@ Operation* CallEngine::find_copy(const Membership* only) const {
   return found != copies_.end() ? *found : nullptr;
 }
 
-void CallEngine::restore_inputs(const Membership& membership) {
-  for (const Operation* call : queues_.under_way_in(membership)) {
-    if (call->loan.must_restore_input()) std::ignore = call->loan.restore_input();
+// Those that are left wait for calls whose shared memory the daemon has.
+void CallEngine::deliver_to_ordinary_memory(const Membership& membership) {
+  for (Operation* call : queues_.arrived_in(membership)) {
+    Status delivered = call->loan.deliver_outside(arena_);
+    if (!delivered) end(*call, std::move(delivered));
   }
 }
 
-void CallEngine::abandon(const Error& error) {
-  while (Operation* const call = queues_.earliest()) {
-    // No peer must hear that it has arrived.
-    if (call->slot != kNoSlot) requests_.slot_of(*call).take_back();
-    publish(*call, error);
+// The outcomes are decided first. Whatever the daemon has won was then complete while the memory
+// was still shared, and it can win nothing afterwards.
+void CallEngine::take_back_all(const Error& error) {
+  Arena::InUse in_use;
+  for (Operation* call : requests_.unfinished()) {
+    if (call->sequence && requests_.take_back(*call, error)) call->loan.add_buffers_to(in_use);
   }
+  arena_.withdraw(in_use);
 }
 
 }  // namespace weft::clients

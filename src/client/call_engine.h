@@ -72,16 +72,16 @@ class CallEngine {
     return queues_.senders_awaited(membership, tag);
   }
 
-  // For a rank that leaves, in this order. Once the driver has made all the copies that the second
-  // finds, and has called the third, the group's calls touch no ordinary memory again. But a
-  // receive may yet succeed, and is then delivered if the application asks for its outcome.
-  void stop_copying_slices(const Membership& membership);
+  // For a rank that leaves. The driver repeats the first, and makes the copy that the second finds,
+  // until there is none. After the third, the group's calls touch no ordinary memory again.
+  void stop_calls(const Membership& membership);
   Operation* find_copy(const Membership* only) const;
-  void restore_inputs(const Membership& membership);
-  void ask_for(const Operation& call);
+  void deliver_to_ordinary_memory(const Membership& membership);
 
-  // Ends every call, and touches no buffer again. Loans stay, as the daemon may still read them.
-  void abandon(const Error& error);
+  // Decides every call without the daemon, which may yet wake, and keeps it from all their memory.
+  // They then end as any others do, but the client can borrow no more.
+  void take_back_all(const Error& error);
+  bool has_calls() const { return !queues_.empty(); }
 
  private:
   Status check_early(Operation& call);
@@ -89,26 +89,30 @@ class CallEngine {
   void discard(Operation& call);
   Status lend(Operation& call);
   void begin(Operation& call, Instant now);
-  void await_copy(Operation& call, Operation::Stage stage);
+  void await_copy(Operation& call, Operation::Copy::Kind kind);
+  void drop_copy(Operation& call);
   void nudge(const Operation& call) const;
   Operation* next_quick_copy() const;
   void submit(Operation& call);
   bool collect();
   void release_input_if_copied(Operation& call);
+  void release_buffers_of_failed(const Operation& call);
   void review(Operation& call);
   void conclude(Operation& call);
   bool is_behind_a_collective(const Operation& call) const;
   void end(Operation& call, Status outcome);
   void publish(Operation& call, Status outcome);
   void watch(Operation& call);
+  void watch_those_before(const Operation& collective);
   void pass_on_timeouts(const Operation& call);
+  void pass_on_inherited_timeouts(bool is_due);
 
   Arena& arena_;
   Requests& requests_;
   const Welcome& fabric_;
   Driver& driver_;
   CallQueues queues_;
-  std::vector<Operation*> copies_;  // All that are staging or delivering, or have slices due.
+  std::vector<Operation*> copies_;  // All that have one due, or taken.
   size_t unattended_ = 0;           // Calls that are watched, and have no waiter.
 };
 

@@ -7,16 +7,21 @@ namespace weft::clients {
 
 // A rank's sends to itself and its receives from itself are two queues.
 CallQueues::Key CallQueues::key_of(const Operation& call) {
-  return {call.membership->number, sequence_of(call.call.collective, call.call.receives)};
+  return {call.membership->number, 0, sequence_of(call.call.collective, call.call.receives)};
 }
 
 void CallQueues::move(Position queue, std::list<Queue>& to) {
   to.splice(to.end(), *std::exchange(queue->list, &to), queue);
 }
 
-void CallQueues::retry_stalled() {
-  has_changed_ = true;
-  while (!stalled_.empty()) move(stalled_.begin(), ready_);
+void CallQueues::retry(Position queue) {
+  ++changes_;
+  queue->awaited_place = 0;
+  move(queue, ready_);
+}
+
+void CallQueues::retry(std::list<Queue>& queues) {
+  while (!queues.empty()) retry(queues.begin());
 }
 
 bool CallQueues::has_room(const Queue& queue, const Operation& call) const {
@@ -34,32 +39,57 @@ bool CallQueues::has_room(const Queue& queue, const Operation& call) const {
          under_way_ < kMostCallsInClient;
 }
 
+// The place of an earlier call that has yet to read or write any of this one's output, or 0.
+uint64_t CallQueues::find_user_of_output(const Operation& call, uint64_t place) const {
+  const Group& group = groups_.at(call.membership->number);
+  const uint64_t writer = group.outputs.find_before(call.call.outputs, place);
+  return writer != 0 ? writer : group.unread_inputs.find_before(call.call.outputs, place);
+}
+
 // The place of a call that this one must wait for, or 0.
 uint64_t CallQueues::find_dependency(const Operation& call, uint64_t place) const {
-  const auto group = groups_.find(call.membership->number);
-  if (group == groups_.end()) return 0;
-  const auto& [inputs, outputs] = group->second;
-  uint64_t found = outputs.find_before(call.call.inputs, place);
-  if (found == 0) found = outputs.find_before(call.call.outputs, place);
-  if (found != 0 || (call.call.receives && !call.has_arrived)) return found;
-  return inputs.find_before(call.call.outputs, place);
+  const auto found = groups_.find(call.membership->number);
+  if (found == groups_.end()) return 0;
+  const Group& group = found->second;
+  if (call.call.receives && call.stage != Operation::Stage::kArrived) {
+    return group.arrived > 0 ? 0 : group.outputs.find_before(call.call.outputs, place);
+  }
+  const uint64_t writer = group.outputs.find_before(call.call.inputs, place);
+  return writer != 0 ? writer : find_user_of_output(call, place);
 }
 
-bool CallQueues::is_output_yet_to_be_read(const Operation& call) const {
+bool CallQueues::must_defer_output(const Operation& call) const {
   const auto group = groups_.find(call.membership->number);
+  if (group == groups_.end()) return false;
   const uint64_t place = call.place != 0 ? call.place : last_place_ + 1;
-  return call.call.receives && group != groups_.end() &&
-         group->second.inputs.find_before(call.call.outputs, place) != 0;
+  return group->second.read_inputs.find_before(call.call.outputs, place) != 0 ||
+         find_user_of_output(call, place) != 0;
 }
 
-void CallQueues::wait_again(Operation& call) {
-  const auto queue = find(call);
-  set_held(call, call.is_held);
-  queue->waiting.emplace(call.place, &call);
+bool CallQueues::wait_to_deliver(Operation& call) {
+  if (!call.call.receives || find_user_of_output(call, call.place) == 0) return false;
+  const MemberNumber member = call.membership->number;
+  const auto former = find(call);
+  std::list<Queue> made;
+  made.push_back({.key = {member, call.place},
+                  .waiting = {{call.place, &call}},
+                  .timeouts = {{call.timeout, call.place}},
+                  .list = &made});
+  const auto own = made.begin();
+  if (former->held.contains(call.place)) own->held.insert(call.place);
+  Group& group = groups_.at(member);
+  std::vector<Position> others;
+  if (group.arrived == 0 && has_waiting()) others = queues_between({member}, {member, 1});
+  queues_.emplace(own->key, own);
+
+  // Nothing from here on can fail.
+  for (const auto& other : others) retry(other);
+  retry(own);
   ++waiting_;
-  under_way_ -= std::erase(queue->under_way, &call);
-  queue->urgent_until = std::max(queue->urgent_until, call.place);
-  move(queue, ready_);
+  ++group.arrived;
+  places_.at(call.place).queue = own;
+  leave(former, call);
+  return true;
 }
 
 bool CallQueues::would_begin(const Operation& call) const {
@@ -71,67 +101,73 @@ bool CallQueues::would_begin(const Operation& call) const {
   return find_dependency(call, last_place_ + 1) == 0;
 }
 
+CallQueues::Position CallQueues::find_or_make(const Key& key) {
+  if (const auto found = queues_.find(key); found != queues_.end()) return found->second;
+  std::list<Queue> made;
+  made.push_back({.key = key, .list = &made});
+  const Position queue = queues_.emplace(key, made.begin()).first->second;
+  move(queue, resting_);
+  return queue;
+}
+
 void CallQueues::add(Operation& call) {
-  if (!queues_.contains(key_of(call))) {
-    std::list<Queue> made(1);
-    made.front().list = &made;
-    queues_.emplace(key_of(call), made.begin());
-    move(made.begin(), resting_);
-  }
-  const auto queue = find(call);
+  Group& group = groups_[call.membership->number];
+  const auto queue = find_or_make(key_of(call));
+  places_[last_place_ + 1].queue = queue;
   call.place = ++last_place_;
-  keys_.emplace(call.place, key_of(call));
-  has_changed_ = true;
+  ++changes_;
   if (queue->waiting.empty()) move(queue, ready_);
   queue->waiting.emplace(call.place, &call);
   ++waiting_;
-  queue->running_timeouts.emplace(call.timeout, call.place);
-  Group& group = groups_[call.membership->number];
-  group.inputs.add(call.call.inputs, call.place);
+  queue->timeouts.emplace(call.timeout, call.place);
+  group.unread_inputs.add(call.call.inputs, call.place);
   group.outputs.add(call.call.outputs, call.place);
 }
 
 void CallQueues::remove(Operation& call) {
-  const uint64_t place = std::exchange(call.place, 0);
-  if (place == 0) return;
-  keys_.erase(place);
+  if (call.place == 0) return;
   const MemberNumber member = call.membership->number;
-  if (const auto group = groups_.find(member); group != groups_.end()) {
-    group->second.inputs.remove(call.call.inputs, place);
-    group->second.outputs.remove(call.call.outputs, place);
-  }
-  const auto queue = find(call);
-  waiting_ -= queue->waiting.erase(place);
-  under_way_ -= std::erase(queue->under_way, &call);
-  queue->running_timeouts.erase({call.timeout, place});
-  if (queue->unsubmitted == &call) queue->unsubmitted = nullptr;
+  Group& group = groups_.at(member);
+  group.unread_inputs.remove(call.call.inputs, call.place);
+  group.read_inputs.remove(call.call.inputs, call.place);
+  release_output(call);
   // Those that have waited for memory go before this queue's next call.
-  retry_stalled();
-  move(queue, ready_);
+  retry(put_off_);
+  const auto queue = find(call);
+  if (queue->key.arrived != 0) --group.arrived;
+  leave(queue, call);
+  places_.erase(std::exchange(call.place, 0));
+  if (queues_.lower_bound({member}) == queues_.lower_bound({member + 1})) groups_.erase(member);
+}
+
+void CallQueues::leave(Position queue, const Operation& call) {
+  waiting_ -= queue->waiting.erase(call.place);
+  under_way_ -= std::erase(queue->under_way, &call);
+  queue->timeouts.erase({call.timeout, call.place});
+  queue->held.erase(call.place);
+  if (queue->unsubmitted == &call) queue->unsubmitted = nullptr;
+  retry(queue);
   if (!queue->waiting.empty() || !queue->under_way.empty()) return;
+  queues_.erase(queue->key);
   ready_.erase(queue);
-  queues_.erase(key_of(call));
-  if (queues_.lower_bound({member, 0}) == queues_.lower_bound({member + 1, 0})) {
-    groups_.erase(member);
-  }
 }
 
 // A call needs this send's input to be copied. The sends before it may end only after that call, as
 // when two ranks each receive into the buffer of their last send.
 void CallQueues::hurry_send_at(uint64_t place) {
-  const auto queue = queues_.at(keys_.at(place));
+  const auto queue = places_.at(place).queue;
   const auto waiting = queue->waiting.find(place);
   if (waiting == queue->waiting.end() || place <= queue->urgent_until) return;
   const Call& call = waiting->second->call;
   if (call.collective.kind != CollectiveKind::kSend || call.receives) return;
   queue->urgent_until = place;
-  move(queue, ready_);
+  retry(queue);
 }
 
 bool CallQueues::hurry_user_of(const Buffers& buffers, const Membership& membership) {
   const auto group = groups_.find(membership.number);
   if (group == groups_.end()) return false;
-  const uint64_t reader = group->second.inputs.find_before(buffers, last_place_ + 1);
+  const uint64_t reader = group->second.unread_inputs.find_before(buffers, last_place_ + 1);
   if (reader != 0) hurry_send_at(reader);
   return reader != 0 || group->second.outputs.find_before(buffers, last_place_ + 1) != 0;
 }
@@ -147,8 +183,8 @@ Operation* CallQueues::next() {
     queue->under_way.reserve(std::bit_ceil(queue->under_way.size() + 1));  // begin() must not fail.
     queue->awaited_place = find_dependency(*first, first->place);
     if (queue->awaited_place == 0) return first;
-    has_changed_ = true;
-    move(queue, stalled_);
+    ++changes_;
+    move(queue, places_.at(queue->awaited_place).stalled);
     hurry_send_at(queue->awaited_place);
   }
   return nullptr;
@@ -159,16 +195,16 @@ void CallQueues::begin(Operation& call) {
   queue.under_way.push_back(&call);
   ++under_way_;
   waiting_ -= queue.waiting.erase(call.place);
-  queue.running_timeouts.erase({call.timeout, call.place});
+  queue.timeouts.erase({call.timeout, call.place});
   queue.unsubmitted = &call;
 }
 
 void CallQueues::put_off(Operation& call) {
-  move(find(call), stalled_);
+  move(find(call), put_off_);
 }
 
 void CallQueues::retry_overdue(Instant now) {
-  for (auto next = stalled_.begin(); next != stalled_.end();) {
+  for (auto next = put_off_.begin(); next != put_off_.end();) {
     const Position queue = next++;
     Operation& first = *queue->waiting.begin()->second;
     if (first.is_held && first.needs_room_by != kNever) first.needs_room_by = now + first.timeout;
@@ -180,18 +216,24 @@ void CallQueues::retry_overdue(Instant now) {
 void CallQueues::note_submitted(Operation& call) {
   const auto queue = find(call);
   queue->unsubmitted = nullptr;
-  move(queue, ready_);
+  retry(queue);
 }
 
 void CallQueues::release_input(const Operation& call) {
-  groups_.at(call.membership->number).inputs.remove(call.call.inputs, call.place);
-  retry_stalled();
+  Group& group = groups_.at(call.membership->number);
+  group.unread_inputs.move_to(group.read_inputs, call.call.inputs, call.place);
+  retry(places_.at(call.place).stalled);
 }
 
-std::vector<CallQueues::Position> CallQueues::queues_of(const Membership& membership) const {
+void CallQueues::release_output(const Operation& call) {
+  groups_.at(call.membership->number).outputs.remove(call.call.outputs, call.place);
+  retry(places_.at(call.place).stalled);
+}
+
+std::vector<CallQueues::Position> CallQueues::queues_between(const Key& first,
+                                                             const Key& end) const {
   std::vector<Position> found;
-  std::transform(queues_.lower_bound({membership.number, 0}),
-                 queues_.lower_bound({membership.number + 1, 0}), std::back_inserter(found),
+  std::transform(queues_.lower_bound(first), queues_.lower_bound(end), std::back_inserter(found),
                  [](const auto& entry) { return entry.second; });
   return found;
 }
@@ -199,7 +241,7 @@ std::vector<CallQueues::Position> CallQueues::queues_of(const Membership& member
 std::vector<Operation*> CallQueues::waiting_in(const Membership& membership) const {
   std::vector<Operation*> calls;
   if (waiting_ == 0) return calls;
-  for (const auto& queue : queues_of(membership)) {
+  for (const auto& queue : queues_between({membership.number}, {membership.number, 1})) {
     for (const auto& [place, call] : queue->waiting) calls.push_back(call);
   }
   return calls;
@@ -207,54 +249,82 @@ std::vector<Operation*> CallQueues::waiting_in(const Membership& membership) con
 
 std::vector<Operation*> CallQueues::under_way_in(const Membership& membership) const {
   std::vector<Operation*> calls;
-  for (const auto& queue : queues_of(membership)) {
+  for (const auto& queue : queues_between({membership.number}, {membership.number + 1})) {
     calls.insert(calls.end(), queue->under_way.begin(), queue->under_way.end());
   }
   return calls;
 }
 
+std::vector<Operation*> CallQueues::arrived_in(const Membership& membership) const {
+  std::vector<Operation*> calls;
+  for (const auto& queue : queues_between({membership.number, 1}, {membership.number + 1})) {
+    if (!queue->waiting.empty()) calls.push_back(queue->waiting.begin()->second);
+  }
+  return calls;
+}
+
+void CallQueues::note_dropped(const Membership& membership) {
+  const auto group = groups_.find(membership.number);
+  if (group != groups_.end()) group->second.has_dropped = true;
+}
+
+bool CallQueues::has_dropped(const Membership& membership) const {
+  const auto group = groups_.find(membership.number);
+  return group != groups_.end() && group->second.has_dropped;
+}
+
 std::set<int> CallQueues::senders_awaited(const Membership& membership, uint32_t tag) const {
   std::set<int> senders;
   if (waiting_ == 0) return senders;
-  for (const auto& queue : queues_of(membership)) {
+  for (const auto& queue : queues_between({membership.number}, {membership.number, 1})) {
     if (queue->waiting.empty()) continue;
     const Operation& last = *queue->waiting.rbegin()->second;
-    if (!last.call.receives || last.has_arrived || tag_of(*last.sequence) != tag) continue;
+    if (!last.call.receives || tag_of(*last.sequence) != tag) continue;
     senders.insert(last.call.collective.root);
   }
   return senders;
-}
-
-Operation* CallQueues::earliest() const {
-  if (keys_.empty()) return nullptr;
-  const Queue& queue = *queues_.at(keys_.begin()->second);
-  return queue.under_way.empty() ? queue.waiting.begin()->second : queue.under_way.front();
 }
 
 std::span<Operation* const> CallQueues::under_way_with(const Operation& call) const {
   return find(call)->under_way;
 }
 
-Duration CallQueues::shortest_timeout_waiting_with(const Operation& call) const {
-  const auto& timeouts = find(call)->running_timeouts;
-  const Duration inherited = inherits_timeout(call) ? inherited_.at(key_of(call)) : Duration::max();
-  return timeouts.empty() ? inherited : std::min(inherited, timeouts.begin()->first);
+Duration CallQueues::Queue::shortest_running_timeout() const {
+  for (auto earliest = timeouts.begin(); earliest != timeouts.end();
+       earliest = timeouts.upper_bound({earliest->first, UINT64_MAX})) {
+    if (held.empty() || earliest->second < *held.begin()) return earliest->first;
+  }
+  return Duration::max();
 }
 
-std::vector<Operation*> CallQueues::update_inherited_timeouts() {
-  if (!has_changed_) return {};
+Duration CallQueues::shortest_timeout_waiting_with(const Operation& call) const {
+  const auto queue = find(call);
+  const auto inherited = inherited_.find(queue->key);
+  return std::min(queue->shortest_running_timeout(),
+                  inherited != inherited_.end() ? inherited->second : Duration::max());
+}
+
+std::map<CallQueues::Key, Duration> CallQueues::find_inherited_timeouts() const {
   std::map<Key, Duration> inherited;
-  for (const Queue& stalled : stalled_) {
-    if (stalled.running_timeouts.empty()) continue;
-    const Duration timeout = stalled.running_timeouts.begin()->first;
-    for (const Queue* queue = &stalled; keys_.contains(queue->awaited_place);) {
-      const Key& key = keys_.at(queue->awaited_place);
-      if (std::exchange(queue, &*queues_.at(key)) == &*queues_.at(key)) break;
-      Duration& shortest = inherited.try_emplace(key, Duration::max()).first->second;
+  if (waiting_ == 0) return inherited;
+  for (const auto& [key, stalled] : queues_) {
+    const Duration timeout = stalled->shortest_running_timeout();
+    if (timeout == Duration::max()) continue;
+    for (Position queue = stalled; queue->awaited_place != 0;) {
+      const auto awaited = places_.at(queue->awaited_place).queue;
+      if (std::exchange(queue, awaited) == awaited) break;
+      Duration& shortest = inherited.try_emplace(queue->key, Duration::max()).first->second;
       if (shortest <= timeout) break;
       shortest = timeout;
     }
   }
+  return inherited;
+}
+
+std::vector<Operation*> CallQueues::update_inherited_timeouts(bool is_due) {
+  constexpr size_t kQueuesPerChange = 64;
+  if (changes_ == 0 || (!is_due && changes_ * kQueuesPerChange < queues_.size())) return {};
+  std::map<Key, Duration> inherited = find_inherited_timeouts();
   std::vector<std::pair<Key, Duration>> changes;
   std::ranges::set_symmetric_difference(inherited, inherited_, std::back_inserter(changes));
   std::vector<Operation*> calls;
@@ -264,17 +334,17 @@ std::vector<Operation*> CallQueues::update_inherited_timeouts() {
     calls.push_back(queue->second->under_way.front());
   }
   inherited_ = std::move(inherited);
-  has_changed_ = false;
+  changes_ = 0;
   return calls;
 }
 
 void CallQueues::set_held(Operation& call, bool is_held) {
-  has_changed_ = true;
-  auto& timeouts = find(call)->running_timeouts;
+  ++changes_;
+  std::set<uint64_t>& held = find(call)->held;
   if (is_held && call.timeout >= kShortestTimeoutToHold) {
-    timeouts.erase({call.timeout, call.place});
+    held.insert(call.place);
   } else {
-    timeouts.emplace(call.timeout, call.place);
+    held.erase(call.place);
   }
 }
 

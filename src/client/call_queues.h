@@ -21,7 +21,9 @@ namespace weft::clients {
 //
 // A call also waits for the earlier ones of its whole group that write what it reads or writes, or
 // that have yet to read what it writes. But a receive waits for such readers only once its bytes
-// have arrived in a copy: a reader may be a send that ends only when the peer's has.
+// have arrived in a copy: a reader may be a send that ends only when the peer's has. It then waits
+// in a queue of its own. Any call of its group may now be waiting for that send, so until it has
+// gone the other receives wait for no writer either before they begin.
 class CallQueues {
  public:
   // A call behind the first begins only while less than this is under way. Enough to hide a round
@@ -46,75 +48,116 @@ class CallQueues {
   void begin(Operation& call);
   void put_off(Operation& call);  // Until another has been removed.
 
-  bool is_output_yet_to_be_read(const Operation& call) const;
-  void wait_again(Operation& call);
+  // Whether an earlier call that has not ended has any byte of its output, even in an input that it
+  // has copied. That call may yet fail, so this one must write nothing before it has succeeded.
+  bool must_defer_output(const Operation& call) const;
+
+  // For a call that has succeeded. If its output may not be written yet, this returns true, and
+  // next() gives it once more when it may.
+  bool wait_to_deliver(Operation& call);
 
   // Gives a last try to the calls that have been put off for memory for their whole timeout.
   void retry_overdue(Instant now);
 
   // The daemon takes a queue's calls in order, so the one behind begins only after this.
   void note_submitted(Operation& call);
-  void release_input(const Operation& call);  // Later calls may then write it.
 
   // Whether a call of the group has yet to read or write any of these bytes. If so, it is treated
   // as if a later call waited to write them.
   bool hurry_user_of(const Buffers& buffers, const Membership& membership);
 
+  // The call will not read its input again, or will not write its output. Later ones may then.
+  void release_input(const Operation& call);
+  void release_output(const Operation& call);
+
+  bool empty() const { return places_.empty(); }
   bool has_waiting() const { return waiting_ > 0; }
   size_t under_way() const { return under_way_; }
-  std::vector<Operation*> waiting_in(const Membership& membership) const;
+  std::vector<Operation*> waiting_in(const Membership& membership) const;  // To begin.
   std::vector<Operation*> under_way_in(const Membership& membership) const;
-  Operation* earliest() const;  // Or null.
+  std::vector<Operation*> arrived_in(const Membership& membership) const;  // In their order.
+
+  // A group that has failed gets no more calls, so those that wait need be looked at only once.
+  void note_dropped(const Membership& membership);
+  bool has_dropped(const Membership& membership) const;
 
   // The ranks from which a receive with this tag waits for its turn.
   std::set<int> senders_awaited(const Membership& membership, uint32_t tag) const;
 
-  // A call keeps its own timeout while it waits, which those under way before it must enforce.
+  // A call keeps its own timeout while it waits, which those under way before it must enforce. It
+  // stands still behind a call whose timeout is held.
   std::span<Operation* const> under_way_with(const Operation& call) const;
   Duration shortest_timeout_waiting_with(const Operation& call) const;
   void set_held(Operation& call, bool is_held);
 
   // So must those of another queue that it waits for, even if their own timeouts are held. This
-  // gives a call under way of each queue for which that has changed.
-  std::vector<Operation*> update_inherited_timeouts();
-  bool inherits_timeout(const Operation& call) const { return inherited_.contains(key_of(call)); }
+  // gives a call under way of each queue for which that has changed. It looks at every queue, so
+  // among many it lets changes gather, unless `is_due`.
+  std::vector<Operation*> update_inherited_timeouts(bool is_due);
+  bool inherits_timeout(const Operation& call) const {
+    return inherited_.contains(find(call)->key);
+  }
 
  private:
-  using Key = std::pair<MemberNumber, Sequence>;
+  struct Key {
+    MemberNumber member = 0;
+    uint64_t arrived = 0;  // The place of the receive whose own queue this is, or 0.
+    Sequence first = 0;
+
+    auto operator<=>(const Key&) const = default;
+  };
 
   struct Queue {
-    std::map<uint64_t, Operation*> waiting;                    // By place.
-    std::set<std::pair<Duration, uint64_t>> running_timeouts;  // Of those, with their places.
+    Key key;
+    std::map<uint64_t, Operation*> waiting;            // By place.
+    std::set<std::pair<Duration, uint64_t>> timeouts;  // Of those, with their places.
+    std::set<uint64_t> held;                           // Places, of calls under way too.
     std::vector<Operation*> under_way;
     const Operation* unsubmitted = nullptr;
-    uint64_t awaited_place = 0;  // Of the call that its first waiting one was last found to need.
-    uint64_t urgent_until = 0;   // Its calls up to this place begin whatever the limits are.
+    uint64_t awaited_place = 0;        // Of the call that has stalled it, or 0.
+    uint64_t urgent_until = 0;         // Its calls up to this place begin whatever the limits are.
     std::list<Queue>* list = nullptr;  // That it is in.
+
+    Duration shortest_running_timeout() const;
   };
   using Position = std::list<Queue>::iterator;
 
+  struct Place {
+    Position queue;
+    std::list<Queue> stalled;  // Until this call lets go of a buffer.
+  };
+
   struct Group {
-    BufferIndex inputs;
+    BufferIndex unread_inputs;
+    BufferIndex read_inputs;
     BufferIndex outputs;
+    size_t arrived = 0;
+    bool has_dropped = false;
   };
 
   static Key key_of(const Operation& call);
-  Position find(const Operation& call) const { return queues_.at(key_of(call)); }
-  std::vector<Position> queues_of(const Membership& membership) const;
+  Position find(const Operation& call) const { return places_.at(call.place).queue; }
+  Position find_or_make(const Key& key);
+  std::vector<Position> queues_between(const Key& first, const Key& end) const;
   static void move(Position queue, std::list<Queue>& to);
-  void retry_stalled();
+  void retry(Position queue);
+  void retry(std::list<Queue>& queues);
+  void leave(Position queue, const Operation& call);
   void hurry_send_at(uint64_t place);
   bool has_room(const Queue& queue, const Operation& call) const;
+  uint64_t find_user_of_output(const Operation& call, uint64_t place) const;
   uint64_t find_dependency(const Operation& call, uint64_t place) const;
+  std::map<Key, Duration> find_inherited_timeouts() const;
 
+  // Each queue is in one of these, or is stalled at a place.
   std::list<Queue> ready_;    // To be looked at.
-  std::list<Queue> stalled_;  // Until any call lets go of memory.
+  std::list<Queue> put_off_;  // Until any call ends.
   std::list<Queue> resting_;  // Until one of their own calls moves.
   std::map<Key, Position> queues_;
   std::map<MemberNumber, Group> groups_;  // Those that have queues.
-  std::map<uint64_t, Key> keys_;          // Of all calls, by place.
+  std::map<uint64_t, Place> places_;      // Of all calls.
   std::map<Key, Duration> inherited_;
-  bool has_changed_ = false;  // Since those were updated.
+  size_t changes_ = 0;  // Since those were updated.
   uint64_t last_place_ = 0;
   size_t waiting_ = 0;
   size_t under_way_ = 0;

@@ -37,6 +37,9 @@ class Client final : private CallEngine::Driver {
                                               Surroundings surroundings);
   void watch_daemon();
   void drive_calls();
+  // The same in three turns, of which the second is CallEngine::copy().
+  Operation* take_copy();
+  void finish_copy(Operation& call, const Status& status);
   bool has_met_daemon() const { return welcome_.racks > 0; }
   bool has_socket() const { return link_.is_open(); }
 
@@ -184,6 +187,7 @@ class Client final : private CallEngine::Driver {
   void tell(std::list<Notification>& notifications) override;
   bool make_copy(Operation* only, std::unique_lock<std::mutex>& lock);
   void release_buffers(const Membership& membership, std::unique_lock<std::mutex>& lock);
+  void end_all_calls(std::unique_lock<std::mutex>& lock);
   bool help_to_copy(const Membership* only, std::unique_lock<std::mutex>& lock);
   bool has_ended(const Operation& operation) const;
   void run_progress();

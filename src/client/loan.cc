@@ -10,6 +10,7 @@ using Fault = SlicedCopies::Fault;
 
 Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
   buffers = given;
+  if (buffers.has_accessor()) return {};  // Its addresses may be those of another memory.
   for (const std::span<std::byte> buffer : buffers.hulls()) {
     const Result<std::optional<Extent>> found = arena.pin(buffer.data(), buffer.size());
     if (!found) return found.error();
@@ -54,7 +55,7 @@ std::span<std::byte> Loan::Piece::cut_out(uint64_t offset, uint64_t bytes) {
 // that there is none.
 SlicedCopies::OwnPart Loan::take_own_part(Collective& collective, int rank) {
   constexpr uint64_t kLeastBytes = 256 << 10;
-  if (collective.kind != CollectiveKind::kUnevenAllToAll || overlaps_) return {};
+  if (collective.kind != CollectiveKind::kUnevenAllToAll || overlaps_ || defers_output_) return {};
   auto& counts = collective.pair_counts.at(rank);
   const uint64_t element = size_of(collective.element);
   const uint64_t bytes = counts.sent[rank] * element;
@@ -125,12 +126,14 @@ Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awa
       is_awaited && !input_.buffers.has_accessor() && input_.copy.size() <= kMostBytesStagedAhead;
   SlicedCopies::Tensor input = stages_ahead ? SlicedCopies::Tensor() : sliced(input_);
   const bool is_covered = output_.buffers.cover(input_.buffers);
-  // A freed slice may be needed again, so no later call may write the input meanwhile.
-  const bool frees_input =
-      is_covered && !input.shared.empty() && arena.is_for_one_use(input_.extent);
-  const bool can_restore = is_covered && !input_.copy.empty() && !frees_input;
+  // A freed slice may be needed again, so no later call may write the input meanwhile. An accessor
+  // can fail in the middle of a delivery, after which the whole copy is needed.
+  const bool frees_input = is_covered && !input.shared.empty() && !output_.buffers.has_accessor() &&
+                           arena.is_for_one_use(input_.extent);
+  can_restore_ = is_covered && !input_.copy.empty() && !frees_input;
   SlicedCopies::Tensor output =
-      (!overlaps_ || can_restore) && !defers_output_ ? sliced(output_) : SlicedCopies::Tensor();
+      (!overlaps_ || can_restore_) && !defers_output_ ? sliced(output_) : SlicedCopies::Tensor();
+  output.lies_over_input = overlaps_;
   if (input.shared.empty() && output.shared.empty()) return {};
   if (Status placed = board_.place(arena, sizeof(StagingBoard), true); !placed) return placed;
   slices_ = std::make_unique<SlicedCopies>(board_.copy, std::move(input), std::move(output), own,
@@ -159,6 +162,11 @@ void Loan::add_buffers_to(Arena::InUse& in_use) const {
 
 Status Loan::status_of(Fault fault) const {
   if (fault == Fault::kNone) return {};
+  if (fault == Fault::kRestoration) {
+    return invalid(
+        "a call has failed, and the input that it had begun to overwrite can no longer be written, "
+        "so that is not intact: was it freed, or has its device failed?");
+  }
   const bool is_input = fault == Fault::kInput;
   return invalid(
       "the {} is not {} bytes of usable host memory: was it freed, or is it on an accelerator?",
@@ -173,18 +181,48 @@ Status Loan::probe_input() const {
 
 Status Loan::stage_input() const {
   if (stages_slices()) return probe_input();
+  if (input_.copy.empty()) return {};
   return input_.buffers.read(0, input_.copy) ? Status() : status_of(Fault::kInput);
 }
 
 Status Loan::deliver_output() const {
   if (bytes_to_deliver() == 0) return {};
-  if (is_sliced() && slices_->takes_output()) return status_of(slices_->deliver_rest());
-  return output_.buffers.write(0, output_.copy) ? Status() : status_of(Fault::kOutput);
+  const bool in_slices = is_sliced() && slices_->takes_output();
+  const Fault fault = in_slices ? slices_->deliver_rest() : write_whole_output();
+  if (fault != Fault::kNone && must_restore_input()) {
+    if (Status restored = restore_input(); !restored) return restored;
+  }
+  return status_of(fault);
+}
+
+// Memory says beforehand whether it can be written. An accessor does not, so what it is about to
+// overwrite must be kept.
+Fault Loan::write_whole_output() const {
+  const Buffers& output = output_.buffers;
+  const bool lies_over_input = overlaps_ || defers_output_;
+  if (!lies_over_input || !output.has_accessor()) {
+    const bool is_safe = !lies_over_input || output.count_regions() == 1 || output.are_writable();
+    return is_safe && output.write(0, output_.copy) ? Fault::kNone : Fault::kOutput;
+  }
+  const bool has_copy = can_restore_ && !defers_output_;
+  std::vector<std::byte> former(has_copy ? 0 : output.bytes());
+  if (!has_copy && !output.read(0, former)) return Fault::kOutput;
+  if (output.write(0, output_.copy)) return Fault::kNone;
+  const bool is_undone = has_copy ? input_.buffers.write(0, input_.copy) : output.write(0, former);
+  return is_undone ? Fault::kOutput : Fault::kRestoration;
+}
+
+Status Loan::deliver_outside(const Arena& arena) {
+  if (output_.buffers.has_accessor()) return {};
+  Buffers ordinary = output_.buffers;
+  ordinary.skip_if([&](const std::byte* data) { return arena.contains(data); });
+  output_.buffers.skip_if([&](const std::byte* data) { return !arena.contains(data); });
+  return ordinary.write(0, output_.copy) ? Status() : status_of(Fault::kOutput);
 }
 
 Status Loan::restore_input() const {
   slices_->note_input_restored();
-  return input_.buffers.write(0, input_.copy) ? Status() : status_of(Fault::kOutput);
+  return input_.buffers.write(0, input_.copy) ? Status() : status_of(Fault::kRestoration);
 }
 
 Submit Loan::submission_of(const Call& call) const {

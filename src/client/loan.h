@@ -24,6 +24,10 @@ class Loan {
   // For an operation that is taken back from a daemon which may yet wake and use them.
   void add_buffers_to(Arena::InUse& in_use) const;
 
+  // Whether the daemon is given the application's own bytes.
+  bool shares_input() const { return input_.is_in_place; }
+  bool shares_output() const { return output_.is_in_place; }
+
   // For an input that will be copied later. Fails if either end of a buffer cannot be read.
   Status probe_input() const;
 
@@ -42,12 +46,13 @@ class Loan {
   bool has_slices_due() const { return is_sliced() && slices_->is_due(); }
   Status copy_slices() const { return status_of(slices_->advance()); }
 
-  // After a success.
+  // After a success. A delivery that fails leaves every input as it was.
   uint64_t bytes_to_deliver() const {
     if (output_.buffers.empty()) return 0;
     return output_.copy.size() + (is_sliced() ? slices_->own_bytes_left() : 0);
   }
   Status deliver_output() const;
+  Status deliver_outside(const Arena& arena);  // Leaves the buffers in it for deliver_output().
 
   // After a failure, if part of the output has already been written over the input.
   bool must_restore_input() const {
@@ -77,6 +82,7 @@ class Loan {
   SlicedCopies::OwnPart take_own_part(Collective& collective, int rank);
   Status arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited);
   bool stages_slices() const { return is_sliced() && slices_->stages_input(); }
+  SlicedCopies::Fault write_whole_output() const;
   Status status_of(SlicedCopies::Fault fault) const;
 
   Piece input_;
@@ -86,6 +92,7 @@ class Loan {
   Piece board_;
   bool overlaps_ = false;  // The output, with the input.
   bool defers_output_ = false;
+  bool can_restore_ = false;  // The input, from its copy.
   std::unique_ptr<SlicedCopies> slices_;
 };
 

@@ -6,7 +6,8 @@ namespace weft::clients {
 
 Notifier::Notifier() : thread_(start_without_signals([this] { run(); })) {}
 
-Notifier::~Notifier() {
+void Notifier::finish() {
+  if (!thread_.joinable()) return;
   std::unique_lock lock(mutex_);
   is_stopping_ = true;
   lock.unlock();

@@ -15,7 +15,10 @@ class Notifier {
  public:
   Notifier();
   Notifier(const Notifier&) = delete;
-  ~Notifier();  // Returns when all have run.
+  ~Notifier() { finish(); }
+
+  // Returns when all have run, with those that they add meanwhile.
+  void finish();
 
   // Takes them out of the list, which needs no memory and so cannot fail.
   void add(std::list<Notification>& notifications);

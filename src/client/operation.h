@@ -24,12 +24,20 @@ struct Notification {
 // else a join, a question or a file. Only a call has any stage but kSubmitted.
 struct Operation {
   enum class Stage {
-    kWaiting,     // For its turn. It has no slot, unless it has arrived.
+    kWaiting,     // For its turn. It has no slot.
     kStaging,     // Its input is to be copied.
     kSubmitted,   // The daemon has it, or the next one will.
+    kArrived,     // A receive that has succeeded, and waits until its output may be written.
     kDelivering,  // It has succeeded, and its output is to be copied.
     kFailed,      // A collective, which ends when those before it have.
     kEnded,       // It has its outcome, and no slot or loan any more.
+  };
+
+  // Settled when a copy falls due. A thread that has taken one changes the loan without the lock,
+  // so no other may ask the loan meanwhile.
+  struct Copy {
+    enum class Kind : uint8_t { kInput, kSlices, kOutput, kRestoration } kind = Kind::kInput;
+    enum class State : uint8_t { kNone, kQuick, kLarge, kTaken } state = State::kNone;
   };
 
   Client* client = nullptr;
@@ -58,15 +66,12 @@ struct Operation {
   bool is_last_try = false;
   bool is_held = false;
   bool is_input_released = false;
-  bool has_arrived = false;   // A receive that waits again, until its output may be written.
-  bool is_orphan = false;     // A receive whose rank has left.
-  bool is_asked_for = false;  // Since then.
-  bool is_being_copied = false;
+  Copy copy;
   bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.
   int waiters = 0;
   bool expects_caller = false;  // One of the waiters is its caller, who has yet to wait.
   std::list<Notification> notifications;
-  Status outcome;
+  Status outcome;  // Once it is an error, the call copies nothing more, but to restore its input.
 
   // For a send of a file.
   bool is_left_to_daemon = false;  // The application was told that it needs us no more.

@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kLongestSleep = 1h;
 constexpr Duration kPauseWithoutMemory = 10ms;
-constexpr Duration kPauseForCopy = 200us;
 
 // A small call, or anything for which a sleep would outlast the caller's patience.
 bool ends_soon(const Operation& operation, Duration patience) {
@@ -70,10 +69,22 @@ bool Client::make_copy(Operation* only, std::unique_lock<std::mutex>& lock) {
 
 // A rank that leaves may never wait for its requests. No daemon is needed for this.
 void Client::release_buffers(const Membership& membership, std::unique_lock<std::mutex>& lock) {
-  do {
-    calls_.stop_copying_slices(membership);
-  } while (help_to_copy(&membership, lock));
-  calls_.restore_inputs(membership);
+  // A copy may fail the group, whose other calls must then be stopped.
+  for (bool has_copied = true; has_copied;) {
+    calls_.stop_calls(membership);
+    has_copied = false;
+    while (help_to_copy(&membership, lock)) has_copied = true;
+  }
+  calls_.deliver_to_ordinary_memory(membership);
+}
+
+// Once all ranks have left. Files are not touched, since they go on without us.
+void Client::end_all_calls(std::unique_lock<std::mutex>& lock) {
+  if (!calls_.has_calls()) return;
+  calls_.take_back_all({ErrorCode::kAborted, "the client has disconnected"});
+  repeat_announcements();
+  while (help_to_copy(nullptr, lock)) {
+  }
 }
 
 // Makes one copy, or waits a little for the thread that does. Returns false if none is due.
@@ -82,7 +93,7 @@ bool Client::help_to_copy(const Membership* only, std::unique_lock<std::mutex>& 
   Operation* const call = calls_.find_copy(only);
   if (call != nullptr && !make_copy(call, lock)) {
     lock.unlock();
-    std::this_thread::sleep_for(kPauseForCopy);
+    surroundings_.await_copy();
     lock.lock();
   }
   return call != nullptr;
@@ -100,7 +111,6 @@ bool Client::wait(Operation& operation, Instant deadline) {
     operation.awaited_until = std::max({operation.awaited_until, deadline, surroundings_.now()});
     if (broken_) requests_.take_back(operation, *broken_);  // give_up() has left it to the daemon.
   }
-  calls_.ask_for(operation);
   calls_.add_waiter(operation);
   const Undo stop_waiting([&] { calls_.remove_waiter(operation, surroundings_.now()); });
   bool may_spin = ends_soon(operation, deadline - surroundings_.now());
@@ -114,7 +124,8 @@ bool Client::wait(Operation& operation, Instant deadline) {
 
     const bool is_submitted = operation.stage == Operation::Stage::kSubmitted;
     Doorbell::Events events = is_submitted ? Doorbell::conclusion_of(operation.slot) : 0;
-    if (!is_submitted || operation.loan.is_sliced()) events |= Doorbell::kCallMoved;
+    const bool awaits_daemon = is_submitted && !slot_of(operation).is_concluded();
+    if (!awaits_daemon || operation.loan.is_sliced()) events |= Doorbell::kCallMoved;
     lock.unlock();
     if (surroundings_.yield) {
       surroundings_.yield();
@@ -130,7 +141,6 @@ bool Client::wait(Operation& operation, Instant deadline) {
 bool Client::peek(Operation& operation) {
   const std::lock_guard lock(mutex_);
   if (operation.expects_caller) calls_.stop_expecting_caller(operation, surroundings_.now());
-  calls_.ask_for(operation);
   calls_.advance(surroundings_.now());
   return has_ended(operation);
 }
@@ -139,6 +149,17 @@ void Client::drive_calls() {
   std::unique_lock lock(mutex_);
   calls_.advance(surroundings_.now());
   make_copy(nullptr, lock);
+}
+
+Operation* Client::take_copy() {
+  const std::lock_guard lock(mutex_);
+  calls_.advance(surroundings_.now());
+  return calls_.take_copy(nullptr);
+}
+
+void Client::finish_copy(Operation& call, const Status& status) {
+  const std::lock_guard lock(mutex_);
+  calls_.finish_copy(call, status);
 }
 
 void Client::run_progress() {

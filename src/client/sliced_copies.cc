@@ -126,6 +126,9 @@ void SlicedCopies::free(size_t slice) {
 
 // The round is read first: if another plan overwrites the slice meanwhile, it is copied again.
 bool SlicedCopies::deliver(size_t slice) {
+  if (output_.lies_over_input && !has_written_output_ && !output_.buffers.are_writable()) {
+    return false;
+  }
   delivered_in_[slice] = board_.output_finished_in[slice];
   has_written_output_ = true;
   const std::span<std::byte> from = slice_of(output_.shared, slice);

@@ -19,6 +19,7 @@ class SlicedCopies {
   struct Tensor {
     Buffers buffers;
     std::span<std::byte> shared;
+    bool lies_over_input = false;  // None of it is then written unless all can be.
   };
 
   // What a rank sends to itself. It goes straight across, and is in neither Tensor.
@@ -44,7 +45,7 @@ class SlicedCopies {
     return next_to_stage() || next_to_free() || next_to_deliver() || !has_copied_own_part();
   }
 
-  enum class Fault : uint8_t { kNone, kInput, kOutput };  // Whose memory cannot be used.
+  enum class Fault : uint8_t { kNone, kInput, kOutput, kRestoration };  // Which copy has failed.
 
   // Copies what is due, but stops after a few slices so that other calls get their turn.
   Fault advance();

@@ -43,10 +43,16 @@ bool Spares::can_divide(uint64_t whole, uint64_t part) {
   return whole >= kLargeBytes && part <= whole / 2 && part >= whole / kMostParts;
 }
 
-std::optional<Extent> Spares::take_to_divide(uint64_t part) {
-  const auto found = std::ranges::find_if(
-      entries_, [part](const Entry& entry) { return can_divide(entry.block.bytes, part); });
-  return found != entries_.end() ? std::optional(take(found)) : std::nullopt;
+bool Spares::may_divide(const Entry& entry, uint64_t part) const {
+  return can_divide(entry.block.bytes, part) && now_ - entry.since < longest_idle(entry);
+}
+
+Spares::Place Spares::take_to_divide(uint64_t part) {
+  const auto found =
+      std::ranges::find_if(entries_, [&](const Entry& entry) { return may_divide(entry, part); });
+  Place place;
+  if (found != entries_.end()) place.splice(place.end(), entries_, found);
+  return place;
 }
 
 std::optional<Extent> Spares::take_superseded_by(uint64_t size) {
@@ -73,7 +79,8 @@ void Spares::note_need(uint64_t size) {
   history.pause_ended_at = now_;
 }
 
-void Spares::note_return(uint64_t size) {
+void Spares::note_return(uint64_t size, Place& place) {
+  if (!place.empty()) place.front().since = now_;
   histories_[std::bit_width(size)].returned_at = now_;
 }
 
@@ -84,8 +91,8 @@ Duration Spares::longest_idle(const Entry& entry) const {
 }
 
 void Spares::keep(Place& place) {
-  place.front().since = now_;
-  entries_.splice(entries_.begin(), place);
+  const auto is_no_later = [&](const Entry& entry) { return entry.since <= place.front().since; };
+  entries_.splice(std::ranges::find_if(entries_, is_no_later), place);
 }
 
 std::optional<Extent> Spares::take_stale() {

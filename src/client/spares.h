@@ -12,6 +12,12 @@ namespace weft::clients {
 // times as much as to copy it. A program that repeats its steps so pays for faults only at first.
 class Spares {
  public:
+  struct Entry {
+    Extent block;
+    Instant since;  // It was last used whole.
+  };
+  using Place = std::list<Entry>;  // Of one, made beforehand so that giving back cannot fail.
+
   // Eight sizes to each doubling.
   static uint64_t size_for(uint64_t bytes, uint64_t page_bytes);
 
@@ -19,9 +25,11 @@ class Spares {
   std::optional<Extent> take(uint64_t size);
 
   // A large block serves smaller calls too, in parts, so that a step needs only the pages of its
-  // largest. But no part is so small that it would keep many times its size from being freed.
+  // largest. But no part is so small that it would keep many times its size from being freed. Nor
+  // do parts count as a use of the whole, which would then be kept for as long as they came.
   static bool can_divide(uint64_t whole, uint64_t part);
-  std::optional<Extent> take_to_divide(uint64_t part);
+  bool may_divide(const Entry& entry, uint64_t part) const;
+  Place take_to_divide(uint64_t part);  // Empty if there is none.
 
   // One that a new block of this size can stand in for.
   std::optional<Extent> take_superseded_by(uint64_t size);
@@ -30,14 +38,7 @@ class Spares {
   // job makes one call that is far larger than all that follow.
   bool is_worth_keeping(uint64_t size) const;
   void note_need(uint64_t size);
-  void note_return(uint64_t size);
-
-  // `place` is one entry, made beforehand so that giving back cannot fail.
-  struct Entry {
-    Extent block;
-    Instant since;
-  };
-  using Place = std::list<Entry>;
+  void note_return(uint64_t size, Place& place);
   void keep(Place& place);
 
   // Times are as fine as the calls of this.

@@ -1,12 +1,15 @@
 #include "client/usable_memory.h"
 
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <functional>
 #include <numeric>
 #include <span>
@@ -62,6 +65,23 @@ bool is_resident(std::span<std::byte> memory) {
   return true;
 }
 
+// Has the kernel read a word of each page, or atomically add nothing to it. That changes no byte,
+// whatever other threads do, and where we would crash it gives an error.
+bool can_touch_pages(std::byte* start, uint64_t bytes, bool for_writing) {
+  constexpr int kAddNothing = FUTEX_OP(FUTEX_OP_ADD, 0, FUTEX_OP_CMP_LT, 0);
+  const uint64_t page = page_bytes();
+  uint32_t unused = 0;
+  for (uint64_t offset = 0; offset < bytes; offset += page) {
+    std::byte* const word = start + offset;
+    const int64_t result =
+        for_writing
+            ? syscall(SYS_futex, &unused, FUTEX_WAKE_OP_PRIVATE, 0, nullptr, word, kAddNothing)
+            : syscall(SYS_futex, word, FUTEX_CMP_REQUEUE_PRIVATE, 0, nullptr, &unused, 0);
+    if (result < 0 && errno == EFAULT) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 uint64_t page_bytes() {
@@ -77,8 +97,9 @@ bool is_usable(std::byte* data, uint64_t bytes, bool for_writing) {
   }
   std::byte* const start = page_of(data);
   const int advice = for_writing ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
-  // Before Linux 5.14 even an empty range is refused, and the pointer has to be believed.
-  return madvise(start, data - start + bytes, advice) == 0 || madvise(nullptr, 0, advice) != 0;
+  bytes += data - start;
+  // The kernel populates neither secret memory nor a driver's, and before Linux 5.14 nothing.
+  return madvise(start, bytes, advice) == 0 || can_touch_pages(start, bytes, for_writing);
 }
 
 }  // namespace weft::clients

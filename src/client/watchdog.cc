@@ -93,13 +93,10 @@ Client::~Client() {
   arena_.table().doorbell.wake_all();
   if (progress_.joinable()) progress_.join();
   lock.lock();
-  while (help_to_copy(nullptr, lock)) {
-  }
-  // Files are left, since they go on without us.
-  calls_.abandon({ErrorCode::kAborted, "the client has disconnected"});
+  end_all_calls(lock);
   lock.unlock();
   arena_.table().doorbell.wake_all();
-  notifier_.reset();
+  if (notifier_ != nullptr) notifier_->finish();
   await_delivery_of_files(kNever);
   lock.lock();
   is_stopping_ = true;
@@ -299,12 +296,15 @@ void Client::reintroduce() {
   link_.send({encode(Ping{})});
 }
 
-// The daemon may die or freeze between storing an outcome and waking whoever waits for it.
+// The daemon may die or freeze between storing an outcome, or asking for a slice, and waking
+// whoever sees to that.
 void Client::repeat_announcements() {
   bool has_any = false;
   for (const Operation* operation : requests_.with_slots()) {
     has_any = true;
-    if (slot_of(*operation).is_concluded()) arena_.table().announce(operation->slot);
+    if (slot_of(*operation).is_concluded() || operation->loan.is_sliced()) {
+      arena_.table().announce(operation->slot);
+    }
   }
   if (has_any) arena_.table().doorbell.wake_all();
 }
@@ -356,20 +356,16 @@ void Client::watch_silence(Instant now) {
   }
 }
 
-// The outcomes are decided first. Whatever the daemon has won was then complete while the memory
-// was still shared, and it can win nothing afterwards.
-//
 // A send of which a flush has said that it goes on stays the daemon's, until somebody waits for its
 // request. Whoever is told that it failed may send a newer file, which it must then not overtake.
 void Client::give_up(const Error& error, bool daemon_may_wake) {
   broken_ = error;
-  Arena::InUse in_use;
+  calls_.take_back_all(error);
   const Instant now = clock_now();
   for (Operation* operation : requests_.unfinished()) {
     if (daemon_may_wake && operation->is_left_to_daemon && operation->awaited_until < now) continue;
-    if (requests_.take_back(*operation, error)) operation->loan.add_buffers_to(in_use);
+    requests_.take_back(*operation, error);
   }
-  arena_.withdraw(in_use);
   link_.close_for_good();
   for (const auto& [number, membership] : memberships_) {
     if (!membership->failure) membership->failure = error;

@@ -24,7 +24,7 @@
 // A message is one of the structures below, then a tail whose meaning each describes.
 namespace weft::clients {
 
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 inline constexpr int kMostRanks = 8 * NodeId::kMostHosts;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;

@@ -76,27 +76,42 @@ bool Slot::claim_success() {
   return change(kPending, kClaimed);
 }
 
+std::string Slot::message() const {
+  return {message_.data(), strnlen(message_.data(), message_.size())};
+}
+
+void Slot::set_message(std::string_view text) {
+  message_[text.copy(message_.data(), message_.size() - 1)] = '\0';
+}
+
 void Slot::conclude(const Status& status) {
-  uint32_t outcome = kSuccess;
-  if (!status) {
-    const size_t length = status.error().message.copy(message_.data(), message_.size() - 1);
-    message_[length] = '\0';
-    outcome = kFirstError + static_cast<uint32_t>(status.error().code);
-  }
-  if (!change(kPending, outcome)) change(kClaimed, kSuccess);
+  if (!status) set_message(status.error().message);
+  const ErrorCode code = status ? ErrorCode::kAborted : status.error().code;
+  const uint32_t failure = kFirstError + static_cast<uint32_t>(code);
+  if (change(kPending, status ? kSuccess : failure) || change(kWithdrawn, failure)) return;
+  change(kClaimed, kSuccess);
 }
 
 bool Slot::take_back() {
-  const bool has_won = change(kPending, kTakenBack);
+  const bool has_won = change(kPending, kTakenBack) || change(kWithdrawn, kTakenBack);
   if (!has_won) change(kClaimed, kSuccess);
   return has_won;
+}
+
+bool Slot::withdraw(std::string_view reason) {
+  set_message(reason);
+  if (!change(kPending, kWithdrawn)) change(kClaimed, kSuccess);
+  return state_ != kSuccess;
+}
+
+std::optional<std::string> Slot::reason_for_withdrawal() const {
+  return state_ == kWithdrawn ? std::optional(message()) : std::nullopt;
 }
 
 Status Slot::outcome() const {
   const uint32_t outcome = state_;
   if (outcome == kSuccess) return {};
-  return Error{static_cast<ErrorCode>(outcome - kFirstError),
-               std::string(message_.data(), strnlen(message_.data(), message_.size()))};
+  return Error{static_cast<ErrorCode>(outcome - kFirstError), message()};
 }
 
 void SlotTable::announce(uint32_t slot) {

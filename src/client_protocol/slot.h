@@ -50,6 +50,8 @@ inline constexpr Duration kShortestTimeoutToHold = 1s;
 //     pending --> claimed --> succeeded     the daemon has won
 //     pending --> succeeded or failed       the daemon has won
 //     pending --> taken back                the library has won
+//     pending --> withdrawn                 it cannot succeed, but the daemon still has its memory
+//     withdrawn --> failed or taken back
 class Slot {
  public:
   // By the client, before it names the slot in a message.
@@ -68,6 +70,11 @@ class Slot {
   // By the library, when it gives up on its daemon. False if it has lost, and the request then has
   // the daemon's outcome.
   bool take_back();
+
+  // By the library, for a receive whose rank leaves. False if it has succeeded. Otherwise its
+  // outcome() means nothing, since the daemon may have been writing a message too.
+  bool withdraw(std::string_view reason);
+  std::optional<std::string> reason_for_withdrawal() const;  // In the client's own words.
 
   bool is_claimed() const { return state_ == kClaimed; }
   bool is_taken_back() const { return state_ == kTakenBack; }
@@ -132,15 +139,20 @@ class Slot {
   static constexpr uint32_t kFirstError = 2;
   static constexpr uint32_t kClaimed = 0x100;
   static constexpr uint32_t kTakenBack = 0x101;
+  static constexpr uint32_t kWithdrawn = 0x102;
 
   static constexpr uint32_t kHeld = 1;
   static constexpr uint32_t kHoldEnded = 2;
 
-  static bool is_final(uint32_t state) { return state != kPending && state != kClaimed; }
+  static bool is_final(uint32_t state) {
+    return state != kPending && state != kClaimed && state != kWithdrawn;
+  }
   bool change(uint32_t from, uint32_t to) { return state_.compare_exchange_strong(from, to); }
+  std::string message() const;
+  void set_message(std::string_view text);
 
   std::atomic<uint32_t> state_;
-  std::array<char, 892> message_;  // Only the daemon writes it, since it may do so before it loses.
+  std::array<char, 892> message_;                 // The daemon may write it before it loses.
   std::atomic<uint32_t> unreachable_timeout_ms_;  // 0 if there is none.
   std::atomic<uint32_t> suspect_;                 // Its symptom above its host.
   std::atomic<uint32_t> suspect_lasted_ms_;       // 0 if there is none.

@@ -308,6 +308,27 @@ def test_records_with_padding_are_forwarded_only_once_they_have_come(groups: lis
     assert (values == 0.1).all()
 
 
+def test_padded_records_are_in_place_once_a_later_collective_has_ended(groups: list[weft.Group]) -> None:
+    tables = np.zeros((SIZE, 100), np.dtype("i4, f8", align=True))
+    tables[0] = (1, 7)
+    for group in groups:
+        group.broadcast(tables[group.rank], 0)
+    on_all(groups, weft.Group.barrier)
+    assert set(tables.ravel().tolist()) == {(1, 7)}
+
+
+def test_parts_of_padded_records_may_be_cut_anywhere_in_any_layout(groups: list[weft.Group]) -> None:
+    record, counts = np.dtype("u1, (2,)i4", align=True), [7, 0, 26, 1, 26]
+    tables = np.random.default_rng(1).integers(0, 256, (SIZE, 60 * record.itemsize), np.uint8).view(record)
+    arrays = [table.reshape(3, 4, 5).T if rank % 2 else table for rank, table in enumerate(tables)]
+    results = on_all(groups, lambda g: g.alltoall(arrays[g.rank], counts=counts, out_counts=[counts[g.rank]] * SIZE))
+    parts = [np.split(array.ravel(), np.cumsum(counts)) for array in arrays]
+    for rank, result in enumerate(results):
+        np.testing.assert_array_equal(result, np.concatenate([each[rank] for each in parts]))
+    for result in on_all(groups, lambda group: group.allgather(tables[group.rank])):
+        np.testing.assert_array_equal(result, tables)
+
+
 def test_a_call_that_is_interrupted_as_it_starts_keeps_its_arrays(
         groups: list[weft.Group], monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(weft.Request, "__init__", lambda *_: signal.default_int_handler(signal.SIGINT, None))

@@ -63,7 +63,7 @@ class Player:
     def sum_as_in_a_step(self, tensor: np.ndarray) -> "weft.Request[None]":
         """Without the barrier that would follow."""
         call = weft._calls.Call(weft._calls.Kind.ALLREDUCE, label=b"(step)")
-        return self.group._start(call, lambda: None, tensor, tensor)
+        return self.group._start(call, None, tensor, tensor)
 
     def step(self, step: int) -> Ending | None:
         """Calls again for as long as it finds no majority. None if it is excluded."""

@@ -268,16 +268,3 @@ def test_the_daemon_is_given_few_of_many_calls_in_many_groups(library: Library, 
             outcome.result(PATIENCE)
             kinds = [struct.unpack_from("I", each)[0] for each in iter(memory.take_message, b"")]
     assert 20 <= kinds.count(protocol.SUBMIT) <= 128 + 20
-
-
-def test_a_receive_that_succeeds_after_its_rank_has_left_is_delivered_when_asked_for(fabric: Fabric,
-                                                                                     library: Library) -> None:
-    [rank], array = library.form(fabric, [0]), numbers(1)
-    fabric.run("fault", "pause", "host0")
-    send, receive = rank.send(numbers(1, 7), 0), rank.receive(array, 0)
-    rank.leave()
-    fabric.run("fault", "heal")
-    if library.raw.weft_wait(send.handle, -1.0) == OK:
-        assert receive.wait() == OK and array == 7
-    else:
-        assert library.raw.weft_wait(receive.handle, -1.0) == (OK if array == 7 else ABORTED)

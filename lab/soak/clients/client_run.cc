@@ -16,9 +16,31 @@ namespace {
 constexpr Duration kLongestTurn = 2ms;
 constexpr int kTimeoutsOfAHang = 5;  // After the last outage.
 
+// A client's progress thread. Anything may happen between its taking a copy, making it and saying
+// so.
+class Copier {
+ public:
+  void work_for(clients::Client& client) { client_ = &client; }
+
+  void take_turn() {
+    if (taken_ == nullptr) {
+      taken_ = client_->take_copy();
+    } else if (!made_) {
+      made_ = clients::CallEngine::copy(*taken_);
+    } else {
+      client_->finish_copy(*std::exchange(taken_, nullptr), *std::exchange(made_, std::nullopt));
+    }
+  }
+
+ private:
+  clients::Client* client_ = nullptr;
+  clients::Operation* taken_ = nullptr;
+  std::optional<Status> made_;
+};
+
 // A process with one client, and a rank in any number of groups.
 struct Application {
-  enum class Fate { kLives, kAborts, kDisconnects, kDies };
+  enum class Fate { kLives, kAborts, kLeaves, kFailsAWrite, kDisconnects, kDies };
 
   HostId host = 0;
   Fate fate = Fate::kLives;
@@ -26,6 +48,7 @@ struct Application {
   bool has_gone = false;
   int socket = -1;
   std::deque<ScriptedRank> ranks;
+  Copier copier;
   std::unique_ptr<clients::Client> client;
 
   bool is_over() const { return has_gone || std::ranges::all_of(ranks, &ScriptedRank::is_over); }
@@ -33,9 +56,9 @@ struct Application {
 
 class ClientRun {
  public:
-  ClientRun(const Plan& plan, Calls calls, const TraceOptions& trace)
+  ClientRun(const Plan& plan, int most_ranks, const TraceOptions& trace)
       : plan_(plan),
-        calls_(calls),
+        most_ranks_(most_ranks),
         trace_(trace),
         settings_(sim::settings_in_simulation(plan.scenario)),
         random_(mix(plan.scenario.seed, 1)),
@@ -67,8 +90,8 @@ class ClientRun {
   void add_application(HostId host) {
     Application& application = applications_.emplace_back();
     application.host = host;
-    if (random_.chance(0.04)) {
-      application.fate = static_cast<Application::Fate>(1 + random_.below(3));
+    if (random_.chance(0.12)) {
+      application.fate = static_cast<Application::Fate>(1 + random_.below(5));
       application.fate_at = simulation_.origin() + up_to(random_, plan_.fault_phase_ends);
     }
     const auto connect = [this, &application] {
@@ -76,21 +99,25 @@ class ClientRun {
       if (socket) application.socket = socket->get();
       return socket;
     };
-    application.client =
-        std::move(*clients::Client::make({}, {connect, [this, host] { return node(host).now(); },
-                                              [this] { return random_.next(); }}));
+    application.client = std::move(*clients::Client::make(
+        {}, {.connect = connect,
+             .now = [this, host] { return node(host).now(); },
+             .draw = [this] { return random_.next(); },
+             .await_copy = [&application] { application.copier.take_turn(); }}));
+    application.copier.work_for(*application.client);
   }
 
   void add_group() {
-    const auto ranks = static_cast<int>(2 + random_.below(calls_ == Calls::kPlain ? 4 : 7));
+    const int ranks = between(random_, 2, most_ranks_);
     ScriptedRank::Group& group = groups_.emplace_back();
     group = {.key = {random_.next(), 1},
              .timeout = plan_.timeout,
-             .script = draw_script(ranks, calls_, random_)};
+             .script = draw_script(ranks, random_)};
+    std::vector<const ScriptedRank*>& members = ranks_by_group_.emplace_back();
     for (int rank = 0; rank < ranks; ++rank) {
       Application& application = applications_[random_.below(applications_.size())];
       group.hosts.push_back(application.host);
-      application.ranks.emplace_back(group, rank, random_.next());
+      members.push_back(&application.ranks.emplace_back(group, rank, random_.next()));
     }
   }
 
@@ -101,7 +128,7 @@ class ClientRun {
       clients::Client& client = *application.client;
       if (random_.chance(0.3)) client.watch_daemon();
       if (!client.has_met_daemon()) continue;
-      if (random_.chance(0.5)) client.drive_calls();
+      while (random_.chance(0.7)) application.copier.take_turn();
       for (ScriptedRank& rank : application.ranks) {
         if (random_.chance(0.5)) rank.act(client);
       }
@@ -114,10 +141,15 @@ class ClientRun {
 
   static void meet_fate(Application& application) {
     application.fate_at = kNever;
-    application.has_gone = application.fate != Application::Fate::kAborts;
+    application.has_gone = application.fate >= Application::Fate::kDisconnects;
     if (application.fate == Application::Fate::kAborts) {
       for (ScriptedRank& rank : application.ranks) rank.abort(*application.client);
+    } else if (application.fate == Application::Fate::kLeaves) {
+      for (ScriptedRank& rank : application.ranks) rank.leave(*application.client);
+    } else if (application.fate == Application::Fate::kFailsAWrite) {
+      for (ScriptedRank& rank : application.ranks) rank.fail_a_write();
     } else if (application.fate == Application::Fate::kDisconnects) {
+      for (ScriptedRank& rank : application.ranks) rank.prepare_to_disconnect(*application.client);
       application.client.reset();
     } else if (application.client->has_socket()) {
       shutdown(application.socket, SHUT_RDWR);
@@ -141,6 +173,19 @@ class ClientRun {
                      fmt::format("a rank on host{} still waits", application.host)};
   }
 
+  static std::optional<Violation> judge_messages(const std::vector<const ScriptedRank*>& group) {
+    std::set<uint64_t> sent;
+    for (const ScriptedRank* rank : group) sent.merge(rank->messages(false, true));
+    for (const ScriptedRank* rank : group) {
+      for (const uint64_t lost : rank->messages(true, false)) {
+        if (!sent.contains(lost)) continue;
+        return Violation{"what is sent is received",
+                         fmt::format("call {} succeeded for its sender alone", lost)};
+      }
+    }
+    return std::nullopt;
+  }
+
   Outcome judge(Duration time) {
     Outcome outcome{.ended_at = time};
     Record counters;
@@ -157,11 +202,14 @@ class ClientRun {
                                  rank.calls_succeeded(), rank.failure().value_or(Error{}).message));
       }
     }
+    for (const auto& group : ranks_by_group_) {
+      if (!outcome.violation) outcome.violation = judge_messages(group);
+    }
     return outcome;
   }
 
   const Plan& plan_;
-  const Calls calls_;
+  const int most_ranks_;
   const TraceOptions& trace_;
   const Settings settings_;
   Random random_;
@@ -169,16 +217,17 @@ class ClientRun {
   std::deque<ServedHost> hosts_;
   std::deque<ScriptedRank::Group> groups_;
   std::deque<Application> applications_;
+  std::vector<std::vector<const ScriptedRank*>> ranks_by_group_;
 };
 
 }  // namespace
 
 Outcome run_clients(const Plan& plan, const TraceOptions& trace) {
-  return ClientRun(plan, Calls::kPlain, trace).run();
+  return ClientRun(plan, 5, trace).run();
 }
 
 Outcome run_combined_clients(const Plan& plan, const TraceOptions& trace) {
-  return ClientRun(plan, Calls::kOfAllKinds, trace).run();
+  return ClientRun(plan, 8, trace).run();
 }
 
 }  // namespace weft::soak

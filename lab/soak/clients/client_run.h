@@ -11,7 +11,7 @@ Plan draw_plan_for_clients(uint64_t seed);
 
 Outcome run_clients(const Plan& plan, const TraceOptions& trace = {});
 
-// The same with planes, lanes, bursts, faults on any link or switch, and every kind of call.
+// The same with planes, lanes, bursts, faults on any link or switch, and larger groups.
 Plan draw_combined_plan_for_clients(uint64_t seed);
 Outcome run_combined_clients(const Plan& plan, const TraceOptions& trace = {});
 

@@ -123,37 +123,67 @@ Words output_of(const Collective& call, const Inputs& inputs, int rank) {
   return output;
 }
 
+Layout draw_layout(size_t count, size_t common, bool may_have_accessor, Random& random) {
+  Layout layout{.count = count, .has_accessor = may_have_accessor && random.chance(0.4)};
+  if (count == 0) return layout;
+  const size_t step =
+      random.chance(0.2) ? 1 + random.below(std::min<size_t>(common / count, 3)) : 1;
+  const size_t reach = (count - 1) * step;
+  layout.first = random.below(common - reach);
+  layout.stride = static_cast<ptrdiff_t>(step);
+  if (random.chance(0.05)) {
+    layout.first += reach;
+    layout.stride = -layout.stride;
+  }
+  return layout;
+}
+
 // The first `common` words of each rank's memory are those that calls share.
-void add_call(Script& script, const Collective& call, size_t common, Random& random) {
+void add_call(Script& script, const Collective& call, uint64_t number, size_t common,
+              Random& random) {
+  const auto draw = [&](int rank, size_t count) {
+    return draw_layout(count, common, rank % 3 == 1, random);
+  };
   const auto ranks = static_cast<int>(script.ranks.size());
   Inputs inputs;
   for (int rank = 0; rank < ranks; ++rank) {
     if (call.kind == kSend && rank != call.root && rank != call.peer) continue;
-    const size_t words = words_in_input(call, rank, ranks);
-    const size_t at = random.below(common - words + 1);
-    script.ranks[rank].steps.push_back({call, call.kind == kSend && rank == call.peer, at});
-    std::erase_if(script.ranks[rank].steps.back().collective.pair_counts,
+    Script::Step step{call, call.kind == kSend && rank == call.peer, number,
+                      draw(rank, words_in_input(call, rank, ranks))};
+    std::erase_if(step.collective.pair_counts,
                   [rank](const auto& each) { return each.first != rank; });
-    const uint32_t* const input = script.ranks[rank].last_memory.data() + at;
-    inputs[rank].assign(input, input + words);
+    inputs[rank] = step.input.read(script.ranks[rank].last_memory);
+    script.ranks[rank].steps.push_back(std::move(step));
   }
   for (const auto& [rank, input] : inputs) {
     auto& [first_memory, memory, steps] = script.ranks[rank];
-    const Words output = output_of(call, inputs, rank);
-    steps.back().output_at = random.below(common - output.size() + 1);
-    if (random.chance(0.4)) {
-      steps.back().output_at = memory.size();
-      steps.back().expected_output = output;
-      memory.resize(memory.size() + output.size());
+    Script::Step& step = steps.back();
+    step.result = output_of(call, inputs, rank);
+    const bool is_in_place = step.result.size() == input.size() && random.chance(0.4);
+    step.output = is_in_place ? step.input : draw(rank, step.result.size());
+    step.keeps_result = random.chance(0.4);
+    if (step.keeps_result) {
+      step.output = {memory.size(), 1, step.result.size(), step.output.has_accessor};
+      memory.resize(memory.size() + step.result.size());
       first_memory.resize(memory.size());
     }
-    std::ranges::copy(output, memory.data() + steps.back().output_at);
+    step.output.write(memory, step.result);
   }
 }
 
 }  // namespace
 
-Script draw_script(int ranks, Calls kinds, Random& random) {
+Words Layout::read(std::span<const uint32_t> memory) const {
+  Words tensor(count);
+  for (size_t word = 0; word < count; ++word) tensor[word] = read(memory, word);
+  return tensor;
+}
+
+void Layout::write(std::span<uint32_t> memory, const Words& tensor) const {
+  for (size_t word = 0; word < count; ++word) write(memory, word, tensor[word]);
+}
+
+Script draw_script(int ranks, Random& random) {
   // Only large calls are copied apart from their start, and only many fill a queue.
   const bool is_large = random.chance(0.03);
   const uint64_t most_count = is_large ? 200'000 / ranks : 1 + random.below(400);
@@ -165,9 +195,8 @@ Script draw_script(int ranks, Calls kinds, Random& random) {
     for (uint32_t& word : rank.first_memory) word = static_cast<uint32_t>(random.next());
     rank.last_memory = rank.first_memory;
   }
-  const auto draw = kinds == Calls::kPlain ? draw_call : draw_call_of_any_kind;
   for (uint64_t made = 0; made < calls; ++made) {
-    add_call(script, draw(ranks, most_count, random), common, random);
+    add_call(script, draw_call_of_any_kind(ranks, most_count, random), made, common, random);
   }
   return script;
 }

@@ -13,7 +13,9 @@ void ScriptedRank::act(clients::Client& client) {
     is_over_ = failure_.has_value();
     return;
   }
-  const auto has_more = [this] { return !failure_ && started_ < script_.steps.size(); };
+  const auto has_more = [this] {
+    return !failure_ && !memory_on_leaving_ && succeeded_.size() < script_.steps.size();
+  };
   while (has_more() && random_.chance(pace_)) start_call(client);
   std::erase_if(unfinished_, [&](const auto& each) {
     const bool has_ended = client.peek(*each.second);
@@ -21,9 +23,40 @@ void ScriptedRank::act(clients::Client& client) {
     return has_ended;
   });
   if (has_more() || !unfinished_.empty()) return;
-  if (!failure_) check(memory_, script_.last_memory, "its memory at the end");
-  client.leave(*membership_);
+  leave(client);
+  finish();
+}
+
+void ScriptedRank::finish() {
+  const std::span<uint32_t> words = memory_->words();
+  check(!memory_on_leaving_ || !memory_->is_ordinary() ||
+            std::ranges::equal(words, *memory_on_leaving_),
+        "memory is left alone", "had its memory written after it had left");
+  check(memory_->is_right_after(succeeded_), failure_ ? "inputs are intact" : "right answers",
+        "has wrong bytes in its memory at the end");
+  // A daemon that still read it would now give a peer a wrong answer.
+  std::ranges::fill(words, 0);
   is_over_ = true;
+}
+
+void ScriptedRank::leave(clients::Client& client) {
+  if (membership_ == nullptr || memory_on_leaving_) return;
+  client.leave(*membership_);
+  memory_on_leaving_.emplace(memory_->words().begin(), memory_->words().end());
+}
+
+void ScriptedRank::fail_a_write() {
+  if (memory_) memory_->fail_a_write();
+}
+
+void ScriptedRank::prepare_to_disconnect(clients::Client& client) {
+  for (const auto& each : std::map(unfinished_)) {
+    client.notify(*each.second, [this, number = each.first](const Status& outcome) {
+      note_outcome(number, outcome);
+      unfinished_.erase(number);
+      if (unfinished_.empty()) finish();
+    });
+  }
 }
 
 void ScriptedRank::abort(clients::Client& client) {
@@ -45,10 +78,7 @@ void ScriptedRank::join(clients::Client& client) {
       return;
     }
     joining_ = *begun;
-    ordinary_memory_.resize(*shared == nullptr ? words : 0);
-    memory_ = {*shared == nullptr ? ordinary_memory_.data() : static_cast<uint32_t*>(*shared),
-               words};
-    std::ranges::copy(script_.first_memory, memory_.begin());
+    memory_.emplace(script_, *shared);
   } else if (client.peek(*joining_)) {
     const auto joined = client.finish_join(*joining_);
     if (joined) {
@@ -60,12 +90,15 @@ void ScriptedRank::join(clients::Client& client) {
 }
 
 void ScriptedRank::start_call(clients::Client& client) {
-  const Script::Step& step = script_.steps[started_];
-  const Result<clients::Operation*> started = client.start(
-      membership_, *make_call(step.collective, memory_.data() + step.input_at,
-                              memory_.data() + step.output_at, step.receives, *membership_));
+  const Script::Step& step = script_.steps[succeeded_.size()];
+  uint32_t* const anywhere = memory_->words().data();
+  clients::Call call = *make_call(step.collective, anywhere, anywhere, step.receives, *membership_);
+  call.inputs = memory_->buffers_of(step.input);
+  call.outputs = memory_->buffers_of(step.output);
+  const Result<clients::Operation*> started = client.start(membership_, std::move(call));
   if (started) {
-    unfinished_[started_++] = *started;
+    unfinished_[succeeded_.size()] = *started;
+    succeeded_.push_back(false);
   } else {
     failure_ = started.error();
   }
@@ -74,19 +107,31 @@ void ScriptedRank::start_call(clients::Client& client) {
 void ScriptedRank::note_outcome(size_t number, const Status& outcome) {
   if (!outcome) {
     if (!failure_) failure_ = outcome.error();
+    if (outcome.error().code == ErrorCode::kInvalid) unwritable_.insert(number);
     return;
   }
-  ++succeeded_;
+  succeeded_[number] = true;
   const Script::Step& step = script_.steps[number];
-  check(memory_.subspan(step.output_at, step.expected_output.size()), step.expected_output,
-        fmt::format("the output of its call {}", number));
+  check(!step.keeps_result || step.output.read(memory_->words()) == step.result, "right answers",
+        fmt::format("has wrong bytes in the output of its call {}, with success", number));
 }
 
-void ScriptedRank::check(std::span<const uint32_t> found, const Words& expected,
-                         std::string_view what) {
-  if (violation_ || std::ranges::equal(found, expected)) return;
-  violation_ = {"right answers",
-                fmt::format("rank {} has wrong bytes in {}, with success", rank_, what)};
+std::set<uint64_t> ScriptedRank::messages(bool receives, bool have_succeeded) const {
+  std::set<uint64_t> found;
+  for (size_t number = 0; number < succeeded_.size(); ++number) {
+    const Script::Step& step = script_.steps[number];
+    if (step.collective.kind == CollectiveKind::kSend && step.receives == receives &&
+        !unfinished_.contains(number) && !unwritable_.contains(number) &&
+        succeeded_[number] == have_succeeded) {
+      found.insert(step.number);
+    }
+  }
+  return found;
+}
+
+void ScriptedRank::check(bool holds, std::string_view promise, std::string_view otherwise) {
+  if (violation_ || holds) return;
+  violation_ = {std::string(promise), fmt::format("rank {} {}", rank_, otherwise)};
 }
 
 }  // namespace weft::soak

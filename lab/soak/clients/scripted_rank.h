@@ -1,13 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "client/client.h"
 #include "lab/soak/checker.h"
-#include "lab/soak/clients/script.h"
+#include "lab/soak/clients/scripted_memory.h"
 
 namespace weft::soak {
 
@@ -27,10 +29,20 @@ class ScriptedRank {
 
   void act(clients::Client& client);
   void abort(clients::Client& client);
+  void leave(clients::Client& client);
+  void fail_a_write();
+  void prepare_to_disconnect(
+      clients::Client& client);  // It then hears its outcomes by notification.
+
+  // By the numbers of their calls. A receive does not count if its own accessor has failed it,
+  // which may be after its sender was told.
+  std::set<uint64_t> messages(bool receives, bool have_succeeded) const;
 
   bool is_over() const { return is_over_; }
-  uint64_t calls_succeeded() const { return succeeded_; }
-  uint64_t calls_failed() const { return started_ - succeeded_ - unfinished_.size(); }
+  uint64_t calls_succeeded() const { return std::ranges::count(succeeded_, true); }
+  uint64_t calls_failed() const {
+    return succeeded_.size() - calls_succeeded() - unfinished_.size();
+  }
   const std::optional<Error>& failure() const { return failure_; }
   const std::optional<Violation>& violation() const { return violation_; }
 
@@ -38,7 +50,8 @@ class ScriptedRank {
   void join(clients::Client& client);
   void start_call(clients::Client& client);
   void note_outcome(size_t number, const Status& outcome);
-  void check(std::span<const uint32_t> found, const Words& expected, std::string_view what);
+  void finish();
+  void check(bool holds, std::string_view promise, std::string_view otherwise);
 
   const Group& group_;
   int rank_;
@@ -48,11 +61,11 @@ class ScriptedRank {
 
   clients::Operation* joining_ = nullptr;
   std::shared_ptr<clients::Membership> membership_;
-  Words ordinary_memory_;
-  std::span<uint32_t> memory_;
+  std::optional<ScriptedMemory> memory_;
+  std::optional<Words> memory_on_leaving_;
   std::map<size_t, clients::Operation*> unfinished_;  // By the number of their step.
-  size_t started_ = 0;
-  size_t succeeded_ = 0;
+  std::vector<bool> succeeded_;                       // For each step that has been started.
+  std::set<size_t> unwritable_;                       // Steps that their own accessor has failed.
   bool is_over_ = false;
   std::optional<Error> failure_;
   std::optional<Violation> violation_;

@@ -24,7 +24,7 @@ weft_status allocate(weft_client* owner, size_t bytes, Arena::Contents wanted, v
 }  // namespace
 
 const char* weft_last_error() {
-  return last_error.c_str();
+  return last_error();
 }
 
 const char* weft_status_name(weft_status status) {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "client/api/last_error.h"
 #include "client/lineage.h"
 #include "client/status.h"
 #include "core/base/invalid.h"
@@ -32,17 +33,15 @@ struct weft_client {
 
 namespace weft::clients {
 
-inline thread_local std::string last_error;
-
 template <typename Work>
 weft_status guard(Work work) noexcept {
   try {
     const Status status = work();
     if (status) return WEFT_OK;
-    last_error = status.error().message;
+    set_last_error(status.error().message);
     return to_public(status.error().code);
   } catch (const std::exception& exception) {
-    last_error = exception.what();
+    set_last_error(exception.what());
     return WEFT_UNAVAILABLE;
   }
 }

@@ -6,6 +6,7 @@
 
 #include "core/base/random.h"
 #include "core/base/rounding.h"
+#include "core/base/text.h"
 
 namespace weft::clients {
 namespace {
@@ -424,6 +425,9 @@ Status LocalOperation::claim_success() {
   for (const bool receives : {true, false}) {
     for (const Part& part : parts_) {
       if (part.receives != receives || part.reply.slot().claim_success()) continue;
+      if (const std::optional<std::string> reason = part.reply.slot().reason_for_withdrawal()) {
+        return Error{ErrorCode::kAborted, as_one_line(reason->substr(0, kLongestReason))};
+      }
       return rank_lost(part.rank, self_);
     }
   }

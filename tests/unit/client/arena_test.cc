@@ -167,5 +167,21 @@ TEST_F(ArenaTest, AfterWithdrawalInputsStayAsTheDaemonKnewThem) {
   EXPECT_EQ(daemon_view_->find(extent)->front(), std::byte{1});
 }
 
+TEST_F(ArenaTest, SmallerCallsDoNotKeepALargeBlock) {
+  for (int use = 0; use < 2; ++use) {
+    const Arena::Mapped large = *arena_.borrow_mapped(64 << 20);
+    std::ranges::fill(large.bytes, std::byte{1});
+    arena_.give_back(large.extent);
+  }
+  ASSERT_GE(mebibytes_held(), 64);
+  const Instant start = clock_now();
+  Extent last = arena_.borrow_mapped(4 << 20)->extent;
+  for (Duration time{}; time < 6s; time += 200ms) {
+    arena_.trim(start + time);
+    arena_.give_back(std::exchange(last, arena_.borrow_mapped(4 << 20)->extent));
+  }
+  EXPECT_LT(mebibytes_held(), 16);
+}
+
 }  // namespace
 }  // namespace weft::clients

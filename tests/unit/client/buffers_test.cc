@@ -4,8 +4,10 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <numeric>
+#include <set>
 
 #include "core/base/random.h"
 
@@ -172,6 +174,44 @@ TEST(Buffers, ColumnsOfAnyLengthAreToldApart) {
     const size_t rows = shares ? 3 : size_t{1} << 24;
     EXPECT_EQ(column(0, rows).share_bytes_with(column(start, rows)), shares) << start;
     EXPECT_EQ(column(start, rows).share_bytes_with(column(0, rows)), shares) << start;
+  }
+}
+
+TEST(BuffersTest, SharingAgreesWithAListOfAllBytes) {
+  Bytes memory(1 << 16);
+  Random random(2);
+  int shared = 0;
+  for (int round = 0; round < 20'000; ++round) {
+    std::array<Buffers, 2> buffers;
+    std::array<std::set<std::byte*>, 2> bytes;
+    for (const int side : {0, 1, round % 2}) {
+      const auto added = append_view(buffers[side], &memory[30'000 + random.below(200)], random);
+      bytes[side].insert(added.begin(), added.end());
+    }
+    const bool expected =
+        std::ranges::any_of(bytes[0], [&](std::byte* each) { return bytes[1].contains(each); });
+    ASSERT_EQ(buffers[0].share_bytes_with(buffers[1]), expected) << round;
+    shared += expected ? 1 : 0;
+  }
+  EXPECT_GT(shared, 2000);
+  EXPECT_LT(shared, 18'000);
+}
+
+// To list the rows of these would take terabytes.
+TEST(BuffersTest, BlocksOfATransposedArrayAreComparedWithoutListingThem) {
+  constexpr ptrdiff_t kSide = 12'000;
+  std::array<std::byte, 4 * kSide> column{};
+  const auto block = [&](size_t first_row, ptrdiff_t step) {
+    const auto taken = static_cast<size_t>(kSide / step);
+    const std::array<weft_axis, 3> axes{
+        {{500, 4}, {taken, 4 * kSide * step}, {taken, 4 * kSide * kSide * step}}};
+    Buffers buffers;
+    buffers.append(&column[4 * first_row], 4, axes);
+    return buffers;
+  };
+  for (const ptrdiff_t step : {1, 3}) {
+    EXPECT_FALSE(block(0, 2).share_bytes_with(block(500, step)));
+    EXPECT_TRUE(block(0, 2).share_bytes_with(block(499, step)));
   }
 }
 

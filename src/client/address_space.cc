@@ -1,0 +1,80 @@
+#include "client/address_space.h"
+
+#include <algorithm>
+
+#include "client/undo.h"
+
+namespace weft::clients {
+namespace {
+
+// Offsets are handed out in turn only below this, since blocks that live long would otherwise end
+// up strewn over all of them, and leave no gap for a large tensor's scratch.
+constexpr uint64_t kRotatedBytes = uint64_t{1} << 30;
+
+constexpr int kMostGapsTriedInTurn = 256;
+
+}  // namespace
+
+AddressSpace::AddressSpace(uint64_t reserved, uint64_t bytes)
+    : stretches_{{0, {reserved, bytes - reserved}}}, gaps_{{bytes - reserved, 0}} {}
+
+std::optional<uint64_t> AddressSpace::take(uint64_t bytes) {
+  std::optional<uint64_t> offset = find_next_in_turn(bytes);
+  if (!offset) offset = find_smallest_gap(bytes);
+  if (!offset) return std::nullopt;
+  const auto before = std::prev(stretches_.upper_bound(*offset));
+  const uint64_t gap_before = *offset - (before->first + before->second.bytes);
+  const uint64_t gap_after = before->second.gap - gap_before - bytes;
+  const auto gap = gaps_.emplace(gap_after, *offset).first;
+  Undo drop_gap([&] { gaps_.erase(gap); });
+  stretches_.emplace(*offset, Stretch{bytes, gap_after});
+  drop_gap.cancel();
+  set_gap(before, gap_before);
+  return offset;
+}
+
+void AddressSpace::give_back(uint64_t offset) {
+  const auto stretch = stretches_.find(offset);
+  const auto before = std::prev(stretch);
+  set_gap(before, before->second.gap + stretch->second.bytes + stretch->second.gap);
+  gaps_.erase({stretch->second.gap, offset});
+  stretches_.erase(stretch);
+}
+
+// Goes on from the last stretch, so that a freed address is not soon handed out again, and its use
+// is caught.
+std::optional<uint64_t> AddressSpace::find_next_in_turn(uint64_t bytes) {
+  uint64_t from = cursor_;
+  auto before = std::prev(stretches_.upper_bound(from));
+  bool has_wrapped = false;
+  for (int tried = 0; tried < kMostGapsTriedInTurn; ++tried) {
+    if (before == stretches_.end() || from + bytes > kRotatedBytes) {
+      if (std::exchange(has_wrapped, true)) return std::nullopt;
+      before = stretches_.begin();
+      from = 0;
+    }
+    const uint64_t start = before->first + before->second.bytes;
+    from = std::max(from, start);
+    if (from + bytes <= std::min(start + before->second.gap, kRotatedBytes)) {
+      cursor_ = from + bytes;
+      return from;
+    }
+    ++before;
+  }
+  cursor_ = from;
+  return std::nullopt;
+}
+
+std::optional<uint64_t> AddressSpace::find_smallest_gap(uint64_t bytes) const {
+  const auto gap = gaps_.lower_bound({bytes, 0});
+  if (gap == gaps_.end()) return std::nullopt;
+  return gap->second + stretches_.at(gap->second).bytes;
+}
+
+void AddressSpace::set_gap(Position stretch, uint64_t gap) {
+  auto node = gaps_.extract({std::exchange(stretch->second.gap, gap), stretch->first});
+  node.value().first = gap;
+  gaps_.insert(std::move(node));
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+
+namespace weft::clients {
+
+// Hands out stretches of a range of offsets, each in a time that hardly grows with their number.
+class AddressSpace {
+ public:
+  // The first `reserved` bytes are never handed out.
+  AddressSpace(uint64_t reserved, uint64_t bytes);
+
+  std::optional<uint64_t> take(uint64_t bytes);
+  void give_back(uint64_t offset);  // Needs no memory, and so cannot fail.
+
+ private:
+  struct Stretch {
+    uint64_t bytes = 0;
+    uint64_t gap = 0;  // That follows it.
+  };
+  using Position = std::map<uint64_t, Stretch>::iterator;
+
+  std::optional<uint64_t> find_next_in_turn(uint64_t bytes);
+  std::optional<uint64_t> find_smallest_gap(uint64_t bytes) const;
+  void set_gap(Position stretch, uint64_t gap);
+
+  std::map<uint64_t, Stretch> stretches_;         // By offset.
+  std::set<std::pair<uint64_t, uint64_t>> gaps_;  // Each stretch's gap and offset.
+  uint64_t cursor_ = 0;
+};
+
+}  // namespace weft::clients
