@@ -204,7 +204,7 @@ class TimedHost final : private Observer {
  public:
   TimedHost(EventLoop& loop, const Knowledge& known, NodeId self, std::atomic<Duration>& longest)
       : longest_(longest),
-        disk_(or_exit(open_disk_of(known.cluster, self))),
+        disk_(or_exit(open_disk_of(known.cluster, self)).disk),
         host_(known.cluster.settings(), self.index(), fresh_seed(), *this, *disk_, clock_now()),
         socket_(or_exit(ManagementSocket::open(
             loop, known.cluster, self,

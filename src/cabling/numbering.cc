@@ -59,6 +59,7 @@ class Numberer {
     for (const bool hosts : {false, true}) {
       for (const auto step : {&Numberer::take_own, &Numberer::take_earlier,
                               &Numberer::take_from_name, &Numberer::take_free}) {
+        if (!hosts && step == &Numberer::take_earlier) claim_earlier_planes();
         for (size_t index = 0; index < nodes_.size(); ++index) {
           if ((nodes_[index].role == Role::kHost) == hosts && numbers_[index].is_none()) {
             (this->*step)(index);
@@ -119,6 +120,26 @@ class Numberer {
         fmt::format("{} cannot have the number {}; give it a free one from {} to {}, or none",
                     node.name, *node.number, range.first.index(),
                     range.at(range.count - 1).index()));
+  }
+
+  // A plane keeps the number that most of its switches had, so that one which has moved to it from
+  // another renumbers none of the rest.
+  void claim_earlier_planes() {
+    std::map<std::pair<int, int>, int> switches;  // By their plane now, and its number before.
+    for (const Drawing::Node& node : nodes_) {
+      const auto found = earlier_.find(node.name);
+      if (node.role == Role::kHost || node.plane >= planes_with_hosts_ || found == earlier_.end() ||
+          found->second.is_host()) {
+        continue;
+      }
+      ++switches[{node.plane, room_.plane_of(found->second)}];
+    }
+    std::multimap<int, std::pair<int, int>, std::greater<>> by_count;
+    for (const auto& [pairing, count] : switches) by_count.emplace(count, pairing);
+    for (const auto& [count, pairing] : by_count) {
+      const auto [plane, number] = pairing;
+      if (planes_.allows(plane, number)) planes_.claim(plane, number, true);
+    }
   }
 
   void take_earlier(size_t index) {

@@ -9,10 +9,10 @@
 namespace weft::cli {
 namespace {
 
-ExitStatus adopt(const std::string& directory) {
+ExitStatus adopt(const std::string& directory, bool are_marked) {
   const Result<Cluster> cluster = Cluster::load(directory);
   if (!cluster) return report(cluster.error());
-  const Result<std::vector<std::filesystem::path>> folders = adopt_unmarked_records(*cluster);
+  const Result<std::vector<std::filesystem::path>> folders = adopt_records(*cluster, are_marked);
   if (!folders) return report(folders.error());
   for (const std::filesystem::path& folder : *folders) {
     fmt::print("The records in {} are this fabric's.\n", folder.string());
@@ -24,10 +24,14 @@ ExitStatus adopt(const std::string& directory) {
 Action declare(CLI::App& command) {
   const auto directory = std::make_shared<std::string>();
   declare_fabric_option(command, *directory);
+  const CLI::Option* marked =
+      command.add_flag("--marked")
+          ->description(
+              "Instead, take the records that this machine wrote under a wrong `salt` or `id`");
   command.footer(
       "Run it once on each machine when you upgrade a fabric. Its nodes then obey the drains, and\n"
       "believe the deliveries, that they find there. Never run it for a new fabric on old disks.");
-  return [directory] { return adopt(*directory); };
+  return [directory, marked] { return adopt(*directory, marked->count() > 0); };
 }
 
 const Command command("adopt", "Say that an earlier release's records here are this fabric's",

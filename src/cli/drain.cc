@@ -19,7 +19,10 @@ struct Options : OperatorOptions {
 void print(const json& outcome) {
   const std::string target = outcome["target"];
   const bool drained = outcome["drained"];
-  if (outcome["confirmed"]) {
+  if (outcome.contains("needed_as")) {
+    fmt::print("{} is drained, but NOT safe to work on: it is on {}, and carries data.\n", target,
+               outcome["needed_as"].get<std::string>());
+  } else if (outcome["confirmed"]) {
     fmt::print("{} {}\n", target,
                drained ? "is drained: every host has confirmed it. It is safe to work on."
                        : "is undrained: every host has confirmed it.");
@@ -62,7 +65,7 @@ Action declare(CLI::App& command) {
       "Drains survive restarts of any node. A plane, its switches and their links are drained "
       "separately.\n"
       "Exit status: 0 once every host has confirmed; 1 if it was refused, no controller serves,\n"
-      "or a host has not confirmed; 2 for bad input.");
+      "or it is unconfirmed and may yet take effect; 2 for bad input.");
   return [options] {
     const auto ask = [&](const Cluster& cluster) -> Result<json> {
       const Result<Duration> patience = parse_duration(options->timeout);

@@ -79,6 +79,20 @@ Status check_file_is_current(const Cluster& cluster, const KeyRing& keys, bool i
                            agreeing, agreeing + others, cluster.key_file().string())};
 }
 
+// A run on another machine may have stopped after giving its next step to only a few nodes. They
+// cannot go back from a last step, so this machine's file must not be copied over theirs.
+Status catch_up_with_nodes(const Cluster& cluster, KeyRing& keys) {
+  if (!keys.is_rotating()) return {};
+  const Result<json> holders = fetch_key_holders(cluster);
+  if (!holders) return holders.error();
+  const KeyRing before = keys;
+  for (KeyRing later = keys; later.is_rotating();) {
+    later = later.rotated({});
+    if (holders->contains(later.fingerprint())) keys = later;
+  }
+  return keys == before ? Status() : cluster.write_keys(keys);
+}
+
 // This command may have stood still for so long that another has had a turn meanwhile.
 Status copy_file(const Cluster& cluster, const KeyRing& keys, const RotationTurn& turn,
                  const std::string& command) {
@@ -101,7 +115,8 @@ Result<json> rotate(const Cluster& cluster, const Options& options) {
   if (!keys) return keys.error();
   const RotationTurn turn(cluster);
   if (const Status taken = turn.take(); !taken) return taken.error();
-  const Status current = check_file_is_current(cluster, *keys, options.ignores_silent);
+  Status current = catch_up_with_nodes(cluster, *keys);
+  if (current) current = check_file_is_current(cluster, *keys, options.ignores_silent);
   if (!current) return current.error();
 
   bool has_drawn = false;

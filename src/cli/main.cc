@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <map>
+#include <nlohmann/json.hpp>
 #include <numeric>
 #include <string>
 #include <utility>
@@ -90,7 +91,14 @@ int run(int argc, char** argv) {
   for (const auto& [command, action] : actions) {
     if (!command->parsed()) continue;
     if (commands().at(command->get_name()).heap == Heap::kLarge) restart_with_large_heap(argv);
-    return action();
+    try {
+      return action();
+    } catch (const nlohmann::json::exception& error) {
+      return report({ErrorCode::kRefused,
+                     fmt::format("cannot read an answer ({}). If the controller runs another "
+                                 "release, use that release's `weft`, or upgrade the controller",
+                                 error.what())});
+    }
   }
   return kBadInput;
 }

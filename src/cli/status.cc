@@ -82,7 +82,7 @@ void print_last_step(const json& steps) {
 // Only during an upgrade is there anything to say.
 void print_releases(const json& status) {
   std::vector<std::string> parts;
-  const json& releases = status.at("release_counts");
+  const json releases = status.value("release_counts", json::object());
   for (const auto& [release, hosts] : releases.items()) {
     if (release != kUnknown) parts.push_back(fmt::format("{} on {}", release, hosts.get<int>()));
   }
@@ -137,7 +137,7 @@ void print_failed_sends(const json& senders) {
 void print(const json& status) {
   print_heading(status);
   print_releases(status);
-  print_load(status.at("load_summary"));
+  print_load(status.value("load_summary", json()));
   print_last_step(status["steps"]);
   if (!status["drains"].empty()) {
     fmt::print("Drained     {}\n",

@@ -335,12 +335,13 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
   }
   if (const Status fits = check_switches(plan); !fits) return refuse(fits.error().message);
   plan.settings.release = release();
+  plan.settings.requires_fabric_id = !plan.id.empty();
   plan.settings.as_written = settings_as_written(plan);
   plan.settings.rate_is_nominal = !plan.network.shaped;
   plan.settings.management_stall = 100ms;  // Daemons and controllers share cores on any network.
   cluster.plan_ = std::move(plan);
   if (cluster.settings().fabric_id != 0) {
-    cluster.plan_.settings.as_written["the digest of `id` and `salt`"] = cluster.fabric_name();
+    cluster.plan_.settings.as_written[kFabricIdSetting] = cluster.fabric_name();
   }
   return cluster;
 }

@@ -21,12 +21,15 @@ using Names = std::span<const std::string_view>;
 
 constexpr std::string_view kMark = "fabric-";
 constexpr std::string_view kAdoption = "adopted-";
+constexpr std::string_view kLastFabric = "state-of-";
+constexpr std::string_view kLastKey = "state-under-";
 constexpr const char* kOthersFolder = "other-fabrics";
 constexpr const char* kUnmarked = "unmarked";
 
 // A fabric's entries, by their names up to the first dot.
 constexpr std::string_view kNotes[] = {"memberships", "aborts"};
 constexpr std::string_view kRecords[] = {"path-set", "controller", "transfers"};
+constexpr std::string_view kConfigs[] = {"path-set", "controller"};
 constexpr std::string_view kDeliveries[] = {"received", "users"};
 
 // The functions below throw, as std::filesystem does, and claim() catches.
@@ -34,9 +37,13 @@ void check(bool has_succeeded, const char* action, const fs::path& path) {
   if (!has_succeeded) throw fs::filesystem_error(action, path, {errno, std::generic_category()});
 }
 
-void sync_folder(const fs::path& folder) {
+bool try_to_sync(const fs::path& folder) {
   const Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  check(opened.is_open() && fsync(opened.get()) == 0, "cannot sync", folder);
+  return opened.is_open() && fsync(opened.get()) == 0;
+}
+
+void sync_folder(const fs::path& folder) {
+  check(try_to_sync(folder), "cannot sync", folder);
 }
 
 void make_private_folder(const fs::path& folder) {
@@ -44,8 +51,9 @@ void make_private_folder(const fs::path& folder) {
   sync_folder(folder.parent_path());
 }
 
-fs::path mark_of(const fs::path& folder, const std::string& fabric) {
-  return folder / (std::string(kMark) + fabric);
+fs::path mark_of(const fs::path& folder, const std::string& fabric,
+                 std::string_view prefix = kMark) {
+  return folder / (std::string(prefix) + fabric);
 }
 
 std::vector<std::string> fabrics_marked_in(const fs::path& folder, std::string_view mark = kMark) {
@@ -79,6 +87,19 @@ bool make_empty_file(const fs::path& path) {
       .is_open();
 }
 
+// Any other with that prefix goes first, so that a crash never leaves two.
+bool make_only_mark(const fs::path& folder, std::string_view prefix, const std::string& name) {
+  for (const std::string& other : fabrics_marked_in(folder, prefix)) {
+    if (other != name) fs::remove(mark_of(folder, other, prefix));
+  }
+  return make_empty_file(mark_of(folder, name, prefix));
+}
+
+// By the part that rotations keep.
+std::string name_of_key(const KeyRing& keys) {
+  return name_of_fabric(keys.switch_secret.hash("adoption"));
+}
+
 // Whether the folder was made inside the fabric's own directory, under the secrets that are there
 // now. Nobody can set either time, and replacing a secret renews its own. A state root elsewhere
 // proves nothing, since two fabrics' directories can name it.
@@ -102,32 +123,6 @@ bool was_made_under_present_secrets(const Cluster& cluster, const fs::path& fold
                std::pair(made.stx_btime.tv_sec, made.stx_btime.tv_nsec);
   });
 }
-
-// An empty file, adopted-NAME, which says whose a folder's unmarked records are. A fabric with
-// neither `id` nor salt has only its key to go by, so NAME comes from the part that rotations keep.
-class Adoption {
- public:
-  Adoption(const KeyRing& keys, fs::path folder)
-      : name_(name_of_fabric(keys.switch_secret.hash("adoption"))), folder_(std::move(folder)) {}
-
-  bool exists() const { return fs::exists(path_of(name_)); }
-
-  // An earlier fabric's goes first, or that fabric would take the records that this one writes.
-  bool make() const {
-    for (const std::string& name : fabrics_marked_in(folder_, kAdoption)) {
-      if (name != name_) fs::remove(path_of(name));
-    }
-    return make_empty_file(path_of(name_));
-  }
-
- private:
-  fs::path path_of(const std::string& name) const {
-    return folder_ / (std::string(kAdoption) + name);
-  }
-
-  std::string name_;
-  fs::path folder_;
-};
 
 // A crash may end this after any step. The mark changes only while the folder holds no fabric's
 // entries, so the next claim, by whichever fabric, finds each entry under its owner's name.
@@ -182,7 +177,23 @@ class Claim {
     if (!fs::exists(folder_)) return false;
     const bool has_unmarked = fabrics_marked_in(folder_).empty() && has_records();
     if (!has_unmarked && !has_unmarked_aside()) return false;
-    check(Adoption(keys, folder_).make(), "cannot mark", folder_);
+    check(make_only_mark(folder_, kAdoption, name_of_key(keys)), "cannot mark", folder_);
+    sync_folder(folder_);
+    return true;
+  }
+
+  // The same for a folder that this fabric has used under a wrong `id` or salt.
+  Result<bool> adopt_marked() const {
+    if (!fs::exists(folder_)) return false;
+    const std::vector<std::string> marked = fabrics_marked_in(folder_);
+    if (marked.size() != 1 || marked.front() == self_) return false;
+    if (fs::exists(others_ / self_)) {
+      return invalid(
+          "{} holds earlier records of this fabric, which cannot be merged with those in {}. Take "
+          "the received files that you need out of it, and move it away",
+          (others_ / self_).string(), folder_.string());
+    }
+    fs::rename(mark_of(folder_, marked.front()), mark_of(folder_, self_));
     sync_folder(folder_);
     return true;
   }
@@ -209,11 +220,12 @@ class Claim {
     for (const fs::path& entry : entries_in(folder_, records_)) fs::remove_all(entry);
   }
 
+  // An empty file, adopted-NAME, says whose a folder's unmarked records are. A fabric with neither
+  // `id` nor salt has only its key to go by, so NAME is the key's.
   Status check_adoption(bool has_any) const {
     const Result<KeyRing> keys = cluster_.read_keys();
     if (!keys) return keys.error();
-    const Adoption adoption(*keys, folder_);
-    if (adoption.exists()) return {};
+    if (fs::exists(mark_of(folder_, name_of_key(*keys), kAdoption))) return {};
     if (has_any && was_made_under_present_secrets(cluster_, folder_)) {
       spdlog::info("event=unmarked_records_adopted folder={:?}", folder_.string());
     } else if (has_any && holds_only_notes()) {
@@ -226,7 +238,7 @@ class Claim {
           folder_.string(), cluster_.directory().string());
     }
     // On a full disk the node still runs, and the question comes up again at its next start.
-    adoption.make();
+    make_only_mark(folder_, kAdoption, name_of_key(*keys));
     return {};
   }
 
@@ -279,10 +291,49 @@ class Claim {
   Names deliveries_;
 };
 
-Status claim(const Cluster& cluster, const fs::path& folder, Names records, Names deliveries,
-             const ReadOwner& read_owner) {
+// The node's directory has a copy of the state directory's mark, and says under which key it was
+// made.
+Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_owner,
+                   const AwaitFabric& await_fabric) {
+  const fs::path state = cluster.state_directory(node);
+  const fs::path beside = cluster.node_directory(node);
+  const Result<KeyRing> keys = cluster.read_keys();
+  if (!keys) return keys.error();
+
+  // A folder that was emptied under a running daemon has lost its mark and its config, and holds
+  // what that daemon has received since. Earlier releases left no transfers without a config.
+  const std::vector<std::string> last = fabrics_marked_in(beside, kLastFabric);
+  if (last.size() == 1 && fabrics_marked_in(state).empty() && entries_in(state, kConfigs).empty() &&
+      !entries_in(state, kRecords).empty()) {
+    check(make_empty_file(mark_of(state, last.front())), "cannot mark", state);
+  }
+
+  // The same key under another name is a new fabric only if other nodes say so too.
+  const std::vector<std::string> marked = fabrics_marked_in(state);
+  const bool has_name = cluster.settings().fabric_id != 0;
+  if (await_fabric && has_name && marked.size() == 1 && marked.front() != cluster.fabric_name() &&
+      fs::exists(mark_of(beside, name_of_key(*keys), kLastKey))) {
+    const Error doubt = invalid(
+        "{} was last used with this key, but with another `salt` or `id`. It stays as it is, and "
+        "no "
+        "file is sent or received, until a node with the same `salt` and `id` answers",
+        state.string());
+    spdlog::warn("event=fabric_in_doubt error={:?}", doubt.message);
+    if (!await_fabric()) return doubt;
+  }
+
+  Status claimed = Claim(cluster, state, kRecords, kDeliveries).run(read_owner);
+  if (claimed && has_name) {  // On a disk that is full or failing, the node runs without the copy.
+    make_only_mark(beside, kLastFabric, cluster.fabric_name());
+    make_only_mark(beside, kLastKey, name_of_key(*keys));
+    if (last != std::vector{cluster.fabric_name()}) try_to_sync(beside);
+  }
+  return claimed;
+}
+
+Status claim(const fs::path& folder, const std::function<Status()>& steps) {
   try {
-    return Claim(cluster, folder, records, deliveries).run(read_owner);
+    return steps();
   } catch (const fs::filesystem_error& error) {
     return Error{ErrorCode::kStorage,
                  fmt::format("cannot make {} this fabric's: {}", folder.string(), error.what())};
@@ -305,19 +356,24 @@ Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node) {
         "`state_root`",
         folder.string());
   }
-  if (const Status claimed = claim(cluster, folder, kNotes, {}, {}); !claimed) {
-    return claimed.error();
-  }
+  const Status claimed = claim(folder, [&] { return Claim(cluster, folder, kNotes, {}).run({}); });
+  if (!claimed) return claimed.error();
   flock(lock.get(), LOCK_SH);
   return lock;
 }
 
-Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner) {
-  return claim(cluster, cluster.state_directory(node), kRecords, kDeliveries, read_owner);
+Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner,
+                             const AwaitFabric& await_fabric) {
+  return claim(cluster.state_directory(node),
+               [&] { return claim_state(cluster, node, read_owner, await_fabric); });
 }
 
-Result<std::vector<fs::path>> adopt_unmarked_records(const Cluster& cluster) {
-  if (!cluster.plan().id.empty()) {
+Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_marked) {
+  if (are_marked && (cluster.settings().fabric_id == 0 || !cluster.check_salt())) {
+    return invalid("{}/salt cannot be read. Copy it from another machine first",
+                   cluster.directory().string());
+  }
+  if (!are_marked && !cluster.plan().id.empty()) {
     return invalid(
         "this fabric has an `id`, so it is newer than any record that needs adopting. If you added "
         "that line to an upgraded fabric's cluster.toml, remove it");
@@ -338,7 +394,10 @@ Result<std::vector<fs::path>> adopt_unmarked_records(const Cluster& cluster) {
         if (!node.is_controller() && !is_planned_host) continue;
         const fs::path state = node.is_host() ? find_state_directory(cluster, node.index())
                                               : cluster.state_directory(node);
-        if (Claim(cluster, state, kRecords, kDeliveries).adopt(*keys)) adopted.push_back(state);
+        const Claim folder(cluster, state, kRecords, kDeliveries);
+        const Result<bool> has_any = are_marked ? folder.adopt_marked() : folder.adopt(*keys);
+        if (!has_any) return has_any.error();
+        if (*has_any) adopted.push_back(state);
       }
     }
   } catch (const fs::filesystem_error& error) {

@@ -24,10 +24,17 @@ Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node);
 // `read_owner` gives the Settings::fabric_id in an unmarked folder's records: 0 if they name no
 // fabric, and nothing if their files turn out to hold no record.
 using ReadOwner = std::function<std::optional<uint64_t>()>;
-Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner = {});
+
+// A machine with one wrong file must move nothing. Where that may be the case, this is called to
+// wait until the node has joined a fabric. It gives false if the node stops first.
+using AwaitFabric = std::function<bool()>;
+
+Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner,
+                             const AwaitFabric& await_fabric = {});
 
 // Takes the operator's word that the unmarked records of this machine's nodes are this fabric's,
-// unless they name another. Returns the folders that hold any.
-Result<std::vector<std::filesystem::path>> adopt_unmarked_records(const Cluster& cluster);
+// unless they name another. Or that those under another's mark are. Returns the folders that hold
+// any.
+Result<std::vector<std::filesystem::path>> adopt_records(const Cluster& cluster, bool are_marked);
 
 }  // namespace weft

@@ -134,6 +134,65 @@ Status link_to_earlier_directory(const Cluster& cluster, NodeId host) {
   return {};
 }
 
+// An empty file in a host's directory, which says that a host of this fabric has run there.
+std::string prefix_of_users(const Cluster& cluster) {
+  return fmt::format("host-of-{}-", cluster.fabric_name());
+}
+
+// Another host of this fabric that has run in this one's directory, and still finds it.
+std::optional<std::string> find_other_user(const Cluster& cluster, NodeId host) {
+  const fs::path own = cluster.node_directory(host);
+  const std::string prefix = prefix_of_users(cluster);
+  const Label label = cluster.topology().label_of(host);
+  std::error_code error;
+  for (fs::directory_iterator entry(own, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string file = entry->path().filename();
+    if (!file.starts_with(prefix)) continue;
+    std::string name = file.substr(prefix.size());
+    std::error_code is_gone;
+    if (name != label.name && name != label.first_name &&
+        fs::equivalent(cluster.state_root() / name, own, is_gone)) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
+// A rename in an earlier fabric leaves a link from one name to another, and here the two may be
+// different hosts. One that this host has already run through stays, since its records are there.
+Status remove_stale_link(const Cluster& cluster, NodeId host) {
+  const fs::path own = cluster.node_directory(host);
+  std::error_code error;
+  const fs::path target = fs::read_symlink(own, error);
+  if (error || target.has_parent_path()) return {};
+  const auto is_target = [&](NodeId other) {
+    return other != host && cluster.topology().label_of(other).name == target;
+  };
+  const bool is_used =
+      fs::exists(own / ("fabric-" + cluster.fabric_name()), error) || cluster.plan().id.empty();
+  const bool is_anothers = !is_used && std::ranges::any_of(cluster.topology().hosts(), is_target);
+  if (!is_anothers && !find_other_user(cluster, host)) return {};
+  return unlink(own.c_str()) == 0 || errno == ENOENT ? Status() : cannot_prepare(own);
+}
+
+Status note_user(const Cluster& cluster, NodeId host) {
+  const Label label = cluster.topology().label_of(host);
+  const fs::path note =
+      cluster.node_directory(host) /
+      (prefix_of_users(cluster) + (label.first_name.empty() ? label.name : label.first_name));
+  // It comes first, so that of two hosts that start together at least one sees the other. On a full
+  // disk the host runs without it.
+  const Descriptor made(open(note.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const std::optional<std::string> other = find_other_user(cluster, host);
+  if (!other) return {};
+  if (made.is_open()) unlink(note.c_str());
+  return invalid(
+      "{} and {} are one folder, which holds the records of {}. Stop that host, and put the folder "
+      "itself in place of the link to it",
+      cluster.node_directory(host).string(), (cluster.state_root() / *other).string(), *other);
+}
+
 fs::path find_host_directory(const Cluster& cluster, HostId host) {
   const NodeId node = NodeId::host(host);
   fs::path present = cluster.node_directory(node);
@@ -167,6 +226,7 @@ Status prepare_state_root(const Cluster& cluster) {
 
 Status prepare_node_directory(const Cluster& cluster, NodeId node) {
   Status status = prepare_state_root(cluster);
+  if (status && node.is_host()) status = remove_stale_link(cluster, node);
   if (status && node.is_host() && cluster.plan().cabling.is_planned()) {
     status = link_to_earlier_directory(cluster, node);
   }
@@ -174,7 +234,7 @@ Status prepare_node_directory(const Cluster& cluster, NodeId node) {
     status = make_own_folder(cluster.node_directory(node), owner_of(cluster),
                              forbidden_modes(cluster, node));
   }
-  return status;
+  return status && node.is_host() ? note_user(cluster, node) : status;
 }
 
 Status prepare_state_directory(const Cluster& cluster, NodeId node) {

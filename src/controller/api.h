@@ -23,10 +23,8 @@ inline std::string to_text(const nlohmann::json& value, int indent = -1) {
   return value.dump(indent, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-inline constexpr std::pair<ErrorCode, int> kHttpStatuses[] = {{ErrorCode::kInvalid, 400},
-                                                              {ErrorCode::kRefused, 409},
-                                                              {ErrorCode::kStorage, 500},
-                                                              {ErrorCode::kUnavailable, 503},
-                                                              {ErrorCode::kTimedOut, 504}};
+inline constexpr std::pair<ErrorCode, int> kHttpStatuses[] = {
+    {ErrorCode::kInvalid, 400},  {ErrorCode::kRefused, 409},     {ErrorCode::kStorage, 500},
+    {ErrorCode::kPeerLost, 502}, {ErrorCode::kUnavailable, 503}, {ErrorCode::kTimedOut, 504}};
 
 }  // namespace weft

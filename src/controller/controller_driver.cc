@@ -54,7 +54,8 @@ Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId 
   // Fabrics that share an etcd are kept apart by a name, which a rotation must not change.
   const std::string& id = cluster.plan().id;
   return make_etcd_store(cluster.plan().etcd, etcd_prefix(keys.switch_secret, id),
-                         id.empty() ? former_etcd_prefix(keys) : "", self);
+                         id.empty() ? former_etcd_prefix(keys) : "", self,
+                         cluster.settings().fabric_id);
 }
 
 }  // namespace
@@ -88,10 +89,7 @@ Status ControllerDriver::open() {
   if (!store) return store.error();
   const Settings& settings = cluster_.settings();
   if (self_ != kReadOnlyController) {
-    // In etcd each fabric has a place of its own.
-    const uint64_t fabric_id = cluster_.plan().etcd.empty() ? settings.fabric_id : 0;
-    *store = with_local_files(std::move(*store), cluster_.new_fabric_mark(),
-                              cluster_.state_directory(self_), fabric_id);
+    *store = with_local_files(std::move(*store), cluster_, self_);
   }
   const Duration period = self_ == kReadOnlyController ? 0s : cluster_.plan().telemetry_period;
   controller_ = std::make_unique<Controller>(settings, cluster_.topology(), self_, fresh_seed(),
@@ -139,6 +137,7 @@ nlohmann::json ControllerDriver::summarize(Instant now) {
   nlohmann::json view = controller_view(*controller_, self_, now);
   keys_.refresh();
   view["keys"] = keys_.keys().fingerprint();
+  view["fabric"] = cluster_.fabric_name();
   return view;
 }
 

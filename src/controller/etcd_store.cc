@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/control/encoding.h"
 #include "io/http/client.h"
 
 namespace weft {
@@ -60,16 +61,23 @@ std::string text_at(const json& reply, const char* path) {
 class EtcdStore : public ControlStore {
  public:
   EtcdStore(const std::vector<std::string>& endpoints, const std::string& prefix,
-            std::string former_prefix, NodeId self)
+            std::string former_prefix, NodeId self, uint64_t fabric_id)
       : endpoints_(endpoints),
         former_prefix_(std::move(former_prefix)),
         leader_key_(to_base64(prefix + "/leader")),
-        record_key_(to_base64(prefix + "/config")),
+        fabric_id_(fabric_id),
+        common_key_(to_base64(prefix + "/config")),
+        own_key_(to_base64(fmt::format("{}/config-{:016x}", prefix, fabric_id))),
         name_(to_base64(self.name())) {}
 
-  // Lets a standby take over at once. If it fails, the lease runs out by itself.
-  ~EtcdStore() override {
-    if (!lease_.empty()) static_cast<void>(post("lease/revoke", {{"ID", lease_}}));
+  ~EtcdStore() override { EtcdStore::release(); }
+
+  // Lets a standby take over at once. If that fails, the lease runs out by itself, though etcd may
+  // have granted a longer one than was asked for.
+  void release() override {
+    if (lease_.empty()) return;
+    released_lease_ = std::exchange(lease_, "");
+    static_cast<void>(post("lease/revoke", {{"ID", released_lease_}}));
   }
 
   Result<Duration> claim() override {
@@ -78,19 +86,34 @@ class EtcdStore : public ControlStore {
     const std::string its_lease = text_at(*leader, "/kvs/0/lease");
     if (its_lease.empty()) return take_lead();
     if (its_lease == lease_) return keep_lead();
-    if (text_at(*leader, "/kvs/0/value") != name_) return Duration::zero();
+    if (its_lease == released_lease_ || text_at(*leader, "/kvs/0/value") != name_) {
+      return Duration::zero();
+    }
     const Result<json> revoked = post("lease/revoke", {{"ID", its_lease}});
     return revoked ? take_lead() : revoked.error();
   }
 
   Result<std::string> load() override {
-    Result<std::string> record = read(record_key_);
+    record_key_ = own_key_;
+    Result<std::string> own = read(own_key_);
+    if (!own || !own->empty()) return own;
+    Result<std::string> record = read(common_key_);
+    if (record && is_foreign_record(*record, fabric_id_)) return own;
+    record_key_ = common_key_;
     return record && record->empty() ? read_former_record() : record;
   }
 
+  Status save(const std::string& record) override {
+    const uint64_t before = unanswered_puts_;
+    Status saved = replace_record(record);
+    if (saved || unanswered_puts_ == before) return saved;
+    return Error{kInDoubt, saved.error().message};
+  }
+
+ private:
   // A request that timed out may yet be served, even after later ones. So each names the revision
   // that it replaces. It is tried again if such a request has just got in ahead of it.
-  Status save(const std::string& record) override {
+  Status replace_record(const std::string& record) {
     for (size_t tries = 0; tries <= endpoints_.size() && !lease_.empty(); ++tries) {
       const Result<json> last = post("kv/range", {{"key", record_key_}, {"keys_only", true}});
       if (!last) return last.error();
@@ -108,7 +131,6 @@ class EtcdStore : public ControlStore {
                  "another controller has taken the lead. Ask again, and it will answer"};
   }
 
- private:
   Result<std::string> read(const std::string& key) {
     const Result<json> reply = post("kv/range", {{"key", key}});
     if (!reply) return reply.error();
@@ -152,6 +174,7 @@ class EtcdStore : public ControlStore {
         json reply = json::parse(response->body, nullptr, false);
         if (reply.is_object() && !reply.contains("error")) return reply;
       }
+      if (method == "kv/txn") ++unanswered_puts_;
       trouble = response ? response->body.substr(0, 200) : response.error().message;
       current_ = (current_ + 1) % endpoints_.size();
     }
@@ -164,8 +187,13 @@ class EtcdStore : public ControlStore {
   const std::vector<std::string> endpoints_;
   const std::string former_prefix_;
   const std::string leader_key_;
-  const std::string record_key_;
+  const uint64_t fabric_id_;
+  const std::string common_key_;
+  const std::string own_key_;
   const std::string name_;
+  std::string record_key_ = common_key_;
+  uint64_t unanswered_puts_ = 0;
+  std::string released_lease_;
   size_t current_ = 0;
   std::string lease_;
 };
@@ -174,8 +202,9 @@ class EtcdStore : public ControlStore {
 
 std::unique_ptr<ControlStore> make_etcd_store(const std::vector<std::string>& endpoints,
                                               const std::string& prefix,
-                                              const std::string& former_prefix, NodeId self) {
-  return std::make_unique<EtcdStore>(endpoints, prefix, former_prefix, self);
+                                              const std::string& former_prefix, NodeId self,
+                                              uint64_t fabric_id) {
+  return std::make_unique<EtcdStore>(endpoints, prefix, former_prefix, self, fabric_id);
 }
 
 }  // namespace weft

@@ -18,8 +18,12 @@ namespace weft {
 //
 // `former_prefix`, unless empty, is where release 0.1.0 would have kept this fabric. If there is a
 // record there, it is read while there is none under `prefix`.
+//
+// Fabrics that differ only in their salts have one prefix. The first to save has PREFIX/config, and
+// any other a key that ends in its `fabric_id`.
 std::unique_ptr<ControlStore> make_etcd_store(const std::vector<std::string>& endpoints,
                                               const std::string& prefix,
-                                              const std::string& former_prefix, NodeId self);
+                                              const std::string& former_prefix, NodeId self,
+                                              uint64_t fabric_id);
 
 }  // namespace weft

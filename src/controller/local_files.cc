@@ -10,14 +10,31 @@
 namespace weft {
 namespace {
 
+// Hosts are not told the ports' names, and a plan without them configures no switch.
+Cabling with_ports_of(const Cabling& known, const Topology& topology) {
+  const auto ends_of = [](Link link, const Topology& names) {
+    return std::pair(names.label_of(link.from).key(), names.label_of(link.to).key());
+  };
+  std::map<std::pair<HostKey, HostKey>, std::string> ports;
+  for (const auto& [link, port] : known.ports) ports[ends_of(link, known.topology)] = port;
+  Cabling cabling{.topology = topology};
+  for (const Link cable : topology.cables()) {
+    for (const Link link : {cable, cable.reversed()}) {
+      const auto port = ports.find(ends_of(link, topology));
+      if (port != ports.end()) cabling.ports[link] = port->second;
+    }
+  }
+  return cabling;
+}
+
 class StoreWithFiles final : public ControlStore {
  public:
-  StoreWithFiles(std::unique_ptr<ControlStore> store, std::filesystem::path mark,
-                 std::filesystem::path folder, uint64_t fabric_id)
+  StoreWithFiles(std::unique_ptr<ControlStore> store, const Cluster& cluster, NodeId self)
       : store_(std::move(store)),
-        mark_(std::move(mark)),
-        folder_(std::move(folder)),
-        fabric_id_(fabric_id) {}
+        mark_(cluster.new_fabric_mark()),
+        folder_(cluster.state_directory(self)),
+        fabric_id_(cluster.plan().etcd.empty() ? cluster.settings().fabric_id : 0),
+        cabling_(cluster.plan().cabling) {}
 
   // A standby saves nothing, and its mark must not outlive the leader's.
   Result<Duration> claim() override {
@@ -27,6 +44,8 @@ class StoreWithFiles final : public ControlStore {
     }
     return lease;
   }
+
+  void release() override { store_->release(); }
 
   Result<std::string> load() override {
     Result<std::string> record = load_own();
@@ -41,7 +60,7 @@ class StoreWithFiles final : public ControlStore {
   }
 
   Result<std::string> keep_displaced(const Topology& topology) override {
-    const std::string text = format_drawing({.topology = topology});
+    const std::string text = format_drawing(with_ports_of(cabling_, topology));
     const std::filesystem::path path =
         folder_ /
         fmt::format("displaced-cabling-{}-{:016x}.dot", topology.version().number, hash_of(text));
@@ -73,7 +92,8 @@ class StoreWithFiles final : public ControlStore {
   std::unique_ptr<ControlStore> store_;
   std::filesystem::path mark_;
   std::filesystem::path folder_;
-  uint64_t fabric_id_;
+  uint64_t fabric_id_;  // 0 with etcd, where each fabric has a place of its own.
+  const Cabling& cabling_;
 
   // The mark may be on a shared disk that hangs, so a lease must not depend on looking for it.
   bool may_be_marked_ = has_mark();
@@ -82,10 +102,8 @@ class StoreWithFiles final : public ControlStore {
 }  // namespace
 
 std::unique_ptr<ControlStore> with_local_files(std::unique_ptr<ControlStore> store,
-                                               std::filesystem::path mark,
-                                               std::filesystem::path folder, uint64_t fabric_id) {
-  return std::make_unique<StoreWithFiles>(std::move(store), std::move(mark), std::move(folder),
-                                          fabric_id);
+                                               const Cluster& cluster, NodeId self) {
+  return std::make_unique<StoreWithFiles>(std::move(store), cluster, self);
 }
 
 }  // namespace weft

@@ -7,6 +7,8 @@
 #include "controller/cable_view.h"
 #include "controller/metrics.h"
 #include "controller/views.h"
+#include "core/base/invalid.h"
+#include "core/control/last_paths.h"
 #include "core/control/leader_term.h"
 #include "core/topology/names.h"
 
@@ -30,6 +32,25 @@ Result<Ends> parse_ends(const std::string& from, const std::string& to, const Sh
     return Error{ErrorCode::kInvalid, "a host has no path to itself. Name two different hosts"};
   }
   return Ends(*source, *destination);
+}
+
+// This process still knows the names of switches that have left the plan.
+Status check_is_planned(Drain drain, const Topology& topology) {
+  constexpr std::string_view kLacks = "the cabling that is in force has no {}";
+  for (const NodeId node : {drain.from, drain.to}) {
+    if (node.is_none() || node.is_plane() || topology.contains(node)) continue;
+    return invalid(kLacks, node.name());
+  }
+  if (drain.to.is_none() || topology.has_cable(drain.from, drain.to)) return {};
+  return invalid(kLacks,
+                 fmt::format("cable between {} and {}", drain.from.name(), drain.to.name()));
+}
+
+Error failure_of_order(Error error) {
+  if (error.code == ControlStore::kInDoubt) {
+    error.message += ". The change may take effect all the same: run this command again";
+  }
+  return error;
 }
 
 }  // namespace
@@ -218,20 +239,16 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
     if (std::ranges::none_of(*drains, is_known)) {
       return Drain::parse(request.target, settings().shape).error();
     }
-    // This process still knows the names of switches that have left the plan.
-    for (const NodeId node : {drains->front().from, drains->front().to}) {
-      if (!request.drained || node.is_none() || node.is_plane() || term.topology().contains(node)) {
-        continue;
-      }
-      return Error{ErrorCode::kInvalid,
-                   fmt::format("the cabling that is in force has no {}", node.name())};
+    if (request.drained) {
+      if (Status planned = check_is_planned(drains->front(), term.topology()); !planned)
+        return planned;
     }
     const Status status = term.set_drained(*drains, request.drained, request.force, now);
     order.version = term.config().version;
     view["drains"] = drains_view(term.config());
     return status;
   });
-  if (!ordered) return ordered.error();
+  if (!ordered) return failure_of_order(ordered.error());
 
   order.check_holds = [&](const LeaderTerm& term) -> Status {
     const FabricConfig& config = term.config();
@@ -244,9 +261,33 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
                              "confirming it. See `weft status`, and who else is at work",
                              request.target, request.drained ? "NOT drained" : "drained again")};
   };
-  const Status held = await_confirmation(order, request.timeout, request.is_abandoned, view);
+  Status held = await_confirmation(order, request.timeout, request.is_abandoned, view);
+  if (held && request.drained && view["confirmed"]) held = check_is_unused(request, order, view);
   if (!held) return held.error();
   return view;
+}
+
+// While the hosts were confirming, another path may have failed, or a host that answered late may
+// have shown other drains.
+Status OperatorApi::check_is_unused(const DrainRequest& request, const Order& order, json& view) {
+  refresh();
+  std::optional<std::string> path;
+  Status status = with_term([&](LeaderTerm& term, Instant now) {
+    if (const Result<std::vector<Drain>> drains = Drain::parse(request.target, term.shape())) {
+      path = LastPaths(term, now).find_through({drains->begin(), drains->end()});
+    }
+    return order.check_holds(term);
+  });
+  if (!status && status.error().code == ErrorCode::kUnavailable) {
+    return failure_of_order({ControlStore::kInDoubt, status.error().message});
+  }
+  if (!status || !path) return status;
+  view["needed_as"] = *path;
+  if (request.force) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} is drained, but NOT safe to work on: it has become {}, and carries "
+                           "data. Undrain or repair another, and run this again",
+                           request.target, *path)};
 }
 
 // However short the timeout, a controller that has just started gets its time to listen.
@@ -302,7 +343,7 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
     plan_digest = term.plan_digest();
     return status;
   });
-  if (!ordered) return ordered.error();
+  if (!ordered) return failure_of_order(ordered.error());
 
   order.check_holds = [&](const LeaderTerm& term) -> Status {
     if (term.plan_digest() == plan_digest) return {};

@@ -90,6 +90,7 @@ class OperatorApi {
   void await_reports(const std::vector<NodeId>& nodes);
   void refresh_for_status();
   bool is_watching() const;
+  Status check_is_unused(const DrainRequest& request, const Order& order, nlohmann::json& view);
   Status await_hosts(const CablingRequest& request, const Topology& next, Instant limit);
   Status await_confirmation(const Order& order, Duration timeout, const IsAbandoned& is_abandoned,
                             nlohmann::json& view);

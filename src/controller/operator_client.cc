@@ -163,9 +163,22 @@ bool share_a_key(const std::string& one, const std::string& other) {
   return one.find(other.substr(0, other.find('+'))) != std::string::npos;
 }
 
+// Hosts pass over such a controller.
+bool is_of_other_fabric(const json& summary, FabricIdentity identity) {
+  const std::string name = summary.value("fabric", "");
+  return !name.empty() && identity.excludes(strtoull(name.c_str(), nullptr, 16));
+}
+
+constexpr const char* kHasOtherFabric =
+    "it has another `salt`, or another `id` in cluster.toml. Copy the right files to it, or to "
+    "this "
+    "machine, and restart it";
+
 // Such a standby would otherwise be noticed only once it had to take over.
 void name_unfit_standbys(const Cluster& cluster, const json& leader, json& problems) {
   if (cluster.settings().controllers == 1 || !cluster.read_token()) return;
+  FabricIdentity identity = cluster.settings().identity();
+  identity.id = strtoull(leader.value("fabric", cluster.fabric_name()).c_str(), nullptr, 16);
   for (const auto& [name, summary] : ask_each_controller(cluster)) {
     name_unproven(name, summary, problems);
     if (name == leader.value("name", "")) continue;
@@ -174,6 +187,7 @@ void name_unfit_standbys(const Cluster& cluster, const json& leader, json& probl
     if (!share_a_key(leader.value("keys", ""), summary.value("keys", ""))) {
       why = "it holds another key. Copy the right `key` file to it";
     }
+    if (is_of_other_fabric(summary, identity)) why = kHasOtherFabric;
     if (why.empty()) continue;
     problems.push_back({{"kind", "idle_controller"},
                         {"subject", name},
@@ -190,6 +204,7 @@ void explain_idle_controllers(const Cluster& cluster, json& problems) {
     if (keys && summary.value("keys", keys->fingerprint()) != keys->fingerprint()) {
       why = "it holds another key. Copy the right `key` file to it, or to this machine";
     }
+    if (is_of_other_fabric(summary, cluster.settings().identity())) why = kHasOtherFabric;
     if (why.empty()) continue;
     problems.push_back({{"kind", "idle_controller"},
                         {"subject", name},

@@ -12,14 +12,14 @@ using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
 
 class SqliteStore : public ControlStore {
  public:
-  explicit SqliteStore(const std::filesystem::path& file) : file_(file) {
-    sqlite3* database = nullptr;
-    sqlite3_open(file.c_str(), &database);
-    database_.reset(database);
-  }
+  explicit SqliteStore(std::filesystem::path file) : file_(std::move(file)) {}
 
   // Reads the table too, so that damage shows now.
   Status set_up() {
+    sqlite3* database = nullptr;
+    database_.reset();
+    is_open_ = sqlite3_open(file_.c_str(), &database) == SQLITE_OK;
+    database_.reset(database);
     constexpr const char* kScript =
         "PRAGMA synchronous = EXTRA;"
         "CREATE TABLE IF NOT EXISTS state (name TEXT PRIMARY KEY, record BLOB NOT NULL);"
@@ -45,14 +45,28 @@ class SqliteStore : public ControlStore {
   }
 
   Status save(const std::string& record) override {
+    if (has_moved()) {
+      if (Status opened = set_up(); !opened) return opened;
+    }
     const Statement update = prepare("REPLACE INTO state VALUES ('config', ?)");
     if (!update) return failure("write");
     sqlite3_bind_blob64(update.get(), 1, record.data(), record.size(), SQLITE_STATIC);
-    if (sqlite3_step(update.get()) != SQLITE_DONE) return failure("write");
-    return {};
+    const int outcome = sqlite3_step(update.get());
+    if (outcome == SQLITE_DONE) return {};
+    // A sync can fail after the change has been made.
+    return Error{outcome == SQLITE_IOERR ? kInDoubt : ErrorCode::kStorage,
+                 failure("write").message};
   }
 
  private:
+  // SQLite refuses to write to a file that has been deleted or replaced.
+  bool has_moved() const {
+    int moved = 1;
+    if (!is_open_) return true;
+    sqlite3_file_control(database_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &moved);
+    return moved != 0;
+  }
+
   Statement prepare(const char* text) {
     sqlite3_stmt* statement = nullptr;
     sqlite3_prepare_v2(database_.get(), text, -1, &statement, nullptr);
@@ -67,6 +81,7 @@ class SqliteStore : public ControlStore {
   }
 
   std::filesystem::path file_;
+  bool is_open_ = false;
   Database database_{nullptr, sqlite3_close};
 };
 

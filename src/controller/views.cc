@@ -9,6 +9,7 @@
 #include "controller/api.h"
 #include "core/control/diagnosis.h"
 #include "core/control/encoding.h"
+#include "core/control/last_paths.h"
 #include "core/steering/path_report.h"
 #include "core/wire/segment_list.h"
 #include "io/clock.h"
@@ -255,6 +256,36 @@ std::string cut_between(const LeaderTerm& term, HostId from, HostId to) {
   return fmt::format("{}", fmt::join(reasons, ", and "));
 }
 
+// The sender reports its paths to a rack. Those to one host end in that host's own cables.
+std::vector<pb::Trace::Path> paths_to_host(const LeaderTerm& term, const pb::Trace& trace,
+                                           NodeId host) {
+  const std::vector<Link> drained = links_of(term.config().drains, term.shape());
+  const std::map<Link, LinkView>& links = term.telemetry().links();
+  const std::set<Link> missing = missing_ports(term);
+  std::vector<pb::Trace::Path> paths;
+  float kept_share = 0;
+  for (pb::Trace::Path path : trace.paths()) {
+    if (path.switches().empty()) continue;
+    const Link last{read_node(*path.switches().rbegin()), host};
+    if (!term.topology().has_cable(last.from, host) || missing.contains(last)) continue;
+    // With one plane that cable is on every path, and cut_between() speaks of it.
+    const bool has_failed =
+        term.shape().planes > 1 && links.contains(last) && links.at(last).state.failed();
+    if ((has_failed || std::ranges::binary_search(drained, last)) &&
+        path.status() != static_cast<uint32_t>(PathStatus::kFailed)) {
+      path.set_status(
+          static_cast<uint32_t>(has_failed ? PathStatus::kFailed : PathStatus::kDrained));
+      path.set_share(0);
+    }
+    kept_share += path.share();
+    paths.push_back(std::move(path));
+  }
+  for (pb::Trace::Path& path : paths) {
+    if (kept_share > 0) path.set_share(path.share() / kept_share);
+  }
+  return paths;
+}
+
 json path_view(const std::vector<NodeId>& nodes) {
   json segments = json::array();
   std::string address = fmt::format("{:x}:{:x}:", kAddressBlock >> 16, kAddressBlock & 0xffff);
@@ -350,14 +381,14 @@ json trace_view(const LeaderTerm& term, HostId from, HostId to) {
     paths.back().update(
         {{"state", "in use"}, {"share", 1.0}, {"delay_s", 0.0}, {"lost_packets", 0}});
   }
-  for (const pb::Trace::Path& path : trace.paths()) {
+  for (const pb::Trace::Path& path : paths_to_host(term, trace, NodeId::host(to))) {
     std::vector<NodeId> nodes;
     for (const uint32_t bits : path.switches()) nodes.push_back(read_node(bits));
     nodes.push_back(NodeId::host(to));
     json entry = path_view(nodes);
     entry.update({{"state", name_of_path_status(path.status())},
                   {"share", path.share()},
-                  {"delay_s", path.delay_seconds()},
+                  {"delay_s", std::max(path.delay_seconds(), 0.0F)},
                   {"lost_packets", path.lost_packets()}});
     nodes.insert(nodes.begin(), NodeId::host(from));
     for (size_t next = 1; next < nodes.size(); ++next) {

@@ -94,6 +94,9 @@ Instant HostDaemon::poll() {
     if (devices_.nics[port]->is_backed_up()) host_.note_link_backed_up(port, loop_.now());
     if (devices_.nics[port]->is_dark()) host_.note_darkness(port, loop_.now());
   }
+  if (devices_.joined != nullptr && host_.is_ready()) {
+    std::exchange(devices_.joined, nullptr)->set_value();
+  }
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
   loop_.expect_events_until(clients_->last_served() + kLongestSmallOperation);

@@ -23,6 +23,7 @@ class HostDaemon {
     Observer& observer;
     std::function<void(const ControlMessage&)> send_control;  // To the management network.
     check::Responder* responder = nullptr;  // For `weft check`, if the NIC is a real one.
+    std::promise<void>* joined = nullptr;   // Kept when this host first has paths.
   };
 
   // The calling thread is the first lane's. If others have threads, it is confined to some cores.

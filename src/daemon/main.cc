@@ -60,15 +60,16 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
       loop, cluster, self,
       [&](const ControlMessage& message) { receiver->receive_control(message); });
   if (!management) return management.error();
-  const Result<std::unique_ptr<Disk>> disk = open_disk_of(cluster, self);
+  Result<HostDisk> disk = open_disk_of(cluster, self);
   if (!disk) return disk.error();
 
   if (Status linked = link_from_runtime_directory(cluster, self); !linked) return linked;
 
   CablingFollower observer(**management);
   const auto send_control = [&](const ControlMessage& message) { (*management)->send(message); };
-  const auto daemon = HostDaemon::start(loop, cluster, self.index(),
-                                        {*nics, **disk, observer, send_control, responder->get()});
+  const auto daemon = HostDaemon::start(
+      loop, cluster, self.index(),
+      {*nics, *disk->disk, observer, send_control, responder->get(), &disk->joined});
   if (!daemon) return daemon.error();
   receiver = daemon->get();
 

@@ -53,14 +53,25 @@ uint64_t read_fabric_id_in(const fs::path& state) {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_disk_of(const Cluster& cluster, NodeId host) {
-  return open_directory_disk(cluster.state_directory(host), [&cluster, host] {
+Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host) {
+  std::promise<void> joined;
+  const auto await_fabric = [joining = joined.get_future().share()] {
+    try {
+      joining.get();
+      return true;
+    } catch (const std::future_error&) {
+      return false;
+    }
+  };
+  auto disk = open_directory_disk(cluster.state_directory(host), [&cluster, host, await_fabric] {
     Status prepared = prepare_state_directory(cluster, host);
     const auto read_owner = [&] { return read_fabric_id_in(cluster.state_directory(host)); };
-    if (prepared) prepared = claim_state_directory(cluster, host, read_owner);
+    if (prepared) prepared = claim_state_directory(cluster, host, read_owner, await_fabric);
     if (!prepared || !cluster.plan().is_shared) return prepared;
     return share_state_directory(cluster.state_directory(host));
   });
+  if (!disk) return disk.error();
+  return HostDisk{std::move(*disk), std::move(joined)};
 }
 
 Status open_to_tenants(const Cluster& cluster, NodeId host) {

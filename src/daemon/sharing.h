@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <memory>
 
 #include "config/cluster.h"
@@ -7,9 +8,16 @@
 
 namespace weft {
 
+struct HostDisk {
+  std::unique_ptr<Disk> disk;
+
+  // The disk may wait for this: see AwaitFabric. It goes first, which ends that wait.
+  std::promise<void> joined;
+};
+
 // Prepares and opens a host's state directory, without waiting long for it. On a shared fabric,
 // tenants can then reach their own received files, and not the operator's or anybody's transfers.
-Result<std::unique_ptr<Disk>> open_disk_of(const Cluster& cluster, NodeId host);
+Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host);
 
 // Lets tenants pass through a host's directory, to its socket and their files.
 Status open_to_tenants(const Cluster& cluster, NodeId host);

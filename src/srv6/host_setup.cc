@@ -102,10 +102,14 @@ std::vector<LocalAddress> addresses_here() {
   return found;
 }
 
-std::optional<std::string> interface_with(const in6_addr& address) {
-  for (const LocalAddress& local : addresses_here()) {
-    if (local.is(address)) return local.interface;
+// A host that was set up while its fabric had one plane has no marks, and only its first port.
+std::optional<std::string> interface_of(const Shape& shape, NodeId host, Port port) {
+  std::vector<LocalAddress> own = addresses_here();
+  std::erase_if(own, [host](const LocalAddress& local) { return local.host != host; });
+  for (const LocalAddress& local : own) {
+    if (local.is(mark_of_port(shape, host, port))) return local.interface;
   }
+  if (port == 0 && own.size() == 1 && !own.front().is_only_a_mark()) return own.front().interface;
   return std::nullopt;
 }
 
@@ -177,7 +181,7 @@ Status set_up_port(const ClusterPlan& plan, NodeId host, Port port, const std::s
 Status check_port(const Cluster& cluster, NodeId host, Port port) {
   const Shape& shape = cluster.settings().shape;
   const in6_addr mark = mark_of_port(shape, host, port);
-  const std::optional<std::string> interface = interface_with(mark);
+  const std::optional<std::string> interface = interface_of(shape, host, port);
   const auto refuse = [&](const std::string& lack, const std::string& other_mend = "") {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("{}; as root, run `weft setup {} --interface {} --fabric {}`{}", lack,
@@ -211,8 +215,7 @@ Status check_port(const Cluster& cluster, NodeId host, Port port) {
 
 Result<Interface> find_port(const Cluster& cluster, NodeId host, Port port) {
   if (const Status ready = check_port(cluster, host, port); !ready) return ready.error();
-  const std::string name =
-      interface_with(mark_of_port(cluster.settings().shape, host, port)).value_or("");
+  const std::string name = interface_of(cluster.settings().shape, host, port).value_or("");
   const InterfaceState state = state_of(name).value_or(InterfaceState());
   return Interface{name, static_cast<int>(if_nametoindex(name.c_str())), state.mtu,
                    state.bus_address};

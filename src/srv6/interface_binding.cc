@@ -48,7 +48,12 @@ Result<InterfaceBinding> InterfaceBinding::bind(const Descriptor& socket, const 
   InterfaceBinding binding(
       mark_of_port(cluster.settings().shape, host, port),
       {.sin6_family = AF_INET6, .sin6_port = htons(udp_port), .sin6_addr = address_of({{host}})});
-  if (binding.move_to(socket, binding.find_interface().value_or(kMissing))) return binding;
+  std::optional<int> interface = binding.find_interface();
+  // A first port may be usable before it has a mark.
+  if (!interface) {
+    if (const Result<Interface> found = find_port(cluster, host, port)) interface = found->index;
+  }
+  if (binding.move_to(socket, interface.value_or(kMissing))) return binding;
   const int refusal = errno;
   const std::string local = fmt::format("[{}]:{}", address_text(host), udp_port);
   if (refusal != EADDRINUSE) {

@@ -75,3 +75,28 @@ def test_one_plane_replaces_another_under_a_job(hall: Hall) -> None:
         job.advance()
         (hall.directory / "weights").write_text("1")
         hall.run("send", hall.directory / "weights", "--from", "gpu1", "--to", "gpu4")
+
+
+def test_a_spine_that_moves_to_another_plane_renumbers_no_other_switch(hall: Hall) -> None:
+    def spare_in(colour: str) -> list[str]:
+        return [f"spare-spine:{rack} {colour}-leaf-{rack}:spare" for rack in RACKS]
+
+    describe(hall, CABLES + spare_in("blue"))
+    before = numbers(hall)
+    hall.update(spare_in("red") + CABLES, ADDRESSES)
+    assert numbers(hall) == before | {"spare-spine": 1}
+
+
+def test_trace_and_drain_go_by_a_hosts_own_cables(hall: Hall) -> None:
+    hall.up("--cabling", hall.write_plan(plane("red") + without(plane("blue"), "gpu4")), "--leaves", 2, "--spines", 1,
+            "--hosts-per-leaf", 2, "--link-rate", "40Mbps")
+
+    def paths(sender: str, receiver: str) -> dict[str, dict]:
+        return {path["segments"][1]: path for path in hall.json("trace", sender, receiver)["paths"]}
+
+    assert list(paths("gpu1", "gpu4")) == ["red-spine"]
+    assert "has no cable" in hall.run("drain", "gpu4-blue-leaf-b", status=2).stderr
+    hall.run("drain", "gpu1-blue-leaf-a", "--timeout", "100s")
+    onto_the_port = paths("gpu3", "gpu1")["blue-spine"]
+    assert onto_the_port["state"] in ("drained", "failed") and onto_the_port["share"] == 0
+    assert "NOT safe" in hall.run("drain", "red-spine", "--force", "--timeout", "100s").stdout

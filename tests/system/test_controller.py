@@ -258,3 +258,11 @@ def test_a_trace_shows_a_dead_host_cable_when_nobody_watches(make_fabric, has_co
     wait_for(lambda: "loses every packet" in fabric.run("trace", "host1", "host3", status=None).stdout, "the dead cable")
     fabric.run("fault", "heal", "host3-leaf1")
     wait_for(lambda: fabric.run("trace", "host1", "host3", status=None).returncode == 0, "its healing")
+
+
+def test_the_store_may_be_deleted_under_a_running_controller(fabric: Fabric) -> None:
+    database = fabric.directory / "controller/state/controller.sqlite"
+    fabric.run("drain", "spine0", "--timeout", "100s")
+    database.unlink()
+    fabric.run("undrain", "spine0", "--timeout", "100s")
+    assert database.exists()

@@ -8,11 +8,12 @@ import subprocess
 import threading
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 
 from fabrics import Fabric, make_like_an_old_release, wait_for
-from operating import free_address, request, status_of
+from operating import free_address, page_of, request, status_of
 from test_controller import etcd  # noqa: F401
 from test_hung_disks import disks, shim  # noqa: F401
 
@@ -39,6 +40,8 @@ def recorder(etcd):
             if self.path.endswith("txn"):
                 server.transactions.append(body)
             status, reply = request(etcd.url + self.path, body)
+            if b'"LEASE"' in body and server.loses_replies:
+                return
             self.send_response(status or 503)
             self.send_header("content-length", len(reply))
             self.end_headers()
@@ -49,7 +52,7 @@ def recorder(etcd):
 
     host, port = free_address().split(":")
     with ThreadingHTTPServer((host, int(port)), Relay) as server:
-        server.url, server.transactions = f"http://{host}:{port}", []
+        server.url, server.transactions, server.loses_replies = f"http://{host}:{port}", [], False
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -63,6 +66,25 @@ def test_a_save_that_arrives_late_replaces_nothing(etcd, recorder, make_fabric):
     assert late
     for body in late:
         assert not json.loads(request(etcd.url + "/v3/kv/txn", body)[1]).get("succeeded")
+
+
+def test_an_apply_whose_save_is_unanswered_is_unconfirmed_and_can_be_repeated(
+        recorder: ThreadingHTTPServer, make_fabric: Callable[..., Fabric], tmp_path: Path) -> None:
+    fabric = make_fabric("--etcd", recorder.url)
+    (tmp_path / "plan.dot").write_text(fabric.run("cabling", "show").stdout)
+    fabric.run("cabling", "update", tmp_path / "plan.dot")
+
+    def is_unconfirmed() -> bool:
+        """A controller that is starved of its lease refuses before it saves."""
+        page_of(fabric)
+        recorder.loses_replies = True
+        outcome = fabric.run("cabling", "apply", "--timeout", "100s", status=None)
+        recorder.loses_replies = False
+        assert outcome.returncode in (1, 4)
+        return outcome.returncode == 4
+
+    assert any(is_unconfirmed() for _ in range(5))
+    wait_for(lambda: fabric.run("cabling", "apply", status=None).returncode == 0, "the second run")
 
 
 def test_status_names_an_etcd_that_hangs(etcd, make_fabric):

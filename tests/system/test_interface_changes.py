@@ -50,3 +50,13 @@ def test_every_lane_of_an_idle_daemon_without_privilege_follows_the_interface(de
     set_up(described, machine)
     wait_for(lambda: bound_to().count("other") == 1, "all but the check's, which waits to be needed")
     assert bound_to().count("eth1") >= 2 and daemon.poll() is None
+
+
+@needs_root
+def test_a_port_that_was_set_up_for_one_plane_serves_once_there_are_two(described, machine):
+    set_up(described, machine)
+    settings = described.directory / "cluster.toml"
+    settings.write_text(settings.read_text().replace("[fabric]\n", "[fabric]\nplanes = 2\n"))
+    daemon = start_daemon(described, machine)
+    wait_for(lambda: described.socket(2).exists() or daemon.poll() is not None, "the daemon")
+    assert daemon.poll() is None and "%eth1" in machine.run("ss -Huln")

@@ -133,6 +133,19 @@ def test_a_rotation_one_machine_at_a_time(machines):
     machines.wait_for_problem("mismatch", "host3", "holds another key")
 
 
+def test_a_rotation_that_stopped_in_its_last_step_goes_on_from_another_machine(machines: Machines) -> None:
+    def rotate_on(source: str, condition: str, status: int) -> None:
+        folders = [machines.files(node) for node in NODES if node != source]
+        copy = "; ".join(f"cp -p {machines.files(source)}/key {to}/new; mv {to}/new {to}/key" for to in folders)
+        machines.fabric.run("key", "rotate", "--copy-with", f"{condition} || exit 1; {copy}", "--timeout", "60s",
+                            "--fabric", machines.files(source), status=status)
+
+    machines.start_all()
+    rotate_on("host0", f"[ $(wc -l < {machines.files('host0')}/key) != 2 ]", status=1)
+    machines.wait_for(lambda status: any("+" not in keys and keys != "unknown" for keys in status["keys"]))
+    rotate_on("controller", "true", status=0)
+
+
 def test_an_upgrade_one_node_at_a_time(machines, tmp_path):
     fabric = machines.fabric
     machines.start_all()

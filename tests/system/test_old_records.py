@@ -180,3 +180,10 @@ def test_an_apply_leaves_the_members_in_no_lasting_doubt(hall):
     nodes["gpu-b"].send_signal(signal.SIGCONT)
     wait_in_sync(hall, 2)
     hall.run("drain", "spine-y", "--timeout", "100s")
+
+
+def test_a_machine_may_run_under_its_new_name_before_that_is_applied(hall):
+    replace_old_host(hall, bring_up(hall, *HOSTS))
+    start(hall, "weftd", "gpu-new")
+    wait_for(lambda: "mismatch" in problems_with(hall, "gpu-old"), "the new daemon's answer")
+    hall.apply()

@@ -2,6 +2,7 @@
 import json
 import re
 import subprocess
+import sys
 import urllib.parse
 
 import pytest
@@ -149,6 +150,16 @@ def test_a_drain_never_cuts_the_last_path_unasked(fabric):
     fabric.run("trace", "host0", "host2", status=1)
 
 
+def test_a_drain_is_not_called_safe_if_the_other_path_fails_before_all_have_confirmed(fabric):
+    fabric.run("fault", "pause", "host3")
+    waiting = fabric.start("drain", "spine1", "--timeout", "100s")
+    wait_for_status(fabric, lambda status: status["drains"], "the order")
+    fabric.run("fault", "down", "leaf0-spine0")
+    wait_for_problem(fabric, "drain_in_use", "drains")
+    fabric.run("fault", "heal", "host3")
+    assert "NOT safe" in waiting.communicate(timeout=PATIENCE)[1] and waiting.returncode == 1
+
+
 @pytest.mark.sanitized
 def test_bad_requests_are_told_why(fabric):
     for command in (["drain", "spine9"], ["drain", "host0-leaf0"], ["undrain", "leaf0"],
@@ -214,3 +225,21 @@ def test_prometheus_scrapes_it_and_raises_an_alert(fabric, tmp_path):
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
     for name in set(re.findall(r"weft_\w+", (PROMETHEUS / "alerts.yml").read_text())):
         assert f"\n{name}" in metrics, "an alert rule reads a metric that is not there"
+
+
+@pytest.mark.parametrize("lacks, code", [(["release_counts", "load_summary"], 0), (["discards"], 1)])
+def test_status_outlives_an_answer_from_another_release(fabric, tmp_path, lacks, code):
+    """A reader who has no secret believes whatever listens on the controller's port."""
+    whole = wait_for_status(fabric, lambda status: status["controller"]["serving"], "the controller")
+    status = {key: value for key, value in whole.items() if key not in lacks} | {"problems": []}
+    address = urllib.parse.urlsplit(page_of(fabric))
+    fabric.run("down")
+    for secret in "key", "token":
+        (fabric.directory / secret).unlink()
+    (tmp_path / "api").mkdir()
+    for name, answer in ("status", status), ("controller", status["controller"]):
+        (tmp_path / "api" / name).write_text(json.dumps(answer))
+    fabric.spawn(sys.executable, "-m", "http.server", "--bind", address.hostname, "--directory", tmp_path, address.port)
+    wait_for(lambda: request(address.geturl() + "api/controller")[0], "the stand-in")
+    wait_for(lambda: "Fabric" in fabric.run("status", status=None).stdout, "its answer")
+    fabric.run("status", status=code)

@@ -55,6 +55,7 @@ def test_a_cabling_that_is_displaced_on_request_can_be_put_back(hall: Hall, paus
     wait_in_sync(hall, 3)
     [kept] = hall.directory.glob("controller/state/displaced-cabling-2-*.dot")
     assert str(kept) in str(status_of(hall)["problems"])
+    assert '"leaf-a":"swp2"' in kept.read_text()
     assert "add gpu-x" in hall.run("cabling", "update", kept).stdout
     hall.apply("--ignore-silent")
     assert not problems_with(hall, "cabling")

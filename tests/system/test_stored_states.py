@@ -14,7 +14,7 @@ from operating import Job, path_states, status_of
 from stored_states import LONG, RELEASES, WHOLE, StoredFabric
 
 
-@pytest.fixture(params=["0.1", "0.2", "0.3"])
+@pytest.fixture(params=["0.1", "0.2", "0.3", "0.4"])
 def stored(request: pytest.FixtureRequest, program: Path, tmp_path: Path) -> Iterator[StoredFabric]:
     """As if the release had just been stopped. Only the address is new, so that tests can run side by side."""
     subprocess.run(["tar", "--extract", "--touch", "--no-same-owner", "--same-permissions", "--directory", tmp_path,
@@ -27,7 +27,7 @@ def stored(request: pytest.FixtureRequest, program: Path, tmp_path: Path) -> Ite
 
 
 def test_transfers_keep_their_outcomes_and_half_sent_files_resume(stored: StoredFabric) -> None:
-    if stored.release != "0.3":
+    if stored.release < "0.3":
         stored.run("adopt")
     stored.up()
     wait_for((stored.inbox / "resumes").exists, "the send that no application waits for")
@@ -50,7 +50,7 @@ def test_drains_cabling_and_keys_hold_by_either_record_alone(stored: StoredFabri
     assert others
     for record in others:
         record.unlink()
-    if stored.release != "0.3" or "path-set" in lost:
+    if stored.release < "0.3" or (stored.release == "0.3" and "path-set" in lost):
         stored.run("adopt")
     stored.up()
     wait_for_hosts(stored, 2)

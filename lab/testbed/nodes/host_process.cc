@@ -93,18 +93,17 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const Result<std::unique_ptr<TestbedNode>> opened = TestbedNode::open(cluster, self);
   if (!opened) return opened.error();
   TestbedNode& node = **opened;
-  Result<std::unique_ptr<Disk>> real_disk = open_disk_of(cluster, self);
-  if (!real_disk) return real_disk.error();
-  const std::unique_ptr<Disk> disk =
-      with_power_cuts(std::move(*real_disk), cluster.state_directory(self));
+  Result<HostDisk> state = open_disk_of(cluster, self);
+  if (!state) return state.error();
+  state->disk = with_power_cuts(std::move(state->disk), cluster.state_directory(self));
 
   NicOpener nics(node, cluster, self);
   const Result<Nics> first_lane = nics.open(node.loop(), 0);
   if (!first_lane) return first_lane.error();
   const auto send_control = [&](const ControlMessage& message) { node.send_control(message); };
-  const auto started =
-      HostDaemon::start(node.loop(), cluster, self.index(),
-                        {*first_lane, *disk, node.recorder(), send_control, nics.responder()});
+  const auto started = HostDaemon::start(
+      node.loop(), cluster, self.index(),
+      {*first_lane, *state->disk, node.recorder(), send_control, nics.responder(), &state->joined});
   if (!started) return started.error();
   HostDaemon& daemon = **started;
   const Host& host = daemon.host();

@@ -31,10 +31,31 @@ NodeId same_node(NodeId node, const Topology& before, const Topology& next) {
   return namesake.is_none() && namesake_of(node, next, before).is_none() ? node : namesake;
 }
 
-// None if its switch or cable has gone.
-std::optional<Drain> same_drain(Drain drain, const Topology& before, const Topology& next) {
+// The plane of `next` that has most of this one's switches, unless they have joined more from
+// elsewhere. A plane without switches keeps its number: this node may not have been given it yet.
+NodeId same_plane(NodeId plane, const Topology& before, const Topology& next, const Shape& shape) {
+  std::array<int, Shape::kMostPlanes> own{};
+  std::array<int, Shape::kMostPlanes> others{};
+  bool had_switches = false;
+  for (const NodeId node : before.switches()) {
+    const bool is_own = shape.plane_of(node) == plane.index();
+    had_switches |= is_own;
+    const NodeId same = same_node(node, before, next);
+    if (next.contains(same)) ++(is_own ? own : others)[shape.plane_of(same)];
+  }
+  if (!had_switches) return plane;
+  const auto best = static_cast<int>(std::ranges::max_element(own) - own.begin());
+  return own[best] > 0 && own[best] >= others[best] ? NodeId::plane(best) : NodeId();
+}
+
+// None if its plane, switch or cable has gone.
+std::optional<Drain> same_drain(Drain drain, const Topology& before, const Topology& next,
+                                const Shape& shape) {
   const auto [from, to] = drain;
-  if (from.is_plane()) return drain;
+  if (from.is_plane()) {
+    const NodeId plane = same_plane(from, before, next, shape);
+    return plane.is_none() ? std::nullopt : std::optional(Drain{plane, to});
+  }
   const Drain moved{same_node(from, before, next), to.is_none() ? to : same_node(to, before, next)};
   const bool exists =
       to.is_none() ? next.contains(moved.from) : next.has_cable(moved.from, moved.to);
@@ -89,7 +110,8 @@ void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
     if (!topology_.has_same_node(before, host)) draft_.members[host.index()] = false;
   }
   for (const auto& [drain, drained] : std::exchange(drain_requests_, {})) {
-    if (const auto moved = same_drain(drain, before, topology_)) drain_requests_[*moved] = drained;
+    if (const auto moved = same_drain(drain, before, topology_, shape_))
+      drain_requests_[*moved] = drained;
   }
   has_changes_ = true;
 }
@@ -237,7 +259,7 @@ void ConfigPublisher::learn_drains(const FabricConfig& copy, const Topology* the
 void ConfigPublisher::keep_drains(const StampedDrains& drains, const Topology* numbered_by) {
   for (const auto& [drain, stamps] : drains) {
     const std::optional<Drain> moved =
-        numbered_by != nullptr ? same_drain(drain, *numbered_by, topology_) : drain;
+        numbered_by != nullptr ? same_drain(drain, *numbered_by, topology_, shape_) : drain;
     if (!moved) {
       count_order();
     } else if (*moved != drain) {
@@ -366,7 +388,7 @@ Status ConfigPublisher::publish() {
 std::set<Drain> ConfigPublisher::drains_in(const Topology& next) const {
   std::set<Drain> drains;
   for (const Drain& drain : draft_.drains) {
-    if (const auto moved = same_drain(drain, topology_, next)) drains.insert(*moved);
+    if (const auto moved = same_drain(drain, topology_, next, shape_)) drains.insert(*moved);
   }
   return drains;
 }

@@ -65,7 +65,7 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
       protocols_(settings.protocols),
       self_(NodeId::host(self)),
       key_(settings.host_keys.empty() ? self : settings.host_keys[self]),
-      fabric_id_(settings.fabric_id),
+      fabric_(settings.identity()),
       incarnation_(mix(seed, self_.bits()) | 1),
       started_(now),
       planned_(settings.planned_hosts),
@@ -81,7 +81,7 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
 }
 
 void ControlClient::restore(std::string_view saved, Instant now) {
-  if (is_foreign_record(saved, fabric_id_)) return;
+  if (is_foreign_record(saved, fabric_.id)) return;
   std::optional<SavedRecord> record = read_record(saved, shape_);
   if (!record) return;
   const bool has_news = config_.version != 0 && has_orders_unknown_to(record->config, config_);
@@ -112,6 +112,10 @@ void ControlClient::receive(const ControlMessage& message, Reporter& reporter, I
   const bool is_from_peer = from.is_host() && shape_.contains(from);
   const std::optional<pb::Envelope> envelope = unwrap(message);
   if (!envelope || message.to != self_ || (!is_from_peer && !from.is_controller())) return;
+  if (is_from_other_fabric(*envelope, fabric_)) {
+    if (envelope->has_poll()) send({}, from);  // Or this host would pass for dead.
+    return;
+  }
   if (envelope->has_page()) add_page(envelope->page());
   if (envelope->has_poll() && !is_from_peer) answer(envelope->poll(), from, reporter, now);
   if (envelope->has_hello() && is_from_peer) answer_hello(from, envelope->hello(), now);
@@ -376,12 +380,15 @@ std::vector<PathSet> ControlClient::take_paths() {
 }
 
 std::string ControlClient::record() const {
-  if (overlooked_) return write_record(overlooked_->config, overlooked_->plan, fabric_id_);
-  return write_record(config_, plan_->bytes, fabric_id_);
+  if (overlooked_) return write_record(overlooked_->config, overlooked_->plan, fabric_.id);
+  return write_record(config_, plan_->bytes, fabric_.id);
 }
 
 void ControlClient::send(const pb::Envelope& envelope, NodeId to) {
-  if (outbox_.size() < kMostWaitingMessages) outbox_.push(wrap(envelope, self_, to));
+  if (outbox_.size() >= kMostWaitingMessages) return;
+  ControlMessage message = wrap(envelope, self_, to);
+  name_fabric(message, fabric_.id);
+  outbox_.push(std::move(message));
 }
 
 std::optional<ControlMessage> ControlClient::take_message() {

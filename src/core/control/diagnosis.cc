@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "core/control/mismatches.h"
+#include "core/control/order_problems.h"
 #include "core/control/rank_directory.h"
 
 namespace weft {
@@ -91,18 +92,6 @@ void find_mismatches(const LeaderTerm& term, Instant now, std::vector<Problem>& 
     const std::string text = describe_mismatch(term, host, now);
     if (text.empty()) continue;
     problems.push_back({ProblemKind::kMismatch, host.name(), host.name() + " " + text});
-  }
-}
-
-void find_missing_cablings(const LeaderTerm& term, Instant now, std::vector<Problem>& problems) {
-  for (const CablingSearch::Missing& cabling : term.missing_cablings()) {
-    if (!cabling.liveness.is_silent(now)) continue;
-    problems.push_back(
-        {ProblemKind::kMismatch, "cabling",
-         fmt::format("a host holds a version {} of the cabling that the controller has not seen, "
-                     "as after a restore from a backup, and has not sent it. It is {} there. "
-                     "Start it, and let the controller reach it",
-                     cabling.version.number, cabling.holder.numbered_name())});
   }
 }
 
@@ -360,9 +349,9 @@ struct Gathered {
 }  // namespace
 
 std::string_view name_of(ProblemKind kind) {
-  constexpr std::string_view kNames[] = {"failed_plane", "failed_switch", "mismatch",
-                                         "silent_node",  "failed_link",   "lossy_link",
-                                         "slow_link",    "slow_host",     "absent_host"};
+  constexpr std::string_view kNames[] = {
+      "drain_in_use", "failed_plane", "failed_switch", "mismatch",  "silent_node",
+      "failed_link",  "lossy_link",   "slow_link",     "slow_host", "absent_host"};
   return kNames[static_cast<int>(kind)];
 }
 
@@ -422,16 +411,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
     problems.push_back({node.is_plane() ? ProblemKind::kFailedPlane : ProblemKind::kFailedSwitch,
                         node.name(), describe_failed_switch(term, node), since});
   }
-  for (const std::string& place : term.displaced_cablings()) {
-    problems.push_back(
-        {ProblemKind::kMismatch, "cabling",
-         fmt::format("two cablings were applied without knowledge of each other, as after a "
-                     "restore from a backup. Version {} is in force, and the controller has kept "
-                     "the other in {}. Compare "
-                     "them, and apply a later one to clear this",
-                     term.topology().version().number, place)});
-  }
-  find_missing_cablings(term, now, problems);
+  find_order_problems(term, now, problems);
   find_mismatches(term, now, problems);
   find_silent_nodes(term, switches, now, problems);
   find_overfull_report(term, now, problems);

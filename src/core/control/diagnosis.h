@@ -15,6 +15,7 @@ namespace weft {
 
 // The gravest first.
 enum class ProblemKind : uint8_t {
+  kDrainInUse,
   kFailedPlane,
   kFailedSwitch,
   kMismatch,

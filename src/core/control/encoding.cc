@@ -108,6 +108,18 @@ std::optional<pb::Envelope> unwrap(const ControlMessage& message) {
   return envelope;
 }
 
+// Two protobuf messages in a row are read as one.
+void name_fabric(ControlMessage& message, uint64_t fabric_id) {
+  pb::Envelope name;
+  name.set_fabric_id(fabric_id);
+  const std::vector<std::byte> bytes = wrap(name, {}, {}).body;
+  message.body.insert(message.body.end(), bytes.begin(), bytes.end());
+}
+
+bool is_from_other_fabric(const pb::Envelope& envelope, FabricIdentity own) {
+  return envelope.has_fabric_id() && own.excludes(envelope.fabric_id());
+}
+
 std::string write_bitmap(const Bitmap& bits) {
   std::string bytes(bits.num_blocks(), '\0');
   boost::to_block_range(bits, reinterpret_cast<uint8_t*>(bytes.data()));

@@ -8,6 +8,7 @@
 #include "core/base/protocol.h"
 #include "core/control/fabric_config.h"
 #include "core/control/messages.pb.h"
+#include "core/settings/settings.h"
 #include "core/wire/control_message.h"
 
 // To and from bytes. Whatever is read is checked against the shape, and is nothing if it is wrong.
@@ -16,6 +17,10 @@ namespace weft {
 
 ControlMessage wrap(const pb::Envelope& envelope, NodeId from, NodeId to);
 std::optional<pb::Envelope> unwrap(const ControlMessage& message);
+
+// Two fabrics may hold the same key, so hosts and controllers name theirs in every message.
+void name_fabric(ControlMessage& message, uint64_t fabric_id);
+bool is_from_other_fabric(const pb::Envelope& envelope, FabricIdentity own);
 
 inline NodeId read_node(uint32_t bits) {
   return NodeId::from_bits(static_cast<int>(bits & 0xffff));

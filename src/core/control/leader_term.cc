@@ -4,7 +4,8 @@
 
 #include "core/base/rounding.h"
 #include "core/control/encoding.h"
-#include "core/control/reach.h"
+#include "core/control/last_paths.h"
+#include "core/control/mismatches.h"
 #include "core/topology/planner.h"
 
 namespace weft {
@@ -21,32 +22,10 @@ constexpr size_t kMostHostsInFullRefresh = 2048;
 constexpr size_t kSweepsRemembered = 600;
 constexpr size_t kMostLoadsRemembered = 16 << 20;
 
-// Those on which hosts that still answer have seen probes pass, but no data.
-std::set<std::vector<Link>> silent_paths(const LeaderTerm& term, Instant now) {
-  std::set<std::vector<Link>> paths;
-  for (const NodeId host : term.poller().hosts()) {
-    if (term.liveness(host).is_silent(now)) continue;
-    for (const auto& path : term.telemetry().node(host).telemetry.silent_paths()) {
-      std::vector<Link> links;
-      for (int hop = 1; hop < path.switches_size(); ++hop) {
-        links.push_back({NodeId::from_bits(static_cast<uint16_t>(path.switches(hop - 1))),
-                         NodeId::from_bits(static_cast<uint16_t>(path.switches(hop)))});
-      }
-      paths.insert(std::move(links));
-    }
-  }
-  return paths;
-}
-
-// Ways to read what is known, the most careful first. Any link of a silent path may be the stuck
-// one, and silence others that no host has tried. Or only the paths that were reported are silent.
-// Or they all are because of a host's own cable, and are sound.
-std::vector<Obstacles> readings_of(const std::set<Link>& failed,
-                                   const std::set<std::vector<Link>>& silent) {
-  if (silent.empty()) return {{.links = failed}};
-  std::set<Link> suspect = failed;
-  for (const std::vector<Link>& path : silent) suspect.insert(path.begin(), path.end());
-  return {{.links = suspect}, {.links = failed, .paths = silent}, {.links = failed}};
+Error would_take_away(const std::string& path) {
+  return {ErrorCode::kRefused,
+          fmt::format("that would take away {}. Undrain or repair another first, or add --force",
+                      path)};
 }
 
 // Not even --force drains all of a host's cables: it would go on using them.
@@ -72,6 +51,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
                        uint64_t seed, ControlStore& store, std::string_view saved,
                        Duration telemetry_period, Instant now)
     : shape_(settings.shape),
+      fabric_(settings.identity()),
       timing_(settings),
       written_settings_(settings.as_written),
       is_read_only_(self == kReadOnlyController),
@@ -115,6 +95,10 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   std::optional<pb::Envelope> envelope = unwrap(message);
   const NodeId from = message.from;
   if (!envelope) return;
+  if (is_from_other_fabric(*envelope, fabric_)) {
+    if (from.is_host()) note_mismatch(from, kOfOtherFabric, now);
+    return;
+  }
   if (from.is_host() && shape_.contains(from)) {
     const uint64_t before_search = plan_digest();
     search_.receive(from, *envelope, now);
@@ -346,11 +330,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
   Status status = force || ignores_silent ? Status() : check_hosts_answer(next, now);
   if (status && !force) status = check_hosts_remain(next, now);
   if (status) status = check_hosts_keep_a_cable(next, links_of(publisher_.drains_in(next), shape_));
-  if (status && !force) {
-    const PathPlan plan = make_plan(next, shape_);
-    status = check_paths_remain(plan, publisher_.drains_in(next), now);
-    if (status) status = check_drains_hold(plan, next);
-  }
+  if (status && !force) status = check_paths_remain(next, now);
   publisher_.set_heard_everyone(has_heard_everyone());
   if (status) status = publisher_.set_topology(next);
   if (!status) return status;
@@ -363,24 +343,24 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
   return {};
 }
 
-// Hosts use a drained link if they have no other, and somebody may be working on it.
-Status LeaderTerm::check_drains_hold(const PathPlan& plan, const Topology& next) const {
-  const std::vector<Link> drained = links_of(publisher_.drains_in(next), shape_);
-  if (drained.empty()) return {};
-  const auto pair = Reach(plan, shape_, {})
-                        .find_new_cut(Reach(publisher_.plan(), shape_, {}),
-                                      Reach(plan, shape_, Obstacles().with(drained)));
-  if (!pair) return {};
+Status LeaderTerm::check_paths_remain(const Topology& next, Instant now) const {
+  const PathPlan plan = make_plan(next, shape_);
+  const std::set<Drain> drains = publisher_.drains_in(next);
+  const LastPaths last_paths(*this, now);
+  if (const auto path = last_paths.find_lost_in(plan, drains)) return would_take_away(*path);
+  const std::optional<std::string> ends = last_paths.find_newly_drained_in(plan, next, drains);
+  if (!ends) return {};
   return Error{ErrorCode::kRefused,
-               fmt::format("every path from {} to {} would be drained, and would carry data all "
-                           "the same. Undrain one first, or add --force",
-                           next.label_of(pair->from).name, next.label_of(pair->to).name)};
+               fmt::format("every usable path {} would be drained, and would carry data all the "
+                           "same. Undrain one first, or add --force",
+                           *ends)};
 }
 
 // A job may still be using such a host, and would fail.
 Status LeaderTerm::check_hosts_remain(const Topology& next, Instant now) const {
   for (const NodeId host : poller_.hosts()) {
     if (next.has_same_node(topology(), host) || !liveness(host).answers(now)) continue;
+    if (poller_.is_another_host(host)) continue;
     return Error{ErrorCode::kRefused,
                  fmt::format("that would take away {}, or its number, while its daemon is running. "
                              "Stop the daemon first, or add --force",
@@ -396,8 +376,11 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
     std::set<Drain> all = config().drains;
     all.insert(drains.begin(), drains.end());
     Status safe = check_hosts_keep_a_cable(topology(), links_of(all, shape_));
-    if (safe && !force) safe = check_paths_remain(publisher_.plan(), all, now);
     if (!safe) return safe;
+  }
+  if (drained && !force) {
+    const auto path = LastPaths(*this, now).find_through({drains.begin(), drains.end()});
+    if (path) return would_take_away(*path);
   }
   publisher_.set_heard_everyone(has_heard_everyone());
   const Status status = publisher_.set_drained(drains, drained);
@@ -408,30 +391,6 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
         {drain.from, drain.to});
   }
   poller_.distribute(now);
-  return {};
-}
-
-// A change may take away neither the last healthy path between two hosts nor, where only lossy
-// paths are left, the last of those.
-Status LeaderTerm::check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains,
-                                      Instant now) const {
-  const std::set<std::vector<Link>> silent = silent_paths(*this, now);
-  for (const bool lossy_will_do : {false, true}) {
-    std::set<Link> failed = telemetry_.dark_links();
-    for (const auto& [link, seen] : telemetry_.links()) {
-      if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) failed.insert(link);
-    }
-    for (const Obstacles& known : readings_of(failed, silent)) {
-      const Reach before(publisher_.plan(), shape_, known.with(links_of(config().drains, shape_)));
-      const auto cut =
-          before.find_cut(Reach(next, shape_, known.with(links_of(next_drains, shape_))));
-      if (!cut) continue;
-      return Error{ErrorCode::kRefused,
-                   fmt::format("that would take away the last {}path from {} to {}. Undrain "
-                               "or repair another first, or add --force",
-                               lossy_will_do ? "" : "healthy ", cut->from.name(), cut->to.name())};
-    }
-  }
   return {};
 }
 

@@ -33,7 +33,7 @@ class LeaderTerm {
 
   bool is_serving() const { return publisher_.published().version != 0; }
 
-  // Refuses to take away the last path between two hosts, unless forced.
+  // Unless forced, refuses to drain what two hosts need, even if it is drained already.
   Status set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now);
 
   // Puts a newer cabling in force. Unless forced, it refuses one that takes away a host that is
@@ -68,6 +68,7 @@ class LeaderTerm {
   }
   const Shape& shape() const { return shape_; }
   const Topology& topology() const { return publisher_.topology(); }
+  const PathPlan& plan() const { return publisher_.plan(); }
   uint64_t plan_digest() const { return publisher_.draft().plan_digest; }  // That topology's.
 
   // The nodes that ought to answer: the switches if they are polled, and the hosts.
@@ -100,12 +101,11 @@ class LeaderTerm {
   void follow_learnt_topology(uint64_t plan_before, Instant now);
   Status check_serving() const;
   Status check_hosts_answer(const Topology& next, Instant now) const;
-  Status check_paths_remain(const PathPlan& next, const std::set<Drain>& next_drains,
-                            Instant now) const;
-  Status check_drains_hold(const PathPlan& plan, const Topology& next) const;
+  Status check_paths_remain(const Topology& next, Instant now) const;
   Status check_hosts_remain(const Topology& next, Instant now) const;
 
   const Shape shape_;
+  const FabricIdentity fabric_;
   const ControlTiming timing_;
   const WrittenSettings written_settings_;
   const bool is_read_only_;

@@ -5,6 +5,14 @@
 namespace weft {
 namespace {
 
+// A daemon of release 0.4.0 says so only in its reports.
+bool reports_other_fabric(const WrittenSettings& ours, const pb::Telemetry& telemetry) {
+  const auto own = ours.find(kFabricIdSetting);
+  return own != ours.end() && std::ranges::any_of(telemetry.settings(), [&](const auto& theirs) {
+           return theirs.name() == own->first && theirs.value() != own->second;
+         });
+}
+
 std::string compare_files(const WrittenSettings& ours, const pb::Telemetry& telemetry) {
   std::vector<std::string> differences;
   for (const pb::Telemetry::Setting& theirs : telemetry.settings()) {
@@ -32,8 +40,9 @@ std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) 
     return fmt::format("is refused: it speaks {}, and the fabric {}. Install a release that can",
                        state.protocols.text(), term.poller().acceptable_protocols().text());
   }
-  const std::string differences =
-      compare_files(term.written_settings(), term.telemetry().node(host).telemetry);
+  const pb::Telemetry& report = term.telemetry().node(host).telemetry;
+  if (reports_other_fabric(term.written_settings(), report)) return kOfOtherFabric;
+  const std::string differences = compare_files(term.written_settings(), report);
   if (differences.empty()) return {};
   return fmt::format("has another cluster.toml: {}. Copy the right one, and restart", differences);
 }

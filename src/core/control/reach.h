@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <set>
 #include <vector>
@@ -15,50 +16,73 @@ struct Obstacles {
   std::set<std::vector<Link>> paths;
 
   Obstacles with(const std::vector<Link>& more) const;
+
+  bool operator==(const Obstacles&) const = default;
 };
 
 // Who can send to whom, by a plan's paths and round some obstacles.
 class Reach {
  public:
+  // A host, or a rack. Racks are judged without their hosts' cables, which may be mended while a
+  // drain lasts.
+  using Place = size_t;
+
   // Two hosts or, in a fabric with one plane, two leaves.
   struct Pair {
     NodeId from;
     NodeId to;
   };
 
-  Reach(const PathPlan& plan, const Shape& shape, const Obstacles& obstacles);
+  Reach(const PathPlan& plan, const Shape& shape, const Obstacles& obstacles,
+        const std::vector<Link>& watched = {});
 
-  // A pair that has a way here, and none in `next`.
-  std::optional<Pair> find_cut(const Reach& next) const;
+  bool joins(Place from, Place to) const { return planes_between(from, to) != 0; }
+  bool joins_by_watched_link(Place from, Place to) const;
 
-  // A pair of racks that has hosts and a way here but not `before`, and no way in `obstructed`.
-  std::optional<Pair> find_new_cut(const Reach& before, const Reach& obstructed) const;
+  // Two racks of the first one's plan, or else two of its hosts. Of places that are alike in all of
+  // `reaches` only a few are tried, so `is_wanted` must go by nothing else.
+  static std::optional<Pair> find_pair(std::initializer_list<const Reach*> reaches,
+                                       const std::function<bool(Place, Place)>& is_wanted);
 
  private:
   using Planes = uint8_t;  // A bit for each.
 
-  // One direction of a host's cables: the planes in which it is clear.
+  // The planes in which some stretch is clear, and those in which it is so by a watched link.
+  struct Ways {
+    Planes clear = 0;
+    Planes watched = 0;
+
+    auto operator<=>(const Ways&) const = default;
+  };
+
+  // One direction of a place's own cables.
   struct End {
-    int rack = -1;  // If there is no such host.
-    Planes planes = 0;
+    int rack = -1;  // If there is no such place.
+    Ways ways;
 
     auto operator<=>(const End&) const = default;
   };
 
-  void add_hosts(const PathPlan& plan, NodeId leaf, const Obstacles& obstacles);
-  void add_paths(const PathPlan& plan, const std::vector<Bitmap>& ends, NodeId leaf,
-                 const Obstacles& obstacles);
-  bool has_hosts(int from, int to) const;
-  bool joins(End from, End to) const;
-  std::optional<Pair> find_hosts_cut(const Reach& next) const;
+  // The racks that a route still reaches from its first switch, and those by a watched link.
+  struct RouteEnds {
+    Bitmap clear;
+    Bitmap watched;
+  };
 
-  template <typename Predicate>
-  std::optional<Pair> find_racks(const Predicate& is_wanted) const;
+  void add_hosts(const PathPlan& plan, NodeId leaf, const Obstacles& obstacles,
+                 const std::set<Link>& watched);
+  void add_paths(const PathPlan& plan, const std::vector<RouteEnds>& ends, NodeId leaf,
+                 const Obstacles& obstacles, const std::set<Link>& watched);
+  Planes planes_between(Place from, Place to) const;
+  static std::vector<Place> sample(std::initializer_list<const Reach*> reaches,
+                                   std::vector<End> Reach::*ends, Place first, Place last);
 
   Shape shape_;
-  std::vector<NodeId> rack_names_;            // None for a rack without hosts.
-  std::vector<std::vector<Planes>> between_;  // By sending and then receiving rack.
-  std::vector<End> senders_;                  // By host.
+  std::vector<std::vector<Ways>> between_;  // By sending and then receiving rack.
+
+  // By place: the racks, and then the hosts.
+  std::vector<NodeId> names_;
+  std::vector<End> senders_;
   std::vector<End> receivers_;
 };
 

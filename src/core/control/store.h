@@ -26,10 +26,15 @@ class ControlStore {
   // controller can have it: zero if another has it now.
   virtual Result<Duration> claim() = 0;
 
+  // Gives up the lead. No later claim() renews it.
+  virtual void release() {}
+
   // Empty if nothing was ever saved. It may be old or damaged: the fabric is asked as well.
   virtual Result<std::string> load() = 0;
 
-  // Durable once it has returned. Must fail if another controller has led since claim().
+  // Durable once it has returned. Must fail if another controller has led since claim(). Fails
+  // with kInDoubt if the record may have been saved, or may yet be.
+  static constexpr ErrorCode kInDoubt = ErrorCode::kPeerLost;
   virtual Status save(const std::string& record) = 0;
 
   // Keeps, for operators, a cabling that is about to lose to another. Returns where, or nothing if

@@ -112,7 +112,8 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   if (has_met_other_host_) {
     return Error{ErrorCode::kRefused,
                  fmt::format("the number {} no longer belongs to the host that {} meant, since the "
-                             "cabling has changed; name the receiver afresh, and try again",
+                             "cabling has changed, or the two differ in `salt` or `id`; see `weft "
+                             "status`, name the receiver afresh, and try again",
                              receiver_, host_name(context_.self)),
                  receiver_};
   }
@@ -178,7 +179,8 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   if (serial < last_answered_ || serial > last_offered_) return false;
   // Another host's cookie is never taken, so that host acts on none of these offers.
   const HostKey answerer = answer.has_receiver() ? answer.receiver() : from;
-  if (answerer != receiver_key_.value_or(answerer)) {
+  if (answerer != receiver_key_.value_or(answerer) ||
+      (answer.fabric_id() != 0 && context_.settings.identity().excludes(answer.fabric_id()))) {
     has_met_other_host_ = true;
     offer_now(now);
     return false;

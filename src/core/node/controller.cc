@@ -12,7 +12,7 @@ constexpr Duration kClaimPeriod = 250ms;
 // A leader that no host has answered for this long may be cut off from them, or hold another key.
 constexpr Duration kLongestSilence = 5s;
 
-// Enough for a lease to run out and a standby to take it.
+// Enough for a standby to take the lead, even if the lease has to run out first.
 constexpr Duration kHandover = 4s;
 
 bool is_of_no_use(const LeaderTerm& term, Instant now) {
@@ -67,6 +67,7 @@ void Controller::claim(Instant now) {
 void Controller::resign(Instant now) {
   leads_until_ = now;
   term(now);
+  store_.release();
   next_claim_ = now + kHandover + (settings_.controllers - 2) * (kLongestSilence + kHandover);
 }
 
@@ -83,7 +84,9 @@ void Controller::receive_control(const ControlMessage& message, Instant now) {
 }
 
 std::optional<ControlMessage> Controller::take_control() {
-  return outbox_.try_pop();
+  std::optional<ControlMessage> message = outbox_.try_pop();
+  if (message && message->to.is_host()) name_fabric(*message, settings_.fabric_id);
+  return message;
 }
 
 Instant Controller::deadline() const {

@@ -31,6 +31,16 @@ TEST_F(NewFabricTest, ItResumesNoSendOfTheLast) {
   EXPECT_TRUE(disk(kSender).list(kSendingFolder)->empty());
 }
 
+TEST_F(NewFabricTest, AHostThatStillRunsAsTheLastIsGivenNoFile) {
+  start_fabric(1);
+  kill(kSender);
+  settings_.fabric_id = 2;
+  start(kSender);
+  begin(kMegabyte);
+  run_for(40ms);
+  EXPECT_FALSE(has_appeared());
+}
+
 TEST_F(NewFabricTest, TheSameFabricDoes) {
   interrupt_a_send_in(1);
   start_fabric(1);

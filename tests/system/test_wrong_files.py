@@ -1,0 +1,189 @@
+"""A machine that has the fabric's key, but another `id` or `salt`, takes no part and undoes nothing."""
+import random
+import re
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from fabrics import Fabric, wait_for
+from halls import Hall, stop
+from operating import status_of
+from test_controller import etcd  # noqa: F401
+from test_keys_and_upgrades import NODES, Machines, machines  # noqa: F401
+from test_old_records import cables, hall  # noqa: F401
+
+
+def give_another_salt(files: Path) -> None:
+    (files / "salt").touch(0o600)
+    (files / "salt").write_text("ab" * 32)
+
+
+def take_out_the_id(files: Path) -> None:
+    (files / "cluster.toml").write_text(re.sub(r"(?m)^id = .*\n", "", (files / "cluster.toml").read_text()))
+
+
+def start_controller_with(spoil: Callable[[Path], None], fabric: Fabric, files: Path) -> subprocess.Popen:
+    files.mkdir(0o700)
+    for name in "cluster.toml", "key", "token", "salt":
+        shutil.copy2(fabric.directory / name, files)
+    spoil(files)
+    wait_for(lambda: fabric.pid("controller1") is None, "its port")
+    return fabric.spawn(fabric.program.with_name("weft-controller"), "controller1", "--fabric", files)
+
+
+def send(fabric: Fabric, step: str, timeout: str = "100s", status: int = 0, to: str = "host1", sender: str = "host0",
+         name: str = "weights") -> None:
+    source = fabric.directory.with_name(step)
+    source.write_text(step)
+    fabric.run("send", source, "--as", name, "--id", step, "--from", sender, "--to", to, "--timeout", timeout, status=status)
+
+
+@pytest.mark.parametrize("spoil", [give_another_salt, take_out_the_id])
+def test_a_host_with_a_wrong_file_confirms_nothing_and_moves_nothing(machines: Machines, spoil: Callable[[Path], None]) -> None:
+    fabric, files = machines.fabric, machines.files("host1")
+    shutil.copy2(fabric.directory / "salt", files)
+    machines.start_all()
+    send(fabric, "first")
+    right = {path: path.read_text() for path in [files / "salt", files / "cluster.toml"]}
+    spoil(files)
+    machines.start("host1")
+    machines.wait_for_problem("mismatch", "host1", "another `salt`")
+    send(fabric, "second", "500ms", status=1)
+    assert fabric.received(1, "weights").read_text() == "first"
+
+    for path, text in right.items():
+        path.write_text(text)
+    machines.start("host1")
+    send(fabric, "third")
+    assert fabric.received(1, "weights").read_text() == "third"
+    assert not (fabric.directory / "host1/state/other-fabrics").exists()
+
+
+def test_a_host_with_neither_id_nor_salt_is_shut_out_of_a_fabric_that_has_an_id(machines: Machines) -> None:
+    take_out_the_id(machines.files("host1"))
+    machines.start_all(but="host1")
+    machines.start("host1")
+    machines.wait_for_problem("mismatch", "host1", "another `salt`")
+    assert status_of(machines.fabric)["controller"]["members"] == 3
+
+
+def test_a_new_fabric_learns_nothing_from_nodes_that_still_run_as_the_last(machines: Machines) -> None:
+    machines.start_all()
+    machines.fabric.run("drain", "spine1", "--timeout", "100s")
+    for node in NODES:
+        give_another_salt(machines.files(node))
+    for node in NODES[:2]:
+        machines.start(node)
+    machines.wait_for_problem("mismatch", "host3", "another `salt`")
+    for node in NODES[2:]:
+        machines.start(node)
+    assert machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4)["drains"] == []
+
+
+def test_what_a_host_received_under_a_wrong_salt_can_be_adopted(fabric: Fabric) -> None:
+    send(fabric, "first")
+    fabric.run("down")
+    give_another_salt(fabric.directory)
+    assert "host1/state" in fabric.run("adopt", "--marked").stdout
+    fabric.up()
+    assert fabric.run("send", "--ask", "--id", "first", "--from", "host0", "--to", "host1").stdout.startswith("saved")
+    assert fabric.received(1, "weights").read_text() == "first"
+
+
+def test_a_standby_without_the_id_never_leads_and_is_named(etcd: subprocess.Popen, make_fabric: Callable[..., Fabric],
+                                                           tmp_path: Path) -> None:
+    fabric = make_fabric("--etcd", etcd.url, "--controllers", 2)
+    fabric.run("fault", "kill", "controller1")
+    start_controller_with(take_out_the_id, fabric, tmp_path / "files")
+    wait_for(lambda: "controller1 could not take over: it has another `salt`" in str(status_of(fabric)), "the standby to be named")
+
+
+def test_fabrics_that_differ_in_their_salts_have_their_own_records_in_etcd(etcd: subprocess.Popen,
+                                                                           make_fabric: Callable[..., Fabric]) -> None:
+    fabric = make_fabric("--etcd", etcd.url)
+    fabric.run("drain", "spine1", "--timeout", "100s")
+    salt = fabric.directory / "salt"
+    for text, drains in ("ab" * 32, []), (salt.read_text(), ["spine1"]):
+        fabric.run("down")
+        salt.write_text(text)
+        for state in fabric.directory.glob("host*/state"):
+            shutil.rmtree(state)
+        fabric.up()
+        assert status_of(fabric)["drains"] == drains
+
+
+def test_what_arrives_in_a_folder_that_was_emptied_stays_through_a_restart(fabric: Fabric) -> None:
+    state = fabric.directory / "host1/state"
+    send(fabric, "first")
+    fabric.run("down")
+    for lost in [*state.glob("fabric-*"), *state.glob("path-set*")]:  # A running daemon makes all else again.
+        lost.unlink()
+    fabric.up()
+    assert fabric.run("send", "--ask", "--id", "first", "--from", "host0", "--to", "host1").stdout.startswith("saved")
+    assert fabric.received(1, "weights").read_text() == "first"
+
+
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_two_hosts_never_share_a_folder_through_an_earlier_fabrics_link(hall: Hall, is_added_later: bool) -> None:
+    (hall.directory / "gpu-1").mkdir(0o700, parents=True)
+    (hall.directory / "gpu-2").symlink_to("gpu-1")
+    hosts = {"gpu-b": "leaf-b:swp1", "gpu-2": "leaf-a:swp2"}
+    both = hosts | {"gpu-1": "leaf-a:swp1"}
+    hall.up("--cabling", hall.write_plan(cables(hosts if is_added_later else both)), "--unshaped", "--leaves", 2, "--spines", 3)
+    send(hall, "for-2", sender="gpu-b", to="gpu-2")
+    if is_added_later:
+        hall.run("down")
+        hall.update(cables(both))
+        refused = hall.spawn(hall.program.with_name("weftd"), "gpu-1")
+        assert "holds the records of gpu-2" in refused.stderr.readline()
+        stop(refused)
+    else:
+        send(hall, "for-1", sender="gpu-b", to="gpu-1")
+    assert (hall.directory / "gpu-2/state/received/weights").read_text() == "for-2"
+
+
+def test_a_leader_that_hosts_pass_over_gives_way_however_long_its_lease(
+        request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch, make_fabric: Callable[..., Fabric], tmp_path: Path) -> None:
+    monkeypatch.setenv("ETCD_ELECTION_TIMEOUT", "5000")  # It then grants no lease of under 8 s.
+    fabric = make_fabric("--etcd", request.getfixturevalue("etcd").url, "--controllers", 2)
+    for name in "controller", "controller1":
+        fabric.run("fault", "kill", name)
+    useless = start_controller_with(give_another_salt, fabric, tmp_path / "files")
+    assert any("state=catching_up" in line for line in useless.stderr)
+    fabric.run("fault", "heal", "controller", status=None)
+    wait_for(lambda: status_of(fabric)["controller"]["serving"], "the other to lead")
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_no_history_with_a_wrong_file_undoes_what_was_confirmed(machines: Machines, seed: int) -> None:
+    draw, fabric = random.Random(seed), machines.fabric
+    for node in NODES:
+        shutil.copy2(fabric.directory / "salt", machines.files(node))
+    machines.start_all()
+    drains: set[str] = set()
+    saved: dict[int, str] = {}
+    for step, node in enumerate(draw.sample(NODES, 3)):
+        link = draw.choice(["leaf0>spine0", "leaf1>spine0"])
+        fabric.run(*["undrain"] if link in drains else ["drain", "--force"], link, "--timeout", "100s")
+        drains ^= {link}
+
+        right = {path: path.read_text() for path in map(machines.files(node).joinpath, ["salt", "cluster.toml"])}
+        draw.choice([give_another_salt, take_out_the_id])(machines.files(node))
+        machines.start(node)
+        for host in range(4):
+            sender, name = f"host{(host + draw.randrange(1, 4)) % 4}", f"step-{step}-{host}"
+            if node in (sender, f"host{host}"):
+                send(fabric, name, "500ms", 1, f"host{host}", sender, name="other")
+            else:
+                send(fabric, name, to=f"host{host}", sender=sender)
+                saved[host] = name
+
+        for path, text in right.items():
+            path.write_text(text)
+        for restarted in {node, draw.choice(NODES)}:
+            machines.start(restarted)
+        assert set(machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4)["drains"]) == drains
+        assert {host: fabric.received(host, "weights").read_text() for host in saved} == saved

@@ -1,0 +1,175 @@
+// Operators' orders, judged by a list of every path between every two hosts.
+
+#include <gmock/gmock.h>
+
+#include "core/control/diagnosis.h"
+#include "unit/node/management_network.h"
+
+namespace weft {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Shape kShape{.leaves = 3, .spines = 2, .hosts_per_leaf = 2, .planes = 2};
+
+using Pairs = std::set<std::pair<NodeId, NodeId>>;
+
+std::vector<std::vector<Link>> paths_between(const Topology& topology, NodeId from, NodeId to) {
+  std::vector<std::vector<Link>> paths;
+  for (const NodeId near : topology.neighbours(from)) {
+    for (const NodeId far : topology.neighbours(to)) {
+      if (near == far) paths.push_back({{from, near}, {far, to}});
+      for (const NodeId spine : topology.spines()) {
+        if (near != far && topology.has_cable(near, spine) && topology.has_cable(spine, far)) {
+          paths.push_back({{from, near}, {near, spine}, {spine, far}, {far, to}});
+        }
+      }
+    }
+  }
+  return paths;
+}
+
+class LastPathsTest : public testing::TestWithParam<int> {
+ protected:
+  void start() {
+    network.start_controller(store);
+    network.start_nodes();
+    network.run_for(50ms);
+    network.term().refresh(network.now);
+    network.settle(NodeId::controller());
+    network.run_for(100ms);
+  }
+
+  void fail(Link link) {
+    dead.push_back(link);
+    pb::Telemetry::LinkState& state = *network.nodes[NodeId::host(0)].telemetry.add_links();
+    state.set_condition(static_cast<uint32_t>(Condition::kBlackholed));
+    state.set_version(1);
+    state.set_prober(NodeId::host(0).bits());
+    state.set_from(link.from.bits());
+    state.set_to(link.to.bits());
+  }
+
+  Status apply(Topology next) {
+    next.set_version({.number = network.term().topology().version().number + 1});
+    Status status = network.term().set_topology(next, false, network.now);
+    network.settle(NodeId::controller());
+    network.run_for(100ms);
+    return status;
+  }
+
+  Link draw_link(Random& random) const {
+    const std::vector<Link> cables = network.topology.cables();
+    const Link cable = cables[random.next() % cables.size()];
+    return random.chance(0.5) ? cable : cable.reversed();
+  }
+
+  Drain draw_drain(Random& random) {
+    if (!drains().empty() && random.chance(0.3)) return *drains().rbegin();
+    const Link link = draw_link(random);
+    if (random.chance(0.1)) return {NodeId::plane(kShape.plane_of(link)), {}};
+    return {link.from, link.from.is_switch() && random.chance(0.4) ? NodeId() : link.to};
+  }
+
+  Pairs pairs_that_need(const std::set<Drain>& part, const Topology& topology) {
+    std::set<Drain> all = drains();
+    all.insert(part.begin(), part.end());
+    const auto crosses = [](std::vector<Link> links) {
+      return [links = std::move(links)](const std::vector<Link>& path) {
+        return std::ranges::find_first_of(path, links) != path.end();
+      };
+    };
+    Pairs pairs;
+    for (const NodeId from : topology.hosts()) {
+      for (const NodeId to : topology.hosts()) {
+        std::vector<std::vector<Link>> paths = paths_between(topology, from, to);
+        std::erase_if(paths, crosses(dead));
+        if (from != to && std::ranges::all_of(paths, crosses(links_of(all, kShape))) &&
+            std::ranges::any_of(paths, crosses(links_of(part, kShape)))) {
+          pairs.emplace(from, to);
+        }
+      }
+    }
+    return pairs;
+  }
+
+  const std::set<Drain>& drains() { return network.term().config().drains; }
+
+  MemoryControlStore store;
+  ManagementNetwork network{kShape};
+  std::vector<Link> dead;
+};
+
+TEST_P(LastPathsTest, DrainApplyAndStatusAgreeWithTheListOfPaths) {
+  Random random(GetParam());
+  const NodeId newcomer = NodeId::host(5);
+  network.topology.remove_node(newcomer);
+  if (random.chance(0.5)) network.topology.remove_cable(NodeId::host(2), NodeId::leaf(4));
+  for (int count = GetParam() % 3; count > 0; --count) fail(draw_link(random));
+  start();
+
+  for (int step = 0; step < 8; ++step) {
+    const Drain drain = draw_drain(random);
+    const bool is_needed = !pairs_that_need({drain}, network.topology).empty();
+    const Status status = network.drain(drain.name());
+    EXPECT_FALSE(status && is_needed) << drain.name();
+    EXPECT_TRUE(status || is_needed || !dead.empty()) << drain.name();
+    if (!status && random.chance(0.3)) static_cast<void>(network.drain(drain.name(), true, true));
+
+    const std::vector<Problem> problems = diagnose(network.term(), network.now);
+    EXPECT_EQ(std::ranges::count(problems, ProblemKind::kDrainInUse, &Problem::kind) == 0,
+              pairs_that_need(drains(), network.topology).empty());
+  }
+
+  Topology next = network.topology;
+  next.add_cable(newcomer, kShape.neighbour(newcomer, 0));
+  const bool is_sound =
+      pairs_that_need(drains(), next) == pairs_that_need(drains(), network.topology);
+  const Status status = apply(next);
+  EXPECT_FALSE(status && !is_sound);
+  EXPECT_TRUE(status || !is_sound || !dead.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LastPathsTest, testing::Range(0, 60));
+
+TEST_F(LastPathsTest, AHostHasNoPortInAPlaneThatItsOwnFileLacks) {
+  pb::Telemetry::Setting& planes = *network.nodes[NodeId::host(3)].telemetry.add_settings();
+  planes.set_name("planes");
+  planes.set_value("1");
+  start();
+  const Status status = network.drain("plane0");
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("host3"));
+  EXPECT_TRUE(network.drain("plane1"));
+}
+
+TEST_F(LastPathsTest, ADrainFollowsAPlaneThatGetsAnotherNumber) {
+  Topology swapped = network.topology;
+  for (const int plane : {0, 1}) {
+    const std::vector<NodeId> before = kShape.switches_of(NodeId::plane(plane));
+    const std::vector<NodeId> after = kShape.switches_of(NodeId::plane(1 - plane));
+    for (size_t at = 0; at < before.size(); ++at) {
+      const Label label{"the-" + before[at].numbered_name()};
+      network.topology.set_label(before[at], label);
+      swapped.set_label(after[at], label);
+    }
+  }
+  start();
+  ASSERT_TRUE(network.drain("plane1"));
+  ASSERT_TRUE(apply(swapped));
+  EXPECT_THAT(drains(), ElementsAre(Drain{NodeId::plane(0), {}}));
+}
+
+TEST_F(LastPathsTest, ADrainGoesWithItsPlane) {
+  start();
+  ASSERT_TRUE(network.drain("plane1"));
+  Topology next = network.topology;
+  for (const NodeId node : kShape.switches_of(NodeId::plane(1))) next.remove_node(node);
+  ASSERT_TRUE(apply(next));
+  EXPECT_THAT(drains(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace weft
