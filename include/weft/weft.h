@@ -54,7 +54,8 @@ WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client)
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
  * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. A send
  * that has failed by then is named on standard error, unless its request or weft_flush_files has
- * told of that. exit() does the same for a client that is still connected. */
+ * told of that. exit() does the same for a client that is still connected, but waits 1 s at most.
+ */
 WEFT_API void weft_disconnect(weft_client* client);
 
 /* For a process that may end without weft_disconnect, because another thread is still in a call or
@@ -210,7 +211,7 @@ WEFT_API weft_status weft_test(weft_request* request);
 WEFT_API void weft_discard(weft_request* request);
 
 /* weft_wait for a wrapper that keeps the outcome until its application asks. That may never happen,
- * so the daemon still records a failed send of a file: see weft_find_file_failure. */
+ * so the daemon keeps its record of a failed send of a file until weft_forget_file_failure. */
 WEFT_API weft_status weft_reap(weft_request* request, double seconds);
 
 /* WEFT_PENDING while the operation goes on, and WEFT_OK once it has ended, well or badly. Unlike
@@ -555,6 +556,8 @@ WEFT_API int weft_group_former_rank(const weft_group* group, int rank);
  * sends, the one that reaches the receiver last wins. An earlier send, such as one
  * that failed and is resumed, never appears after it, and ends with WEFT_ABORTED instead. If the
  * receiver has no record of a failed send (WEFT_FILE_UNKNOWN), calling again makes a new send.
+ * A send that stands still for its timeout before the receiver has answered, as on a paused host,
+ * fails rather than replace a file that may be newer.
  *
  * `identity` is any text of up to 128 bytes that names this transfer among those from this host.
  * Sending again under the same identity resumes or confirms the transfer, and never delivers twice.
@@ -576,7 +579,10 @@ WEFT_API weft_status weft_send_file_while(weft_client* client, const char* ident
  * timeouts apply. If any have failed by then, and nobody has waited for their requests, this
  * returns the status of one, and weft_last_error has a line for each. One that a frozen daemon has
  * not journaled gives WEFT_UNAVAILABLE likewise, but goes on if that wakes. To know that a file is
- * saved, wait for its request. */
+ * saved, wait for its request.
+ *
+ * After weft_prepare_exit it hands the sends over as weft_disconnect does: each keeps trying for a
+ * day unless its request is used again, and the daemon keeps its records of the failures. */
 WEFT_API weft_status weft_flush_files(weft_client* client, double seconds);
 
 typedef enum weft_file_state {
@@ -597,12 +603,17 @@ typedef struct weft_file_outcome {
 WEFT_API weft_status weft_ask_file(weft_client* client, const char* identity, int to_host,
                                    double timeout_seconds, weft_file_outcome* outcome);
 
-/* Asks this host's daemon, and not the receiver, whether a send has failed with no application
- * there to be told. After WEFT_OK, `failure` is that send's error, with its message in
+/* Asks this host's daemon, and not the receiver, whether a send has failed and no application
+ * has been told. After WEFT_OK, `failure` is that send's error, with its message in
  * weft_last_error, or WEFT_OK. Sending again, cancelling, or asking and finding the file saved
  * clears the failure. */
 WEFT_API weft_status weft_find_file_failure(weft_client* client, const char* identity,
                                             double timeout_seconds, weft_status* failure);
+
+/* Clears that failure too. It is for a wrapper that has now shown its application an outcome from
+ * weft_reap, or from a flush after weft_prepare_exit. It never waits for the daemon. */
+WEFT_API weft_status weft_forget_file_failure(weft_client* client, const char* identity,
+                                              int to_host);
 
 /* Cancels a transfer from this host, whichever process began it, and even if it has failed or has
  * not begun. After WEFT_OK the state is WEFT_FILE_CANCELLED: the file has not appeared and never

@@ -68,7 +68,7 @@ class Client:
         self._connection: _Connection | None = connection
         self._process = os.getpid()
         self._groups: set[Group] = set()
-        self._sends = Sends()
+        self._sends = Sends(connection)
         #: The number of the daemon's host: 5 for host5.
         self.host: int = library().weft_host(connection)
         _endings.register(self._close_at_exit)
@@ -186,6 +186,9 @@ class Client:
         It then raises an error that names every send that has failed, unless its wait() has raised.
         The client is closed all the same.
         """
+        self._close(is_heard=True)
+
+    def _close(self, is_heard: bool) -> None:
         connection = self._connection
         self._connection = None  # First, so that a group which is being joined sees it.
         for group in list(self._groups):
@@ -198,6 +201,8 @@ class Client:
             status = PENDING
             while status == PENDING:
                 status = library().weft_flush_files(connection, LONGEST_CALL_SECONDS)
+        if is_heard:
+            self._sends.acknowledge(self._sends.unsettled())
         failures = self._sends.close() + ([] if status == OK else [last_error(status)])
         _endings.unregister(self._close_at_exit)
         if failures:
@@ -217,10 +222,8 @@ class Client:
         if isinstance(error, Exception):
             for group in list(self._groups):
                 group.abort(f"it raised {error!r}")
-        if os.getpid() == self._process:
-            self._sends.reap()  # So that the daemon records the failures that are only printed.
         try:
-            self.close()
+            self._close(is_heard=False)
         except Error as failure:
             print_failure(failure)
 

@@ -50,7 +50,7 @@ class Request(Generic[Result]):
 
         Raises StillPendingError after `timeout` seconds. May be called again, and from any thread.
         """
-        if not self.done(timeout):
+        if not self._await_end(timeout, "weft_wait"):
             raise StillPendingError(f"the operation has not ended after {timeout} s, and goes on")
         if self._error is not None:
             self._note_failure_seen()
@@ -59,11 +59,14 @@ class Request(Generic[Result]):
 
     def done(self, timeout: float | None = 0) -> bool:
         """Whether the operation has ended, well or badly, after at most `timeout` seconds."""
+        return self._await_end(timeout, "weft_reap")  # It shows no error.
+
+    def _await_end(self, timeout: float | None, function: str) -> bool:
         check_process(self._process)
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         while not self._ended:
             seconds = min(max(0, deadline - time.monotonic()), LONGEST_CALL_SECONDS)
-            self._advance_unless_busy(seconds)
+            self._advance_unless_busy(seconds, function)
             if time.monotonic() >= deadline:
                 break
         return self._ended

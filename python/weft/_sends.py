@@ -5,11 +5,14 @@ import itertools
 import os
 import sys
 import threading
+import weakref
 from typing import Generator
 
 from ._errors import AbortedError, Error
-from ._library import GoOn, create
+from ._library import GoOn, create, library
 from ._request import Request
+
+Transfer = tuple[str, int]  # Its identity and its receiver.
 
 
 def print_failure(failure: Error) -> None:
@@ -20,9 +23,10 @@ def print_failure(failure: Error) -> None:
 class Sends:
     """Once done() has taken an outcome from the library, only this knows that nobody has seen it."""
 
-    def __init__(self) -> None:
+    def __init__(self, connection: object) -> None:
+        self._connection = weakref.ref(connection)
         self.under_way: set = set()
-        self.unseen_failures: dict[int, Error] = {}
+        self.unseen_failures: dict[int, tuple[Transfer, Error]] = {}
         self.numbers = itertools.count()
         self._process = os.getpid()
 
@@ -35,7 +39,7 @@ class Sends:
         for send in list(self.under_way):
             send._is_overridden |= send._transfer == (identity, to_host)
 
-    def start(self, connection: object, transfer: tuple[str, int], name: str, *arguments: object) -> "Send":
+    def start(self, connection: object, transfer: Transfer, name: str, *arguments: object) -> "Send":
         # It is listed first, since it may be cancelled or replaced while its source is being read.
         send = Send(connection, self, transfer, name)
         try:
@@ -49,11 +53,22 @@ class Sends:
                 each._is_overridden |= identity != transfer[0] and to_host == transfer[1]
         return send
 
+    def unsettled(self) -> set[Transfer]:
+        """Those that are under way, or have failed unseen."""
+        failed = {transfer for transfer, _ in list(self.unseen_failures.values())}
+        return failed | {send._transfer for send in list(self.under_way)}
+
+    def acknowledge(self, transfers: set[Transfer]) -> None:
+        """Lets the daemon forget the failures of these, which the script is about to see."""
+        if (connection := self._connection()) is not None and os.getpid() == self._process:
+            for identity, to_host in transfers:
+                library().weft_forget_file_failure(connection, identity.encode(), int(to_host))
+
     def close(self) -> list[Error]:
         """Returns the unseen failures so far. The library reports those that it still holds."""
         self.under_way.clear()
         failures, self.unseen_failures = self.unseen_failures, {}
-        return list(failures.values()) if os.getpid() == self._process else []
+        return [failure for _, failure in failures.values()] if os.getpid() == self._process else []
 
     def __del__(self) -> None:
         # A request may outlive the closing of its client.
@@ -65,7 +80,7 @@ class Sends:
 class Send(Request[None]):
     """A send of a file."""
 
-    def __init__(self, connection: object, sends: Sends, transfer: tuple[str, int], name: str) -> None:
+    def __init__(self, connection: object, sends: Sends, transfer: Transfer, name: str) -> None:
         self._sends = sends
         self._number = next(sends.numbers)
         self._transfer = transfer
@@ -76,10 +91,11 @@ class Send(Request[None]):
     def _note_failure(self, error: Error) -> None:
         if not (self._is_overridden and isinstance(error, AbortedError)):
             failure = type(error)(f"the send of {self._name} has failed: {error}")
-            self._sends.unseen_failures[self._number] = failure
+            self._sends.unseen_failures[self._number] = self._transfer, failure
 
     def _note_failure_seen(self) -> None:
-        self._sends.unseen_failures.pop(self._number, None)
+        if self._sends.unseen_failures.pop(self._number, None):
+            self._sends.acknowledge({self._transfer} - self._sends.unsettled())
 
 
 def _call_send_file(*arguments: object) -> ctypes.c_void_p:

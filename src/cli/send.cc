@@ -134,7 +134,8 @@ ExitStatus report_outcome(const Transfer& transfer) {
   const weft_status status = weft_find_file_failure(
       transfer.client.get(), transfer.identity.c_str(), transfer.timeout_seconds, &failure);
   if (status != WEFT_OK && answered != kSucceeded) return report(status_of(status).error());
-  if (failure == WEFT_OK) return answered;
+  // That the file is saved clears any failure but a mismatch, so this one is of another receiver.
+  if (failure == WEFT_OK || (answered == kSucceeded && failure != WEFT_MISMATCH)) return answered;
   fmt::print("failed: {}\n", weft_last_error());
   return kFailed;
 }

@@ -15,9 +15,11 @@
 #include "client/invitation.h"
 #include "client/named_types.h"
 #include "client/notifier.h"
+#include "client/send_log.h"
 #include "client/source_reader.h"
 #include "client/spinner.h"
 #include "client/surroundings.h"
+#include "core/files/turn_deadline.h"
 
 namespace weft::clients {
 
@@ -114,7 +116,8 @@ class Client final : private CallEngine::Driver {
   // Reads the whole file first, and gives up if `go_on`, which it asks now and then, says no.
   Result<Operation*> send_file(const FileOrder& order, const std::string& path,
                                std::string_view name, const std::function<bool()>& go_on);
-  Result<Operation*> order_file(FileOrder order, std::string_view name = {}, Source source = {});
+  Result<Operation*> order_file(FileOrder order, std::string_view name = {}, Source source = {},
+                                bool is_late = false);
 
   // Returns whether every send of a file has ended, or goes on without this client.
   bool await_delivery_of_files(Instant deadline);
@@ -122,6 +125,8 @@ class Client final : private CallEngine::Driver {
   Status check_delivery_of_files();
   // As release(), for a caller who ignores the outcome.
   void discard(Operation& operation);
+  // The application has been told of a failure that was released, or flushed, as unseen.
+  void forget_failure_of_file(const FileOrder& order);
 
   // These wait for the daemon's answer: a host or a rank, or -1 if there is none yet.
   Result<int> find_caller(const GroupKey& key, Duration timeout);
@@ -162,6 +167,7 @@ class Client final : private CallEngine::Driver {
     FileOrder order;
     std::string_view name;
     SourceReader* reader = nullptr;
+    TurnDeadline turn_deadline;
     std::thread::id caller = std::this_thread::get_id();
     std::optional<Result<Operation*>> ordered;
   };
@@ -207,13 +213,22 @@ class Client final : private CallEngine::Driver {
   void declare_all_left();
   uint64_t messages_unread() const;
   bool is_about_to_give_up(Instant now);
+
+  // Handing sends over.
+  SendNotes& notes_of(const Operation& send) const { return arena_.table().sends[send.slot]; }
+  void take_charge_of(std::span<Operation* const> operations);
+  void reintroduce_sends();
+  std::vector<Operation*> unsettled_sends() const;
+  void log_sends(Instant ordered_by);
+  void notify_daemon(const FailureNotice& notice, std::string_view name = {});
+  void note_waiter(Operation& send, Instant deadline);
   bool needs_this_client(const Operation& operation, bool may_detach);
-  bool hand_over_files();
+  bool hand_over_files(bool may_detach);
   std::optional<Error> failure_of_send(const Operation& operation) const;
   std::vector<Error> take_failures_of_sends(Outcome outcome);
   void note_failure_seen(const Operation& send);
   void report_lost_sends();
-  void claim_places();
+  void tend_sends(Instant now);
 
   const Surroundings surroundings_;
   std::mutex mutex_;
@@ -246,6 +261,8 @@ class Client final : private CallEngine::Driver {
 
   std::list<SendCall> send_calls_;         // In the order of their calls.
   std::vector<Error> discarded_failures_;  // Of sends of files, until they are reported.
+  SendLog send_log_;
+  std::map<std::pair<uint64_t, uint32_t>, std::string> unsent_notices_;  // For the next daemon.
 
   // The groups last left. A peer may yet ask a restarted daemon how their operations ended, or
   // wait for a rank whose leaving no daemon has heard of.
@@ -261,7 +278,7 @@ class Client final : private CallEngine::Driver {
   Descriptor doorbell_;
   bool is_stopping_ = false;
   bool is_exiting_ = false;
-  bool awaits_places_ = false;  // Some send of a file may have none yet.
+  bool has_unsettled_sends_ = false;
   Duration tick_ = 1s;
   Duration retry_delay_{};
   std::optional<Instant> silent_since_;

@@ -47,7 +47,8 @@ MessageKind kind_of(std::string_view message) {
 // Orders about files must stay in order, whether or not they pass a descriptor.
 bool goes_by_socket(MessageKind kind) {
   return kind == MessageKind::kPing || kind == MessageKind::kFile ||
-         kind == MessageKind::kCancelFile || kind == MessageKind::kFindFileFailure;
+         kind == MessageKind::kCancelFile || kind == MessageKind::kFindFileFailure ||
+         kind == MessageKind::kRecordFileFailure || kind == MessageKind::kForgetFileFailure;
 }
 
 }  // namespace
@@ -139,7 +140,9 @@ Result<std::optional<Welcome>> DaemonLink::read() {
   refusal_.reset();
   if (welcome && welcome->kind == MessageKind::kWelcome && rest.empty() && !is_up_) {
     is_up_ = true;
-    if (received.attachment.is_open()) abort_log_ = std::move(received.attachment);
+    if (received.attachment.is_open()) {
+      abort_log_ = std::make_shared<Descriptor>(std::move(received.attachment));
+    }
     return welcome;
   }
   close();

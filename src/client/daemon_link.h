@@ -48,7 +48,8 @@ class DaemonLink {
   bool is_hung_up() const;  // The daemon has gone, and read() has yet to find that.
 
   // From the last daemon that passed one: see abort_log.h.
-  const Descriptor& abort_log() const { return abort_log_; }
+  const Descriptor& abort_log() const { return *abort_log_; }
+  const std::shared_ptr<const Descriptor>& shared_abort_log() const { return abort_log_; }
 
   // Closes the link on an error, which includes the daemon having gone.
   Result<std::optional<Welcome>> read();
@@ -85,7 +86,7 @@ class DaemonLink {
   std::shared_ptr<const Descriptor> memory_;
   MessageRing& ring_;
   Descriptor socket_;
-  Descriptor abort_log_;
+  std::shared_ptr<const Descriptor> abort_log_ = std::make_shared<Descriptor>();
   Descriptor presence_file_;
   Presence presence_;
   std::optional<uid_t> daemon_user_;

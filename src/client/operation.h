@@ -77,7 +77,8 @@ struct Operation {
   bool is_left_to_daemon = false;  // The application was told that it needs us no more.
   Instant awaited_until{};         // The latest deadline of any wait for it.
   bool is_loss_reported = false;
-  bool is_risk_reported = false;  // That it was left to a daemon which had not journaled it.
+  bool is_failure_passed_on = false;  // To the daemon, after the library has taken it back.
+  bool is_risk_reported = false;      // That it was left to a daemon which had not journaled it.
   bool is_overridden = false;  // This client has cancelled or replaced it, so kAborted is no news.
 
   bool sends_file() const { return message.attachment != nullptr && message.attachment->is_open(); }

@@ -107,10 +107,7 @@ bool Client::has_ended(const Operation& operation) const {
 bool Client::wait(Operation& operation, Instant deadline) {
   Doorbell& doorbell = arena_.table().doorbell;
   std::unique_lock lock(mutex_);
-  if (operation.sends_file()) {
-    operation.awaited_until = std::max({operation.awaited_until, deadline, surroundings_.now()});
-    if (broken_) requests_.take_back(operation, *broken_);  // give_up() has left it to the daemon.
-  }
+  if (operation.sends_file()) note_waiter(operation, deadline);
   calls_.add_waiter(operation);
   const Undo stop_waiting([&] { calls_.remove_waiter(operation, surroundings_.now()); });
   bool may_spin = ends_soon(operation, deadline - surroundings_.now());
@@ -140,6 +137,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
 
 bool Client::peek(Operation& operation) {
   const std::lock_guard lock(mutex_);
+  if (operation.sends_file()) note_waiter(operation, surroundings_.now());
   if (operation.expects_caller) calls_.stop_expecting_caller(operation, surroundings_.now());
   calls_.advance(surroundings_.now());
   return has_ended(operation);

@@ -83,7 +83,6 @@ void Requests::free_slot(Operation& operation) {
   std::exchange(operation.loan, {}).return_to(arena_);
   const uint32_t slot = std::exchange(operation.slot, kNoSlot);
   if (slot == kNoSlot) return;
-  if (operation.sends_file()) arena_.table().sends[slot].clear();
   by_slot_[slot] = nullptr;
   (slot < kFileSlots ? file_slots_ : other_slots_).freed.push_back(slot);
 }

@@ -175,7 +175,7 @@ void Client::run_watchdog() {
     std::array awaited{link_.awaited(), pollfd{doorbell_.get(), POLLIN, 0}};
     Duration pause = link_.is_open() ? tick_ : std::min(tick_, retry_delay_);
     pause = std::min(pause, link_.longest_pause());
-    if (awaits_places_) pause = std::min(pause, kPlaceGlance);
+    if (has_unsettled_sends_) pause = std::min(pause, kPlaceGlance);
     lock.unlock();
     await(awaited, pause);
     eventfd_t rings = 0;
@@ -205,7 +205,7 @@ void Client::watch_daemon() {
   repeat_announcements();
   if (!broken_) watch_silence(now);
   if (!broken_) calls_.check_timeouts(now);
-  if (awaits_places_) claim_places();
+  tend_sends(now);
 }
 
 void Client::tend_link(Instant now) {
@@ -283,15 +283,8 @@ void Client::reintroduce() {
 
   // Only now that the daemon has been told: this rank may be the only one here that knows.
   for (Operation* operation : succeeded_unheard) arena_.table().conclude(operation->slot, {});
-  for (Operation* operation : requests_.unfinished()) {
-    if (operation->sends_file()) {
-      slot_of(*operation).found = kPlaceWanted;
-      operation->is_left_to_daemon = false;
-      arena_.table().sends[operation->slot].offset_in_log = 0;
-      awaits_places_ = true;
-    }
-    link_.send(operation->message);
-  }
+  reintroduce_sends();
+  for (const Operation* operation : requests_.unfinished()) link_.send(operation->message);
   // Its answer ends the outage. Otherwise an idle client would count the next one from this one.
   link_.send({encode(Ping{})});
 }

@@ -62,7 +62,7 @@ std::string contents_of(const Descriptor& log) {
   return bytes;
 }
 
-uint32_t append(const Descriptor& log, const Record& record) {
+std::string bytes_of(const Record& record) {
   const std::string reason = record.reason.substr(0, kLongestReason);
   std::string rest;
   for (const HostId host : record.hosts) rest += encode(host);
@@ -73,9 +73,7 @@ uint32_t append(const Descriptor& log, const Record& record) {
             .reason_bytes = static_cast<uint16_t>(reason.size()),
             .hash_of_rest = hash_of(rest)};
   head.checksum = head.expected_checksum();
-  const std::string bytes = encode(head, rest);
-  const std::optional<uint64_t> at = reserve(log, round_up(bytes.size(), kWord));
-  return at && pwrite(log.get(), bytes.data(), bytes.size(), static_cast<off_t>(*at)) > 0 ? *at : 0;
+  return encode(head, rest);
 }
 
 // By offset.
@@ -103,9 +101,15 @@ std::map<uint32_t, Record> read_records(const Descriptor& log) {
 
 }  // namespace
 
+uint32_t append_record(const Descriptor& log, std::string_view record) {
+  const std::optional<uint64_t> at = reserve(log, round_up(record.size(), kWord));
+  return at && pwrite(log.get(), record.data(), record.size(), static_cast<off_t>(*at)) > 0 ? *at
+                                                                                            : 0;
+}
+
 void append_abort(const Descriptor& log, const LoggedAbort& abort) {
-  append(log,
-         {abort.key, abort.hosts, static_cast<uint16_t>(abort.error.code), abort.error.message});
+  append_record(log, bytes_of({abort.key, abort.hosts, static_cast<uint16_t>(abort.error.code),
+                               abort.error.message}));
 }
 
 std::vector<LoggedAbort> read_aborts(const Descriptor& log) {
@@ -119,14 +123,16 @@ std::vector<LoggedAbort> read_aborts(const Descriptor& log) {
   return aborts;
 }
 
-uint32_t append_left_send(const Descriptor& log, const LeftSend& send) {
-  return append(log, {{send.transfer, 0}, {send.receiver}, kLeftSend, send.name});
+std::string record_of(const LeftSend& send) {
+  return bytes_of({{send.transfer, 0}, {send.receiver}, kLeftSend, send.name});
 }
 
-void erase_left_send(const Descriptor& log, uint32_t offset) {
+void erase_left_send(const Descriptor& log, const LogEntry& entry) {
+  const uint32_t offset = entry.offset;
   Head head;
   std::ignore = pread(log.get(), &head, sizeof(head), offset);
   if (head.checksum != head.expected_checksum() || head.code != kLeftSend) return;
+  if (entry.transfer.value_or(head.key[0]) != head.key[0]) return;
   head = {};
   std::ignore = pwrite(log.get(), &head, sizeof(head), offset);
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client_protocol/protocol.h"
+#include "client_protocol/slot.h"
 #include "core/base/result.h"
 #include "io/descriptor.h"
 
@@ -13,7 +14,7 @@
 // An abort never becomes false, since a group stays failed. So nobody removes any: the file is a
 // ring, in which the newest overwrite the oldest. Writers take no lock, as any may be stopped.
 //
-// It also holds the sends of files that were left to the daemon, until it has journaled them.
+// It also holds the sends of files that a daemon is slow to journal, until it has.
 namespace weft::clients {
 
 // Room for about 30,000 aborts of small groups, or 1,000 of groups of 2,048 hosts.
@@ -31,17 +32,17 @@ void append_abort(const Descriptor& log, const LoggedAbort& abort);
 // Those that are whole, in no particular order. The file may hold anything.
 std::vector<LoggedAbort> read_aborts(const Descriptor& log);
 
-struct LeftSend {
-  uint64_t transfer = 0;  // As in FileOrder.
-  HostId receiver = 0;
-  std::string name;
+struct LogEntry {
+  uint32_t offset = 0;
+  std::optional<uint64_t> transfer;  // If the offset may be one in an earlier log.
 };
 
-// Returns the record's offset, or 0 if it cannot be written.
-uint32_t append_left_send(const Descriptor& log, const LeftSend& send);
+std::string record_of(const LeftSend& send);
 
-// Does nothing unless such a record is still at this offset.
-void erase_left_send(const Descriptor& log, uint32_t offset);
+// Neither allocates memory. The first returns the record's offset, or 0 if it cannot be written.
+// The second does nothing unless such a record is still there.
+uint32_t append_record(const Descriptor& log, std::string_view record);
+void erase_left_send(const Descriptor& log, const LogEntry& entry);
 
 std::map<uint32_t, LeftSend> read_left_sends(const Descriptor& log);  // By offset.
 

@@ -57,6 +57,8 @@ enum class MessageKind : uint32_t {
   kAskForVote,
   kSendEcho,
   kWithdrawReceives,
+  kRecordFileFailure,
+  kForgetFileFailure,
   kWelcome = kHello - 1,
 };
 
@@ -226,6 +228,16 @@ struct FileOrder {
   uint64_t transfer = 0;
   uint32_t receiver = 0;
   uint32_t timeout_ms = 0;
+};
+
+// Says that the application has been told of a send's failure. With the kind kRecordFileFailure,
+// says instead that the library has failed a send which no daemon had. Tail: then the file's name.
+struct FailureNotice {
+  MessageKind kind = MessageKind::kForgetFileFailure;
+  uint32_t slot = 0;  // That the send had. There is no answer.
+  uint64_t transfer = 0;
+  uint32_t receiver = 0;
+  uint32_t offset_in_log = 0;  // As in SendNotes.
 };
 
 // Asks which host, if any, has begun an operation of this group that involves this one.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "client_protocol/protocol.h"
+
 namespace weft::clients {
 
 void Slot::clear() {
@@ -72,6 +74,17 @@ void Slot::set_last_progress(uint64_t owner, const LastProgress& last) {
   progress_owner_.store(owner, std::memory_order_release);
 }
 
+LeftSend Slot::send() const {
+  std::string_view bytes(message_.data(), message_.size());
+  const FileOrder order = *take<FileOrder>(bytes);
+  return {order.transfer, static_cast<HostId>(order.receiver),
+          std::string(bytes.substr(0, bytes.find('\0')))};
+}
+
+void Slot::set_send(const LeftSend& send) {
+  set_message(encode(FileOrder{.transfer = send.transfer, .receiver = send.receiver}, send.name));
+}
+
 bool Slot::claim_success() {
   return change(kPending, kClaimed);
 }
@@ -127,6 +140,13 @@ void SlotTable::post_notice(std::string_view line) {
 void SlotTable::conclude(uint32_t slot, const Status& status) {
   slots[slot].conclude(status);
   announce(slot);
+}
+
+void SendNotes::clear() {
+  owner = Owner::kNobody;
+  offset_in_log = 0;
+  is_let_go = 0;
+  turn_length_ = 0;
 }
 
 std::string SendNotes::turn() const {

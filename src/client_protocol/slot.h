@@ -37,6 +37,13 @@ struct SourceStamp {
   Digest digest;
 };
 
+// What it takes to report a send as failed.
+struct LeftSend {
+  uint64_t transfer = 0;  // As in FileOrder.
+  HostId receiver = 0;
+  std::string name;
+};
+
 // A stalled operation asks after its peer several times in each timeout. With a short one that
 // never ran out, it would fill the control class.
 inline constexpr Duration kShortestTimeoutToHold = 1s;
@@ -133,6 +140,10 @@ class Slot {
   SourceStamp source() const { return source_; }
   void set_source(const SourceStamp& stamp) { source_ = stamp; }
 
+  // Likewise, for a daemon that never gets the order. It lasts until a daemon fails the request.
+  LeftSend send() const;
+  void set_send(const LeftSend& send);
+
  private:
   static constexpr uint32_t kPending = 0;
   static constexpr uint32_t kSuccess = 1;
@@ -170,26 +181,36 @@ class Slot {
 // What a send of a file keeps beside its slot.
 class SendNotes {
  public:
-  static constexpr size_t kTurnBytes = 120;
+  static constexpr size_t kTurnBytes = 112;
 
   // By the client, with the slot.
-  void clear() { turn_length_ = 0; }
+  void clear();
 
   // By the daemon, for the next one: see FileRequest::turn.
   std::string turn() const;
   void set_turn(std::string_view turn);
 
-  // Of the slot's latest failure, so it outlasts the request. The daemon sets it, and records the
-  // failure unless the library clears it on telling the application.
-  std::atomic<uint32_t> has_unseen_failure;
+  // Who must make the send's failure known. If it is the library when the client goes, the daemon
+  // records the send as lost. The application becomes the owner by being told.
+  enum class Owner : uint32_t { kNobody, kLibrary, kDaemon, kApplication };
+  std::atomic<Owner> owner;
+  bool pass_to_daemon() { return pass(Owner::kLibrary, Owner::kDaemon); }
+  void pass_to_library() { pass(Owner::kDaemon, Owner::kLibrary); }
 
-  // Where the library has logged the send on leaving it to the daemon (see abort_log.h), or 0. Once
-  // it is journaled or has ended, the daemon stores kSettled and erases that record.
+  // Where the library has logged the send (see abort_log.h), or 0. Once it is journaled or has
+  // ended, the daemon stores kSettled and erases that record.
   static constexpr uint32_t kSettled = 0xffffffff;
   std::atomic<uint32_t> offset_in_log;
-  std::atomic<Instant> ordered_at;  // By the library.
+  bool is_logged() const { return offset_in_log != 0 && offset_in_log != kSettled; }
+
+  // By the library: as in FileRequest. Daemons put the deadline off while the send waits in line.
+  std::atomic<Instant> ordered_at;
+  std::atomic<Instant> turn_deadline;
+  std::atomic<uint32_t> is_let_go;
 
  private:
+  bool pass(Owner from, Owner to) { return owner.compare_exchange_strong(from, to); }
+
   std::atomic<uint32_t> turn_length_;  // Written last.
   std::array<char, kTurnBytes> turn_;
 };
@@ -240,6 +261,8 @@ struct SlotTable {
   // By the daemon: its latest line for the application's log, and then how many there have been.
   std::array<char, 400> notice;
   std::atomic<uint64_t> notices;
+
+  std::atomic<uint32_t> file_slots_used;  // By the library. No later slot has ever held a send.
 
   alignas(4096) std::array<Slot, kSlots> slots;
   MessageRing messages;

@@ -10,6 +10,7 @@
 #include "core/control/diagnosis.h"
 #include "core/control/encoding.h"
 #include "core/control/last_paths.h"
+#include "core/files/failed_sends.h"
 #include "core/steering/path_report.h"
 #include "core/wire/segment_list.h"
 #include "io/clock.h"
@@ -94,7 +95,7 @@ json failed_sends_view(const LeaderTerm& term) {
     for (const pb::Telemetry::FailedSend& send : telemetry.failed_sends()) {
       senders[host.name()]["count"] = telemetry.failed_sends_in_all();
       senders[host.name()]["latest"].push_back({{"name", send.name()},
-                                                {"to", host_name(send.receiver())},
+                                                {"to", name_of_receiver(send.receiver())},
                                                 {"age_s", send.age_seconds()},
                                                 {"error", send.error()}});
     }

@@ -101,6 +101,16 @@ weft_status weft_find_file_failure(weft_client* owner, const char* identity, dou
   return WEFT_OK;
 }
 
+weft_status weft_forget_file_failure(weft_client* owner, const char* identity, int to_host) {
+  return with_client(client_of(owner), [&](Client& client) -> Status {
+    const Result<FileOrder> order =
+        make_file_order(client, identity, to_host, /*timeout_seconds=*/1);
+    if (!order) return order.error();
+    client.forget_failure_of_file(*order);
+    return {};
+  });
+}
+
 weft_status weft_cancel_file(weft_client* owner, const char* identity, int to_host,
                              double timeout_seconds, weft_file_outcome* outcome) {
   return with_client(client_of(owner), [&](Client& client) {

@@ -5,8 +5,10 @@
 
 namespace weft {
 
-void Callers::add(CallerId caller, Duration timeout, Instant now, HeadwayWatcher watcher) {
-  calls_[caller] = {timeout, now, caller == kNoCaller ? nullptr : std::move(watcher)};
+void Callers::add(const FileRequest& request, Instant now) {
+  calls_[request.caller] = {request.timeout, now,
+                            request.caller == kNoCaller ? nullptr : request.note_headway,
+                            request.is_let_go};
 }
 
 void Callers::tell(const Headway& headway, Instant now) const {
@@ -19,18 +21,18 @@ void Callers::leave(CallerId caller) {
   const auto left = calls_.extract(caller);
   if (left.empty()) return;
   Call& unawaited = calls_[kNoCaller];
-  unawaited.is_awaited = false;
+  unawaited.is_let_go = [] { return true; };
   unawaited.timeout = std::max(unawaited.timeout, left.mapped().timeout);
   unawaited.made_at = std::max(unawaited.made_at, left.mapped().made_at);
 }
 
 bool Callers::is_awaited() const {
-  return std::ranges::any_of(calls_, [](const auto& entry) { return entry.second.is_awaited; });
+  return std::ranges::any_of(calls_, [](const auto& entry) { return entry.second.is_awaited(); });
 }
 
 Instant Callers::deadline_of(const Call& call, Instant last_progress) const {
   return std::max(call.made_at, last_progress) +
-         (call.is_awaited ? call.timeout : std::max(call.timeout, patience_));
+         (call.is_awaited() ? call.timeout : std::max(call.timeout, patience_));
 }
 
 std::optional<Callers::Lapse> Callers::take_lapse(Instant last_progress, Instant now) {
@@ -40,6 +42,7 @@ std::optional<Callers::Lapse> Callers::take_lapse(Instant last_progress, Instant
   const Lapse lapse{over->first, over->second.timeout};
   calls_.erase(over);
   calls_.erase(kNoCaller);
+  if (!is_awaited()) calls_.clear();
   return lapse;
 }
 

@@ -16,7 +16,7 @@ class Callers {
     Duration timeout;
   };
 
-  void add(CallerId caller, Duration timeout, Instant now, HeadwayWatcher watcher = {});
+  void add(const FileRequest& request, Instant now);
   void tell(const Headway& headway, Instant now) const;
 
   // Its call goes on, as one that nobody waits for.
@@ -42,7 +42,9 @@ class Callers {
     Duration timeout{};
     Instant made_at = Instant::min();
     HeadwayWatcher watcher;
-    bool is_awaited = true;
+    std::function<bool()> is_let_go;
+
+    bool is_awaited() const { return !(is_let_go && is_let_go()); }
   };
 
   Instant deadline_of(const Call& call, Instant last_progress) const;

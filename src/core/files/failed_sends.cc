@@ -1,9 +1,12 @@
 #include "core/files/failed_sends.h"
 
-#include <algorithm>
-#include <map>
+#include <fmt/core.h>
 
-#include "core/files/outgoing_file.h"
+#include <algorithm>
+#include <ranges>
+
+#include "core/files/sender_journal.h"
+#include "core/transport/transport.h"
 
 namespace weft {
 namespace {
@@ -11,51 +14,62 @@ namespace {
 constexpr std::chrono::days kRecent{7};
 constexpr size_t kLongestMessage = 900;
 
-std::string serialize(const std::vector<FailedSend>& failures) {
-  files::FailedSends stored;
-  for (const FailedSend& failure : failures) {
-    files::FailedSends::Send& send = *stored.add_sends();
-    send.set_id(failure.id);
-    send.set_receiver(failure.receiver);
-    send.set_user(failure.user);
-    send.set_name(failure.name);
-    send.set_error_code(static_cast<uint32_t>(failure.error.code));
-    send.set_error_message(failure.error.message);
-    send.set_unix_nanoseconds(failure.time.time_since_epoch().count());
-  }
-  return stored.SerializeAsString();
+void write(const FailedSend& failure, files::FailedSends::Send& send) {
+  send.set_id(failure.id);
+  send.set_receiver(failure.receiver);
+  send.set_user(failure.user);
+  send.set_name(failure.name);
+  send.set_error_code(static_cast<uint32_t>(failure.error.code));
+  send.set_error_message(failure.error.message);
+  if (failure.receiver_key) send.set_receiver_key(*failure.receiver_key);
+  send.set_unix_nanoseconds(failure.time.time_since_epoch().count());
 }
 
-std::vector<FailedSend> parse(const std::string& bytes) {
-  std::vector<FailedSend> failures;
-  files::FailedSends stored;
-  if (!stored.ParseFromString(bytes)) return failures;
-  for (const files::FailedSends::Send& send : stored.sends()) {
-    failures.push_back({.id = send.id(),
-                        .receiver = static_cast<HostId>(send.receiver()),
-                        .user = send.user(),
-                        .name = send.name(),
-                        .error = {static_cast<ErrorCode>(send.error_code()), send.error_message()},
-                        .time = CalendarTime(std::chrono::nanoseconds(send.unix_nanoseconds()))});
-  }
-  return failures;
-}
-
-void drop_one(std::vector<FailedSend>& failures) {
-  std::map<UserId, size_t> counts;
-  for (const FailedSend& failure : failures) ++counts[failure.user];
-  failures.erase(std::ranges::max_element(
-      failures, {}, [&](const FailedSend& failure) { return counts.at(failure.user); }));
+FailedSend read(const files::FailedSends::Send& send) {
+  return {
+      .id = send.id(),
+      .receiver = static_cast<HostId>(send.receiver()),
+      .user = send.user(),
+      .name = send.name(),
+      .error = {static_cast<ErrorCode>(send.error_code()), send.error_message()},
+      .receiver_key = send.has_receiver_key() ? std::optional(send.receiver_key()) : std::nullopt,
+      .time = CalendarTime(std::chrono::nanoseconds(send.unix_nanoseconds()))};
 }
 
 }  // namespace
 
+FailedSend failure_to_read(HostId self, TransferId id, const std::string& path,
+                           const std::string& reason) {
+  return {
+      .id = id,
+      .receiver = FailedSend::kUnknownReceiver,
+      .name = "(unknown)",
+      .error = {ErrorCode::kStorage,
+                fmt::format("{} cannot read {}: {}; check its disk, ask about the files that it "
+                            "was sending, and send those that are missing again",
+                            host_name(self), path, reason)}};
+}
+
+void FailedSends::set_listener(Listener listener) {
+  listener_ = std::move(listener);
+  for (const auto& [number, failure] : failures_) {
+    if (number >= kMost) listener_(failure);
+  }
+}
+
 void FailedSends::load(const DurableValue::Found& found, Instant now) {
   record_.adopt(found, now);
-  std::vector<FailedSend> earlier = parse(found.value.value_or(""));
-  std::erase_if(earlier, [this](const FailedSend& each) { return find(each.id) != nullptr; });
-  failures_.insert(failures_.begin(), earlier.begin(), earlier.end());
   is_loaded_ = true;
+  files::FailedSends stored;
+  if (!stored.ParseFromString(found.value.value_or(""))) {
+    return add(failure_to_read(context_.self, 0, kFailedSendsName, "it is damaged"), now);
+  }
+  Number number = 0;
+  for (const files::FailedSends::Send& send : stored.sends()) {
+    if (number < kMost && !by_transfer_.contains({send.id(), send.receiver()})) {
+      insert(number++, read(send));
+    }
+  }
 }
 
 void FailedSends::add(FailedSend failure, Instant now) {
@@ -63,36 +77,95 @@ void FailedSends::add(FailedSend failure, Instant now) {
   failure.name = failure.name.substr(0, kLongestFileName);
   failure.error.message = failure.error.message.substr(0, kLongestMessage);
   if (listener_) listener_(failure);
-  std::erase_if(failures_, [&](const FailedSend& each) { return each.id == failure.id; });
-  failures_.push_back(std::move(failure));
-  if (failures_.size() > kMost) drop_one(failures_);
-  has_changed_ = context_.needs_advancing = true;
+  const auto earlier = by_transfer_.find({failure.id, failure.receiver});
+  if (earlier != by_transfer_.end()) erase(earlier->second);
+  insert(next_number_++, std::move(failure));
+  note_change();
 }
 
 void FailedSends::add_in_place_of_journal(FailedSend failure, Instant now) {
-  journals_.insert(failure.id);
+  journals_[failure.id] = next_number_;
   add(std::move(failure), now);
 }
 
-void FailedSends::forget(TransferId id, Instant now) {
-  // At once, since a new send under this identity is about to write its own.
-  if (journals_.erase(id) > 0) remove_journal(id, now);
-  if (std::erase_if(failures_, [id](const FailedSend& each) { return each.id == id; }) > 0) {
-    has_changed_ = context_.needs_advancing = true;
+void FailedSends::insert(Number number, FailedSend failure) {
+  by_transfer_[{failure.id, failure.receiver}] = number;
+  by_user_[failure.user].insert(number);
+  failures_[number] = std::move(failure);
+  if (failures_.size() <= kMost) return;
+  const auto most =
+      std::ranges::max_element(by_user_, {}, [](const auto& each) { return each.second.size(); });
+  erase(*most->second.begin());
+}
+
+void FailedSends::erase(Number number) {
+  const FailedSend failure = std::move(failures_.extract(number).mapped());
+  by_transfer_.erase({failure.id, failure.receiver});
+  std::set<Number>& own = by_user_.at(failure.user);
+  own.erase(number);
+  if (own.empty()) by_user_.erase(failure.user);
+}
+
+std::vector<FailedSends::Number> FailedSends::numbers_of(TransferId id) const {
+  std::vector<Number> numbers;
+  for (auto each = by_transfer_.lower_bound({id, 0});
+       each != by_transfer_.end() && each->first.first == id; ++each) {
+    numbers.push_back(each->second);
+  }
+  return numbers;
+}
+
+// The receiver may have got another number since.
+bool FailedSends::is_to(const FailedSend& failure, HostId receiver) const {
+  return failure.receiver == receiver || failure.receiver == FailedSend::kUnknownReceiver ||
+         (failure.receiver_key && receiver < context_.settings.shape.hosts() &&
+          failure.receiver_key == context_.transport.key_of(receiver));
+}
+
+void FailedSends::forget(TransferId id, HostId receiver, Instant now) {
+  for (const Number number : numbers_of(id)) {
+    if (is_to(failures_.at(number), receiver)) settle(number, now);
   }
 }
 
+void FailedSends::note_sent_again(TransferId id, HostId receiver, Instant now) {
+  if (journals_.erase(id) > 0) remove_journal(id, now);
+  forget(id, receiver, now);
+}
+
+void FailedSends::note_saved(TransferId id, HostId receiver, Instant now) {
+  for (const Number number : numbers_of(id)) {
+    const FailedSend& failure = failures_.at(number);
+    if (is_to(failure, receiver) && failure.error.code != ErrorCode::kMismatch) settle(number, now);
+  }
+}
+
+void FailedSends::settle(Number number, Instant now) {
+  if (const auto journal = journals_.find(failures_.at(number).id);
+      journal != journals_.end() && journal->second == number) {
+    remove_journal(journals_.extract(journal).key(), now);
+  }
+  erase(number);
+  note_change();
+}
+
+// Both of the record's files are written, so that damage to either loses nothing.
+void FailedSends::note_change() {
+  stores_due_ = 2;
+  context_.needs_advancing = true;
+}
+
 const FailedSend* FailedSends::find(TransferId id) const {
-  const auto found = std::ranges::find(failures_, id, &FailedSend::id);
-  return found == failures_.end() ? nullptr : &*found;
+  const std::vector<Number> numbers = numbers_of(id);
+  return numbers.empty() ? nullptr : &failures_.at(std::ranges::max(numbers));
 }
 
 std::vector<std::pair<const FailedSend*, Duration>> FailedSends::recent(Instant now) const {
   std::vector<std::pair<const FailedSend*, Duration>> recent;
   const CalendarTime today = context_.disk.calendar_time(now);
-  for (auto each = failures_.rbegin(); each != failures_.rend(); ++each) {
-    const std::chrono::nanoseconds age = std::max(today, each->time) - each->time;
-    if (age < kRecent) recent.emplace_back(&*each, age);
+  for (const auto& [number, failure] : std::views::reverse(failures_)) {
+    const std::chrono::nanoseconds age = std::max(today, failure.time) - failure.time;
+    if (age < kRecent) recent.emplace_back(&failure, age);
   }
   return recent;
 }
@@ -101,12 +174,18 @@ std::vector<std::pair<const FailedSend*, Duration>> FailedSends::recent(Instant 
 void FailedSends::advance(Instant now) {
   std::ignore = record_.advance(now);
   if (!is_loaded_ || record_.deadline() != kNever) return;
-  if (std::exchange(has_changed_, false)) {
-    record_.store(serialize(failures_));
-    std::ignore = record_.advance(now);
-  } else if (record_.is_saved()) {
-    for (const TransferId id : std::exchange(journals_, {})) remove_journal(id, now);
-  }
+  if (record_.is_saved()) saved_up_to_ = stored_up_to_;
+  std::erase_if(journals_, [&](const auto& journal) {
+    if (journal.second < saved_up_to_) remove_journal(journal.first, now);
+    return journal.second < saved_up_to_;
+  });
+  if (stores_due_ == 0) return;
+  --stores_due_;
+  files::FailedSends stored;
+  for (const auto& [number, failure] : failures_) write(failure, *stored.add_sends());
+  record_.store(stored.SerializeAsString());
+  stored_up_to_ = next_number_;
+  std::ignore = record_.advance(now);
 }
 
 void FailedSends::remove_journal(TransferId id, Instant now) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,19 +16,32 @@ namespace weft {
 inline constexpr char kFailedSendsName[] = "transfers/failed";  // Of a DurableValue.
 
 struct FailedSend {
+  static constexpr HostId kUnknownReceiver = 0xffff;  // The record that said so is damaged.
+
   TransferId id = 0;
   HostId receiver = 0;
   UserId user = kOperator;
   std::string name;
   Error error;
+  std::optional<HostKey> receiver_key;
   CalendarTime time{};
 };
 
 inline FailedSend failure_of(const FileRequest& request, Error error) {
-  return {request.id, request.receiver, request.user, request.name, std::move(error)};
+  return {request.id,   request.receiver, request.user,
+          request.name, std::move(error), request.receiver_key};
 }
 
-// Keeps the failures of sends that no application has been told of, for whoever asks later.
+// Stands for the send, or the sends, of which only the file at `path` could have told.
+FailedSend failure_to_read(HostId self, TransferId id, const std::string& path,
+                           const std::string& reason);
+
+inline std::string name_of_receiver(HostId receiver) {
+  return receiver == FailedSend::kUnknownReceiver ? "(unknown)" : host_name(receiver);
+}
+
+// Keeps the failure of every send, whoever was waiting for it, until an application has been told,
+// or the transfer has been sent again, cancelled or found saved.
 class FailedSends {
  public:
   // Beyond this the user with the most loses its oldest, so that nobody pushes out another's.
@@ -37,21 +52,30 @@ class FailedSends {
   explicit FailedSends(FileContext& context)
       : context_(context), record_(context.disk, kFailedSendsName) {}
 
-  void set_listener(Listener listener) { listener_ = std::move(listener); }
+  // It also hears of those that this incarnation has added already.
+  void set_listener(Listener listener);
 
   // Takes over those of earlier incarnations. Nothing is written before this.
   void load(const DurableValue::Found& found, Instant now);
   bool is_loaded() const { return is_loaded_; }
+
+  // Whether a power cut would leave all that have been added.
+  bool is_saved() const { return saved_up_to_ == next_number_; }
 
   void add(FailedSend failure, Instant now);
 
   // Removes the send's journal once its failure is saved, so that a power cut leaves one of them.
   void add_in_place_of_journal(FailedSend failure, Instant now);
 
-  // The transfer has been sent again, cancelled, or found saved after all.
-  void forget(TransferId id, Instant now);
+  // An application has been told of it, or has cancelled the transfer.
+  void forget(TransferId id, HostId receiver, Instant now);
 
-  const FailedSend* find(TransferId id) const;
+  // Both forget it too. The first must come before the new send writes its journal. The second
+  // spares a mismatch, since the file that is saved under the identity is then another.
+  void note_sent_again(TransferId id, HostId receiver, Instant now);
+  void note_saved(TransferId id, HostId receiver, Instant now);
+
+  const FailedSend* find(TransferId id) const;  // The latest, whichever its receiver.
 
   // Those of the last week, each with its age, the latest first.
   std::vector<std::pair<const FailedSend*, Duration>> recent(Instant now) const;
@@ -60,15 +84,28 @@ class FailedSends {
   Instant deadline() const { return record_.deadline(); }
 
  private:
+  using Number = uint64_t;  // Grows with each failure. Those below kMost are inherited.
+
+  void insert(Number number, FailedSend failure);
+  void erase(Number number);
+  std::vector<Number> numbers_of(TransferId id) const;
+  bool is_to(const FailedSend& failure, HostId receiver) const;
+  void settle(Number number, Instant now);
+  void note_change();
   void remove_journal(TransferId id, Instant now);
 
   FileContext& context_;
   DurableValue record_;
   Listener listener_;
-  std::vector<FailedSend> failures_;  // The oldest first.
-  std::set<TransferId> journals_;     // That are yet to be removed.
+  std::map<Number, FailedSend> failures_;
+  std::map<std::pair<TransferId, HostId>, Number> by_transfer_;
+  std::map<UserId, std::set<Number>> by_user_;
+  std::map<TransferId, Number> journals_;  // That are yet to be removed, with their failures.
+  Number next_number_ = kMost;
+  Number stored_up_to_ = kMost;
+  Number saved_up_to_ = kMost;
+  int stores_due_ = 0;
   bool is_loaded_ = false;
-  bool has_changed_ = false;  // Since they were last stored.
 };
 
 }  // namespace weft

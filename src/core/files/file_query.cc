@@ -19,7 +19,7 @@ FileQuery::FileQuery(FileContext& context, const FileRequest& request, Instant n
 bool FileQuery::join(const FileRequest& request, Instant now) {
   if (request.receiver != receiver_ || !exchange_.join(request)) return false;
   if (!callers_.is_empty()) exchange_.begin_new_session(now);
-  callers_.add(request.caller, request.timeout, now, request.note_headway);
+  callers_.add(request, now);
   exchange_.set_timeout(callers_.shortest_timeout());
   receivers_work_.forget_attempts();
   return true;

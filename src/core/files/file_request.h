@@ -8,6 +8,7 @@
 #include "core/base/disk.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
+#include "core/files/turn_deadline.h"
 #include "core/topology/labels.h"
 #include "core/topology/node_id.h"
 
@@ -25,7 +26,7 @@ inline constexpr CallerId kNoCaller = 0;
 inline constexpr char kReceivedFolder[] = "received";
 inline constexpr char kTenantsFolder[] = "users";  // It has a folder for each, named by its UserId.
 inline constexpr size_t kLongestFileName = 255;
-inline constexpr size_t kLongestTurn = 120;  // In bytes, once serialized.
+inline constexpr size_t kLongestTurn = 112;  // In bytes, once serialized.
 
 enum class FileAction : uint8_t {
   kSend,
@@ -76,6 +77,9 @@ struct FileRequest {
   bool is_awaited = true;       // False once the caller has gone.
   HeadwayWatcher note_headway;  // Called only while `caller` waits.
 
+  // Whether the caller has closed its client. It is still there, and may come to wait again.
+  std::function<bool()> is_let_go;
+
   // The file system of the source. Another may hold a file of the same version.
   uint64_t source_device = 0;
 
@@ -86,8 +90,11 @@ struct FileRequest {
   Digest source_digest;
   uint64_t source_size = 0;
 
-  // It has outlasted its timeout on its way here, as in the socket of a frozen daemon.
-  bool is_late = false;
+  // Both are for a request that has waited on its way here. Without them, it was made just now.
+  std::optional<Instant> called_at;
+  std::optional<TurnDeadline> turn_deadline;
+
+  bool has_waiter() const { return is_awaited && !(is_let_go && is_let_go()); }
 };
 
 enum class FilePhase : uint8_t {

@@ -49,13 +49,6 @@ files::Answer bare_answer(files::Answer::State state) {
   return answer;
 }
 
-// After a mismatch, the file that is saved under the identity is another.
-bool settles(const FileCompletion& answer, const FailedSend& failure) {
-  const bool is_saved =
-      answer.progress.phase == FilePhase::kSaved && failure.error.code != ErrorCode::kMismatch;
-  return answer.status && (answer.action == FileAction::kCancel || is_saved);
-}
-
 Error identity_in_use() {
   return {ErrorCode::kMismatch,
           "another transfer, or another version of this file, is under way with this identity; "
@@ -83,26 +76,31 @@ void FileService::follow_loading(Instant now) {
   if (!loader_.is_loading()) return;
   const std::optional<JournalLoader::Journals> journals = loader_.take_journals(now);
   if (!journals) {
-    for (const FileCompletion& lapse : loader_.take_lapses(now)) completions_.push(lapse);
+    for (const auto& lapse : loader_.take_lapses(now)) end_unbegun(lapse, now);
     return;
   }
   failures_.load(journals->failures, now);
+  for (const FailedSend& failure : journals->unreadable) failures_.add(failure, now);
   for (const auto& [id, found] : journals->sends) {
-    failures_.forget(id, now);
     auto file = OutgoingFile::resume(context_, id, found, failures_, now);
     if (file) outgoing_[id] = std::move(file);
   }
   context_.needs_advancing |= !outgoing_.empty();
   for (const FileRequest& request : loader_.take_sends()) {
-    Status taken = send(request, now);
-    if (taken) continue;
-    completions_.push({.id = request.id, .status = taken, .only_for = request.caller});
-    if (!request.is_awaited) failures_.add(failure_of(request, taken.error()), now);
+    if (Status taken = send(request, now); !taken) end_unbegun({request, taken.error()}, now);
   }
 }
 
-Status FileService::send(const FileRequest& request, Instant now) {
+void FileService::end_unbegun(const JournalLoader::EndedSend& send, Instant now) {
+  const auto& [request, error] = send;
+  completions_.push({.id = request.id, .status = error, .only_for = request.caller});
+  if (error.code != ErrorCode::kAborted) failures_.add(failure_of(request, error), now);
+}
+
+Status FileService::send(FileRequest request, Instant now) {
   if (Status valid = check(request); !valid) return valid;
+  if (!request.called_at) request.called_at = now;
+  if (!request.turn_deadline) request.turn_deadline.emplace(now + request.timeout, request.timeout);
   if (request.action != FileAction::kSend) {
     const FileQueryKey key{request.id, request.action};
     std::unique_ptr<FileQuery>& query = queries_[key];
@@ -114,7 +112,7 @@ Status FileService::send(const FileRequest& request, Instant now) {
   } else {
     std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];
     if (!file) {
-      failures_.forget(request.id, now);
+      failures_.note_sent_again(request.id, request.receiver, now);
       file = std::make_unique<OutgoingFile>(context_, request, now);
     }
     if (!file->join(request, now)) return identity_in_use();
@@ -229,9 +227,11 @@ bool FileService::advance_query(FileQuery& query, Instant now) {
   for (const FileCompletion& answer : answers) {
     completions_.push(answer);
     if (answer.action == FileAction::kCancel) follow_cancellation(answer, query.receiver(), now);
-    if (const FailedSend* failure = failures_.find(answer.id);
-        failure != nullptr && failure->receiver == query.receiver() && settles(answer, *failure)) {
-      failures_.forget(answer.id, now);
+    if (!answer.status) continue;
+    if (answer.action == FileAction::kCancel) {
+      failures_.forget(answer.id, query.receiver(), now);
+    } else if (answer.progress.phase == FilePhase::kSaved) {
+      failures_.note_saved(answer.id, query.receiver(), now);
     }
   }
   if (!query.completion()) deadline_ = std::min(deadline_, query.deadline());
@@ -242,13 +242,11 @@ bool FileService::advance_query(FileQuery& query, Instant now) {
 // transfer to hear for itself that it has succeeded.
 void FileService::follow_cancellation(const FileCompletion& answer, HostId receiver, Instant now) {
   if (answer.progress.phase == FilePhase::kSaved) return;
-  for (const FileCompletion& failure : loader_.abandon(answer, receiver)) {
-    completions_.push(failure);
-  }
+  for (const auto& send : loader_.abandon(answer, receiver)) end_unbegun(send, now);
   const auto file = outgoing_.find(answer.id);
   if (file == outgoing_.end() || file->second->receiver() != receiver) return;
   file->second->abandon(answer.status, now);
-  completions_.push(*file->second->completion());
+  advance_sender(*file->second, now);
   outgoing_.erase(file);
 }
 
@@ -257,7 +255,9 @@ bool FileService::advance_sender(OutgoingFile& file, Instant now) {
   for (const FileCompletion& lapse : file.take_lapses()) completions_.push(lapse);
   if (file.completion()) {
     completions_.push(*file.completion());
-    if (auto failure = file.unseen_failure()) failures_.add_in_place_of_journal(*failure, now);
+    if (file.completion()->status)
+      failures_.note_saved(file.completion()->id, file.receiver(), now);
+    if (auto failure = file.failure()) failures_.add_in_place_of_journal(*failure, now);
     return true;
   }
   deadline_ = std::min(deadline_, file.deadline());
@@ -301,6 +301,7 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
     return answer_offer(context_, from, offer, bare_answer(files::Answer::STALE_COOKIE), now);
   }
   if (!offer.turn_wanted_for().empty()) return turns_.receive(from, offer, now);
+  if (offer.has_manifest()) turns_.note_offer(from, offer);
   const TransferKey key{offer.has_sender() ? offer.sender() : from, offer.id()};
   // The sender has moved, so this end is rebuilt from its journal, with a stream to the new number.
   if (const auto known = incoming_.find(key);

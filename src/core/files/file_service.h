@@ -44,7 +44,7 @@ class FileService {
   // already, the request joins it, and they share one, unless a caller's own time runs out
   // first. So an application that lost touch simply sends again; and after a restart a completion
   // may come that nobody waits for.
-  Status send(const FileRequest& request, Instant now);
+  Status send(FileRequest request, Instant now);
   std::optional<FileCompletion> take_completion();
 
   // The caller has gone. Its request goes on.
@@ -56,7 +56,7 @@ class FileService {
   // Its application has sent a later file to the same name, so being overtaken is no failure.
   void note_replaced(TransferId id);
 
-  // Those of which no application has been told.
+  // Of the sends that were taken. Whoever is refused by send() must add that failure.
   FailedSends& failures() { return failures_; }
   const FailedSends& failures() const { return failures_; }
 
@@ -92,6 +92,7 @@ class FileService {
   using FileQueryKey = std::pair<TransferId, FileAction>;
 
   void follow_loading(Instant now);
+  void end_unbegun(const JournalLoader::EndedSend& send, Instant now);
   Status check(const FileRequest& request) const;
   void receive_offer(HostId from, const files::Offer& offer, Instant now);
   void receive_answer(HostId from, const files::Answer& answer, Instant now);

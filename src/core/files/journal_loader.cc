@@ -7,34 +7,54 @@
 #include <set>
 #include <utility>
 
-#include "core/files/failed_sends.h"
-#include "core/files/outgoing_file.h"
+#include "core/files/sender_journal.h"
 
 namespace weft {
 namespace {
 
-Result<JournalLoader::Journals> read_journals(Directory& directory) {
-  JournalLoader::Journals journals;
-  if (auto found = DurableValue::read(directory, kFailedSendsName)) journals.failures = *found;
-  const Result<std::vector<std::string>> names = directory.list(kSendingFolder);
-  if (!names) return journals;
-  for (const std::string& name : *names) {
-    const TransferId id = std::strtoull(name.c_str(), nullptr, 16);
-    if (journals.sends.contains(id)) continue;
-    Result<DurableValue::Found> found = DurableValue::read(directory, journal_name(id));
-    if (found) journals.sends[id] = std::move(*found);
-  }
-  return journals;
+// A power cut can tear only one of its two files.
+Result<DurableValue::Found> read_failures(Directory& directory) {
+  Result<DurableValue::Found> found = DurableValue::read(directory, kFailedSendsName);
+  if (!found || found->value) return found;
+  const Result<bool> was_saved = directory.exists(DurableValue::file_name(kFailedSendsName, 1));
+  if (was_saved && *was_saved) return Error{ErrorCode::kStorage, "it is damaged"};
+  return found;
 }
 
-FileCompletion completion_of(const FileRequest& request, Error error) {
-  return {.id = request.id, .status = std::move(error), .only_for = request.caller};
+bool is_file_of_journal(const std::string& name, TransferId id) {
+  const std::string path = fmt::format("{}/{}", kSendingFolder, name);
+  return path == DurableValue::file_name(journal_name(id), name.ends_with('1') ? 1 : 0);
+}
+
+Result<JournalLoader::Journals> read_journals(Directory& directory, HostId self) {
+  JournalLoader::Journals journals;
+  const auto check = [&](const auto& read, TransferId id, const std::string& path) {
+    if (!read) journals.unreadable.push_back(failure_to_read(self, id, path, read.error().message));
+    return read.ok();
+  };
+  const Result<DurableValue::Found> failures = read_failures(directory);
+  if (check(failures, 0, kFailedSendsName)) journals.failures = *failures;
+  const Result<std::vector<std::string>> names = directory.list(kSendingFolder);
+  if (!check(names, 0, kSendingFolder)) return journals;
+  std::set<TransferId> ids;
+  for (const std::string& name : *names) {
+    const TransferId id = std::strtoull(name.c_str(), nullptr, 16);
+    if (is_file_of_journal(name, id)) ids.insert(id);
+  }
+  for (const TransferId id : ids) {
+    Result<DurableValue::Found> found = DurableValue::read(directory, journal_name(id));
+    if (check(found, id, journal_name(id))) journals.sends[id] = std::move(*found);
+  }
+  return journals;
 }
 
 }  // namespace
 
 JournalLoader::JournalLoader(Disk& disk, HostId self, Instant now)
-    : self_(self), task_(disk.run_at_start(now, read_journals)), last_progress_(now) {}
+    : self_(self),
+      task_(disk.run_at_start(
+          now, [self](Directory& directory) { return read_journals(directory, self); })),
+      last_progress_(now) {}
 
 Instant JournalLoader::deadline() const {
   Instant first = earliest_deadline(task_);
@@ -60,39 +80,40 @@ std::vector<FileRequest> JournalLoader::take_sends() {
 }
 
 // As in Callers, a failure takes with it the calls for that transfer which nobody waits for.
-std::vector<FileCompletion> JournalLoader::take_lapses(Instant now) {
+std::vector<JournalLoader::EndedSend> JournalLoader::take_lapses(Instant now) {
   last_progress_ = std::max(last_progress_, latest_progress(now, task_));
-  std::vector<FileCompletion> lapses;
   std::set<TransferId> failed;
-  for (const Send& send : sends_) {
-    if (now < deadline_of(send)) continue;
+  for (Send& send : sends_) {
+    send.request.turn_deadline->note_progress(last_progress_);
+    if (now >= deadline_of(send)) failed.insert(send.request.id);
+  }
+  std::vector<EndedSend> lapses;
+  std::erase_if(sends_, [&](const Send& send) {
+    const bool goes_along = !send.request.has_waiter() && failed.contains(send.request.id);
+    if (now < deadline_of(send) && !goes_along) return false;
     const std::string message = fmt::format("{} cannot send {}: its disk does not respond",
                                             host_name(self_), send.request.source);
-    lapses.push_back(completion_of(send.request, {ErrorCode::kTimedOut, message, self_}));
-    failed.insert(send.request.id);
-  }
-  std::erase_if(sends_, [&](const Send& send) {
-    return now >= deadline_of(send) ||
-           (!send.request.is_awaited && failed.contains(send.request.id));
+    lapses.push_back({send.request, {ErrorCode::kTimedOut, message, self_}});
+    return true;
   });
   return lapses;
 }
 
-std::vector<FileCompletion> JournalLoader::abandon(const FileCompletion& cancellation,
-                                                   HostId receiver) {
-  std::vector<FileCompletion> failures;
+std::vector<JournalLoader::EndedSend> JournalLoader::abandon(const FileCompletion& cancellation,
+                                                             HostId receiver) {
+  std::vector<EndedSend> failures;
   std::erase_if(sends_, [&](const Send& send) {
     const FileRequest& request = send.request;
     if (request.id != cancellation.id || request.receiver != receiver) return false;
     failures.push_back(
-        completion_of(request, error_of_cancelled_send(self_, request.name, cancellation.status)));
+        {request, error_of_cancelled_send(self_, request.name, cancellation.status)});
     return true;
   });
   return failures;
 }
 
 Instant JournalLoader::deadline_of(const Send& send) const {
-  if (!send.request.is_awaited) return kNever;
+  if (!send.request.has_waiter()) return kNever;
   return std::max(send.made_at, last_progress_) + send.request.timeout;
 }
 

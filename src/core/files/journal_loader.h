@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/durable_value.h"
+#include "core/files/failed_sends.h"
 #include "core/files/file_request.h"
 
 namespace weft {
@@ -17,6 +18,12 @@ class JournalLoader {
   struct Journals {
     std::map<TransferId, DurableValue::Found> sends;
     DurableValue::Found failures;  // See FailedSends.
+    std::vector<FailedSend> unreadable;
+  };
+
+  struct EndedSend {
+    FileRequest request;
+    Error error;
   };
 
   JournalLoader(Disk& disk, HostId self, Instant now);
@@ -24,8 +31,7 @@ class JournalLoader {
   bool is_loading() const { return task_ != nullptr; }
   Instant deadline() const;
 
-  // Gives them once. Those that cannot be read are left out: their applications can still send
-  // again, and will be told what is wrong.
+  // Gives them once.
   std::optional<Journals> take_journals(Instant now);
 
   Instant last_progress() const { return last_progress_; }
@@ -34,9 +40,9 @@ class JournalLoader {
   void leave(CallerId caller);
   std::vector<FileRequest> take_sends();
 
-  // Both end some of the sends that wait, and return their failures.
-  std::vector<FileCompletion> take_lapses(Instant now);
-  std::vector<FileCompletion> abandon(const FileCompletion& cancellation, HostId receiver);
+  // Both end some of the sends that wait.
+  std::vector<EndedSend> take_lapses(Instant now);
+  std::vector<EndedSend> abandon(const FileCompletion& cancellation, HostId receiver);
 
  private:
   struct Send {

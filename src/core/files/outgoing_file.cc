@@ -25,9 +25,9 @@ constexpr int kQuietPartOfTimeout = 8;
 // Of a send that nobody waits for. The receiver keeps its bytes for as long.
 constexpr Duration kPatience = GarbageCollector::kRetention;
 
-// A send that still has no answer by then is journaled, since its application may end with the
-// host.
-constexpr Duration kLongestUnjournaled = 500ms;
+// A send that has no turn by then is journaled without, since its application may end with the
+// host. One that is answered sooner is spared that sync.
+constexpr Duration kLongestUnjournaled = 10ms;
 
 // Null if there is none.
 const char* obstacle_to_resuming(const files::SenderJournal& journal, const FileContext& context) {
@@ -45,20 +45,21 @@ const char* obstacle_to_resuming(const files::SenderJournal& journal, const File
 
 OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
     : OutgoingFile(context, journal_of(request),
-                   DurableValue(context.disk, journal_name(request.id)), now) {
+                   DurableValue(context.disk, journal_name(request.id)), *request.called_at, now) {
+  journal_due_ = now + kLongestUnjournaled;
   opened_ = request.opened;
   exchange_.offer_now(now);
 }
 
 OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, DurableValue record,
-                           Instant now)
+                           Instant called_at, Instant now)
     : context_(context),
       journal_(std::move(journal)),
       record_(std::move(record)),
       exchange_(context, journal_.id(), split_full_name(journal_.manifest().name()).first,
                 journal_.receiver(), Duration(journal_.timeout_ticks()), receiver_key_in(journal_)),
       position_(context.send_order, context.needs_advancing, receiver(), journal_.manifest().name(),
-                now),
+                called_at, now),
       last_progress_(now),
       last_answer_(now),
       stream_(context, FileStream::End::kSender, journal_.receiver(), *this) {
@@ -72,22 +73,29 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
   DurableValue record(context.disk, journal_name(id));
   record.adopt(found, now);
   files::SenderJournal journal;
-  if (!found.value || !journal.ParseFromString(*found.value) || journal.id() != id ||
-      (journal.has_sender_key() && journal.sender_key() != context.key) ||
+  if (!found.value || !journal.ParseFromString(*found.value) || journal.id() != id) {
+    failures.add_in_place_of_journal(
+        failure_to_read(context.self, id, journal_name(id), "that journal is torn or damaged"),
+        now);
+    return nullptr;
+  }
+  if ((journal.has_sender_key() && journal.sender_key() != context.key) ||
       is_of_another_fabric(journal, context.settings.fabric_id)) {
     // If it stays, the next incarnation finds it just as useless.
     context.background_jobs.push(record.erase(now));
     return nullptr;
   }
+  failures.forget(id, journal.receiver(), now);  // The last incarnation may have left both.
   if (const char* obstacle = obstacle_to_resuming(journal, context)) {
     const std::string message = fmt::format("{} cannot send {}: {}; send it again",
                                             host_name(context.self), journal.source(), obstacle);
     failures.add_in_place_of_journal(failure_of(journal, {ErrorCode::kUnavailable, message}), now);
     return nullptr;
   }
-  std::unique_ptr<OutgoingFile> file(new OutgoingFile(context, journal, std::move(record), now));
+  std::unique_ptr<OutgoingFile> file(
+      new OutgoingFile(context, journal, std::move(record), now, now));
   file->is_journaled_ = journal.is_hashed();
-  file->callers_.add(kNoCaller, Duration(journal.timeout_ticks()), now);
+  file->callers_.add({.timeout = Duration(journal.timeout_ticks())}, now);
   file->leave(kNoCaller);
   return file;
 }
@@ -98,7 +106,9 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
                        full_name_of(request.user, request.name) == journal_.manifest().name();
   if (!is_same || !exchange_.join(request)) return false;
   take_source(request, now);
-  callers_.add(request.caller, request.timeout, now, request.note_headway);
+  callers_.add(request, now);
+  position_.note_call(*request.called_at);
+  if (request.turn_deadline->at() > turn_deadline_.at()) turn_deadline_ = *request.turn_deadline;
   follow_callers();
   receivers_work_.forget_attempts();
   if (journal_.has_turn()) {
@@ -110,8 +120,6 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
   } else {
     turn_watchers_.push_back({request.caller, request.was_given_up, request.note_turn});
   }
-  is_outcome_seen_ = true;
-  is_late_for_turn_ = request.is_late;
   if (!request.is_awaited) leave(request.caller);
   return true;
 }
@@ -121,13 +129,13 @@ void OutgoingFile::leave(CallerId caller) {
   for (TurnWatcher& each : turn_watchers_) {
     if (each.caller == caller) each.caller = kNoCaller;
   }
-  is_outcome_seen_ = callers_.is_awaited() || is_given_up();
-  if (!is_outcome_seen_) journal_without_turn();
+  if (!callers_.is_awaited()) journal_without_turn();
   context_.needs_advancing = true;
 }
 
 // The next incarnation cannot go on from this, but it reports the loss.
 void OutgoingFile::journal_without_turn() {
+  journal_due_ = kNever;
   if (journal_.has_turn() || std::exchange(is_journaled_without_turn_, true)) return;
   record_.store(journal_.SerializeAsString());
 }
@@ -138,10 +146,12 @@ void OutgoingFile::make_way(Instant now) {
   finish(std::move(error), now);
 }
 
-std::optional<FailedSend> OutgoingFile::unseen_failure() const {
-  if (is_outcome_seen_ || !completion_ || completion_->status) return std::nullopt;
-  if (is_replaced_ && completion_->status.error().code == ErrorCode::kAborted) return std::nullopt;
-  return failure_of(journal_, completion_->status.error());
+std::optional<FailedSend> OutgoingFile::failure() const {
+  if (!completion_ || completion_->status) return std::nullopt;
+  if (is_unwanted_ && completion_->status.error().code == ErrorCode::kAborted) return std::nullopt;
+  FailedSend failure = failure_of(journal_, completion_->status.error());
+  failure.receiver_key = exchange_.receiver_key();
+  return failure;
 }
 
 void OutgoingFile::take_source(const FileRequest& request, Instant now) {
@@ -168,7 +178,7 @@ void OutgoingFile::take_source(const FileRequest& request, Instant now) {
 }
 
 void OutgoingFile::abandon(const Status& cancellation, Instant now) {
-  is_outcome_seen_ = true;
+  is_unwanted_ = true;
   finish(error_of_cancelled_send(context_.self, journal_.manifest().name(), cancellation), now);
 }
 
@@ -218,10 +228,7 @@ void OutgoingFile::stream_ended(const Completion& completion, Instant now) {
 void OutgoingFile::advance(Instant now) {
   if (completion_) return;
   // Time during which this daemon was paused does not count towards the timeout.
-  if (now > deadline() + timeout() / 2) {
-    is_late_for_turn_ |= now - last_progress_ >= timeout();
-    last_progress_ = last_answer_ = now;
-  }
+  if (now > deadline() + timeout() / 2) last_progress_ = last_answer_ = now;
   // A busy disk may take in many bytes before it gets round to the journal that says so.
   // The bytes arrived at some time since the last call, and the earliest keeps the timeout's bound.
   if (std::exchange(has_delivered_more_, false)) {
@@ -234,13 +241,14 @@ void OutgoingFile::advance(Instant now) {
 
 Instant OutgoingFile::deadline() const {
   return std::min({source_step_.deadline(), buffer_ ? buffer_->deadline() : kNever,
-                   record_.deadline(), exchange_.next_offer(), callers_.deadline(last_progress_)});
+                   record_.deadline(), journal_due_, exchange_.next_offer(),
+                   callers_.deadline(last_progress_)});
 }
 
 void OutgoingFile::finish(Status status, Instant now) {
   stream_.stop();
   completion_ = FileCompletion{journal_.id(), std::move(status), FileAction::kSend, progress_};
-  if (unseen_failure()) return;  // Its journal stays until that is saved.
+  if (failure()) return;  // Its journal stays until that is saved.
   // Should the journal outlive this, the next incarnation goes on in the same turn, and no harm is
   // done.
   context_.background_jobs.push(record_.erase(now));
@@ -278,9 +286,7 @@ Status OutgoingFile::step(Instant now) {
   if (Status read = buffer_ ? buffer_->advance(now) : Status(); !read) {
     return local_trouble(read.error());
   }
-  if (progress_.phase == FilePhase::kAwaitingTurn && now - last_answer_ >= kLongestUnjournaled) {
-    journal_without_turn();
-  }
+  if (now >= journal_due_) journal_without_turn();
   if (Status written = record_.advance(now); !written) return local_trouble(written.error());
 
   if (progress_.phase == FilePhase::kHashing && journal_.is_hashed() && record_.is_saved()) {
@@ -299,7 +305,6 @@ Status OutgoingFile::step(Instant now) {
 
 // A receiver may be away for hours, in which the send should cost other sends little.
 void OutgoingFile::go_on_alone(Instant now) {
-  is_late_for_turn_ |= !journal_.has_turn();
   if (now - last_answer_ < timeout()) return;
   stream_.stop();
   buffer_.reset();
@@ -321,6 +326,7 @@ Status OutgoingFile::offer_if_due(Instant now) {
     *content.mutable_turn() = journal_.turn();
   } else {
     content.set_turn_wanted_for(journal_.manifest().name());
+    if (turn_deadline_.has_passed(now)) content.mutable_turn()->set_is_late(true);
   }
   return exchange_.offer(std::move(content), now);
 }
@@ -351,18 +357,19 @@ Status OutgoingFile::take_turn(files::Turn turn, Instant now) {
     return {};
   }
   if (is_given_up()) {
-    is_outcome_seen_ = true;
     return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
   }
-  // Hours may have passed since the call, in which the job may have gone on from another host.
-  if (is_late_for_turn_ && !callers_.is_awaited() && !position_.follows_no_stranger(turn)) {
+  turn.set_is_late(turn_deadline_.has_passed(now));
+  // The receiver decides at the rename. To give up here keeps no newer send out, and leaves the
+  // identity free to be used again.
+  if (turn.is_late() && !position_.follows_no_stranger(turn)) {
     return local_trouble(
         {ErrorCode::kTimedOut,
-         fmt::format("{} first answered after the timeout, and has had a file of that name which "
-                     "may be newer; send it again if it is still wanted",
+         fmt::format("it first reached {} after its timeout, and that has been sent a file of this "
+                     "name which may be newer; send it again if it is still wanted",
                      host_name(receiver()))});
   }
-  position_.add_earlier_incarnations(turn);
+  position_.complete(turn);
   keep_turn(turn, now);
   return {};
 }
@@ -382,6 +389,7 @@ void OutgoingFile::keep_turn(const files::Turn& turn, Instant now) {
 
 void OutgoingFile::enter(FilePhase phase, Instant now) {
   progress_.phase = phase;
+  turn_deadline_.note_progress(now);
   last_progress_ = last_answer_ = now;
 }
 
@@ -478,6 +486,7 @@ void OutgoingFile::note_lost_bytes(const files::Answer& answer) {
 }
 
 void OutgoingFile::note_disk_work(Instant at) {
+  turn_deadline_.note_progress(at);
   if (at <= last_progress_) return;
   last_progress_ = at;
   ++progress_.disk_steps;

@@ -24,7 +24,7 @@ class OutgoingFile final : private Storage {
  public:
   OutgoingFile(FileContext& context, const FileRequest& request, Instant now);
 
-  // From the journal of an earlier incarnation. Null if that is torn: nothing was offered then.
+  // From the journal of an earlier incarnation. Null if it cannot go on, and its failure is added.
   // Null too if it is another host's, which the receiver would take for a new transfer.
   static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id,
                                               const DurableValue::Found& found,
@@ -40,7 +40,7 @@ class OutgoingFile final : private Storage {
     return (journal_.has_turn() || is_journaled_without_turn_) && record_.is_saved();
   }
 
-  void note_replaced() { is_replaced_ = true; }
+  void note_replaced() { is_unwanted_ = true; }
 
   // Whether nobody waits for it, and it has made no progress for its timeout.
   bool is_overdue(Instant now) const {
@@ -64,8 +64,8 @@ class OutgoingFile final : private Storage {
   const FileProgress& progress() const { return progress_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
 
-  // If it has failed, and no application knows of that.
-  std::optional<FailedSend> unseen_failure() const;
+  // If it has failed, other than as its application wished. It then leaves its journal in place.
+  std::optional<FailedSend> failure() const;
 
   // The failures of callers whose time has run out while others wait.
   std::vector<FileCompletion> take_lapses() { return std::exchange(lapses_, {}); }
@@ -78,7 +78,7 @@ class OutgoingFile final : private Storage {
   };
 
   OutgoingFile(FileContext& context, files::SenderJournal journal, DurableValue record,
-               Instant now);
+               Instant called_at, Instant now);
 
   Payload read(const Range& range, uint64_t at, int length) override;
   bool prepare_read(const Range& range, uint64_t at, int length) override;
@@ -120,10 +120,10 @@ class OutgoingFile final : private Storage {
   DurableValue record_;
   OfferExchange exchange_;
   Callers callers_;
-  bool is_outcome_seen_ = true;  // An application waits for it, or knows that the send has failed.
-  bool is_late_for_turn_ = false;  // It has outlasted its timeout without one.
+  TurnDeadline turn_deadline_{Instant::min(), {}};  // That of the call which is late last.
+  Instant journal_due_ = kNever;                    // Even without a turn.
   bool is_journaled_without_turn_ = false;
-  bool is_replaced_ = false;  // See FileService::note_replaced.
+  bool is_unwanted_ = false;  // It was cancelled or replaced, so kAborted is no failure.
   std::vector<FileCompletion> lapses_;
   std::vector<TurnWatcher> turn_watchers_;  // One for each request, until there is a turn.
   SendOrder::Position position_;

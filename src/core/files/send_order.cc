@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "core/files/messages.pb.h"
+#include "core/base/random.h"
+#include "core/files/turns.h"
 
 namespace weft {
 namespace {
@@ -14,8 +15,12 @@ constexpr int kMostEarlierIncarnations = 8;  // See kLongestTurn.
 }  // namespace
 
 SendOrder::Position::Position(SendOrder& order, bool& wake, HostId receiver,
-                              const std::string& name, Instant now)
-    : queues_(order.queues_), wake_(wake), name_(receiver, name), queue_(queues_[name_]) {
+                              const std::string& name, Instant called_at, Instant now)
+    : queues_(order.queues_),
+      wake_(wake),
+      name_(receiver, name),
+      queue_(queues_[name_]),
+      called_at_(called_at) {
   if (queue_.sends++ == 0) queue_.moved_at = now;
   queue_.waiting.push_back(this);
 }
@@ -34,11 +39,18 @@ Instant SendOrder::Position::moved_at() const {
 }
 
 bool SendOrder::Position::follows_no_stranger(const files::Turn& turn) const {
+  if (!turn.has_is_contested() || turn.is_contested() || queue_.last_call > called_at_)
+    return false;
   if (turn.follows() == 0) return turn.found() == 0;
   return std::ranges::count(queue_.taken, turn.follows(), &TurnNote::turn_hash) > 0;
 }
 
-void SendOrder::Position::add_earlier_incarnations(files::Turn& turn) const {
+void SendOrder::Position::complete(files::Turn& turn) const {
+  if (turn.has_is_contested()) {
+    const uint64_t series =
+        queue_.taken.empty() ? mix(turn.incarnation(), turn.serial()) : queue_.taken.back().serial;
+    turn.set_serial(turn.serial() | (series & kSeriesMask));
+  }
   for (auto earlier = queue_.taken.rbegin(); earlier != queue_.taken.rend(); ++earlier) {
     if (turn.earlier_incarnations_size() == kMostEarlierIncarnations) return;
     if (earlier->incarnation != turn.incarnation() &&
@@ -51,6 +63,7 @@ void SendOrder::Position::add_earlier_incarnations(files::Turn& turn) const {
 void SendOrder::Position::note_taken(const files::Turn& turn, Instant now) {
   if (queue_.taken.size() == kMostTurnsKept) queue_.taken.pop_front();
   queue_.taken.push_back({turn.incarnation(), turn.serial()});
+  queue_.last_call = std::max(queue_.last_call, called_at_);
   queue_.moved_at = now;
   stop_waiting();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <list>
 #include <map>
@@ -28,7 +29,8 @@ class SendOrder {
   class Position {
    public:
     // `wake` is set when a send that was waiting becomes the next.
-    Position(SendOrder& order, bool& wake, HostId receiver, const std::string& name, Instant now);
+    Position(SendOrder& order, bool& wake, HostId receiver, const std::string& name,
+             Instant called_at, Instant now);
     Position(const Position&) = delete;
     ~Position();
 
@@ -37,13 +39,16 @@ class SendOrder {
     // When a send to this name last took its turn, or else when the first of them was called.
     Instant moved_at() const;
 
-    // Whether the name was free when `turn` was issued, and had never been taken, or else was last
-    // taken by one of the sends before this one.
+    // The application has sent it again.
+    void note_call(Instant called_at) { called_at_ = std::max(called_at_, called_at); }
+
+    // Whether, when `turn` was issued, none but the sends of this host that were called before this
+    // one had taken the name, or had a turn for it.
     bool follows_no_stranger(const files::Turn& turn) const;
 
-    // For a turn that has just been issued. Without this, a receiver that has restarted since could
-    // not tell that it is later than the turns of the sends before it.
-    void add_earlier_incarnations(files::Turn& turn) const;
+    // Adds to a turn that has just been issued what only its sender knows: its series, and the
+    // incarnations that issued the turns before it, which a restarted receiver cannot order.
+    void complete(files::Turn& turn) const;
 
     void note_taken(const files::Turn& turn, Instant now);
 
@@ -54,6 +59,7 @@ class SendOrder {
     bool& wake_;
     std::pair<HostId, std::string> name_;
     Queue& queue_;
+    Instant called_at_;
   };
 
  private:
@@ -61,6 +67,7 @@ class SendOrder {
     size_t sends = 0;
     std::list<const Position*> waiting;  // For a turn, in the order of their calls.
     std::deque<TurnNote> taken;          // The latest turns, even of sends that have ended.
+    Instant last_call = Instant::min();  // Of the sends that took those.
     Instant moved_at;
   };
 

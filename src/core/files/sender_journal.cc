@@ -59,8 +59,12 @@ std::optional<HostKey> receiver_key_in(const files::SenderJournal& journal) {
 
 FailedSend failure_of(const files::SenderJournal& journal, Error error) {
   const auto [user, name] = split_full_name(journal.manifest().name());
-  return {journal.id(), static_cast<HostId>(journal.receiver()), user, std::string(name),
-          std::move(error)};
+  return {journal.id(),
+          static_cast<HostId>(journal.receiver()),
+          user,
+          std::string(name),
+          std::move(error),
+          receiver_key_in(journal)};
 }
 
 std::string journal_name(TransferId id) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "core/base/random.h"
@@ -63,6 +64,18 @@ Result<std::optional<TurnNote>> read_note(Directory& directory, uint64_t name_ha
   const Result<std::optional<Entry>> entry = latest_entry(directory, name_hash);
   if (!entry) return entry.error();
   return *entry ? std::optional((*entry)->note) : find_turn_in_archive(directory, name_hash);
+}
+
+Result<bool> was_announced_since(Directory& directory, uint64_t name_hash, uint64_t turn_hash,
+                                 uint64_t fingerprint) {
+  Result<std::vector<Entry>> entries = read_entries<Entry>(directory, note_path(name_hash));
+  if (!entries) return entries.error();
+  std::ranges::sort(*entries, std::greater(), &Entry::number);
+  for (const Entry& entry : *entries) {
+    if (entry.note.turn_hash() == turn_hash) break;
+    if (entry.note.placed == fingerprint) return true;
+  }
+  return false;
 }
 
 Status write_note(Directory& directory, uint64_t name_hash, const TurnNote& note) {

@@ -28,6 +28,11 @@ struct TurnNote {
 
 Result<std::optional<TurnNote>> read_note(Directory& directory, uint64_t name_hash);
 
+// Whether one of the last few turns that came after the one with `turn_hash` has announced a file
+// with this fingerprint.
+Result<bool> was_announced_since(Directory& directory, uint64_t name_hash, uint64_t turn_hash,
+                                 uint64_t fingerprint);
+
 // Until the disk is synced, a power cut may bring back the note before.
 Status write_note(Directory& directory, uint64_t name_hash, const TurnNote& note);
 

@@ -30,29 +30,41 @@ bool is_no_earlier(const files::Turn& turn, const TurnNote& note, uint64_t incar
          std::ranges::count(turn.earlier_incarnations(), note.incarnation) > 0;
 }
 
+// The note is heard first. Where time stamps are coarse and inodes are used again, a later file can
+// have the fingerprint of an earlier one.
 Result<bool> allows(Directory& directory, const std::string& name, uint64_t present,
                     const files::Turn& turn, uint64_t incarnation) {
-  // Nothing has taken the name since the turn was issued, whatever may have been announced.
-  if (present != kNoFile && present == turn.found()) return true;
   const Result<std::optional<TurnNote>> noted = read_note(directory, hash_of_name(name));
   if (!noted) return noted.error();
   const std::optional<TurnNote>& note = *noted;
-  if (!note) return present == kNoFile;
-  // Even if an application has moved the later file away, an earlier send must not take the name.
-  if (!is_no_earlier(turn, *note, incarnation)) return false;
+  const bool is_no_newer = present == kNoFile || (present == turn.found() && !turn.is_late());
+  if (!note) return is_no_newer;
+  if (!is_no_earlier(turn, *note, incarnation)) {
+    // Even if an application has moved the later file away, an earlier send must not take the name.
+    const bool is_surely_earlier =
+        note->incarnation == turn.incarnation() || note->incarnation == incarnation;
+    if (is_surely_earlier || !is_no_newer || present == kNoFile || present != note->replaced) {
+      return false;
+    }
+    // Their order is unknown, and the other never renamed. Nor has any, unless that file is a twin.
+    const Result<bool> is_twin =
+        was_announced_since(directory, hash_of_name(name), turn.follows(), present);
+    return is_twin ? Result<bool>(!*is_twin) : is_twin;
+  }
+  if (turn.is_late() && ((note->serial ^ turn.serial()) & kSeriesMask) != 0) return false;
   if (present == kNoFile) return true;
   const bool is_own = note->incarnation == turn.incarnation() && note->serial == turn.serial();
   if (is_own && present == note->placed) return false;  // It has been delivered already.
-  return present == note->placed || present == note->replaced;
+  return is_no_newer || present == note->placed || present == note->replaced;
 }
 
 }  // namespace
 
 files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t incarnation,
-                       uint64_t serial) {
+                       uint64_t count) {
   files::Turn turn;
   turn.set_incarnation(incarnation);
-  turn.set_serial(serial);
+  turn.set_serial(count * (kSeriesMask + 1));
   // If the disk cannot tell, the offer that follows meets the same error and reports it.
   if (const Result<uint64_t> present = fingerprint_under(directory, name)) turn.set_found(*present);
   if (const auto note = read_note(directory, hash_of_name(name)); note && *note) {

@@ -16,6 +16,10 @@
 // nothing else. If no file has the name, it must be known to follow the last turn that took it (see
 // turn_notes.h). An order that cannot be proved costs a refusal, never a file.
 //
+// A late send (see turn_deadline.h) gets a turn that is later than its call deserves. So it takes
+// only a name that has never been taken, or was last taken by its own series: the sends of its host
+// that were called before it, and were under way together with it.
+//
 // A send takes a name in three steps: it announces its turn in the name's note, the disk is synced,
 // and it renames its file. It must hold the name's lock (name_locks.h) throughout. So whenever the
 // power is cut, the note is that of the last rename, or of one that was allowed to follow it.
@@ -23,9 +27,13 @@
 // These functions block, and are for jobs on the disk. `incarnation` is the receiver's present one.
 namespace weft {
 
-// `serial` must grow with each turn of this incarnation.
+// The receiver leaves these bits of a turn's serial clear, and the sender puts there a random
+// number that stands for its series. So every note, in any format, says which series took the name.
+inline constexpr uint64_t kSeriesMask = (uint64_t{1} << 28) - 1;
+
+// `count` must grow with each turn of this incarnation.
 files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t incarnation,
-                       uint64_t serial);
+                       uint64_t count);
 
 Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
                            uint64_t incarnation);

@@ -15,6 +15,9 @@ namespace fs = std::filesystem;
 // For each user, so that none can delay a daemon's start. A later daemon takes the rest.
 constexpr size_t kMostLostSends = 4096;
 
+// No log holds more, whatever a client says while the disk saves nothing.
+constexpr size_t kMostEntries = kAbortLogBytes / 32;
+
 // After a reboot, anybody may have put something else where a link leads.
 Descriptor open_own(const fs::path& path) {
   Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
@@ -94,7 +97,7 @@ std::vector<std::pair<UserId, LeftSend>> AbortLogs::take_lost_sends() {
     for (const auto& [offset, send] : read_left_sends(log)) {
       if (sends.size() == most) break;
       sends.emplace_back(user, send);
-      erase_left_send(user, offset);
+      settle(user, {offset});
     }
   };
   take_from(kOperator, *operators_);
@@ -103,17 +106,27 @@ std::vector<std::pair<UserId, LeftSend>> AbortLogs::take_lost_sends() {
 }
 
 void AbortLogs::settle(UserId user, SendNotes& send) {
-  const uint32_t offset = send.offset_in_log.exchange(SendNotes::kSettled);
-  if (offset != 0 && offset != SendNotes::kSettled) erase_left_send(user, offset);
+  settle(user, {send.offset_in_log.exchange(SendNotes::kSettled)});
 }
 
-void AbortLogs::erase_left_send(UserId user, uint32_t offset) {
-  if (user == kOperator) {
-    linker_.run_once([log = operators_, offset] { clients::erase_left_send(*log, offset); });
-  } else if (tenants_.contains(user)) {
-    remover_.run_once([path = tenants_.at(user).path, offset] {
-      clients::erase_left_send(open_own(path), offset);
-    });
+void AbortLogs::settle(UserId user, const LogEntry& entry) {
+  if (entry.offset == 0 || entry.offset == SendNotes::kSettled) return;
+  std::vector<LogEntry>& entries = settled_[user];
+  if (entries.empty()) hold(user);
+  if (entries.size() < kMostEntries) entries.push_back(entry);
+}
+
+void AbortLogs::erase_settled() {
+  for (auto& [user, settled] : std::exchange(settled_, {})) {
+    const auto erase = [entries = std::move(settled)](const Descriptor& log) {
+      for (const LogEntry& entry : entries) erase_left_send(log, entry);
+    };
+    if (user == kOperator) {
+      linker_.run_once([erase, log = operators_] { erase(*log); });
+    } else if (tenants_.contains(user)) {
+      remover_.run_once([erase, path = tenants_.at(user).path] { erase(open_own(path)); });
+    }
+    take_back(user);
   }
 }
 

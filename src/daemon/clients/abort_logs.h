@@ -34,11 +34,16 @@ class AbortLogs {
   // What the clients of earlier daemons have left.
   std::map<UserId, std::vector<LoggedAbort>> read_inherited() const;
 
-  // The sends that they left to a daemon which never woke. Each is given once.
+  // The sends that they left to a daemon which never woke. Each is settled by this.
   std::vector<std::pair<UserId, LeftSend>> take_lost_sends();
 
   // This daemon has journaled that send, or ended it.
   void settle(UserId user, SendNotes& send);
+  void settle(UserId user, const LogEntry& entry);
+
+  // For when the failures of those that have been settled are saved.
+  bool has_settled() const { return !settled_.empty(); }
+  void erase_settled();
 
   // None of those clients has a rank any more of which this daemon has not heard.
   void drop_inherited();
@@ -51,15 +56,15 @@ class AbortLogs {
 
   std::filesystem::path entry_of(UserId user) const { return folder_ / std::to_string(user); }
   std::filesystem::path make_log(UserId tenant);
-  void erase_left_send(UserId user, uint32_t offset);
 
   std::filesystem::path folder_;
   // Kept open, since even closing a copy would wait for a disk that hangs.
   std::shared_ptr<Descriptor> operators_ = std::make_shared<Descriptor>();
   std::map<UserId, Log> tenants_;
-  std::vector<UserId> inherited_;  // Tenants. Each counts as a holder.
-  Worker linker_{true};            // The folder's disk may be slow.
-  Worker remover_{true};           // A tenant can make any work on its file slow.
+  std::map<UserId, std::vector<LogEntry>> settled_;  // Each user counts as a holder.
+  std::vector<UserId> inherited_;                    // Tenants. Each counts as a holder.
+  Worker linker_{true};                              // The folder's disk may be slow.
+  Worker remover_{true};                             // A tenant can make any work on its file slow.
 };
 
 }  // namespace weft::clients

@@ -100,7 +100,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& r
   if (places_.vacant() > 0) end_of_reservations_.set(loop.refresh_now() + kLongestReservation);
   aborts_.keep_in(path_.parent_path() / "aborts");
   for (const auto& [id, send] : aborts_.take_lost_sends()) {
-    if (id == kOperator || salt_) files_.record_loss(user_with(id), send, loop_.now());
+    if (id == kOperator || salt_) files_.records().record_loss(user_with(id), send, loop_.now());
   }
   expire();
 }

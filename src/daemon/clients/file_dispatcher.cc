@@ -1,12 +1,10 @@
 #include "daemon/clients/file_dispatcher.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 
-#include "core/base/text.h"
 #include "core/files/file_stream.h"
 #include "io/clock.h"
 #include "io/disk/file_threads.h"
@@ -21,7 +19,6 @@ constexpr uint64_t kMostFreshStarts = 4;
 static_assert(kLongestTurn <= SendNotes::kTurnBytes);
 
 constexpr Duration kLineCheckPeriod = 20ms;
-constexpr Duration kJournalCheckPeriod = 5ms;
 constexpr int kNotesPerTimeout = 64;  // Of a waiting order's progress, in its slot.
 
 // This also counts files that a thread is stuck on, long after their transfers have failed.
@@ -69,7 +66,7 @@ HeadwayWatcher watch_headway(const FileRequest& request, const Reply& reply, Ins
 }
 
 FileRequest request_of(const User& user, const FileOrder& order, std::string_view name,
-                       const Reply& reply) {
+                       const Reply& reply, Instant now) {
   FileRequest request{
       .id = user.transfer_id(order.transfer),
       .receiver = static_cast<HostId>(std::min<uint32_t>(order.receiver, 0xffff)),
@@ -95,7 +92,19 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
   request.note_turn = [memory = reply.account().memory, &notes](const std::string& turn) {
     notes.set_turn(turn);
   };
+  request.is_let_go = [memory = reply.account().memory, &notes] { return notes.is_let_go != 0; };
+  const Instant latest = now + request.timeout;
+  const bool has_times = notes.ordered_at.load() > Instant();
+  request.called_at = has_times ? std::min(notes.ordered_at.load(), now) : now;
+  request.turn_deadline.emplace(has_times ? std::min(notes.turn_deadline.load(), latest) : latest,
+                                request.timeout);
   return request;
+}
+
+// The slot keeps it for when the order is given again.
+void put_off_lateness(FileRequest& request, const Reply& reply, Instant progress) {
+  request.turn_deadline->note_progress(progress);
+  reply.send_notes().turn_deadline = request.turn_deadline->at();
 }
 
 // The library may have ended an order that was offered a place, and then never gives it again.
@@ -103,13 +112,6 @@ bool is_offer_open(const Slot& slot) {
   const int32_t place = slot.found;
   return !slot.is_concluded() &&
          (place == kPlaceOffered || place == kPlaceClaimed || place == kPlaceDetached);
-}
-
-Error lost_with_client(const Daemon& daemon, const std::string& name) {
-  return {ErrorCode::kUnavailable,
-          fmt::format(
-              "{} cannot send {}: its application ended while it waited for a place; send it again",
-              daemon.name(), name)};
 }
 
 Slot::FileState state_of(FilePhase phase) {
@@ -122,17 +124,9 @@ Slot::FileState state_of(FilePhase phase) {
 
 FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon, AbortLogs& logs)
     : daemon_(daemon),
-      logs_(logs),
-      unseen_failures_(loop, daemon.host.files()),
+      records_(loop, daemon, logs),
       proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
-      line_timer_(loop, [this, &loop] { follow_line(loop.now()); }),
-      journal_timer_(loop, [this, &loop] { follow_journals(loop.now()); }) {
-  daemon_.host.files().failures().set_listener([](const FailedSend& send) {
-    spdlog::warn(R"(event=send_failed name="{}" receiver={} user={} error="{}")",
-                 as_one_line(send.name), host_name(send.receiver), send.user,
-                 as_one_line(send.error.message));
-  });
-}
+      line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {}
 
 // They must not use up the daemon's descriptors, since the kernel drops one that arrives when there
 // is none left. A tenant could mark all its orders so, and must not stop others' for good.
@@ -147,14 +141,19 @@ bool FileDispatcher::has_room_for_detached(const User& user) {
 
 void FileDispatcher::order(const User& user, const FileOrder& order, std::string_view name,
                            Descriptor& source, Reply reply, Instant now) {
-  FileRequest request = request_of(user, order, name, reply);
+  FileRequest request = request_of(user, order, name, reply, now);
   const auto offer = offered_.extract(&reply.slot());
+  const bool is_send = request.action != FileAction::kCancel && source.is_open();
+  if (is_send) reply.send_notes().pass_to_daemon();
+  if (is_send && reply.slot().is_taken_back()) {
+    return records_.fail(request, reply, records_.loss_of(reply.slot(), name), now);
+  }
   if (!survives_arrival(reply.slot(), request, now)) {
-    return reply.conclude(
-        Error{ErrorCode::kTimedOut,
-              fmt::format("a request about a file made no progress for {:g} s: {}",
-                          to_seconds(request.timeout), keeps_restarting(daemon_.self)),
-              daemon_.self});
+    const Error error{ErrorCode::kTimedOut,
+                      fmt::format("a request about a file made no progress for {:g} s: {}",
+                                  to_seconds(request.timeout), keeps_restarting(daemon_.self)),
+                      daemon_.self};
+    return is_send ? records_.fail(request, reply, error, now) : reply.conclude(error);
   }
   request.note_headway = watch_headway(request, reply, now);
   if (request.action == FileAction::kCancel) {
@@ -164,17 +163,14 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
     };
     for (auto& [number, each] : unproven_) mark(each);
     std::ranges::for_each(line_, mark);
-    for (auto [waiter, end] = waiters_.equal_range(request.id); waiter != end; ++waiter) {
-      waiter->second.is_cancelled |= waiter->second.failure.receiver == request.receiver;
-    }
   }
   // A timeout of 0 is refused by the file service, which says why.
-  if (request.action == FileAction::kCancel || !source.is_open() || request.timeout == 0s) {
+  if (!is_send || request.timeout == 0s) {
     return submit(request, std::move(reply), now);
   }
   request.has_place = true;  // By the time that the file service sees it.
   const bool was_offered =
-      offer && offer.mapped().if_lost.id == request.id && reply.slot().found != kPlaceWanted;
+      offer && offer.mapped() == sequence_of(request, reply) && reply.slot().found != kPlaceWanted;
   const bool is_newcomer = !was_offered && !daemon_.host.files().progress(request.id);
   const bool must_queue =
       is_newcomer && (!line_.empty() || offered_sequences().contains(sequence_of(request, reply)));
@@ -184,6 +180,12 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
   take_place(
       {std::move(request), std::move(reply), user, now, user.closer().share(std::move(source))},
       now);
+}
+
+void FileDispatcher::refuse(const User& user, const FileOrder& order, std::string_view name,
+                            const Reply& reply, const Error& error, Instant now) {
+  reply.send_notes().pass_to_daemon();
+  records_.fail(request_of(user, order, name, reply, now), reply, error, now);
 }
 
 void FileDispatcher::take_place(Order order, Instant now) {
@@ -231,7 +233,7 @@ void FileDispatcher::follow_line(Instant now) {
   // For one order in each round, since the descriptor of a send that ends is not closed at once.
   std::set<UserId> asked;
   for (const Order& order : line_) {
-    if (order.request.is_awaited && asked.insert(order.user.share_id()).second &&
+    if (order.request.has_waiter() && asked.insert(order.user.share_id()).second &&
         !has_place_for(order.user, order.request)) {
       daemon_.host.files().make_room_for(order.user.id(), now);
     }
@@ -245,9 +247,10 @@ void FileDispatcher::follow_line(Instant now) {
         (ahead > order.advanced_at && now >= order.advanced_at + timeout)) {
       order.advanced_at = ahead;
       order.reply.slot().set_last_progress(owner_of(order.request.id), {ahead});
+      put_off_lateness(order.request, order.reply, ahead);
     }
-    if (!order.request.is_awaited || now < order.advanced_at + timeout) return false;
-    fail_send(
+    if (now < order.advanced_at + timeout || !order.request.has_waiter()) return false;
+    records_.fail(
         order.request, order.reply,
         Error{ErrorCode::kTimedOut,
               fmt::format("{} has no room for {}, and none of the files that it is sending has "
@@ -263,7 +266,7 @@ void FileDispatcher::follow_line(Instant now) {
 std::set<FileDispatcher::Sequence> FileDispatcher::offered_sequences() {
   std::erase_if(offered_, [](const auto& entry) { return !is_offer_open(*entry.first); });
   std::set<Sequence> sequences;
-  for (const auto& [slot, offer] : offered_) sequences.insert(offer.sequence);
+  for (const auto& [slot, sequence] : offered_) sequences.insert(sequence);
   return sequences;
 }
 
@@ -299,9 +302,9 @@ void FileDispatcher::offer_places(Instant now) {
       --usage.descriptors_left;
       Slot& slot = order->reply.slot();
       slot.incarnation = 0;  // Its coming again is no sign of a restart.
+      order->reply.send_notes().pass_to_library();
       slot.found = kPlaceOffered;
-      offered_[&slot] = {
-          sequence, failure_of(order->request, lost_with_client(daemon_, order->request.name))};
+      offered_[&slot] = sequence;
       held_up.insert(sequence);
     }
     order = line_.erase(order);
@@ -320,7 +323,7 @@ void FileDispatcher::follow_proofs(Instant now) {
     uint64_t& first = firsts[{request.user, request.receiver, request.name}];
     const Order* const earlier = unproven_.contains(first) ? &unproven_.at(first) : nullptr;
     if (const Status status = follow_proof(order, earlier, now); !status) {
-      fail_send(request, order.reply, status.error(), now);
+      records_.fail(request, order.reply, status.error(), now);
       unproven_.erase(number);
     } else if (order.proof != nullptr || first != 0) {
       if (first == 0) first = number;
@@ -347,6 +350,7 @@ Status FileDispatcher::follow_proof(Order& order, const Order* earlier, Instant 
     request.opened = (*proven)->file;
     order.advanced_at = now;
   }
+  put_off_lateness(request, order.reply, order.advanced_at);
   if (order.proof == nullptr && earlier == nullptr) return {};
   order.advanced_at = std::max(
       order.advanced_at, order.proof ? order.proof->last_progress(now) : earlier->advanced_at);
@@ -365,9 +369,9 @@ void FileDispatcher::cancel_unbegun(const FileCompletion& cancellation) {
         cancellation.progress.phase == FilePhase::kSaved) {
       return false;
     }
-    release_log(order.request, order.reply);
-    order.reply.conclude(
-        error_of_cancelled_send(daemon_.self, order.request.name, cancellation.status));
+    records_.fail(order.request, order.reply,
+                  error_of_cancelled_send(daemon_.self, order.request.name, cancellation.status),
+                  clock_now());
     return true;
   };
   for (auto order = unproven_.begin(); order != unproven_.end();) {
@@ -381,82 +385,22 @@ void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
   hand_out_completions();
   request.caller = ++last_caller_;
   const bool is_send = request.action == FileAction::kSend;
-  const bool was_left = is_send && (!request.is_awaited || reply.slot().found == kPlaceDetached);
-  request.is_late = was_left && reply.send_notes().ordered_at.load() <= now - request.timeout;
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
-    return is_send ? fail_send(request, reply, taken.error(), now) : reply.conclude(taken);
+    return is_send ? records_.fail(request, reply, taken.error(), now) : reply.conclude(taken);
   }
-  if (request.action != FileAction::kQuery) unseen_failures_.drop(request.id);
   if (is_send) {
     reply.slot().found = kPlaceTaken;
-    if (unjournaled_.empty()) journal_timer_.set(now + kJournalCheckPeriod);
-    if (request.is_awaited) logs_.hold(request.user);
-    unjournaled_.push_back(
-        {request.id, request.user, {reply.account().memory, &reply.send_notes()}});
+    records_.note_taken(request, reply, now);
     for (const auto& [id, waiter] : waiters_) {
       if (&waiter.reply.account() == &reply.account() && id != request.id &&
-          waiter.failure.receiver == request.receiver && waiter.failure.name == request.name) {
+          waiter.receiver == request.receiver && waiter.name == request.name) {
         daemon_.host.files().note_replaced(id);
       }
     }
   }
   if (!request.is_awaited) return;
   waiters_.emplace(request.id, Waiter{std::move(reply), request.action, request.caller,
-                                      failure_of(request, {})});
-}
-
-void FileDispatcher::follow_journals(Instant now) {
-  unjournaled_.remove_if([&](const Unjournaled& order) {
-    if (daemon_.host.files().is_only_in_memory(order.id)) return false;
-    logs_.settle(order.user, *order.notes);
-    logs_.take_back(order.user);
-    return true;
-  });
-  if (!unjournaled_.empty()) journal_timer_.set(now + kJournalCheckPeriod);
-}
-
-// For an order to send that ends before the file service has taken it.
-void FileDispatcher::release_log(const FileRequest& request, const Reply& reply) {
-  logs_.settle(request.user, reply.send_notes());
-  if (!request.is_awaited) logs_.take_back(request.user);
-}
-
-void FileDispatcher::record_loss(const User& user, const LeftSend& send, Instant now) const {
-  const TransferId id = user.transfer_id(send.transfer);
-  if (daemon_.host.files().progress(id)) return;  // Its journal was written just in time.
-  const Error error{
-      ErrorCode::kUnavailable,
-      fmt::format(
-          "{} cannot send {}: its daemon ended before it had journaled the send; send it again",
-          daemon_.name(), send.name)};
-  daemon_.host.files().failures().add({id, send.receiver, user.id(), send.name, error}, now);
-}
-
-void FileDispatcher::fail_send(const FileRequest& request, const Reply& reply, Error error,
-                               Instant now) {
-  release_log(request, reply);
-  if (request.is_awaited) return tell_of_failure(reply, failure_of(request, std::move(error)));
-  reply.conclude(error);
-  if (!reply.slot().is_taken_back()) {
-    daemon_.host.files().failures().add(failure_of(request, std::move(error)), now);
-  }
-}
-
-void FileDispatcher::tell_of_failure(const Reply& reply, const FailedSend& failure) {
-  if (reply.slot().is_concluded()) return;
-  unseen_failures_.add(reply.account(), reply.send_notes(), failure, clock_now());
-  reply.conclude(failure.error);
-}
-
-void FileDispatcher::find_failure(const User& user, const FileOrder& order,
-                                  const Reply& reply) const {
-  const FailedSends& failures = daemon_.host.files().failures();
-  const FailedSend* const failure = failures.find(user.transfer_id(order.transfer));
-  reply.slot().found = failure != nullptr ? 1 : 0;
-  if (failure != nullptr) return reply.conclude(failure->error);
-  if (failures.is_loaded()) return reply.conclude({});
-  reply.conclude(Error{ErrorCode::kUnavailable,
-                       fmt::format("{} has yet to read its disk; ask again", daemon_.name())});
+                                      request.receiver, request.name});
 }
 
 void FileDispatcher::hand_out_completions() {
@@ -468,10 +412,9 @@ void FileDispatcher::hand_out_completions() {
 
 void FileDispatcher::complete(const FileCompletion& completion) {
   if (completion.action == FileAction::kCancel) cancel_unbegun(completion);
-  if (completion.action == FileAction::kSend) send_ended_at_ = clock_now();
-  // Before its slot can be used again.
-  if (std::ranges::count(unjournaled_, completion.id, &Unjournaled::id) > 0) {
-    follow_journals(clock_now());
+  if (completion.action == FileAction::kSend) {
+    send_ended_at_ = clock_now();
+    records_.note_end(completion.id, send_ended_at_);
   }
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
@@ -485,35 +428,26 @@ void FileDispatcher::complete(const FileCompletion& completion) {
     slot.file_state = state_of(completion.progress.phase);
     slot.file_bytes_saved = completion.progress.bytes_saved;
     slot.file_bytes_in_all = completion.progress.bytes_in_all;
-    if (completion.action == FileAction::kSend && !completion.status &&
-        !waiter->second.is_cancelled) {
-      waiter->second.failure.error = completion.status.error();
-      tell_of_failure(waiter->second.reply, std::move(waiter->second.failure));
-    } else {
-      waiter->second.reply.conclude(completion.status);
-    }
+    waiter->second.reply.conclude(completion.status);
     waiter = waiters_.erase(waiter);
   }
 }
 
-void FileDispatcher::forget(const Account& account, Instant now) {
+void FileDispatcher::forget(const User& user, const Account& account, Instant now) {
   hand_out_completions();
-  unseen_failures_.forget(account, now);
+  records_.collect_from(user, account, now);
   std::erase_if(offered_, [&](const auto& entry) {
-    const auto& [slot, offer] = entry;
-    if (std::get<const Account*>(offer.sequence) != &account) return false;
-    if (is_offer_open(*slot)) daemon_.host.files().failures().add(offer.if_lost, now);
-    return true;
+    return std::get<const Account*>(entry.second) == &account;
   });
   const auto leave = [&](auto& order) {
-    if (&order.reply.account() != &account) return;
-    if (std::exchange(order.request.is_awaited, false)) logs_.hold(order.request.user);
+    if (&order.reply.account() == &account) records_.note_left(order.request);
   };
   for (auto& [number, order] : unproven_) leave(order);
   std::ranges::for_each(line_, leave);
   line_.remove_if([&](const Order& order) {
     if (order.request.is_awaited || order.source) return false;
-    fail_send(order.request, order.reply, lost_with_client(daemon_, order.request.name), now);
+    records_.fail(order.request, order.reply,
+                  records_.loss_of(order.reply.slot(), order.request.name), now);
     return true;
   });
   std::erase_if(waiters_, [&](const auto& entry) {

@@ -9,7 +9,7 @@
 #include "core/files/file_request.h"
 #include "daemon/clients/abort_logs.h"
 #include "daemon/clients/local_group.h"
-#include "daemon/clients/unseen_failures.h"
+#include "daemon/clients/send_records.h"
 #include "daemon/clients/user.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
@@ -28,27 +28,26 @@ class FileDispatcher {
              Reply reply, Instant now);
   void hand_out_completions();
 
-  // Answers an order of the kind kFindFileFailure.
-  void find_failure(const User& user, const FileOrder& order, const Reply& reply) const;
+  // For an order to send whose descriptor has not arrived.
+  void refuse(const User& user, const FileOrder& order, std::string_view name, const Reply& reply,
+              const Error& error, Instant now);
 
-  // Records the failure of a send that was left to an earlier daemon.
-  void record_loss(const User& user, const LeftSend& send, Instant now) const;
+  SendRecords& records() { return records_; }
 
   // A detached order that finds no place is always kept, with its descriptor, since nobody is
   // left to give it again. To bound those, its client must not be read while this is false.
   static bool has_room_for_detached(const User& user);
 
-  // The client has gone. Its transfers go on, but not those whose descriptors it has kept. The
-  // failures that it has not seen are recorded.
-  void forget(const Account& account, Instant now);
+  // The client has gone. Its transfers go on, but not those whose descriptors it has kept.
+  void forget(const User& user, const Account& account, Instant now);
 
  private:
   struct Waiter {
     Reply reply;
     FileAction action = FileAction::kSend;
     CallerId caller = kNoCaller;
-    FailedSend failure;  // But for its error.
-    bool is_cancelled = false;
+    HostId receiver = 0;
+    std::string name;
   };
 
   // An order to send that the file service has yet to see. It waits for one of the host's places,
@@ -63,21 +62,8 @@ class FileDispatcher {
     bool is_cancelled = false;           // The receiver has yet to say whether that was in time.
   };
 
-  // An order that the file service has taken, and has yet to journal.
-  struct Unjournaled {
-    TransferId id = 0;
-    UserId user = kOperator;  // It holds this user's log, as an order does whose client has gone.
-    std::shared_ptr<SendNotes> notes;
-  };
-
   // One client's sends to one name.
   using Sequence = std::tuple<const Account*, HostId, std::string>;
-
-  // An order that has been offered a place, and that its client has yet to give again.
-  struct Offered {
-    Sequence sequence;
-    FailedSend if_lost;
-  };
 
   static Sequence sequence_of(const FileRequest& request, const Reply& reply) {
     return {&reply.account(), request.receiver, request.name};
@@ -97,26 +83,19 @@ class FileDispatcher {
   Status follow_proof(Order& order, const Order* earlier, Instant now) const;
   void cancel_unbegun(const FileCompletion& cancellation);
   void submit(FileRequest request, Reply reply, Instant now);
-  void follow_journals(Instant now);
-  void release_log(const FileRequest& request, const Reply& reply);
-  void fail_send(const FileRequest& request, const Reply& reply, Error error, Instant now);
-  void tell_of_failure(const Reply& reply, const FailedSend& failure);
   void complete(const FileCompletion& completion);
 
   const Daemon& daemon_;
-  AbortLogs& logs_;
+  SendRecords records_;
   std::multimap<TransferId, Waiter> waiters_;
-  UnseenFailures unseen_failures_;
   CallerId last_caller_ = kNoCaller;
   std::map<uint64_t, Order> unproven_;  // In the order in which they got their places.
   uint64_t places_given_ = 0;
   Timer proof_timer_;
-  std::list<Order> line_;  // Bounded by the clients' requests.
-  std::map<const Slot*, Offered> offered_;
+  std::list<Order> line_;                    // Bounded by the clients' requests.
+  std::map<const Slot*, Sequence> offered_;  // Orders that their clients have yet to give again.
   Instant send_ended_at_;
   Timer line_timer_;
-  std::list<Unjournaled> unjournaled_;
-  Timer journal_timer_;
 };
 
 }  // namespace weft::clients

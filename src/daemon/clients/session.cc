@@ -83,6 +83,9 @@ bool Session::handle(Received& received, Instant now) {
     case MessageKind::kCancelFile:
     case MessageKind::kFindFileFailure:
       return order_file(received, now);
+    case MessageKind::kRecordFileFailure:
+    case MessageKind::kForgetFileFailure:
+      return take_failure_notice(message, now);
     case MessageKind::kFindCaller:
       return answer<FindCaller>(message, now);
     case MessageKind::kFindSender:
@@ -110,7 +113,7 @@ void Session::close(Instant now) {
   }
   members_.clear();
   if (account_ == nullptr) return;
-  services_.files.forget(*account_, now);
+  services_.files.forget(user_, *account_, now);
   services_.aborts.take_back(user_.id());
   int unread = 0;
   if (user_.is_tenant() && ioctl(socket(), SIOCOUTQ, &unread) == 0 && unread > 0) {
@@ -453,13 +456,21 @@ bool Session::order_file(Received& received, Instant now) {
   std::optional<Reply> reply = Reply::open(account_, order->slot);
   if (!reply) return false;
   if (order->kind == MessageKind::kFindFileFailure) {
-    services_.files.find_failure(user_, *order, *reply);
+    services_.files.records().find_failure(user_, *order, *reply);
   } else if (received.lost_attachment) {
     // Without its file the order would read as a question, whose answer is a success.
-    reply->conclude(out_of_descriptors(services_.daemon));
+    services_.files.refuse(user_, *order, message, *reply, out_of_descriptors(services_.daemon),
+                           now);
   } else {
     services_.files.order(user_, *order, message, received.attachment, std::move(*reply), now);
   }
+  return true;
+}
+
+bool Session::take_failure_notice(std::string_view message, Instant now) {
+  const std::optional<FailureNotice> notice = take<FailureNotice>(message);
+  if (!notice || notice->slot >= kFileSlots) return false;
+  services_.files.records().take_notice(user_, *account_, *notice, message, now);
   return true;
 }
 

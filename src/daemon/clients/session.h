@@ -78,6 +78,7 @@ class Session {
   bool leave(std::string_view message, Instant now);
   bool ask_for_vote(std::string_view message, Instant now);
   bool order_file(Received& received, Instant now);
+  bool take_failure_notice(std::string_view message, Instant now);
 
   // A question is answered at once, in its slot, with a number or an error. It has no answer if the
   // library would never ask it.

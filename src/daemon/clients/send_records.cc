@@ -1,0 +1,134 @@
+#include "daemon/clients/send_records.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/text.h"
+
+namespace weft::clients {
+namespace {
+
+constexpr Duration kDiskCheckPeriod = 5ms;
+constexpr char kWasTakenBack[] = "its daemon was frozen or down for too long";
+
+HostId receiver_in(uint32_t number) {
+  return static_cast<HostId>(std::min<uint32_t>(number, FailedSend::kUnknownReceiver));
+}
+
+}  // namespace
+
+SendRecords::SendRecords(EventLoop& loop, const Daemon& daemon, AbortLogs& logs)
+    : daemon_(daemon), logs_(logs), timer_(loop, [this, &loop] {
+        is_timer_set_ = false;
+        follow_disk(loop.now());
+      }) {
+  failures().set_listener([](const FailedSend& send) {
+    spdlog::warn(R"(event=send_failed name="{}" receiver={} user={} error="{}")",
+                 as_one_line(send.name), name_of_receiver(send.receiver), send.user,
+                 as_one_line(send.error.message));
+  });
+}
+
+void SendRecords::note_taken(const FileRequest& request, const Reply& reply, Instant now) {
+  if (request.is_awaited) logs_.hold(request.user);
+  unjournaled_.push_back({request.id, request.user, {reply.account().memory, &reply.send_notes()}});
+  look_again(now);
+}
+
+void SendRecords::note_end(TransferId id, Instant now) {
+  if (std::ranges::count(unjournaled_, id, &Unjournaled::id) > 0) follow_disk(now);
+}
+
+void SendRecords::note_left(FileRequest& request) {
+  if (std::exchange(request.is_awaited, false)) logs_.hold(request.user);
+}
+
+void SendRecords::fail(const FileRequest& request, const Reply& reply, const Error& error,
+                       Instant now) {
+  SendNotes& notes = reply.send_notes();
+  if (error.code != ErrorCode::kAborted && notes.owner != SendNotes::Owner::kApplication) {
+    failures().add(failure_of(request, error), now);
+  }
+  logs_.settle(request.user, notes);
+  if (!request.is_awaited) logs_.take_back(request.user);
+  look_again(now);
+  reply.conclude(error);
+}
+
+Error SendRecords::loss(std::string_view name, std::string_view reason) const {
+  return {ErrorCode::kUnavailable,
+          fmt::format("{} cannot send {}: {}; send it again", daemon_.name(), name, reason)};
+}
+
+Error SendRecords::loss_of(const Slot& slot, std::string_view name) const {
+  return loss(name, slot.is_taken_back() ? kWasTakenBack
+                                         : "its application ended while it waited for a place");
+}
+
+void SendRecords::collect_from(const User& user, const Account& account, Instant now) {
+  SlotTable& table = account.memory->table();
+  const uint32_t end = std::min<uint32_t>(table.file_slots_used, kFileSlots);
+  for (uint32_t index = 0; index < end; ++index) {
+    if (!table.sends[index].pass_to_daemon()) continue;
+    const Slot& slot = table.slots[index];
+    const LeftSend send = slot.send();
+    record(user, send, loss_of(slot, send.name), now);
+    logs_.settle(user.id(), table.sends[index]);
+  }
+}
+
+void SendRecords::record_loss(const User& user, const LeftSend& send, Instant now) {
+  record(user, send, loss(send.name, "its daemon ended before it had journaled the send"), now);
+}
+
+void SendRecords::record(const User& user, const LeftSend& send, Error error, Instant now) {
+  look_again(now);
+  const TransferId id = user.transfer_id(send.transfer);
+  if (daemon_.host.files().progress(id)) return;  // It was journaled just in time, or sent again.
+  failures().add({id, send.receiver, user.id(), send.name, std::move(error)}, now);
+}
+
+void SendRecords::take_notice(const User& user, const Account& account, const FailureNotice& notice,
+                              std::string_view name, Instant now) {
+  const HostId receiver = receiver_in(notice.receiver);
+  if (notice.kind == MessageKind::kForgetFileFailure) {
+    return failures().forget(user.transfer_id(notice.transfer), receiver, now);
+  }
+  SlotTable& table = account.memory->table();
+  const Slot& slot = table.slots[notice.slot];
+  if (slot.is_taken_back() && slot.send().transfer == notice.transfer) {
+    table.sends[notice.slot].pass_to_daemon();
+  }
+  name = name.substr(0, kLongestFileName);
+  record(user, {notice.transfer, receiver, std::string(name)}, loss(name, kWasTakenBack), now);
+  logs_.settle(user.id(), {notice.offset_in_log, notice.transfer});
+}
+
+void SendRecords::find_failure(const User& user, const FileOrder& order, const Reply& reply) const {
+  const FailedSend* const failure = failures().find(user.transfer_id(order.transfer));
+  reply.slot().found = failure != nullptr ? 1 : 0;
+  if (failure != nullptr) return reply.conclude(failure->error);
+  if (failures().is_loaded()) return reply.conclude({});
+  reply.conclude(Error{ErrorCode::kUnavailable,
+                       fmt::format("{} has yet to read its disk; ask again", daemon_.name())});
+}
+
+void SendRecords::follow_disk(Instant now) {
+  unjournaled_.remove_if([&](const Unjournaled& order) {
+    if (daemon_.host.files().is_only_in_memory(order.id)) return false;
+    logs_.settle(order.user, *order.notes);
+    logs_.take_back(order.user);
+    return true;
+  });
+  if (failures().is_saved()) logs_.erase_settled();
+  if (!unjournaled_.empty() || logs_.has_settled()) look_again(now);
+}
+
+void SendRecords::look_again(Instant now) {
+  if (!std::exchange(is_timer_set_, true)) timer_.set(now + kDiskCheckPeriod);
+}
+
+}  // namespace weft::clients
