@@ -60,16 +60,6 @@ std::future<void> start(Descriptors descriptors, bool dies_with_parent, std::fun
   return ended;
 }
 
-void close_aside(Descriptor* descriptor) {
-  const int number = std::unique_ptr<Descriptor>(descriptor)->release();
-  if (number < 0) return;
-  try {
-    start(Descriptors::kShared, /*dies_with_parent=*/false, [number] { close(number); });
-  } catch (const std::exception&) {  // No memory, or no thread.
-    close(number);
-  }
-}
-
 }  // namespace
 
 std::future<void> run_in_side_process(Descriptors descriptors, std::function<void()> job) {
@@ -80,8 +70,8 @@ std::future<void> run_in_side_process(Descriptors descriptors, std::function<voi
   }
 }
 
-std::shared_ptr<Descriptor> make_descriptor_closed_aside() {
-  return {new Descriptor, close_aside};
+void leave_to_side_process(std::function<void()> job) {
+  start(Descriptors::kShared, /*dies_with_parent=*/false, std::move(job));
 }
 
 }  // namespace weft::clients

@@ -2,9 +2,6 @@
 
 #include <functional>
 #include <future>
-#include <memory>
-
-#include "io/descriptor.h"
 
 // Calls to a file system that may hang, made where they cannot hold up the application.
 //
@@ -22,7 +19,8 @@ enum class Descriptors { kNone, kShared };
 // job is not run, and the future is not valid.
 std::future<void> run_in_side_process(Descriptors descriptors, std::function<void()> job);
 
-// An empty descriptor. Whatever it holds in the end is closed by a side process.
-std::shared_ptr<Descriptor> make_descriptor_closed_aside();
+// The same with the application's descriptors, for a job that must be done even if the application
+// exits at once. Throws if no thread can be started.
+void leave_to_side_process(std::function<void()> job);
 
 }  // namespace weft::clients

@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "client/side_process.h"
+#include "client/source_closer.h"
 #include "io/file_version.h"
 #include "io/local_socket.h"
 
@@ -39,6 +40,8 @@ struct SourceReader::Reading {
   }
 
   Outcome read_and_pass() {
+    // In a sandbox it may have the application's descriptors after all, and then must close none.
+    if (fcntl(listener, F_GETFD) >= 0) return Outcome::kNotPassed;
     process = getpid();
     const Descriptor opened = open_file();
     if (!opened.is_open()) return Outcome::kNotOpened;
@@ -61,6 +64,7 @@ struct SourceReader::Reading {
     struct stat facts {};
     if (fstat(opened, &facts) != 0) return failed_read();
     stamp.version = version_of(facts);
+    identity = {facts.st_dev, facts.st_ino};
     if (!S_ISREG(facts.st_mode)) return Outcome::kRead;  // The daemon refuses it.
     posix_fadvise(opened, 0, 0, POSIX_FADV_SEQUENTIAL);
     XXH3_state_t state;
@@ -88,6 +92,7 @@ struct SourceReader::Reading {
   }
 
   std::string path;
+  int listener = -1;
   sockaddr_un address{.sun_family = AF_UNIX};  // The listener's.
   socklen_t address_length = sizeof address;
   std::atomic<uint64_t> steps = 0;
@@ -99,12 +104,14 @@ struct SourceReader::Reading {
   int error = 0;
   pid_t process = 0;
   SourceStamp stamp;
-  std::shared_ptr<Descriptor> file = make_descriptor_closed_aside();
+  FileIdentity identity;
+  std::shared_ptr<Descriptor> file = make_source_descriptor();
 };
 
 SourceReader::SourceReader(std::string path)
     : reading_(std::make_shared<Reading>()), listener_(make_socket()) {
   reading_->path = std::move(path);
+  reading_->listener = listener_.get();
   // With no name given, the kernel chooses one. If any of this fails, the file is not passed.
   auto* const address = reinterpret_cast<sockaddr*>(&reading_->address);
   if (bind(listener_.get(), address, sizeof(sa_family_t)) != 0 ||
@@ -178,6 +185,7 @@ Result<Source> SourceReader::take() {
 
 // Fails only for want of descriptors. Any process can connect, so only ours is heard.
 Descriptor SourceReader::receive_file() {
+  if (Descriptor kept = take_kept_source(reading_->identity); kept.is_open()) return kept;
   for (;;) {
     const Descriptor link(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     ucred peer{};

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+
+#include "io/descriptor.h"
+
+// Closes the descriptors of files that have been sent.
+//
+// To close any descriptor of a file releases all of the process's POSIX locks on it, on which a
+// database may rely. So that of a locked file is kept open, and is tried again at later closings.
+namespace weft::clients {
+
+struct FileIdentity {
+  dev_t device = 0;
+  ino_t inode = 0;
+
+  bool operator==(const FileIdentity&) const = default;
+};
+
+// An empty descriptor. Whatever it holds in the end is closed by a side process, or kept.
+std::shared_ptr<Descriptor> make_source_descriptor();
+
+// One that was kept, so that sending a locked file again and again takes no more. It may be empty.
+Descriptor take_kept_source(FileIdentity file);
+
+}  // namespace weft::clients
