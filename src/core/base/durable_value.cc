@@ -61,6 +61,7 @@ Result<DurableValue::Found> DurableValue::read(Directory& directory, const std::
   for (int index : {0, 1}) {
     Result<Slot> slot = read_slot(directory, file_name(name, index));
     if (!slot) return slot.error();
+    newest.was_copied = slot->serial == newest.serial && slot->value == newest.value;
     if (slot->serial > newest.serial) newest = {std::move(slot->value), slot->serial, index};
   }
   return newest;

@@ -21,6 +21,7 @@ class DurableValue {
     std::optional<std::string> value;  // Nothing if no whole value is there.
     uint64_t serial = 0;
     int slot = 0;
+    bool was_copied = false;  // By copy_job(), which proves that it is durable.
   };
 
   DurableValue(Disk& disk, std::string name);

@@ -67,7 +67,8 @@ Status PartialFile::follow_stored(const StoredTransfer& found, Instant now) {
     step_.await(context_.disk.sync(now), believe);
     return {};
   }
-  record_.adopt(found.record, now);
+  // Only an outcome is copied. It must be told even if the disk can no longer be written.
+  if (!found.record.was_copied) record_.adopt(found.record, now);
   const std::optional<std::string>& loaded = found.record.value;
   if (!loaded || !journal_.ParseFromString(*loaded) || journal_.saved() > size()) {
     stage_ = Stage::kUnknown;
