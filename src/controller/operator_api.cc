@@ -150,6 +150,7 @@ Result<json> OperatorApi::status(bool fresh, Asker asker, std::optional<LeafRang
     return Status();
   });
   if (!leads) return leads.error();
+  if (asker == Asker::kStranger) hide_file_names(view);
   view["controller"] = state();
   view["controller"]["telemetry"] = is_watching();
   return view;

@@ -330,6 +330,15 @@ json drains_view(const FabricConfig& config) {
   return list;
 }
 
+void hide_file_names(json& status) {
+  for (json& sender : status["failed_sends"]) {
+    for (json& send : sender["latest"]) {
+      send["name"] = "(hidden)";
+      send["error"] = "its name and its error are shown only with the operator's token";
+    }
+  }
+}
+
 json status_view(const LeaderTerm& term, const Settings& settings, std::optional<LeafRange> only,
                  Instant now) {
   const Shape& shape = settings.shape;

@@ -25,6 +25,9 @@ nlohmann::json controller_view(Controller& controller, NodeId self, Instant now)
 // With `only` some leaves, it has no list that grows with the number of hosts.
 nlohmann::json status_view(const LeaderTerm& term, const Settings& settings,
                            std::optional<LeafRange> only, Instant now);
+
+// Takes users' names and paths out of a status, for a reader who may be anybody.
+void hide_file_names(nlohmann::json& status);
 nlohmann::json trace_view(const LeaderTerm& term, HostId from, HostId to);
 nlohmann::json drains_view(const FabricConfig& config);
 

@@ -27,7 +27,25 @@ Status make_folder(const fs::path& folder, fs::perms mode) {
                       error.value());
 }
 
+// Earlier releases, and the operator, have made files under whatever umask they had.
+Status make_files_private(const fs::path& folder) {
+  std::error_code error;
+  if (!fs::exists(folder, error)) return {};
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::end(entry);) {
+    const fs::file_status status = entry->symlink_status(error);
+    const fs::perms own = status.permissions() & kPrivate;
+    if (fs::is_regular_file(status) && status.permissions() != own) {
+      fs::permissions(*entry, own, error);
+    }
+    if (!error || error == std::errc::no_such_file_or_directory) entry.increment(error);
+  }
+  if (!error) return {};
+  return system_error("cannot keep tenants from the files in " + folder.string(),
+                      ErrorCode::kStorage, error.value());
+}
+
 Status share_state_directory(const fs::path& state) {
+  if (Status made = make_files_private(state); !made) return made;
   // The private folders come first, so that they are never within reach.
   const std::pair<fs::path, fs::perms> folders[] = {{state / kReceivedFolder, kPrivate},
                                                     {state / kTransfersFolder, kPrivate},

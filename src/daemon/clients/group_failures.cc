@@ -16,6 +16,12 @@ constexpr size_t kMostForShare = 1 << 16;
 // Tenants' failures must leave room in the table for everybody's ranks.
 constexpr size_t kMostRows = RecordTable::kMostWords / RecordTable::kRowWords / 2;
 
+// Nor may they slow the next daemon's start, which reads them all. Past the first number of rows a
+// tenant's reasons are cut short, so that the second leaves room for all of its reminders.
+constexpr size_t kMostRowsWithWholeReasons = 1 << 14;
+constexpr size_t kMostRowsForTenant = 3 * kMostForShare;
+constexpr size_t kShortReason = 32;
+
 // A silent host costs one reminder a round, however many groups have failed. Each answer earns it
 // more in the next.
 constexpr size_t kRemindersForAnswer = 4;
@@ -92,13 +98,18 @@ void GroupFailures::write(GroupId group, Failure& failure, std::span<const HostI
       encode(FailureHead{failure.until, failure.share, static_cast<uint32_t>(unheard.size()),
                          static_cast<uint32_t>(error.code), error.culprit ? *error.culprit : -1});
   for (const HostId host : unheard) bytes += encode(host);
-  bytes += error.message;
-  const std::vector<RecordTable::Row> replaced = std::exchange(failure.rows, {});
+  size_t& own_rows = rows_by_share_[failure.share];
+  const auto has_room = [&](size_t most) { return failure.share == kOperator || own_rows < most; };
+  bytes +=
+      has_room(kMostRowsWithWholeReasons) ? error.message : error.message.substr(0, kShortReason);
+  const Rows replaced = std::exchange(failure.stored, {failure.share});
   FailurePiece piece{.group = group, .bytes_in_all = static_cast<uint32_t>(bytes.size())};
-  for (; piece.offset < bytes.size() && rows_ < kMostRows; piece.offset += piece.bytes.size()) {
+  for (; piece.offset < bytes.size() && rows_ < kMostRows && has_room(kMostRowsForTenant);
+       piece.offset += piece.bytes.size()) {
     bytes.copy(piece.bytes.data(), piece.bytes.size(), piece.offset);
-    failure.rows.push_back(table_.add(piece));
+    failure.stored.rows.push_back(table_.add(piece));
     ++rows_;
+    ++own_rows;
   }
   erase_rows(replaced);
 }
@@ -109,15 +120,16 @@ void GroupFailures::restore(GroupId group, Instant now) {
   }
 }
 
-void GroupFailures::erase_rows(const std::vector<RecordTable::Row>& rows) {
-  for (const RecordTable::Row row : rows) table_.erase(row);
-  rows_ -= rows.size();
+void GroupFailures::erase_rows(const Rows& erased) {
+  for (const RecordTable::Row row : erased.rows) table_.erase(row);
+  rows_ -= erased.rows.size();
+  rows_by_share_[erased.share] -= erased.rows.size();
 }
 
 void GroupFailures::drop_if_unneeded(GroupId group) {
   const auto found = failures_.find(group);
   if (found != failures_.end() && found->second.unheard == 0 && !memberships_.has_ranks(group)) {
-    erase_rows(failures_.extract(found).mapped().rows);
+    erase_rows(failures_.extract(found).mapped().stored);
   }
 }
 

@@ -37,12 +37,17 @@ class GroupFailures {
   void expire(Instant now);
 
  private:
+  struct Rows {
+    UserId share = kOperator;
+    std::vector<RecordTable::Row> rows;
+  };
+
   struct Failure {
     Error error;
     UserId share = kOperator;
     Instant until;  // When reminding ends.
     size_t unheard = 0;
-    std::vector<RecordTable::Row> rows;
+    Rows stored;
   };
 
   // What one host has yet to hear of one share's groups.
@@ -53,7 +58,7 @@ class GroupFailures {
   };
 
   void write(GroupId group, Failure& failure, std::span<const HostId> unheard);
-  void erase_rows(const std::vector<RecordTable::Row>& rows);
+  void erase_rows(const Rows& erased);
   bool stop_reminding(Peer& peer, GroupId group);
   void send_reminders(HostId host, Peer& peer, Instant now);
 
@@ -64,6 +69,7 @@ class GroupFailures {
   std::map<std::pair<HostId, UserId>, Peer> peers_;
   std::map<UserId, size_t> reminders_;
   size_t rows_ = 0;
+  std::map<UserId, size_t> rows_by_share_;
   Instant next_round_{};
 };
 

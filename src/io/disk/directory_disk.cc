@@ -207,7 +207,10 @@ class RealDirectory final : public Directory {
     int number = ::openat(entry->at(), entry->name.c_str(), kFlags);
     if (number < 0 && errno == ENOENT) {
       note_folder(*entry);
-      number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, 0666);
+      // Tenants can reach the top of a shared directory. Other files have their folders'
+      // protection.
+      const mode_t mode = entry->folder_name.empty() ? 0600 : 0666;
+      number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, mode);
     }
     if (number < 0) return disk_error("open", name);
     auto file = share_descriptor(Descriptor(number));
