@@ -2,13 +2,10 @@
 
 #include <atomic>
 
-#include "client/side_process.h"
-#include "core/base/time.h"
-
 namespace weft::clients {
 namespace {
 
-constexpr auto kLongestJob = 1s;
+constexpr Duration kLongestJob = 1s;
 
 struct Batch {
   std::vector<std::string> records;
@@ -43,13 +40,13 @@ void SendLog::erase(const File& file, std::vector<LogEntry> entries) {
 }
 
 bool SendLog::is_stuck() const {
-  return last_job_.valid() && last_job_.wait_for(0s) != std::future_status::ready;
+  return last_job_ != nullptr && !last_job_->wait({});
 }
 
 void SendLog::run(const std::function<void()>& job) {
   last_job_ = run_in_side_process(Descriptors::kShared, job);
-  if (last_job_.valid()) {
-    last_job_.wait_for(kLongestJob);
+  if (last_job_ != nullptr) {
+    last_job_->wait(kLongestJob);
   } else {
     job();
   }

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <future>
 #include <memory>
 #include <vector>
 
+#include "client/side_process.h"
 #include "client_protocol/abort_log.h"
 
 namespace weft::clients {
@@ -23,7 +23,7 @@ class SendLog {
   bool is_stuck() const;
   void run(const std::function<void()>& job);
 
-  std::future<void> last_job_;
+  std::shared_ptr<ProcessEnd> last_job_;
 };
 
 }  // namespace weft::clients

@@ -8,6 +8,7 @@
 #include <array>
 #include <csignal>
 #include <cstddef>
+#include <future>
 
 #include "io/thread.h"
 
@@ -22,7 +23,7 @@ struct Child {
   bool dies_with_parent = true;
   std::function<void()> job;
   std::promise<void> started;
-  std::promise<void> ended;
+  std::shared_ptr<ProcessEnd> end = std::make_shared<ProcessEnd>();
   alignas(std::max_align_t) std::array<std::byte, 256 << 10> stack;
 };
 
@@ -44,25 +45,38 @@ void be_parent_of(Child& child) {
   if (id < 0) child.job();  // A sandbox may allow only threads.
   if (id > 0) TEMP_FAILURE_RETRY(waitpid(id, nullptr, __WALL));
   child.job = nullptr;
-  child.ended.set_value();
+  child.end->announce();
 }
 
 // Returns once the child exists, so that it does its job even if the application exits at once.
-std::future<void> start(Descriptors descriptors, bool dies_with_parent, std::function<void()> job) {
+std::shared_ptr<ProcessEnd> start(Descriptors descriptors, bool dies_with_parent,
+                                  std::function<void()> job) {
   const std::shared_ptr<Child> child = std::make_unique_for_overwrite<Child>();
   child->descriptors = descriptors;
   child->dies_with_parent = dies_with_parent;
   child->job = std::move(job);
   const std::future<void> started = child->started.get_future();
-  std::future<void> ended = child->ended.get_future();
   start_without_signals([child] { be_parent_of(*child); }).detach();
   started.wait();
-  return ended;
+  return child->end;
 }
 
 }  // namespace
 
-std::future<void> run_in_side_process(Descriptors descriptors, std::function<void()> job) {
+void ProcessEnd::announce() {
+  const std::lock_guard lock(mutex_);
+  has_come_ = true;
+  announced_.notify_all();
+}
+
+bool ProcessEnd::wait(Duration at_most) {
+  std::unique_lock lock(mutex_);
+  const auto pause = std::chrono::ceil<std::chrono::microseconds>(at_most);
+  return announced_.wait_for(lock, pause, [this] { return has_come_; });
+}
+
+std::shared_ptr<ProcessEnd> run_in_side_process(Descriptors descriptors,
+                                                std::function<void()> job) {
   try {
     return start(descriptors, /*dies_with_parent=*/true, std::move(job));
   } catch (const std::system_error&) {

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
-#include <future>
+#include <memory>
+#include <mutex>
+
+#include "core/base/time.h"
 
 // Calls to a file system that may hang, made where they cannot hold up the application.
 //
@@ -14,10 +18,23 @@ namespace weft::clients {
 // One with none must first close its copies of the lowest 64, and can hang on any of those.
 enum class Descriptors { kNone, kShared };
 
-// The future is ready once the child has ended, and may be dropped before. The child can be killed
-// at any moment, so `job` must take no lock and allocate nothing. If no thread can be started, the
-// job is not run, and the future is not valid.
-std::future<void> run_in_side_process(Descriptors descriptors, std::function<void()> job);
+// Not a future, whose ordering an application's ThreadSanitizer cannot see inside this library.
+class ProcessEnd {
+ public:
+  ~ProcessEnd() { const std::lock_guard lock(mutex_); }  // Nor does it see who was the last owner.
+
+  void announce();
+  bool wait(Duration at_most);  // Returns whether it has come.
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable announced_;
+  bool has_come_ = false;
+};
+
+// The end need not be waited for. The child can be killed at any moment, so `job` must take no lock
+// and allocate nothing. If no thread can be started, the job is not run, and the result is null.
+std::shared_ptr<ProcessEnd> run_in_side_process(Descriptors descriptors, std::function<void()> job);
 
 // The same with the application's descriptors, for a job that must be done even if the application
 // exits at once. Throws if no thread can be started.

@@ -8,7 +8,6 @@
 #include <array>
 #include <atomic>
 
-#include "client/side_process.h"
 #include "client/source_closer.h"
 #include "io/file_version.h"
 #include "io/local_socket.h"
@@ -119,7 +118,7 @@ SourceReader::SourceReader(std::string path)
       getsockname(listener_.get(), address, &reading_->address_length) != 0) {
     reading_->address_length = 0;
   }
-  ended_ = run_in_side_process(Descriptors::kNone, [reading = reading_] {
+  end_ = run_in_side_process(Descriptors::kNone, [reading = reading_] {
     if (!reading->is_claimed.exchange(true)) reading->outcome = reading->read_and_pass();
   });
 }
@@ -134,9 +133,8 @@ uint64_t SourceReader::steps() const {
 
 bool SourceReader::wait(Duration at_most) {
   using enum Reading::Outcome;
-  if (!ended_.valid()) return true;
-  const auto pause = std::chrono::ceil<std::chrono::microseconds>(at_most);
-  const bool has_ended = ended_.wait_for(pause) == std::future_status::ready;
+  if (end_ == nullptr) return true;
+  const bool has_ended = end_->wait(at_most);
   if (shares_descriptors_) return has_ended;
   if (has_ended) {
     // A path such as /proc/self/fd/7 exists only among the application's descriptors. And the
@@ -151,15 +149,15 @@ bool SourceReader::wait(Duration at_most) {
   shares_descriptors_ = true;
   listener_ = {};
   reading_->outcome = kKilled;
-  ended_ = run_in_side_process(
-      Descriptors::kShared, [reading = reading_] { reading->outcome = reading->read_and_keep(); });
+  end_ = run_in_side_process(Descriptors::kShared,
+                             [reading = reading_] { reading->outcome = reading->read_and_keep(); });
   return false;
 }
 
 Result<Source> SourceReader::take() {
   using enum Reading::Outcome;
   const std::string trouble = "cannot read " + reading_->path;
-  if (!ended_.valid()) {
+  if (end_ == nullptr) {
     return Error{ErrorCode::kUnavailable, trouble +
                                               ": this process can start no thread for that; raise "
                                               "`ulimit -u`, or its cgroup's pids.max"};

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <future>
 #include <memory>
 #include <string>
 
+#include "client/side_process.h"
 #include "client_protocol/slot.h"
 #include "core/base/time.h"
 #include "io/descriptor.h"
@@ -40,7 +40,7 @@ class SourceReader {
   Descriptor listener_;  // To which a side process without our descriptors passes the file.
   bool shares_descriptors_ = false;
   Duration waited_{};
-  std::future<void> ended_;
+  std::shared_ptr<ProcessEnd> end_;
 };
 
 }  // namespace weft::clients
