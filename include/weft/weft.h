@@ -51,6 +51,13 @@ typedef struct weft_client weft_client;
  * does. */
 WEFT_API weft_status weft_connect(const char* socket_path, weft_client** client);
 
+/* weft_connect, for a process that has a client already and could share it. Gives WEFT_REFUSED if
+ * the daemon takes no more, or needs its remaining places for other processes. */
+WEFT_API weft_status weft_connect_spare(const char* socket_path, weft_client** client);
+
+/* Whether the client can never work again, as after giving a frozen daemon up. Connect again. */
+WEFT_API int weft_is_broken(weft_client* client);
+
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
  * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. A send
  * that has failed by then is named on standard error, unless its request or weft_flush_files has
@@ -344,8 +351,9 @@ WEFT_API weft_status weft_receive(weft_group* group, void* output, size_t count,
 
 /* For receiving from any rank: gives one whose send waits here for a weft_receive that has not been
  * started. Senders take turns. Returns WEFT_PENDING if there is none yet, and the group's error if
- * it has failed. Once every other rank has left it gives WEFT_PEER_LOST, which does not fail the
- * group. It waits only for this host's daemon. */
+ * it has failed. Once every other rank has left it gives WEFT_PEER_LOST. To one who keeps asking,
+ * it gives WEFT_TIMED_OUT once all the rest have been unreachable for the group's limit. Neither
+ * fails the group. It waits only for this host's daemon. */
 WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 
 /* weft_find_sender sees only tag 0. For other tags, see weft_start. */
@@ -355,6 +363,10 @@ WEFT_API weft_status weft_find_sender_with_tag(weft_group* group, int tag, int* 
  * next call with that tag then takes up the same question, so even a limit of 0 serves to poll. */
 WEFT_API weft_status weft_find_sender_within(weft_group* group, int tag, double seconds,
                                              int* from_rank);
+
+/* For one who awaits many tags: the lowest, from `least` on, with which a send may be waiting.
+ * Returns WEFT_PENDING if there is none, and the group's error if it has failed. */
+WEFT_API weft_status weft_find_tag(weft_group* group, int least, int* tag);
 
 /* For one who has more sends to make than requests, and must start first those that will end.
  * Tells whether the receive that will meet its next send to `to_rank` is known to have started,

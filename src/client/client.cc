@@ -334,6 +334,10 @@ Result<int> Client::find_caller(const GroupKey& key, Duration timeout) {
   return ask(FindCaller{.key = key}, timeout);
 }
 
+Result<int> Client::find_tag(const Membership& membership, int least) {
+  return ask(FindTag{.member = membership.number, .least = least}, timeout_of(membership));
+}
+
 // A daemon that has just started gives no number until it has a path set with that name.
 Result<int> Client::find_host(std::string_view name, Duration timeout) {
   for (const Instant deadline = clock_now() + timeout; clock_now() < deadline;) {

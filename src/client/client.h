@@ -19,6 +19,7 @@
 #include "client/source_reader.h"
 #include "client/spinner.h"
 #include "client/surroundings.h"
+#include "core/base/lru_map.h"
 #include "core/files/turn_deadline.h"
 
 namespace weft::clients {
@@ -30,7 +31,10 @@ namespace weft::clients {
 // watchdog (watchdog.cc) watches the daemon's health and reconnects.
 class Client final : private CallEngine::Driver {
  public:
-  static Result<std::unique_ptr<Client>> connect(const std::filesystem::path& socket);
+  enum class Need { kEssential, kSpare };  // A spare connection leaves the last places to others.
+  static Result<std::unique_ptr<Client>> connect(const std::filesystem::path& socket,
+                                                 Need need = Need::kEssential);
+  bool is_broken();
   ~Client();
 
   // A client without threads, which does nothing unless its owner takes their turns for them.
@@ -132,6 +136,7 @@ class Client final : private CallEngine::Driver {
   Result<int> find_caller(const GroupKey& key, Duration timeout);
   Result<int> find_host(std::string_view name, Duration timeout);
   Result<int> find_sender(const Membership& membership, uint32_t tag, Instant deadline = kNever);
+  Result<int> find_tag(const Membership& membership, int least);  // Or FindTag::kNone.
 
   Result<bool> is_cut_off(Duration timeout);
   Result<bool> has_left(const Membership& membership, int rank);
@@ -156,6 +161,7 @@ class Client final : private CallEngine::Driver {
     uint32_t tag;
     Operation* question = nullptr;
     std::set<int> taken;  // Senders whose receives the daemon may not know of when it answers.
+    int last_named = -1;
     bool has_caller = false;
   };
   Status ask_for_sender(SenderSearch& search, const Membership& membership);
@@ -247,7 +253,8 @@ class Client final : private CallEngine::Driver {
   CallEngine calls_{arena_, requests_, welcome_, *this};
   Spinner spinner_;
   std::list<SenderSearch> searches_;
-  std::unique_ptr<Notifier> notifier_;  // Made for the first who asks.
+  LruMap<std::pair<MemberNumber, uint32_t>, int> last_senders_;  // That were found, by tag.
+  std::unique_ptr<Notifier> notifier_;                           // Made for the first who asks.
   bool is_closing_ = false;
   std::thread progress_;
 

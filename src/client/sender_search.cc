@@ -11,6 +11,8 @@ namespace {
 // Each holds one of the slots that are kept for questions.
 constexpr size_t kMostSearches = 64;
 
+constexpr size_t kMostTurnsRemembered = 4096;
+
 }  // namespace
 
 // The daemon knows nothing of receives that wait for their turn. It names each sender in turn.
@@ -23,6 +25,7 @@ Result<int> Client::find_sender(const Membership& membership, uint32_t tag, Inst
     if (searches_.size() >= kMostSearches) drop_late_answers();
     if (searches_.size() >= kMostSearches && deadline != kNever) return -1;
     search = searches_.insert(searches_.end(), {.member = membership.number, .tag = tag});
+    if (const int* last = last_senders_.find({membership.number, tag})) search->last_named = *last;
   }
   search->has_caller = true;
   const Undo leave_search([&] {
@@ -49,7 +52,13 @@ Result<int> Client::find_sender(const Membership& membership, uint32_t tag, Inst
         status ? sender < 0 || membership.failure : search->taken.contains(membership.rank);
     if (is_inherited && is_outdated) continue;
     if (!status) return status.error();
-    if (!search->taken.contains(sender)) return sender;
+    if (sender < 0) return sender;
+    search->last_named = sender;
+    if (!search->taken.contains(sender)) {
+      last_senders_.renew({membership.number, tag}) = sender;
+      if (last_senders_.size() > kMostTurnsRemembered) last_senders_.take(last_senders_.oldest());
+      return sender;
+    }
     if (!is_inherited && !named.insert(sender).second) return -1;
   }
 }
@@ -58,7 +67,11 @@ Status Client::ask_for_sender(SenderSearch& search, const Membership& membership
   search.taken = calls_.senders_awaited(membership, search.tag);
   const Result<Operation*> question = take_slot(Requests::Kind::kQuestion, membership.timeout);
   if (!question) return question.error();
-  const FindSender message{.slot = (*question)->slot, .member = search.member, .tag = search.tag};
+  const FindSender message{.slot = (*question)->slot,
+                           .member = search.member,
+                           .tag = search.tag,
+                           .last_named = search.last_named};
+  slot_of(**question).set_unreachable_timeout(membership.unreachable_timeout);
   launch(**question, {encode(message)});
   search.question = *question;
   return {};

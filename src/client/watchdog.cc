@@ -66,13 +66,18 @@ Result<std::unique_ptr<Client>> Client::make(const std::filesystem::path& socket
   return client;
 }
 
-Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& socket) {
+Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& socket, Need need) {
   // Absolute, since the application may have changed directory by the time we reconnect.
   const std::filesystem::path path = std::filesystem::absolute(socket);
   Result<std::unique_ptr<Client>> made = make(path, {[path] { return connect_to(path); }});
   if (!made) return made;
   std::unique_ptr<Client> client = std::move(*made);
-  if (Status met = client->meet_daemon(); !met) return met.error();
+  const Status met = client->meet_daemon();
+  if (need == Need::kSpare && (client->link_.refusal() || client->arena_.table().is_crowded != 0)) {
+    return Error{ErrorCode::kRefused,
+                 client->link_.refusal().value_or("the daemon has no place to spare")};
+  }
+  if (!met) return met.error();
   client->arena_.use_huge_pages();
   client->watchdog_ = start_with_heap([self = client.get()] { self->run_watchdog(); });
   client->progress_ = start_with_heap([self = client.get()] { self->run_progress(); });
@@ -159,6 +164,11 @@ bool Client::is_about_to_give_up(Instant now) {
            const Duration silence = now - std::max(*silent_since_, operation->started);
            return silence >= std::max(shortest_timeout_at(*operation), kShortestFreeze) * 3 / 4;
          });
+}
+
+bool Client::is_broken() {
+  const std::lock_guard lock(mutex_);
+  return broken_.has_value();
 }
 
 uint64_t Client::messages_unread() const {

@@ -59,6 +59,7 @@ enum class MessageKind : uint32_t {
   kWithdrawReceives,
   kRecordFileFailure,
   kForgetFileFailure,
+  kFindTag,
   kWelcome = kHello - 1,
 };
 
@@ -252,7 +253,18 @@ struct FindSender {
   MessageKind kind = MessageKind::kFindSender;
   uint32_t slot = 0;
   MemberNumber member = 0;
-  uint64_t tag = 0;
+  uint32_t tag = 0;
+  int32_t last_named = -1;  // The turn is the next one's.
+};
+
+// Asks for the lowest tag, from `least` on, for which FindSender would name a rank.
+struct FindTag {
+  static constexpr int32_t kNone = INT32_MIN;
+
+  MessageKind kind = MessageKind::kFindTag;
+  uint32_t slot = 0;
+  MemberNumber member = 0;
+  int64_t least = 0;
 };
 
 // As the tail of FindSender, asks instead whether this rank has left.

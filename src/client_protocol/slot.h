@@ -252,6 +252,8 @@ struct SlotTable {
   // By the library, as 1, if its process may end without a Leave for each rank. They have then
   // left, and have not died.
   std::atomic<uint64_t> has_left_all;
+  // By the daemon, as 1, before its welcome, if half of its places for clients are taken.
+  std::atomic<uint64_t> is_crowded;
 
   alignas(64) Doorbell doorbell;
   std::array<std::atomic<uint64_t>, kSlots / 64> announced;  // A bit for each slot.

@@ -111,3 +111,14 @@ def test_wrong_counts_and_factors_are_refused(groups: Groups) -> None:
         with pytest.raises(weft.InvalidError, match=words):
             start()
     on_all(groups, lambda g: g.barrier())
+
+
+def test_each_tags_senders_take_turns(groups: Groups) -> None:
+    sends = {}
+    for sender, tag in (1, -3), (2, -3), (2, 8):
+        sends[sender, tag] = groups[sender].send(np.ones(1), 0, tag=tag)
+        wait_for(lambda: groups[0].find_sender(tag=tag) == sender, "the sender")
+    assert [groups[0].find_sender(tag=tag) for tag in (-3, 8) * 3] == [1, 2, 2, 2, 1, 2]
+    for (sender, tag), send in sends.items():
+        groups[0].receive(np.zeros(1), sender, tag=tag).wait()
+        send.wait()

@@ -192,6 +192,14 @@ weft_status weft_find_sender_within(weft_group* group, int tag, double seconds, 
   });
 }
 
+weft_status weft_find_tag(weft_group* group, int least, int* tag) {
+  const weft_status status = find(client_of(group), tag, [&](Client& client) {
+    return client.find_tag(*group->membership(), least);
+  });
+  return status == WEFT_PENDING && *tag != FindTag::kNone ? WEFT_OK
+                                                          : status;  // It may be negative.
+}
+
 weft_status weft_offer_send(weft_group* group, int to_rank, int announces, int* is_awaited) {
   return with_client(client_of(group), [&](Client& client) -> Status {
     if (is_awaited == nullptr) return invalid("a null pointer was given for the answer");

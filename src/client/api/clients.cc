@@ -21,6 +21,28 @@ weft_status allocate(weft_client* owner, size_t bytes, Arena::Contents wanted, v
   });
 }
 
+weft_status open_client(const char* socket_path, Client::Need need, weft_client** client) {
+  return guard([&]() -> Status {
+    if (client == nullptr) return invalid("weft_connect needs somewhere to put the client");
+    if (socket_path == nullptr) socket_path = std::getenv("WEFT_SOCKET");
+    if (socket_path == nullptr || *socket_path == '\0') {
+      if (access(kServiceDirectory, F_OK) != 0) {
+        return invalid(
+            "no daemon was named, and this machine does not run the weft service: set WEFT_SOCKET "
+            "to the path of this host's socket");
+      }
+      socket_path = kServiceSocket;
+    }
+    Result<std::unique_ptr<Client>> connected = Client::connect(socket_path, need);
+    if (!connected) return connected.error();
+    const char* job = std::getenv("WEFT_JOB");
+    if (job == nullptr) job = std::getenv("SLURM_JOB_NAME");
+    if (job != nullptr) (*connected)->name_job(job);
+    *client = new weft_client{.client = std::move(*connected)};
+    return {};
+  });
+}
+
 }  // namespace
 
 const char* weft_last_error() {
@@ -35,25 +57,15 @@ const char* weft_status_name(weft_status status) {
 }
 
 weft_status weft_connect(const char* socket_path, weft_client** client) {
-  return guard([&]() -> Status {
-    if (client == nullptr) return invalid("weft_connect needs somewhere to put the client");
-    if (socket_path == nullptr) socket_path = std::getenv("WEFT_SOCKET");
-    if (socket_path == nullptr || *socket_path == '\0') {
-      if (access(kServiceDirectory, F_OK) != 0) {
-        return invalid(
-            "no daemon was named, and this machine does not run the weft service: set WEFT_SOCKET "
-            "to the path of this host's socket");
-      }
-      socket_path = kServiceSocket;
-    }
-    Result<std::unique_ptr<Client>> connected = Client::connect(socket_path);
-    if (!connected) return connected.error();
-    const char* job = std::getenv("WEFT_JOB");
-    if (job == nullptr) job = std::getenv("SLURM_JOB_NAME");
-    if (job != nullptr) (*connected)->name_job(job);
-    *client = new weft_client{.client = std::move(*connected)};
-    return {};
-  });
+  return open_client(socket_path, Client::Need::kEssential, client);
+}
+
+weft_status weft_connect_spare(const char* socket_path, weft_client** client) {
+  return open_client(socket_path, Client::Need::kSpare, client);
+}
+
+int weft_is_broken(weft_client* client) {
+  return client == nullptr || client->client->is_inherited() || client->client->is_broken() ? 1 : 0;
 }
 
 void weft_disconnect(weft_client* client) {

@@ -35,6 +35,12 @@ class LiveHosts {
     return found != hosts_.end() ? found->second.silent_since : kNever;
   }
 
+  // Whether it has answered a query that was sent then or later.
+  bool has_answered_since(HostId host, Instant since) const {
+    const auto found = hosts_.find(host);
+    return found != hosts_.end() && found->second.answered >= since;
+  }
+
   // Grows only while this host is not cut off.
   uint64_t answers() const { return answers_; }
 

@@ -168,9 +168,12 @@ bool ClientServer::accept_client() {
   if (salt_) places_.note_arrival((*user)->share_id());
   Connection& connection = connections_[socket.get()];
   if ((*user)->is_tenant()) connection.kept = Kept((*user)->id(), socket, Kept::Kind::kOwnSocket);
+  // A tenant may take half of the places that are free, so this is about half of its share.
+  const size_t taken = connections_.size() + ((*user)->is_tenant() ? (*user)->places() : 0);
   connection.session = std::make_unique<Session>(
       std::move(socket), **user,
-      Session::Services{daemon_, groups_, files_, aborts_, reclaimer_, next_expiry_, holes_.get()});
+      Session::Services{daemon_, groups_, files_, aborts_, reclaimer_, next_expiry_, holes_.get(),
+                        taken > kMostClients / 2});
   watch(connection);
   return true;
 }

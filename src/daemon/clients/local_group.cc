@@ -294,24 +294,26 @@ Status LocalGroup::check_nobody_waits_elsewhere() const {
   return {};
 }
 
-// One rank that remains is reason enough to wait, so only the first of them is asked after. Its
-// host's answer also brings any news of a failure that this one has missed.
-Status LocalGroup::check_a_sender_remains(int receiver, Instant now) {
-  int& other = first_remaining_elsewhere_;
-  for (; other < roster_->ranks(); ++other) {
-    if (roster_->host_of(other) == daemon_.self) continue;
-    if (!departed_elsewhere_.contains(other)) break;
-    ask_after_it_at_ = now;
-  }
-  if (other < roster_->ranks()) {
-    if (now < ask_after_it_at_) return {};
-    ask_after_it_at_ = now + kGatheringCheckPeriod;
-    ask_after(other, receiver, now);
-    return {};
-  }
+// The hosts' answers also bring any news of a failure that this one has missed.
+Status LocalGroup::check_a_sender_remains(int receiver, Duration unreachable_timeout,
+                                          SlotTable& asker, Instant now) {
+  for (const int other : senders_.advance(now)) ask_after(other, receiver, now);
   const auto remains = [&](int rank) { return rank != receiver && !has_gone(rank); };
   if (roster_->ranks() == 1 ||
       std::ranges::any_of(roster_->ranks_of(roster_->member_at(daemon_.self)), remains)) {
+    return {};
+  }
+  if (const std::optional<int> other = senders_.first_remaining()) {
+    const Duration silence = senders_.silence();
+    if (silence < std::min(kUntilUnreachable, unreachable_timeout)) return {};
+    const HostId host = roster_->host_of(*other);
+    const std::string line = fmt::format(
+        "a receive from any rank waits for a host that is unreachable: {}, which has rank {}, has "
+        "not "
+        "answered {} for {:.3g} s, and no other rank can send",
+        host_name(host), *other, daemon_.name(), to_seconds(silence));
+    if (silence >= unreachable_timeout) return Error{ErrorCode::kTimedOut, line, host};
+    if (senders_.is_news_to(receiver)) asker.post_notice(line);
     return {};
   }
   const int named = receiver == 0 ? 1 : 0;
@@ -359,7 +361,7 @@ Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
   hear_of_failure(now);
   if (failure_) return *failure_;
   if (roster_->host_of(rank) == daemon_.self) return has_gone(rank);
-  if (departed_elsewhere_.contains(rank)) return true;
+  if (senders_.has_departed(rank)) return true;
   if (now >= questions_renewed_at_) {
     questions_renewed_at_ = now + kGatheringCheckPeriod;
     questions_left_ = kMostQuestionsInPeriod;
@@ -403,34 +405,52 @@ void LocalGroup::restore(const PastSuccesses& past, Instant now) {
   watch_waiting_calls(past.first_sequence, now);
 }
 
-Result<int> LocalGroup::next_sender_to(int rank, uint32_t tag, Instant now) {
+std::vector<Sequence> LocalGroup::sends_waiting_for(int receiver) const {
+  const auto is_sent_to_it = [&](Sequence sequence) {
+    const std::optional<int> sender = sender_in(sequence, receiver, tag_of(sequence));
+    return sender && *sender < roster_->ranks();
+  };
+  std::vector<Sequence> sends = daemon_.host.early_opens().awaited_operations(id_);
+  std::ranges::copy(daemon_.host.early_opens().queried_operations(id_), std::back_inserter(sends));
+  // An open stays there while its receive is being planned, and after a restart one can arrive
+  // before the rank has said that its receive had succeeded.
+  std::erase_if(sends, [&](Sequence sequence) {
+    return !is_sent_to_it(sequence) || operations_.contains(sequence) ||
+           daemon_.host.outcomes().succeeded_for({id_, sequence});
+  });
+  for (const auto& [sequence, entry] : operations_) {
+    if (is_sent_to_it(sequence) && entry.operation->awaits_receive()) sends.push_back(sequence);
+  }
+  return sends;
+}
+
+Result<int> LocalGroup::next_sender_to(int rank, const FindSender& question,
+                                       Duration unreachable_timeout, SlotTable& asker,
+                                       Instant now) {
   hear_of_failure(now);
   if (failure_) return *failure_;
   std::set<int> senders;
-  for (const auto& [sequence, entry] : operations_) {
-    const std::optional<int> sender = sender_in(sequence, rank, tag);
-    if (sender && entry.operation->awaits_receive()) senders.insert(*sender);
-  }
-  std::vector<Sequence> awaited = daemon_.host.early_opens().awaited_operations(id_);
-  std::ranges::copy(daemon_.host.early_opens().queried_operations(id_),
-                    std::back_inserter(awaited));
-  for (const Sequence sequence : awaited) {
-    const std::optional<int> sender = sender_in(sequence, rank, tag);
-    // An open stays there while its receive is being planned, and after a restart one can arrive
-    // before the rank has said that its receive had succeeded.
-    if (sender && *sender < roster_->ranks() && !operations_.contains(sequence) &&
-        !daemon_.host.outcomes().succeeded_for({id_, sequence})) {
-      senders.insert(*sender);
-    }
+  for (const Sequence send : sends_waiting_for(rank)) {
+    if (tag_of(send) == question.tag) senders.insert(sending_rank(send));
   }
   if (senders.empty()) {
-    if (const Status remains = check_a_sender_remains(rank, now); !remains) return remains.error();
+    const Status remains = check_a_sender_remains(rank, unreachable_timeout, asker, now);
+    if (!remains) return remains.error();
     return -1;
   }
-  int& last = last_sender_.try_emplace(rank, -1).first->second;
-  const auto next = senders.upper_bound(last);
-  last = next != senders.end() ? *next : *senders.begin();
-  return last;
+  const auto next = senders.upper_bound(question.last_named);
+  return next != senders.end() ? *next : *senders.begin();
+}
+
+Result<int> LocalGroup::next_tag_sent_to(int rank, int64_t least, Instant now) {
+  hear_of_failure(now);
+  if (failure_) return *failure_;
+  std::optional<int32_t> lowest;
+  for (const Sequence send : sends_waiting_for(rank)) {
+    const auto tag = static_cast<int32_t>(tag_of(send));
+    if (tag >= least) lowest = std::min(tag, lowest.value_or(tag));
+  }
+  return lowest.value_or(FindTag::kNone);
 }
 
 LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry,

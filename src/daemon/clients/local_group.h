@@ -9,6 +9,7 @@
 #include "core/node/host.h"
 #include "daemon/clients/local_operation.h"
 #include "daemon/clients/membership_table.h"
+#include "daemon/clients/sender_watch.h"
 
 namespace weft::clients {
 
@@ -55,9 +56,7 @@ class LocalGroup {
   // Ranks. `rank` is one of this host's.
   void admit(int rank) { present_.insert(rank); }
   void depart(int rank, Departure how, Instant now);
-  void note_departure_elsewhere(int rank) {
-    if (rank < roster_->ranks()) departed_elsewhere_.insert(rank);
-  }
+  void note_departure_elsewhere(int rank) { senders_.note_departure(rank); }
   bool has_lost_ranks() const { return memberships_.find_gone({id_, 0}).has_value(); }
   bool has(int rank) const { return present_.contains(rank); }
   bool has_gone(int rank) const { return memberships_.has_gone({id_, rank}); }
@@ -68,9 +67,11 @@ class LocalGroup {
   Instant complete(const Completion& completion, Instant now);
   void restore(const PastSuccesses& past, Instant now);
 
-  // A rank whose send to `rank` no receive has met, or -1. Senders are named in rotation, so that
-  // one that always has a send waiting cannot keep the others out.
-  Result<int> next_sender_to(int rank, uint32_t tag, Instant now);
+  // A rank whose send to `rank` no receive has met, or -1. Fails if none could send, having left or
+  // been unreachable for that timeout. `asker` is told of unreachable hosts before then.
+  Result<int> next_sender_to(int rank, const FindSender& question, Duration unreachable_timeout,
+                             SlotTable& asker, Instant now);
+  Result<int> next_tag_sent_to(int rank, int64_t least, Instant now);
 
   // For a send that its rank has yet to start. Returns whether its receive is known to have begun.
   // If it is announced, next_sender_to() names that rank on the receiver's host.
@@ -129,7 +130,9 @@ class LocalGroup {
   Result<Relief> settle_relief(LocalOperation& operation) const;
   Status check_nobody_left(const LocalOperation& operation) const;
   Status check_nobody_waits_elsewhere() const;
-  Status check_a_sender_remains(int receiver, Instant now);
+  std::vector<Sequence> sends_waiting_for(int receiver) const;
+  Status check_a_sender_remains(int receiver, Duration unreachable_timeout, SlotTable& asker,
+                                Instant now);
   void answer_offer(Sequence sequence, Instant now);
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
@@ -146,14 +149,11 @@ class LocalGroup {
   std::shared_ptr<const Roster> roster_;  // Shared with the planner's thread.
   std::string job_;
   std::set<int> present_;
-  std::set<int> departed_elsewhere_;
+  SenderWatch senders_{*roster_, daemon_.self, daemon_.host.liveness()};
   Operations operations_;
   // By queue, when the last ended of the operations that an earlier daemon had. After a restart
   // that can be before the next has been read again from its client.
   std::map<Sequence, Instant> resumed_ended_at_;
-  std::map<int, int> last_sender_;     // By receiver.
-  int first_remaining_elsewhere_ = 0;  // All other hosts' ranks below it have gone.
-  Instant ask_after_it_at_{};
   int questions_left_ = 0;  // That has_left() may send until they are renewed.
   Instant questions_renewed_at_{};
   std::optional<Duration> first_timeout_;

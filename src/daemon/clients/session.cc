@@ -90,6 +90,8 @@ bool Session::handle(Received& received, Instant now) {
       return answer<FindCaller>(message, now);
     case MessageKind::kFindSender:
       return answer<FindSender>(message, now);
+    case MessageKind::kFindTag:
+      return answer<FindTag>(message, now);
     case MessageKind::kFindHost:
       return answer<FindHost>(message, now);
     case MessageKind::kOfferSend:
@@ -171,6 +173,7 @@ bool Session::greet(const Received& received) {
   services_.daemon.device.copy(device.data(), device.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
   account_->memory->table().must_allocate_loans = user_.is_tenant() ? 1 : 0;
+  account_->memory->table().is_crowded = services_.is_crowded ? 1 : 0;
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   const std::shared_ptr<const Descriptor> log = services_.aborts.lend(user_.id());
   const bool may_pass = user_.unread_welcomes() < kMostUnreadWelcomes;
@@ -405,11 +408,19 @@ Session::Answer Session::answer_to(const Asked<FindSender>& asked) const {
   const auto [group, rank] = members_.at(asked.question.member);
   std::string_view tail = asked.tail;
   const std::optional<AskAfter> other = take<AskAfter>(tail);
-  if (!other) return group->next_sender_to(rank, asked.question.tag, asked.now);
+  if (!other) {
+    return group->next_sender_to(rank, asked.question, asked.slot.unreachable_timeout(),
+                                 account_->memory->table(), asked.now);
+  }
   if (other->rank < 0 || other->rank >= group->roster().ranks()) return std::nullopt;
   const Result<bool> has_left = group->has_left(other->rank, rank, asked.now);
   if (!has_left) return has_left.error();
   return *has_left ? AskAfter::kHasLeft : -1;
+}
+
+Session::Answer Session::answer_to(const Asked<FindTag>& asked) const {
+  const auto [group, rank] = members_.at(asked.question.member);
+  return group->next_tag_sent_to(rank, asked.question.least, asked.now);
 }
 
 Session::Answer Session::answer_to(const Asked<OfferSend>& asked) const {

@@ -26,6 +26,7 @@ class Session {
     Reclaimer& reclaimer;
     Instant& next_expiry;  // Brought forward for each operation that may have to wait for ranks.
     HoleFiller* holes = nullptr;  // For tenants' memory.
+    bool is_crowded = false;      // As this client arrives: see SlotTable.
   };
 
   Session(Descriptor socket, User& user, const Services& services)
@@ -94,6 +95,7 @@ class Session {
   bool answer(std::string_view message, Instant now);
   Answer answer_to(const Asked<FindCaller>& asked) const;
   Answer answer_to(const Asked<FindSender>& asked) const;
+  Answer answer_to(const Asked<FindTag>& asked) const;
   Answer answer_to(const Asked<OfferSend>& asked) const;
   Answer answer_to(const Asked<FindHost>& asked) const;
   Answer answer_to(const Asked<SendEcho>& asked) const;
