@@ -1,75 +1,128 @@
-"""What must be done when the process ends, lest it count as a dead rank.
+"""How the process has ended, and what must then be done lest it count as a dead rank.
 
 A child that multiprocessing has forked ends by os._exit(), which runs no atexit handler. It does run
-that package's finalizers, and then waits for its threads.
+that package's finalizers, and then waits for its threads. One that it has spawned always ends by
+sys.exit(), so only those finalizers can see how its function did.
 """
 
 import atexit
+import dis
+import functools
 import multiprocessing.process
 import os
 import sys
 import threading
+import traceback
 from multiprocessing import get_start_method, parent_process, util
+from types import FrameType
 from typing import Callable
 
-_handlers: dict[Callable[[], None], int] = {}  # With the process that registered each.
-_children_hooked: set[int] = set()
-
-# By process, once a forked child's function has ended: what it raised.
-_child_endings: dict[int, BaseException | None] = {}
+_Handler = Callable[[], None]
 
 
-def register(handler: Callable[[], None]) -> None:
+def register(handler: _Handler) -> None:
     """As with atexit, the latest runs first."""
     atexit.register(handler)
-    process = os.getpid()
-    if parent_process() is None or get_start_method(allow_none=True) == "spawn":
-        return
-    _handlers[handler] = process
-    if process not in _children_hooked:
-        _children_hooked.add(process)
-        util.Finalize(None, _end_child, exitpriority=0)
+    _ending(os.getpid()).handlers[handler] = None
 
 
-def unregister(handler: Callable[[], None]) -> None:
+def unregister(handler: _Handler) -> None:
     atexit.unregister(handler)
-    _handlers.pop(handler, None)
+    _ending(os.getpid()).handlers.pop(handler, None)
+
+
+def register_last(handler: _Handler) -> None:
+    """It runs after all exit handlers, whenever they were registered."""
+    # Once it has called them all, atexit drops their arguments.
+    atexit.register(id, _CalledWhenDropped(handler))
+    ending = _ending(os.getpid())
+    ending.handlers = {handler: None} | ending.handlers
+
+
+def has_ended() -> bool:
+    """Whether the script, or the function of a child of multiprocessing, is over."""
+    return _ending(os.getpid()).is_known or not threading.main_thread().is_alive()
 
 
 def uncaught_error() -> BaseException | None:
-    """Only in a handler. What has ended the script, unless that was sys.exit()."""
-    if os.getpid() in _child_endings:
-        error = _child_endings[os.getpid()]
-        return None if isinstance(error, SystemExit) else error
-    is_interactive = hasattr(sys, "ps1")
-    return None if is_interactive else getattr(sys, "last_value", None)
+    """Only once it has ended. What has ended it, unless that was sys.exit()."""
+    return _ending(os.getpid()).settled().error
 
 
-def has_child_returned() -> bool:
-    """Only in a handler. Whether this is a forked child whose function has run to its end."""
-    return os.getpid() in _child_endings and _child_endings[os.getpid()] is None
+def has_returned() -> bool:
+    """Only once it has ended. Whether it has run to its end."""
+    return _ending(os.getpid()).settled().has_returned
 
 
-def _end_child() -> None:
-    if os.getpid() in _handlers.values():
-        _child_endings[os.getpid()] = _raised_by_child()
-        threading.Thread(target=_run_handlers, name="weft exit", daemon=False).start()
+class _CalledWhenDropped:
+    def __init__(self, handler: _Handler) -> None:
+        self._handler = handler
+
+    def __del__(self) -> None:
+        self._handler()
+
+
+class _Ending:
+    def __init__(self) -> None:
+        self.handlers: dict[_Handler, None] = {}
+        self.is_known = self.has_returned = False
+        self.error: BaseException | None = None
+        frame = sys._current_frames().get(threading.main_thread().ident or 0)
+        stack = [each for each, _ in traceback.walk_stack(frame)] if frame else []
+        if parent_process() is None:
+            self._frames = stack[-1:]  # It will show how the script has ended.
+        else:
+            self._frames = [each for each in stack if _runs_a_child(each)][:1]
+            util.Finalize(None, self._end_child, exitpriority=0)
+        atexit.register(self.settled)  # Or the frame would keep the script's variables for too long.
+
+    def settled(self) -> "_Ending":
+        if not self.is_known:
+            is_interactive = hasattr(sys, "ps1")
+            error = None if is_interactive else getattr(sys, "last_value", None)
+            self._record(error, all(map(_has_returned, self._frames)))
+        return self
+
+    def _record(self, error: BaseException | None, has_returned: bool) -> None:
+        self.error, self.has_returned, self.is_known, self._frames = error, has_returned, True, []
+
+    def _end_child(self) -> None:
+        self._record(_raised_by_child(), all(each.f_locals.get("exitcode") == 0 for each in self._frames))
+        if self.handlers and get_start_method(allow_none=True) != "spawn":
+            threading.Thread(target=self._run_handlers, name="weft exit", daemon=False).start()
+
+    def _run_handlers(self) -> None:
+        # As at any exit, other threads end first: they may still be using their groups.
+        ended = {threading.current_thread()}
+        while others := {each for each in threading.enumerate() if not each.daemon} - ended:
+            for thread in others:
+                thread.join()
+            ended |= others
+        for handler in reversed(list(self.handlers)):
+            handler()
+
+
+@functools.cache
+def _ending(_process: int) -> _Ending:
+    return _Ending()
+
+
+def _runs_a_child(frame: FrameType) -> bool:
+    return frame.f_globals is vars(multiprocessing.process) and frame.f_code.co_name == "_bootstrap"
+
+
+def _has_returned(frame: FrameType) -> bool:
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]] in ("RETURN_VALUE", "RETURN_CONST")
 
 
 def _raised_by_child() -> BaseException | None:
     """A child that was forked in an except clause is still handling its parent's error."""
     _, error, trace = sys.exc_info()
-    is_own = trace is not None and trace.tb_frame.f_globals is vars(multiprocessing.process)
-    return error if is_own else None
-
-
-def _run_handlers() -> None:
-    # As at any exit, other threads end first: they may still be using their groups.
-    ended = {threading.current_thread()}
-    while others := {each for each in threading.enumerate() if not each.daemon} - ended:
-        for thread in others:
-            thread.join()
-        ended |= others
-    for handler, process in reversed(list(_handlers.items())):
-        if process == os.getpid():
-            handler()
+    if trace is None or not _runs_a_child(trace.tb_frame):
+        return None
+    if not isinstance(error, SystemExit):
+        return error
+    # torch.multiprocessing catches what the function raises, and then exits with a status.
+    cause = error.__context__ if error.code else None
+    caught_in = cause.__traceback__.tb_frame if cause is not None and cause.__traceback__ else None
+    return cause if any(frame is caught_in for frame, _ in traceback.walk_tb(trace)) else None

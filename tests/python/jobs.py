@@ -2,6 +2,10 @@
 import socket
 import sys
 import time
+from pathlib import Path
+from typing import Sequence
+
+from fabrics import Fabric, wait_for
 
 _reservations = []
 
@@ -64,3 +68,21 @@ class Job:
         for index, process in enumerate(self.processes):
             assert process.wait() == 0, self.output(index)
         return self
+
+
+def start_case(fabric: Fabric, folder: Path, script: str, case: str, hosts: Sequence[int] = (0, 2)) -> Job:
+    """For a script that uses ranks/this_rank.py."""
+    return Job(fabric, folder / "job").start_ranks(hosts, Path(__file__).parent / f"ranks/{script}.py", case, folder)
+
+
+def await_ranks(job: Job, folder: Path) -> None:
+    wait_for(lambda: len(list(folder.glob("ready *"))) == len(job.processes), "all ranks")
+
+
+def succeed(job):
+    """The ranks' own timeout is half an hour, so one that is still there has not been told."""
+    def statuses():
+        return [process.poll() for process in job.processes]
+
+    wait_for(lambda: any(statuses()) or None not in statuses(), "the ranks to end")
+    assert not any(statuses()), "\n".join(map(job.output, range(len(job.processes))))

@@ -31,7 +31,8 @@ def test_every_collective_gives_gloos_answer(fabric, tmp_path):
     assert all("all equal" in job.output(rank) for rank in range(5))
 
 
-@pytest.mark.parametrize("backend, debug", [("weft", "OFF"), ("weft", "DETAIL"), ("cpu:weft,cuda:gloo", "OFF")])
+@pytest.mark.parametrize("backend, debug", [("weft", "OFF"), ("weft", "DETAIL"),
+                                            ("cpu:weft,cuda:gloo", "OFF"), ("cpu:weft,cuda:gloo", "DETAIL")])
 def test_what_gloo_lacks(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
                          backend: str, debug: str) -> None:
     monkeypatch.setenv("TORCH_DISTRIBUTED_DEBUG", debug)

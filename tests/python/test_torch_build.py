@@ -100,3 +100,17 @@ def test_ranks_wait_beyond_their_timeout_for_one_that_compiles(compiling_rank: i
     rendezvous.ask_for_patience(store)
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(meet, range(2))) == [[5, 6]] * 2
+
+
+def test_ranks_wait_no_longer_once_a_compile_is_over(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(rendezvous, "_SECONDS_FOR_EACH_REQUEST", 0.1)
+    rendezvous.ask_for_patience(store := dist.HashStore())
+    with pytest.raises(weft.TimedOutError, match="lacks its rank 1"):
+        rendezvous.meet(SimpleNamespace(host=0, draw_group_id=lambda: b"id"), store, 0, 2, timeout=0.1)
+
+
+def test_a_rank_asks_for_patience_until_it_has_compiled(machine: Machine) -> None:
+    copies, requests = (machine.folder / "c++").read_text().splitlines()[-1], machine.folder / "requests"
+    machine.set_compiler(f"until grep -q ... {requests}; do sleep 0.1; done; {copies}")
+    ask = f"lambda: open('{requests}', 'ab', 0).write(b'.')"
+    assert machine.run("-c", f"from weft.torch_backend import extension; print(extension.load({ask}).Backend)")

@@ -4,22 +4,13 @@ from pathlib import Path
 import pytest
 
 from fabrics import Fabric, wait_for
-from jobs import Job, free_port
+from jobs import Job, await_ranks, free_port, start_case, succeed
 
 CASES = Path(__file__).parent / "ranks/cases.py"
 
 
 def start(fabric, folder, case, hosts):
-    return Job(fabric, folder / "job").start_ranks(hosts, CASES, case, folder)
-
-
-def succeed(job):
-    """The ranks' own timeout is half an hour, so one that is still there has not been told."""
-    def statuses():
-        return [process.poll() for process in job.processes]
-
-    wait_for(lambda: any(statuses()) or None not in statuses(), "the ranks to end")
-    assert not any(statuses()), "\n".join(map(job.output, range(len(job.processes))))
+    return start_case(fabric, folder, CASES.stem, case, hosts)
 
 
 @pytest.mark.parametrize("case, hosts", [
@@ -96,6 +87,12 @@ def test_exchanges_wait_for_ranks_that_are_still_in_a_broadcast(make_fabric, tmp
     succeed(start(fabric, tmp_path, case, [0, 1, 2]))
 
 
+def test_callbacks_keep_their_order_while_shapes_are_compared(fabric: Fabric, tmp_path: Path,
+                                                              monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TORCH_DISTRIBUTED_DEBUG", "DETAIL")
+    succeed(start(fabric, tmp_path, "power_sgd", [0, 2]))
+
+
 def test_a_gather_that_advances_does_not_time_out(make_fabric, tmp_path):
     fabric = make_fabric("--link-rate", "20Mbps")
     succeed(start(fabric, tmp_path, "gather_that_outlasts_the_timeout", [0, 1, 2, 3]))
@@ -119,7 +116,7 @@ def test_a_forked_rank_that_ends_has_not_died(fabric, tmp_path, method, ending):
 
 def test_a_group_is_formed_while_a_daemon_restarts(fabric, tmp_path):
     job = start(fabric, tmp_path, "group_formed_during_a_restart", [0, 2])
-    wait_for(lambda: len(list(tmp_path.glob("ready *"))) == 2, "both ranks")
+    await_ranks(job, tmp_path)
     fabric.run("fault", "kill", "host2", "--for", "2s")
     (tmp_path / "killed").touch()
     succeed(job)
@@ -127,7 +124,7 @@ def test_a_group_is_formed_while_a_daemon_restarts(fabric, tmp_path):
 
 def test_a_limited_wait_in_an_exchange_ends_during_a_freeze(fabric: Fabric, tmp_path: Path) -> None:
     job = start(fabric, tmp_path, "limited_wait_in_an_exchange", [0, 2])
-    wait_for(lambda: len(list(tmp_path.glob("ready *"))) == 2, "both ranks")
+    await_ranks(job, tmp_path)
     fabric.run("fault", "pause", "host2", "--for", "6s")
     (tmp_path / "frozen").touch()
     succeed(job)
@@ -135,7 +132,7 @@ def test_a_limited_wait_in_an_exchange_ends_during_a_freeze(fabric: Fabric, tmp_
 
 def test_a_group_outlasts_a_freeze_that_another_does_not(fabric: Fabric, tmp_path: Path) -> None:
     job = start(fabric, tmp_path, "one_group_gives_a_frozen_daemon_up", [0, 2])
-    wait_for(lambda: len(list(tmp_path.glob("ready *"))) == 2, "both ranks")
+    await_ranks(job, tmp_path)
     fabric.run("fault", "pause", "host2", "--for", "6s")
     (tmp_path / "frozen").touch()
     succeed(job)

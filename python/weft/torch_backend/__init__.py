@@ -5,6 +5,7 @@ PyTorch imports this module while it is itself being imported, so this one must 
     csrc/            the backend, in C++: start at backend.h
     extension.py     compiles that against the installed PyTorch, and loads it
     groups.py        makes a backend for a process group; rendezvous.py lets its ranks meet
+    losses.py        finds a rank that is gone while they wait for it
     callers.py       what the backend asks about the Python that has called it
     exits.py         what the end of the script does with unfinished work
     torchrun.py      keeps a host that is cut off out of torchrun's rendezvous

@@ -1,8 +1,18 @@
 """What the backend asks about the Python that has called it."""
 
+import functools
+import inspect
+import itertools
 import signal
 import sys
 import traceback
+from types import CodeType, FrameType
+from typing import Iterator
+
+import torch
+import torch.distributed as dist
+
+from . import exits
 
 # Their callbacks only convert and divide.
 _PYTORCHS_PLAIN_HOOKS = "torch.distributed.algorithms.ddp_comm_hooks.default_hooks"
@@ -20,10 +30,68 @@ def callbacks_may_start_collectives() -> bool:
     return frame is None or frame.f_code.co_name != "_engine_run_backward"
 
 
-def is_giving_up() -> bool:
-    """Whether an error is unwinding this thread, or it is in a signal handler."""
+def original_of(sparse: torch.Tensor) -> torch.Tensor:
+    """PyTorch passes a complex tensor as a real view, and new entries in a sparse view do not reach it.
+
+    In inference mode a view does not know its base, which is then only among PyTorch's arguments.
+    """
+    def is_pytorchs(frame: FrameType) -> bool:
+        return frame.f_globals.get("__name__", "").startswith("torch.")
+
+    candidates = [sparse._base]
+    for frame in itertools.takewhile(is_pytorchs, _callers_of(sys._getframe())):
+        candidates += _arguments_in(frame)
+    for each in candidates:
+        if (isinstance(each, torch.Tensor) and each.is_sparse and each.is_complex()
+                and each.shape == sparse.shape[:-1]):
+            return each
+    return sparse
+
+
+def how_to_leave() -> tuple[str | None, float, bool]:
+    """For a group that is being destroyed: as exits.terms(), and whether all others are too."""
+    frames = list(_callers_of(sys._getframe()))
+    reason, seconds = exits.terms()
+    # The other ranks may then never do their part.
+    if _is_unwinding() or _is_in_signal_handler(frames):
+        seconds = 0.0
+    return reason, seconds, any(map(_destroys_all_groups, frames))
+
+
+def _is_unwinding() -> bool:
     error = sys.exc_info()[1]
-    if error is not None and not (isinstance(error, SystemExit) and not error.code):
-        return True
-    handlers = {getattr(signal.getsignal(each), "__code__", None) for each in signal.valid_signals()}
-    return any(frame.f_code in handlers for frame, _ in traceback.walk_stack(sys._getframe()))
+    return error is not None and not (isinstance(error, SystemExit) and not error.code)
+
+
+def _is_in_signal_handler(frames: list[FrameType]) -> bool:
+    """A handler may have replaced itself, or deleted its arguments, so either sign counts."""
+    handlers = {_code_of(signal.getsignal(each)) for each in signal.valid_signals()}
+    return any(frame.f_code in handlers or _was_given_a_signal(frame) for frame in frames)
+
+
+def _code_of(handler: object) -> CodeType | None:
+    while isinstance(handler, functools.partial):
+        handler = handler.func
+    return getattr(handler, "__code__", None) or getattr(type(handler).__call__, "__code__", None)
+
+
+def _was_given_a_signal(frame: FrameType) -> bool:
+    """Its number, and the frame that it has interrupted."""
+    return frame.f_back is not None and any(
+        type(first) is int and second is frame.f_back for first, second in itertools.pairwise(_arguments_in(frame)))
+
+
+def _destroys_all_groups(frame: FrameType) -> bool:
+    is_destroying = frame.f_code is inspect.unwrap(dist.distributed_c10d.destroy_process_group).__code__
+    return is_destroying and frame.f_locals.get("group") in (None, dist.group.WORLD)
+
+
+def _callers_of(frame: FrameType) -> Iterator[FrameType]:
+    return (each for each, _ in itertools.islice(traceback.walk_stack(frame), 1, None))
+
+
+def _arguments_in(frame: FrameType) -> list[object]:
+    names, rest, keywords, values = inspect.getargvalues(frame)
+    more, named = values.get(rest or ""), values.get(keywords or "")
+    return [*map(values.get, names), *(more if isinstance(more, tuple) else ()),
+            *(named.values() if isinstance(named, dict) else ())]

@@ -5,13 +5,9 @@ that calls sys.exit() may have given up on work that will never end. Python does
 handler the status, so every such script gets a short while.
 """
 
-import dis
 import functools
 import math
 import os
-import sys
-import threading
-from types import FrameType
 
 from .. import _endings
 from . import extension
@@ -21,27 +17,27 @@ _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS = 10.0
 
 @functools.cache
 def close_groups_at_exit(process: int) -> None:
-    # The main thread's outermost frame will show how the script has ended.
-    frame = sys._current_frames().get(threading.main_thread().ident or 0)
-    while frame is not None and frame.f_back is not None:
-        frame = frame.f_back
-    _endings.register(functools.partial(_close_groups, process, [frame] if frame else []))
+    """The script's own exit handlers may need them. But after an error, their calls would meet others."""
+    _endings.register_last(functools.partial(_close_groups, process))
+    _endings.register(lambda: _close_groups(process) if _endings.uncaught_error() is not None else None)
 
 
-def _close_groups(process: int, outermost_frames: list[FrameType]) -> None:
-    has_returned = _endings.has_child_returned() or all(map(_has_returned, outermost_frames))
-    outermost_frames.clear()  # Or the script's variables would be freed late.
+def terms() -> tuple[str | None, float]:
+    """For leaving a group now: why to abort it, if at all, and for how long its work may first go on."""
+    if not _endings.has_ended():
+        return None, math.inf
+    if (error := _endings.uncaught_error()) is not None:
+        return f"it raised {error!r}" if isinstance(error, Exception) else None, 0.0
+    return None, math.inf if _endings.has_returned() else _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS
+
+
+@functools.cache
+def _close_groups(process: int) -> None:
     if os.getpid() != process:
         return
-    error, close_all = _endings.uncaught_error(), extension.load().close_all
-    if error is not None:
-        return close_all(f"it raised {error!r}" if isinstance(error, Exception) else None, 0.0)
+    close_all = extension.load().close_all
     try:
-        close_all(None, math.inf if has_returned else _LONGEST_WAIT_AFTER_SYS_EXIT_SECONDS)
+        close_all(*terms())
     except BaseException:  # Such as Ctrl-C.
         close_all(None, 0.0)
         raise
-
-
-def _has_returned(frame: FrameType) -> bool:
-    return dis.opname[frame.f_code.co_code[frame.f_lasti]] in ("RETURN_VALUE", "RETURN_CONST")

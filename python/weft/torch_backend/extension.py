@@ -17,6 +17,7 @@ import subprocess
 import sys
 import sysconfig
 import tempfile
+import threading
 from pathlib import Path
 from types import ModuleType
 from typing import Callable, Iterator
@@ -39,9 +40,9 @@ _ADVICE = (
 )
 
 
-def load(before_compiling: Callable[[], object] = lambda: None) -> ModuleType:
+def load(while_compiling: Callable[[], object] = lambda: None) -> ModuleType:
     if _MODULE not in sys.modules:
-        _import(_find_or_build(before_compiling))
+        _import(_find_or_build(while_compiling))
     return sys.modules[_MODULE]
 
 
@@ -60,21 +61,37 @@ def compiler_options() -> list[str]:
     return [*_OPTIONS, *(f"-isystem{each}" for each in theirs)]
 
 
-def _find_or_build(before_compiling: Callable[[], object]) -> Path:
+def _find_or_build(while_compiling: Callable[[], object]) -> Path:
     for folder in itertools.chain([_PACKAGE], _caches()):
         if _is_built_in(folder):
             return folder / _name()
     compiler, refusals = _find_compiler(), []
-    before_compiling()
-    for folder in _caches():
-        try:
-            return _build_in(folder, compiler)
-        except OSError as error:
-            refusals.append(str(error))
+    with _repeating(while_compiling):
+        for folder in _caches():
+            try:
+                return _build_in(folder, compiler)
+            except OSError as error:
+                refusals.append(str(error))
     raise UnavailableError(
         f"Weft's PyTorch backend must be compiled, and has nowhere to go ({'; '.join(refusals)}). "
         f"Set TORCH_EXTENSIONS_DIR to a writable folder. {_ADVICE}"
     )
+
+
+@contextlib.contextmanager
+def _repeating(call: Callable[[], object]) -> Iterator[None]:
+    """At once, and then every second."""
+    def repeat() -> None:
+        while not is_over.wait(1):
+            call()
+
+    call()
+    is_over = threading.Event()
+    threading.Thread(target=repeat, name="weft compiling", daemon=True).start()
+    try:
+        yield
+    finally:
+        is_over.set()
 
 
 def _build_in(folder: Path, compiler: list[str]) -> Path:
@@ -99,7 +116,8 @@ def _build_in(folder: Path, compiler: list[str]) -> Path:
 @functools.cache
 def _name() -> str:
     """Differs with all that the result depends on, as machines may share a home."""
-    setting = torch.__version__, torch.version.git_version, platform.libc_ver(), _OPTIONS
+    setting = (torch.__version__, torch.version.git_version, torch.version.cuda, torch.version.debug,
+               torch.compiled_with_cxx11_abi(), platform.libc_ver(), _OPTIONS)
     digest = hashlib.sha256(repr(setting).encode())
     for source in sorted(_PACKAGE.glob("csrc/*")):
         digest.update(source.read_bytes())

@@ -1,9 +1,10 @@
 """Makes the backend of a process group."""
 
 import contextlib
+import functools
 import os
 from datetime import timedelta
-from typing import Any
+from typing import Any, Sequence
 
 import torch
 import torch.distributed as dist
@@ -12,6 +13,7 @@ from torch._C._distributed_c10d import Backend
 from .. import InvalidError
 from . import DEVICES, extension
 from .exits import close_groups_at_exit
+from .losses import LossWatch
 from .rendezvous import ask_for_patience, meet
 from .torchrun import has_restarts, tell_agent_of
 
@@ -30,31 +32,43 @@ def create(options: Any) -> Backend | dist.ProcessGroup:
     if reconfigures:
         backend = _connect(store, options.timeout, can_go_on=True).await_reconfiguring(rank, size)
     else:
-        backend = form_backend(store, rank, size, options.timeout, _is_reconfigurable or has_restarts())
+        backend = form_backend(store, rank, size, options.timeout, _is_reconfigurable or has_restarts(),
+                               options.global_ranks_in_group)
     theirs = getattr(options, "process_group", None)
     # A group that has another backend too must stay.
     if theirs is None or theirs.name() != "custom" or theirs._device_types:
+        if dist.get_debug_level() == dist.DebugLevel.DETAIL:
+            _decline_pytorchs_checks()
         return backend
-    # PyTorch adds its checks only to a backend, and not to a group that is given in its place.
-    # They go through a Gloo group, whose ranks are fixed.
-    if dist.get_debug_level() == dist.DebugLevel.DETAIL and dist.is_gloo_available() and not reconfigures:
-        wrap = dist.distributed_c10d._create_process_group_wrapper
-        backend = wrap(backend, options.group_id, store, rank, size, options.timeout)
     ours = group_around(backend, theirs.get_group_store())
     ours.bound_device_id = theirs.bound_device_id
     return ours
 
 
-def form_backend(store: dist.Store, rank: int, size: int, timeout: timedelta, can_go_on: bool) -> Backend:
+@functools.cache
+def _decline_pytorchs_checks() -> None:
+    """The backend compares shapes itself. PyTorch's checks would run before a call has had its turn."""
+    wrap = dist.distributed_c10d._create_process_group_wrapper
+
+    def wrap_others(wrapped_pg: Backend, *arguments: Any, **options: Any) -> Backend:
+        is_ours = isinstance(wrapped_pg, extension.load().Backend)
+        return wrapped_pg if is_ours else wrap(wrapped_pg, *arguments, **options)
+
+    vars(dist.distributed_c10d)["_create_process_group_wrapper"] = wrap_others
+
+
+def form_backend(store: dist.Store, rank: int, size: int, timeout: timedelta, can_go_on: bool,
+                 ranks_in_default_group: Sequence[int] = ()) -> Backend:
     """A job that `can_go_on` without a host does not wait out its timeout for one that is unreachable."""
     client = _connect(store, timeout, can_go_on)
-    group_id, hosts = meet(client, store, rank, size, timeout.total_seconds())
+    group_id, hosts = meet(client, store, rank, size, timeout.total_seconds(),
+                           LossWatch(ranks_in_default_group).find_loss)
     return client.join(group_id, rank, hosts)
 
 
 def _connect(store: dist.Store, timeout: timedelta, can_go_on: bool) -> Any:
     unreachable = unreachable_timeout(can_go_on)
-    native = extension.load(before_compiling=lambda: ask_for_patience(store))
+    native = extension.load(while_compiling=lambda: ask_for_patience(store))
     close_groups_at_exit(os.getpid())
     socket = os.path.abspath(os.environ.get("WEFT_SOCKET") or "/run/weft/socket")
     client = native.connect(os.fsencode(socket), timeout, unreachable)

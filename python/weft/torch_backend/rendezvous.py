@@ -5,99 +5,120 @@ count of restarts differs between machines. So a rank believes only an answer th
 it has just drawn.
 """
 
+import contextlib
+import itertools
 import secrets
 import time
 import zlib
-from datetime import timedelta
+from typing import Callable
 
 import numpy
 from torch.distributed import Store
 
-from .. import Client, TimedOutError
+from .. import Client, Error, TimedOutError
 
-_FIRST_PAUSE_SECONDS = 0.002
+_FIRST_PAUSE_SECONDS = 0.0005
 _LONGEST_PAUSE_SECONDS = 0.25
 
-# Machines that have the backend already allow this much for those that must compile it.
-_COMPILING_SECONDS = 600
+# Beyond their timeout, the others wait this long for a rank that compiles to say so again.
+_SECONDS_FOR_EACH_REQUEST = 15
+
+# Naming the missing ranks takes a request for each rank. In a larger group only rank 0 does that.
+_MOST_RANKS_LOOKED_UP = 256
+_MOST_RANKS_NAMED = 16
 
 
 def ask_for_patience(store: Store) -> None:
-    """Before this rank compiles the backend, which may take longer than the group's timeout."""
-    store.set("compiling", "")
+    """Each second while this rank compiles the backend, which may outlast the group's timeout."""
+    store.add("compiling", 1)
 
 
-class _Deadline:
-    def __init__(self, store: Store, timeout: float) -> None:
+class _Waiter:
+    """It polls, since the store's own wait heeds neither signals nor lost ranks."""
+
+    def __init__(self, store: Store, timeout: float, find_loss: Callable[[], Error | None]) -> None:
         self._store = store
-        self._time = time.monotonic() + timeout
-        self._is_extended = False
+        self._find_loss = find_loss
+        self._deadline = time.monotonic() + timeout
+        self._requests_for_patience = 0
 
-    def seconds_left(self) -> float:
-        if time.monotonic() >= self._time and not self._is_extended and self._store.check(["compiling"]):
-            self._time += _COMPILING_SECONDS
-            self._is_extended = True
-        return self._time - time.monotonic()
+    def until(self, has_happened: Callable[[], bool], slack: float = 0) -> None:
+        pause = _FIRST_PAUSE_SECONDS
+        while True:
+            # Both come first: a rank may do its part and leave, and this process may be stopped.
+            loss, now = self._find_loss(), time.monotonic()
+            if has_happened():
+                return
+            if loss is not None:
+                raise loss
+            if now >= self._deadline + slack and not self._extend():
+                raise TimeoutError
+            time.sleep(pause)
+            pause = min(1.5 * pause, _LONGEST_PAUSE_SECONDS)
 
-    def has_passed(self) -> bool:
-        return time.monotonic() >= self._time
+    def _extend(self) -> bool:
+        before, self._requests_for_patience = self._requests_for_patience, self._store.add("compiling", 0)
+        self._deadline = time.monotonic() + _SECONDS_FOR_EACH_REQUEST
+        return self._requests_for_patience > before
 
 
-def meet(client: Client, store: Store, rank: int, size: int, timeout: float) -> tuple[bytes, list[int]]:
+def meet(client: Client, store: Store, rank: int, size: int, timeout: float,
+         find_loss: Callable[[], Error | None] = lambda: None) -> tuple[bytes, list[int]]:
     """Returns a fresh group id and the host of each rank, the same on all."""
-    deadline = _Deadline(store, timeout)
+    waiter, deadline = _Waiter(store, timeout, find_loss), time.monotonic() + timeout
     try:
-        if rank == 0:
-            offer, hosts = _make_offer(client, store, size, deadline)
-        else:
-            offer, hosts = _answer_offers(client, store, rank, deadline)
-    except RuntimeError as error:
-        if not deadline.has_passed():
+        with contextlib.suppress(TimeoutError):
+            if rank == 0:
+                offer, hosts = _make_offer(client, store, size, waiter)
+            else:
+                offer, hosts = _answer_offers(client, store, rank, waiter)
+            return bytes.fromhex(offer), hosts
+        cause = _name_missing(store, rank, size)
+    except RuntimeError as error:  # The store goes with its rank, if that has timed out first.
+        if isinstance(error, Error) or time.monotonic() < deadline:
             raise
-        raise TimedOutError(
-            f"not every rank came to form the group within its timeout of {timeout:g} s: {error}"
-        ) from None
-    return bytes.fromhex(offer), hosts
+        cause = str(error)
+    raise TimedOutError(f"not every rank came to form the group within its timeout of {timeout:g} s: {cause}")
 
 
-def _await_keys(store: Store, keys: list[str], deadline: _Deadline, slack: float = 0.01) -> None:
-    """The store's own timeout is that of the first group. To it, no time at all means for ever."""
-    try:
-        store.wait(keys, timedelta(seconds=max(0, deadline.seconds_left()) + slack))
-    except RuntimeError:
-        if not deadline.has_passed() or deadline.seconds_left() <= 0:
-            raise
-        _await_keys(store, keys, deadline, slack)
-
-
-def _make_offer(client: Client, store: Store, size: int, deadline: _Deadline) -> tuple[str, list[int]]:
+def _make_offer(client: Client, store: Store, size: int, waiter: _Waiter) -> tuple[str, list[int]]:
     offer = client.draw_group_id().hex()
     store.set("offer", offer)
     keys = [f"{offer}/{rank}" for rank in range(1, size)]
-    _await_keys(store, keys, deadline)
+    waiter.until(lambda: store.check(keys))
     answers = [store.get(key).decode().split() for key in keys]
     hosts = [client.host] + [int(host) for host, _ in answers]
+    for _, number in answers:
+        store.set(f"{offer}/accepted/{number}", "")
     # Every rank reads this list, so its size counts 16,384 times in a job of as many ranks.
     packed = zlib.compress(numpy.array(hosts, "<i4").tobytes())
     store.set(f"{offer}/hosts", packed)  # type: ignore[arg-type]  # It takes bytes too.
-    for _, number in answers:
-        store.set(f"{offer}/accepted/{number}", "")
     # The store may live in this process, which must not end while others still read from it.
-    _await_keys(store, [f"{key}/done" for key in keys], deadline, 2 * _LONGEST_PAUSE_SECONDS)
+    waiter.until(lambda: store.check([f"{key}/done" for key in keys]), slack=2 * _LONGEST_PAUSE_SECONDS)
     return offer, hosts
 
 
-def _answer_offers(client: Client, store: Store, rank: int, deadline: _Deadline) -> tuple[str, list[int]]:
-    number = secrets.token_hex(8)
-    pause = _FIRST_PAUSE_SECONDS
-    _await_keys(store, ["offer"], deadline)
-    while deadline.seconds_left() > 0:
+def _answer_offers(client: Client, store: Store, rank: int, waiter: _Waiter) -> tuple[str, list[int]]:
+    number, offer = secrets.token_hex(8), ""
+
+    def is_accepted() -> bool:
+        nonlocal offer
+        if (latest := store.get("offer").decode()) != offer:
+            offer = latest
+            store.set(f"{offer}/{rank}", f"{client.host} {number}")
+        return store.check([f"{offer}/accepted/{number}", f"{offer}/hosts"])
+
+    waiter.until(lambda: store.check(["offer"]))
+    waiter.until(is_accepted)
+    hosts = numpy.frombuffer(zlib.decompress(store.get(f"{offer}/hosts")), "<i4")
+    store.set(f"{offer}/{rank}/done", "")
+    return offer, hosts.tolist()
+
+
+def _name_missing(store: Store, rank: int, size: int) -> str:
+    missing = []
+    if store.check(["offer"]) and (rank == 0 or size <= _MOST_RANKS_LOOKED_UP):
         offer = store.get("offer").decode()
-        store.set(f"{offer}/{rank}", f"{client.host} {number}")
-        if store.check([f"{offer}/accepted/{number}"]):
-            hosts = numpy.frombuffer(zlib.decompress(store.get(f"{offer}/hosts")), "<i4")
-            store.set(f"{offer}/{rank}/done", "")
-            return offer, hosts.tolist()
-        time.sleep(pause)
-        pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
-    raise TimedOutError("rank 0 has not confirmed it")
+        absent = (str(each) for each in range(1, size) if not store.check([f"{offer}/{each}"]))
+        missing = list(itertools.islice(absent, _MOST_RANKS_NAMED))
+    return f"it lacks its rank {', '.join(missing)}" if missing else "its rank 0 has not confirmed it"

@@ -100,8 +100,7 @@ for zeros in torch.zeros, transposed, lambda shape: weft.torch_backend.empty(sha
     for sender in PREVIOUS, None:
         chained(zeros, sender)
 chained_sparse_sums()
-if not IS_CHECKED:  # PyTorch's checks refuse these.
-    uneven_parts()
+uneven_parts()
 coalesced_types()
 different_shapes()
 divide_factor()

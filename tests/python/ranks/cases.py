@@ -1,10 +1,6 @@
-"""One rank of a job that runs the case which its first argument names.
-
-Ranks wait for one another, and for the test, through files in the folder that the second names.
-"""
+"""One rank of a job that runs the case which its first argument names."""
 import atexit
 import contextlib
-import faulthandler
 import gc
 import os
 import random
@@ -12,7 +8,6 @@ import signal
 import sys
 import threading
 import time
-import warnings
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -27,38 +22,9 @@ from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_
 from torch.nn.parallel import DistributedDataParallel
 
 import weft
+from this_rank import CASE, LONG, RANK, SHORT, SIZE, group_with, hear, ones, parts, tell
 
-faulthandler.register(signal.SIGTERM, chain=True)  # To show where a rank that hangs is.
-warnings.simplefilter("ignore")
-CASE, FOLDER = sys.argv[1], Path(sys.argv[2])
 dist.init_process_group("weft")
-RANK, SIZE = dist.get_rank(), dist.get_world_size()
-SHORT, LONG = timedelta(seconds=1), timedelta(seconds=600)
-
-
-def tell(word):
-    (FOLDER / word).touch()
-
-
-def hear(word):
-    while not (FOLDER / word).exists():
-        time.sleep(0.01)
-
-
-def ones(dtype=torch.float32):
-    return torch.ones(SIZE, dtype=dtype)
-
-
-def parts():
-    return [ones() for _ in range(SIZE)]
-
-
-def group_with(timeout):
-    """Forming it, on a busy machine, may take longer than its operations are to be given."""
-    group = dist.new_group()
-    dist.barrier(group)
-    group.set_timeout(timeout)
-    return group
 
 
 def in_many_buckets():

@@ -43,18 +43,20 @@ void require_pairs(const Tensors& wholes, const Tensors& parts, int times) {
 
 // A failure must leave all inputs intact, although some of the calls have succeeded. So they write
 // to scratch tensors, which a last call copies out: an all-to-all with only the rank's own part.
+// That can fail too, and keeps only its own inputs intact. So it swaps the two sets of tensors.
 void make_all_or_nothing(std::vector<TensorCall>& calls, const Group& group) {
-  TensorCall copy{.kind = WEFT_ALLTOALL, .moves_bytes = true, .waiting = calls.front().waiting};
-  copy.input_counts.resize(group.size());
+  TensorCall swap{.kind = WEFT_ALLTOALL, .moves_bytes = true, .waiting = calls.front().waiting};
+  swap.input_counts.resize(group.size());
   for (TensorCall& call : calls) {
     for (at::Tensor& output : call.outputs) {
-      copy.outputs.push_back(std::exchange(output, at::empty(output.sizes(), output.dtype())));
-      copy.inputs.push_back(output);
-      copy.input_counts[group.rank()] += output.nbytes();
+      const at::Tensor result = std::exchange(output, at::empty(output.sizes(), output.dtype()));
+      swap.inputs.insert(swap.inputs.end(), {output, result});
+      swap.outputs.insert(swap.outputs.end(), {result, output});
+      swap.input_counts[group.rank()] += 2 * output.nbytes();
     }
   }
-  copy.output_counts = copy.input_counts;
-  calls.push_back(std::move(copy));
+  swap.output_counts = swap.input_counts;
+  calls.push_back(std::move(swap));
 }
 
 }  // namespace
@@ -70,13 +72,13 @@ WorkPtr Backend::issue(const Shown& shown, std::span<const TensorCall> calls) {
   auto work =
       c10::make_intrusive<Work>(rank_, shown.type, shown.title, shown.inputs, shown.results);
   for (size_t each = 0; each + 1 < calls.size(); ++each) {
-    start_in_turn(*group, std::move(translated[each]))->keep_until_end(calls[each]);
+    start_in_turn(*group, std::move(translated[each]))->keep_until_end(storages_of(calls[each]));
   }
   const bool is_awaited = translated.back().is_awaited = calls.back().waiting.is_at_once;
   const std::shared_ptr<Task> task = start_in_turn(*group, std::move(translated.back()));
   // The wait begins here, since nothing binds the caller to it.
   if (is_awaited) interpreter::without_gil([&] { task->advance(kSlice); });
-  work->follow(task, calls.back().inputs);
+  work->follow(task, storages_of(calls.back()));
   return work;
 }
 
@@ -331,7 +333,13 @@ c10::intrusive_ptr<Backend::Options> Backend::getBackendOptions() {
       getBackendName(), std::chrono::round<std::chrono::milliseconds>(group()->timeout()));
 }
 
+// DistributedDataParallel asks for a complex bucket, and then takes it for pairs of real numbers.
 at::Tensor Backend::allocateTensor(long count, at::TensorOptions options) {
+  const at::Tensor tensor = allocate(count, options);
+  return tensor.is_complex() ? at::view_as_real(tensor).flatten() : tensor;
+}
+
+at::Tensor Backend::allocate(int64_t count, at::TensorOptions options) {
   require(options.device().is_cpu(), "the weft backend allocates only CPU tensors");
   size_t bytes = 0;
   require(!__builtin_mul_overflow(count, options.dtype().itemsize(), &bytes), "no tensor has ",
@@ -355,10 +363,15 @@ void Backend::shutdown() {
   const std::shared_ptr<Group> ending = group();
   if (ending->is_inherited()) return;
   const auto closing = c10::make_scope_exit([&] { ending->close(); });
-  // After an error or a signal the other ranks may never do their part, and a callback cannot wait
-  // for what it is itself holding up.
-  if (is_in_callback() || interpreter::is_giving_up()) return;
-  interpreter::without_gil([&] { ending->drain(now(), kNever); });
+  if (is_in_callback()) return;  // It cannot wait for what it is itself holding up.
+  const interpreter::Leaving leaving = interpreter::how_to_leave();
+  if (leaving.error) ending->abort(*leaving.error);
+  const Instant began = now();
+  const Instant deadline = began + Seconds(leaving.patience_seconds);
+  interpreter::without_gil([&] {
+    if (leaving.leaves_all_groups) Group::drain_callbacks(began, deadline);
+    ending->drain(began, deadline);
+  });
 }
 
 }  // namespace weft::pytorch

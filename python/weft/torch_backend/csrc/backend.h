@@ -77,6 +77,7 @@ class Backend final : public c10d::Backend {
 #endif
   uint64_t go_on_with_survivors(uint64_t held, Seconds grace);  // Returns the least that any holds.
   std::string admit(const std::vector<weft_ticket>& tickets);   // Returns their invitation.
+  weft_ticket draw_ticket();
   void accept(const std::string& invitation);
 
   std::shared_ptr<Group> group() const;
@@ -85,6 +86,7 @@ class Backend final : public c10d::Backend {
     return true;
   }
   at::Tensor allocateTensor(long count, at::TensorOptions options) override;
+  at::Tensor allocate(int64_t count, at::TensorOptions options);
 
   const std::string getBackendName() const override {
     return "weft";
@@ -119,12 +121,14 @@ class Backend final : public c10d::Backend {
   const Tensors& one_for_each_rank(const Tensors& tensors) const;
   Tensors parts_at_root(const Lists& lists, int64_t root, const at::Tensor& like) const;
   std::shared_ptr<Group> formed_group() const;
+  Connection working_connection(Timeouts timeouts) const;
   void renumber(int rank, int size);
   void replace_group(std::shared_ptr<Group> next);
 
   const std::string socket_;
   std::string handle_;
   std::set<int64_t> used_uuids_;
+  Connection ticket_holder_;  // From drawing a ticket until it is accepted.
   mutable std::mutex mutex_;  // For `group_`, which any thread may abort while it is replaced.
   std::shared_ptr<Group> group_;
   std::atomic<bool> is_formed_ = true;

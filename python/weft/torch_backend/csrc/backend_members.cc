@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "backend.h"
-#include "interpreter.h"
+#include "interruptible.h"
 #include "reconfigure_handles.h"
 
 namespace weft::pytorch {
@@ -39,6 +39,12 @@ std::shared_ptr<Group> Backend::group() const {
 std::shared_ptr<Group> Backend::formed_group() const {
   require(is_formed_, "a group made with enable_reconfigure has no ranks until _reconfigure()");
   return group();
+}
+
+// The group may have been aborted, or its connection have given a frozen daemon up.
+Connection Backend::working_connection(Timeouts timeouts) const {
+  const Connection own = group()->connection();
+  return weft_is_broken(own.get()) != 0 ? connect(socket_, timeouts) : own;
 }
 
 // Aborts what is unfinished in the old one.
@@ -86,20 +92,12 @@ Backend::WorkPtr Backend::reconfigure(const c10d::ReconfigureOptions& options) {
   require(!used_uuids_.contains(options.uuid), "uuid ", options.uuid,
           " has been used: each _reconfigure() needs a new one");
 
-  const std::shared_ptr<Group> old = group();
-  old->require_own_process();
-  const auto join = [&](const Connection& connection) {
-    replace_group(
-        Group::join(connection, group_id_of(options.uuid, handles), rank, hosts, old->timeouts()));
-  };
+  const Timeouts timeouts = group()->timeouts();
+  Timeouts to_connect = timeouts;
+  if (options.timeout) to_connect.without_progress = *options.timeout;
   interpreter::without_gil([&] {
-    try {
-      join(old->handles()->connection);
-    } catch (const Error& failure) {
-      // The group has been aborted, or its connection has given a frozen daemon up.
-      if (failure.status() == WEFT_INVALID || failure.status() == WEFT_REFUSED) throw;
-      join(connect(socket_, options.timeout ? Seconds(*options.timeout) : old->timeout()));
-    }
+    replace_group(Group::join(working_connection(to_connect), socket_,
+                              group_id_of(options.uuid, handles), rank, hosts, timeouts));
   });
   used_uuids_.insert(options.uuid);
   return issue({c10d::OpType::BARRIER, "weft:reconfigure", {}, {}},
@@ -118,8 +116,21 @@ std::string Backend::admit(const std::vector<weft_ticket>& tickets) {
   return group()->invitation();
 }
 
+weft_ticket Backend::draw_ticket() {
+  if (weft_is_broken(ticket_holder_.get()) != 0) {
+    interpreter::without_gil([&] { ticket_holder_ = working_connection(group()->timeouts()); });
+  }
+  return interruptibly([connection = ticket_holder_] {
+    weft_ticket ticket;
+    check(weft_draw_ticket(connection.get(), &ticket));
+    return ticket;
+  });
+}
+
 void Backend::accept(const std::string& invitation) {
-  replace_group(group()->accept(invitation));
+  require(ticket_holder_ != nullptr, "no ticket has been drawn for this invitation");
+  replace_group(Group::accept(ticket_holder_, invitation, group()->timeouts()));
+  ticket_holder_ = nullptr;
 }
 
 }  // namespace weft::pytorch

@@ -42,6 +42,7 @@ struct Call {
   int rank = 0;
   int tag = 0;
   std::string label;
+  std::string shape;        // For errors, if the label has it.
   Seconds timeout{};        // If it is not positive, the group's.
   bool is_awaited = false;  // Whoever starts it must wait for it next.
 

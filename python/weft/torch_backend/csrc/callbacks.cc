@@ -1,5 +1,6 @@
 #include "callbacks.h"
 
+#include <map>
 #include <utility>
 
 #include "group.h"
@@ -28,7 +29,6 @@ class Callbacks {
 
   // The time of their collectives does not count, since those have timeouts of their own.
   void await(bool may_time_out) {
-    if (process_ != getpid()) return;
     std::unique_lock lock(mutex_);
     last_progress_ = now();
     while (!ended_.wait_for(lock, kSlice, [&] { return have_ended_; })) {
@@ -47,7 +47,6 @@ class Callbacks {
   }
 
  private:
-  const pid_t process_ = getpid();
   const Seconds timeout_;
   std::mutex mutex_;
   std::condition_variable ended_;
@@ -56,13 +55,40 @@ class Callbacks {
   std::weak_ptr<Task> latest_;  // The future's own collective, or the last that they have started.
 };
 
-thread_local std::shared_ptr<Callbacks> callbacks_awaited;  // Of this thread's last future.
+// Threads know them by number, since exit handlers outlast what a thread_local destructs.
+class UnfinishedCallbacks {
+ public:
+  uint64_t add(std::shared_ptr<Callbacks> callbacks) {
+    static constinit std::atomic<uint64_t> last_number = 0;  // It goes on in a forked child.
+    const std::lock_guard lock(mutex_);
+    return by_number_.emplace(++last_number, std::move(callbacks)).first->first;
+  }
+
+  void remove(uint64_t number) {
+    const std::lock_guard lock(mutex_);
+    by_number_.erase(number);
+  }
+
+  std::shared_ptr<Callbacks> find(uint64_t number) {
+    const std::lock_guard lock(mutex_);
+    const auto found = by_number_.find(number);
+    return found != by_number_.end() ? found->second : nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<uint64_t, std::shared_ptr<Callbacks>> by_number_;
+};
+
+thread_local uint64_t callbacks_awaited = 0;  // Of this thread's last future.
 thread_local Callbacks* callbacks_running = nullptr;
 
 void await_callbacks(bool may_time_out = true) {
-  if (!callbacks_awaited) return;
-  interpreter::without_gil([&] { callbacks_awaited->await(may_time_out); });
-  callbacks_awaited = nullptr;
+  if (callbacks_awaited == 0) return;
+  if (const auto callbacks = of_this_process<UnfinishedCallbacks>().find(callbacks_awaited)) {
+    interpreter::without_gil([&] { callbacks->await(may_time_out); });
+  }
+  callbacks_awaited = 0;
 }
 
 }  // namespace
@@ -76,27 +102,34 @@ void complete_future(const std::shared_ptr<Task>& task, std::function<void()> co
   task->group().require_own_process();
   task->hold_timeout(false);
   const auto callbacks = std::make_shared<Callbacks>(task);
-  if (is_ordered) callbacks_awaited = callbacks;
-  task->group().count_callbacks(+1);
-  task->on_end([task, callbacks, complete = std::move(complete)] {
+  const uint64_t number = of_this_process<UnfinishedCallbacks>().add(callbacks);
+  if (is_ordered) callbacks_awaited = number;
+  task->group().expect_callbacks(*task);
+  task->on_end([task, callbacks, number, complete = std::move(complete)] {
     callbacks_running = callbacks.get();
     complete();
     await_callbacks(false);  // Those of any future that they have taken count as theirs.
     callbacks_running = nullptr;
     callbacks->end();
-    task->group().count_callbacks(-1);
+    of_this_process<UnfinishedCallbacks>().remove(number);
+    task->group().note_end_of_callbacks(*task);
   });
+}
+
+void await_turn(Group& group, const Buffers& read) {
+  try {
+    await_callbacks();
+    if (!read.list.empty()) interpreter::without_gil([&] { group.await_writers_of(read); });
+  } catch (const std::exception& interruption) {
+    // The other ranks have started theirs, which would meet this rank's next call instead.
+    group.abort(std::string("a call was cut short by ") + interruption.what());
+    throw;
+  }
 }
 
 std::shared_ptr<Task> start_in_turn(Group& group, Call call) {
   if (call.is_message()) return group.start(std::move(call));
-  try {
-    await_callbacks();
-  } catch (const std::exception& interruption) {
-    // The other ranks have started theirs, which would meet this rank's next call instead.
-    group.abort(std::string("it raised ") + interruption.what());
-    throw;
-  }
+  await_turn(group, {});
   std::shared_ptr<Task> task = group.start(std::move(call));
   if (callbacks_running != nullptr) callbacks_running->note_start_of(task);
   return task;

@@ -17,6 +17,9 @@ namespace weft::pytorch {
 // Calls `complete`, which runs a future's callbacks, once the task has ended.
 void complete_future(const std::shared_ptr<Task>& task, std::function<void()> complete);
 
+// Waits for the callbacks that come before a collective, and for the calls that write `read`.
+void await_turn(Group& group, const Buffers& read);
+
 // Group::start, once the callbacks that come before it have run.
 std::shared_ptr<Task> start_in_turn(Group& group, Call call);
 

@@ -1,46 +1,56 @@
 #include "connection.h"
 
+#include <iostream>
 #include <map>
 #include <mutex>
 #include <thread>
+#include <utility>
 
-#include "error.h"
-#include "interpreter.h"
+#include "interruptible.h"
 
 namespace weft::pytorch {
 namespace {
 
-// For a process's first connection, if the socket shows that a daemon has been there.
-constexpr Seconds kFirstPatience{10};
+constexpr Seconds kShortPatience{10};
 
-// A daemon serves 256 clients, for all the ranks of its host.
-constexpr size_t kMostConnections = 8;
+// Each has two threads, and reserves addresses for its shared memory.
+constexpr size_t kManyConnections = 8;
+
+struct Disconnector {
+  Seconds timeout;
+  void operator()(weft_client* client) const { weft_disconnect(client); }
+};
 
 class Connections {
  public:
-  // The one that was opened for the most similar timeout, and whether another may be opened.
+  // The one that was opened for the most similar timeout, and whether it is as good as a new one.
   std::pair<Connection, bool> find(const std::string& socket, Seconds timeout) {
     const std::lock_guard lock(mutex_);
     const auto daemon = by_socket_.find(socket);
-    if (daemon == by_socket_.end()) return {nullptr, true};
+    if (daemon == by_socket_.end()) return {nullptr, false};
     ByTimeout& open = daemon->second;
-    std::erase_if(open, [](const auto& each) { return each.second.expired(); });
-    if (open.empty()) return {nullptr, true};
-    return {open.lower_bound(std::min(timeout, open.rbegin()->first))->second.lock(),
-            open.size() < kMostConnections};
+    std::erase_if(open, [](const auto& each) { return weft_is_broken(each.second.lock().get()); });
+    if (open.empty()) return {nullptr, false};
+    const Seconds similar = open.lower_bound(std::min(timeout, open.rbegin()->first))->first;
+    // The latest, since earlier ones may be in as many groups as they can.
+    return {std::prev(open.upper_bound(similar))->second.lock(),
+            open.size() >= kManyConnections && similar == timeout};
   }
 
   Connection add(const std::string& socket, Seconds timeout, weft_client* client) {
-    Connection connection(client, weft_disconnect);
+    Connection connection(client, Disconnector{timeout});
     const std::lock_guard lock(mutex_);
     by_socket_[socket].emplace(timeout, connection);
     return connection;
   }
 
-  Seconds patience_with(const std::string& socket, Seconds timeout) {
+  // For a daemon that does not answer. A job that can go on without this host should not wait.
+  Seconds patience_with(const std::string& socket, Timeouts timeouts) {
     const std::lock_guard lock(mutex_);
-    if (by_socket_.contains(socket)) return timeout;
-    return access(socket.c_str(), F_OK) == 0 ? std::min(timeout, kFirstPatience) : Seconds();
+    if (by_socket_.contains(socket)) return timeouts.without_progress;
+    if (access(socket.c_str(), W_OK) != 0) return {};
+    const bool can_go_on = timeouts.for_unreachable_host > Seconds();
+    return std::min(timeouts.without_progress, can_go_on ? kShortPatience : Seconds::max());
   }
 
   void prepare_exit() {
@@ -59,37 +69,49 @@ class Connections {
   std::map<std::string, ByTimeout> by_socket_;  // Every daemon that has been reached.
 };
 
-// One that has given a frozen daemon up, or is in too many groups, cannot.
-bool can_join_groups(weft_client* client, Seconds timeout) {
-  weft_group_id id;
-  check(weft_draw_group_id(client, &id));
-  const int host = weft_host(client);
-  weft_group* trial = nullptr;
-  const weft_status status = weft_group_create(client, &id, 0, 1, &host, timeout.count(), &trial);
-  weft_group_destroy(trial);
-  return status == WEFT_OK;
+// Null if it is refused.
+Connection open_within(Seconds patience, decltype(&weft_connect) open, const std::string& socket,
+                       Seconds timeout) {
+  const Instant began = now();
+  for (bool has_told = false;;) {
+    try {
+      return interruptibly([=] {
+        weft_client* client = nullptr;
+        check(open(socket.c_str(), &client));
+        return of_this_process<Connections>().add(socket, timeout, client);
+      });
+    } catch (const Error& failure) {
+      if (failure.status() == WEFT_REFUSED) return nullptr;
+      if (failure.status() != WEFT_UNAVAILABLE || now() >= began + patience) throw;
+      if (now() > began + kShortPatience / 2 && !std::exchange(has_told, true)) {
+        std::cerr << "weft: waiting for this host's daemon: " + failure.message() + "\n";
+      }
+    }
+    std::this_thread::sleep_for(kSlice);
+    interpreter::run_signal_handlers();
+  }
 }
 
 }  // namespace
 
-Connection connect(const std::string& socket, Seconds timeout) {
+Connection connect(const std::string& socket, Timeouts timeouts) {
   Connections& connections = of_this_process<Connections>();
-  const Instant deadline = now() + connections.patience_with(socket, timeout);
-  weft_client* client = nullptr;
-  if (const auto [shared, has_room] = connections.find(socket, timeout); shared) {
-    if (has_room && weft_connect(socket.c_str(), &client) == WEFT_OK) {
-      return connections.add(socket, timeout, client);
-    }
-    if (can_join_groups(shared.get(), timeout)) return shared;
-  }
+  const Seconds timeout = timeouts.without_progress;
+  if (auto [shared, will_do] = connections.find(socket, timeout); shared && will_do) return shared;
+  const Seconds patience = connections.patience_with(socket, timeouts);
+  if (Connection own = open_within(patience, weft_connect_spare, socket, timeout)) return own;
+  const Connection shared = connections.find(socket, timeout).first;
+  return shared ? shared : connect_unshared(socket, timeouts);
+}
 
-  weft_status status;
-  while ((status = weft_connect(socket.c_str(), &client)) == WEFT_UNAVAILABLE && now() < deadline) {
-    std::this_thread::sleep_for(kSlice);
-    interpreter::run_signal_handlers();
-  }
-  check(status);
-  return connections.add(socket, timeout, client);
+// The daemon has just answered, and may be about to have room.
+Connection connect_unshared(const std::string& socket, Timeouts timeouts) {
+  const Seconds timeout = timeouts.without_progress;
+  return open_within(std::min(timeout, kShortPatience), weft_connect, socket, timeout);
+}
+
+Seconds timeout_of(const Connection& connection) {
+  return std::get_deleter<Disconnector>(connection)->timeout;
 }
 
 void prepare_connections_for_exit() {

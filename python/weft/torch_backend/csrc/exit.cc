@@ -1,5 +1,6 @@
 #include "exit.h"
 
+#include <exception>
 #include <thread>
 
 #include "callbacks.h"
@@ -14,6 +15,7 @@ constexpr Seconds kPauseAtExit{2};
 struct Exit {
   std::atomic<bool> has_begun = false;
   std::atomic<int> running_threads = 0;
+  std::atomic<std::terminate_handler> earlier_handler = std::abort;
 };
 
 class CountedThread {
@@ -30,6 +32,13 @@ class CountedThread {
 // The exit waits for callbacks, so those must go on.
 bool may_be_daemon_thread() {
   return interpreter::is_secondary_thread() && !is_in_callback();
+}
+
+// For a thread that Python has begun to unwind, from wherever it was in PyTorch.
+[[noreturn]] void park_or_terminate() {
+  while (interpreter::is_finalizing() && gettid() != getpid() && !std::current_exception()) pause();
+  of_this_process<Exit>().earlier_handler.load()();
+  std::abort();
 }
 
 }  // namespace
@@ -51,7 +60,10 @@ void pause_if_exiting() {
 }
 
 void begin_exit() {
-  of_this_process<Exit>().has_begun = true;
+  Exit& exit = of_this_process<Exit>();
+  exit.has_begun = true;
+  const std::terminate_handler earlier = std::set_terminate(park_or_terminate);
+  if (earlier != park_or_terminate) exit.earlier_handler = earlier;
 }
 
 bool is_exiting() {

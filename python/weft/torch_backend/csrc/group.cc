@@ -1,11 +1,12 @@
 #include "group.h"
 
 #include <future>
+#include <list>
 #include <thread>
 #include <utility>
 
 #include "exit.h"
-#include "interpreter.h"
+#include "interruptible.h"
 
 namespace weft::pytorch {
 namespace {
@@ -38,6 +39,8 @@ class Registry {
     return alive;
   }
 
+  std::atomic<uint64_t> callbacks_ended = 0;
+
  private:
   std::mutex mutex_;
   std::list<std::weak_ptr<Group>> groups_;
@@ -55,10 +58,34 @@ std::shared_ptr<Group> adopt(std::shared_ptr<Group::Handles> handles, Timeouts t
   return of_this_process<Registry>().add(std::make_shared<Group>(std::move(handles), timeouts));
 }
 
+std::shared_ptr<Group::Handles> handles_of(const Connection& connection, weft_group* group) {
+  return std::make_shared<Group::Handles>(Group::Handles{connection, {group, weft_group_destroy}});
+}
+
 std::shared_ptr<Group> adopt(const Connection& connection, weft_group* group, Timeouts timeouts) {
-  return adopt(
-      std::make_shared<Group::Handles>(Group::Handles{connection, {group, weft_group_destroy}}),
-      timeouts);
+  return adopt(handles_of(connection, group), timeouts);
+}
+
+// If the library timed a join out, it would give a frozen daemon up for the connection's other
+// groups too. So it is given their timeout.
+std::shared_ptr<Group::Handles> create(const Connection& connection, const weft_group_id& id,
+                                       int rank, const std::vector<int>& hosts, Seconds timeout) {
+  const Seconds longer = std::max(timeout, timeout_of(connection));
+  const auto join = [=] {
+    weft_group* group = nullptr;
+    check(weft_group_create(connection.get(), &id, rank, static_cast<int>(hosts.size()),
+                            hosts.data(), longer.count(), &group));
+    return handles_of(connection, group);
+  };
+  return interruptibly(join, longer > timeout ? timeout : Seconds::max());
+}
+
+// For a wait inside a call.
+bool advance_in_call(Task& task) {
+  task.hold_timeout(false);
+  if (task.advance(kSlice)) return true;
+  interpreter::raise_keyboard_interrupt();
+  return false;
 }
 
 }  // namespace
@@ -72,20 +99,27 @@ Group::Group(std::shared_ptr<Handles> handles, Timeouts timeouts)
   check(weft_group_set_unreachable_timeout(handles_->group.get(), unreachable_timeout_.count()));
 }
 
-std::shared_ptr<Group> Group::join(const Connection& connection, const weft_group_id& id, int rank,
-                                   const std::vector<int>& hosts, Timeouts timeouts) {
-  weft_group* group = nullptr;
-  check(weft_group_create(connection.get(), &id, rank, static_cast<int>(hosts.size()), hosts.data(),
-                          timeouts.without_progress.count(), &group));
-  return adopt(connection, group, timeouts);
+std::shared_ptr<Group> Group::join(const Connection& connection, const std::string& socket,
+                                   const weft_group_id& id, int rank, const std::vector<int>& hosts,
+                                   Timeouts timeouts) {
+  const Seconds timeout = timeouts.without_progress;
+  const Instant began = now();
+  try {
+    return adopt(create(connection, id, rank, hosts, timeout), timeouts);
+  } catch (const Error& failure) {
+    if (failure.status() != WEFT_UNAVAILABLE || now() - began >= timeout) throw;
+  }
+  return adopt(create(connect_unshared(socket, timeouts), id, rank, hosts, timeout), timeouts);
 }
 
 std::shared_ptr<Group> Group::subset(const std::vector<int>& ranks, Seconds timeout) {
-  const std::shared_ptr<Handles> whole = handles();
-  weft_group* group = nullptr;
-  check(
-      weft_group_subset(whole->group.get(), ranks.data(), static_cast<int>(ranks.size()), &group));
-  return adopt(whole->connection, group, {timeout, unreachable_timeout_});
+  const auto join = [whole = handles(), ranks] {
+    weft_group* group = nullptr;
+    check(weft_group_subset(whole->group.get(), ranks.data(), static_cast<int>(ranks.size()),
+                            &group));
+    return handles_of(whole->connection, group);
+  };
+  return adopt(interruptibly(join), {timeout, unreachable_timeout_});
 }
 
 std::pair<std::shared_ptr<Group>, uint64_t> Group::vote_on_survivors(uint64_t held, Seconds grace) {
@@ -129,22 +163,21 @@ std::string Group::invitation() {
   return bytes;
 }
 
-weft_ticket Group::draw_ticket() {
-  weft_ticket ticket;
-  check(weft_draw_ticket(handles()->connection.get(), &ticket));
-  return ticket;
+std::shared_ptr<Group> Group::accept(const Connection& connection, const std::string& invitation,
+                                     Timeouts timeouts) {
+  const auto join = [connection, invitation] {
+    weft_group* group = nullptr;
+    check(weft_group_accept(connection.get(), invitation.data(), invitation.size(), &group));
+    return handles_of(connection, group);
+  };
+  return adopt(interruptibly(join), timeouts);
 }
 
-std::shared_ptr<Group> Group::accept(const std::string& invitation) {
-  const Connection connection = handles()->connection;
-  weft_group* group = nullptr;
-  check(weft_group_accept(connection.get(), invitation.data(), invitation.size(), &group));
-  return adopt(connection, group, timeouts());
-}
-
+// It is not in the registry, since it must last for as long as this group.
 std::shared_ptr<Group> Group::twin(const weft_group_id& id) {
   if (twin_) return twin_;
-  const std::shared_ptr<Group> joined = join(handles()->connection, id, rank_, hosts_, timeouts());
+  const auto joined = std::make_shared<Group>(
+      create(handles()->connection, id, rank_, hosts_, timeout()), timeouts());
   const std::lock_guard lock(mutex_);
   handles();  // It may have been closed meanwhile.
   return twin_ = joined;
@@ -155,15 +188,18 @@ std::shared_ptr<Task> Group::start(Call call) {
   note_calling_thread();
   // Held throughout, so that tasks are numbered in the order in which the library has them.
   std::unique_lock lock(mutex_);
-  while (const std::shared_ptr<Task> receive = inbox_.clear_the_way_for(call)) {
+  // A receive may be needed before an earlier one's send is made, so it waits in the inbox instead.
+  while (call.kind != WEFT_RECEIVE) {
+    const Tasks in_the_way = inbox_.clear_the_way_for(call);
+    if (in_the_way.empty()) break;
     lock.unlock();
-    receive->hold_timeout(false);
-    receive->advance(kSlice);
-    receive->throw_if_failed();
-    interpreter::raise_keyboard_interrupt();
+    advance_in_call(*in_the_way.front());
+    in_the_way.front()->throw_if_failed();
     lock.lock();
   }
-  std::shared_ptr<Task> task = make_task(call);
+  const std::shared_ptr<Task> earlier = call.is_message() ? nullptr : last_promise_.lock();
+  if (earlier && !earlier->has_ended()) call.is_awaited = false;
+  std::shared_ptr<Task> task = make_task(call, earlier);
   if (!handles_ && is_exiting()) {
     // Not thrown, so that a daemon thread goes on to its wait, and pauses there.
     task->finish(Error(WEFT_ABORTED, kDestroyed));
@@ -182,32 +218,45 @@ void Group::ask_for(const Task& receive) {
   inbox_.ask_for(receive);
 }
 
+void Group::await_writers_of(const Buffers& memory) {
+  require_own_process();
+  for (const std::shared_ptr<Task>& task : unfinished()) {
+    if (!task->writes(memory)) continue;
+    while (!advance_in_call(*task)) continue;
+  }
+}
+
 std::shared_ptr<Task> Group::promise(Call call) {
   const std::lock_guard lock(mutex_);
-  const std::shared_ptr<Task> task = make_task(call);
+  const std::shared_ptr<Task> task = make_task(call, nullptr);
+  last_promise_ = task;
   return unfinished_[task->place()] = task;
 }
 
-std::shared_ptr<Task> Group::make_task(Call& call) {
+std::shared_ptr<Task> Group::make_task(Call& call, const std::shared_ptr<Task>& earlier) {
   if (call.timeout <= Seconds()) call.timeout = timeout_;
   if (call.is_message()) call.timeout = std::max(call.timeout, kShortestTimeoutOfMessages);
-  return std::make_shared<Task>(shared_from_this(), call, ++tasks_made_);
+  return std::make_shared<Task>(shared_from_this(), call, ++tasks_made_, earlier);
 }
 
-void Group::drain(Instant began, Instant deadline) {
+bool Group::drain(Instant began, Instant deadline) {
   Instant callbacks_until = now() + timeout();
+  const Instant messages_until = began + kLongestWaitForMessages;
   const auto is_needed = [&](const std::shared_ptr<Task>& task) {
-    return !task->is_message() || (task->is_launched() && now() < began + kLongestWaitForMessages);
+    return !task->is_message() || (task->is_launched() && now() < messages_until);
   };
   const auto is_given_up = [](const std::shared_ptr<Task>& task) {
     return task->is_abandoned() && !task->advance({});
   };
   while (now() < deadline) {
-    const bool has_callbacks = callbacks_due_ > 0;  // Read first: they may add tasks, and then end.
-    const std::vector<std::shared_ptr<Task>> tasks = unfinished();
-    if (std::ranges::any_of(tasks, is_given_up)) return;
+    std::unique_lock lock(mutex_);
+    const bool has_callbacks = std::ranges::any_of(with_callbacks_, &Task::has_ended);
+    const bool expects_sends = inbox_.expects_sends(began) && now() < messages_until;
+    const Tasks tasks = unfinished();
+    lock.unlock();
+    if (std::ranges::any_of(tasks, is_given_up)) return false;
     if (std::ranges::none_of(tasks, is_needed)) {
-      if (!has_callbacks || now() > callbacks_until) return;
+      if (!expects_sends && (!has_callbacks || now() > callbacks_until)) return !has_callbacks;
       std::this_thread::sleep_for(kGlance);
     }
     for (const std::shared_ptr<Task>& task : tasks) {
@@ -217,6 +266,34 @@ void Group::drain(Instant began, Instant deadline) {
     }
     interpreter::run_signal_handlers();
   }
+  return false;
+}
+
+void Group::drain_callbacks(Instant began, Instant deadline) {
+  Registry& registry = of_this_process<Registry>();
+  std::vector<std::shared_ptr<Group>> groups = registry.list();
+  for (uint64_t ended = UINT64_MAX; ended != registry.callbacks_ended;) {
+    ended = registry.callbacks_ended;
+    std::erase_if(groups, [&](const std::shared_ptr<Group>& group) {
+      return group->has_futures() && !group->drain(began, deadline);
+    });
+  }
+}
+
+void Group::expect_callbacks(const Task& task) {
+  const std::lock_guard lock(mutex_);
+  with_callbacks_.insert(&task);
+}
+
+void Group::note_end_of_callbacks(const Task& task) {
+  const std::lock_guard lock(mutex_);
+  ++of_this_process<Registry>().callbacks_ended;
+  with_callbacks_.extract(&task);
+}
+
+bool Group::has_futures() {
+  const std::lock_guard lock(mutex_);
+  return !with_callbacks_.empty();
 }
 
 void Group::abort(const std::string& reason) {
@@ -236,8 +313,10 @@ void Group::close_all(const std::optional<std::string>& error, Seconds patience)
   const Instant began = now();
   const std::vector<std::shared_ptr<Group>> groups = of_this_process<Registry>().list();
   begin_exit();
+  drain_callbacks(began, began + patience);
   for (const std::shared_ptr<Group>& group : groups) {
-    error ? group->abort(*error) : group->drain(began, began + patience);
+    if (error) group->abort(*error);
+    group->drain(began, began + patience);
     group->close();
   }
   prepare_connections_for_exit();
@@ -250,8 +329,8 @@ void Group::close_all(const std::optional<std::string>& error, Seconds patience)
 
 void Group::await_end_of_work(Instant deadline) {
   while (now() < deadline) {
-    const std::vector<std::shared_ptr<Task>> tasks = unfinished();
-    if (tasks.empty() && callbacks_due_ == 0) return;
+    const Tasks tasks = unfinished();
+    if (tasks.empty() && !has_futures()) return;
     for (const std::shared_ptr<Task>& task : tasks) task->advance({});
     std::this_thread::sleep_for(kGlance);
   }
@@ -264,27 +343,33 @@ std::shared_ptr<Group::Handles> Group::handles() {
   return handles_;
 }
 
-void Group::throw_if_failed() {
-  int has_left = 0;
-  check(weft_group_has_left(handles()->group.get(), rank_, &has_left));
+Connection Group::connection() {
+  require_own_process();
+  const std::lock_guard lock(mutex_);
+  return handles_ ? handles_->connection : nullptr;
+}
+
+bool Group::has_left(int rank) {
+  int answer = 0;
+  check(weft_group_has_left(handles()->group.get(), rank, &answer));
+  return answer != 0;
 }
 
 void Group::require_own_process() const {
   require(!is_inherited(), "a process group does not survive fork(): form another in the child");
 }
 
-std::vector<std::shared_ptr<Task>> Group::tasks_between(const Task::Place& first,
-                                                        const Task::Place& end) {
+Tasks Group::tasks_between(const Task::Place& first, const Task::Place& end) {
   const std::lock_guard lock(mutex_);
-  std::vector<std::shared_ptr<Task>> tasks;
+  Tasks tasks;
   std::for_each(unfinished_.lower_bound(first), unfinished_.lower_bound(end),
                 [&](const auto& each) { tasks.push_back(each.second); });
   return tasks;
 }
 
-std::vector<std::shared_ptr<Task>> Group::unfinished() {
+Tasks Group::unfinished() {
   const std::lock_guard lock(mutex_);
-  std::vector<std::shared_ptr<Task>> tasks;
+  Tasks tasks;
   for (const auto& [place, task] : unfinished_) tasks.push_back(task);
   return tasks;
 }

@@ -4,11 +4,6 @@
 
 namespace weft::pytorch {
 
-struct Timeouts {
-  Seconds without_progress{};
-  Seconds for_unreachable_host{};  // Or zero, to wait for one as for anything else.
-};
-
 // A Weft group, and its unfinished tasks. Any thread may close it while others use it.
 class Group : public std::enable_shared_from_this<Group> {
  public:
@@ -17,8 +12,10 @@ class Group : public std::enable_shared_from_this<Group> {
     std::unique_ptr<weft_group, decltype(&weft_group_destroy)> group;
   };
 
-  static std::shared_ptr<Group> join(const Connection& connection, const weft_group_id& id,
-                                     int rank, const std::vector<int>& hosts, Timeouts timeouts);
+  // On another connection to `socket`, if this one takes no more groups.
+  static std::shared_ptr<Group> join(const Connection& connection, const std::string& socket,
+                                     const weft_group_id& id, int rank,
+                                     const std::vector<int>& hosts, Timeouts timeouts);
   std::shared_ptr<Group> subset(const std::vector<int>& ranks, Seconds timeout);
 
   // A second group of the same ranks, for calls whose order among this one's would differ between
@@ -30,9 +27,9 @@ class Group : public std::enable_shared_from_this<Group> {
   std::shared_ptr<Group> admit(const std::vector<weft_ticket>& tickets);
   std::string invitation();
 
-  // For joining another group, with this one's connection and timeouts.
-  weft_ticket draw_ticket();
-  std::shared_ptr<Group> accept(const std::string& invitation);
+  // On the connection that has drawn the ticket.
+  static std::shared_ptr<Group> accept(const Connection& connection, const std::string& invitation,
+                                       Timeouts timeouts);
 
   Group(std::shared_ptr<Handles> handles, Timeouts timeouts);
 
@@ -42,30 +39,37 @@ class Group : public std::enable_shared_from_this<Group> {
   void ask_for(const Task& receive);
   void match_receives_before(Task& awaited) { inbox_.match_before(awaited); }
 
-  // A task that its maker will finish.
+  // For memory that the backend reads itself, so that the library cannot put that in order.
+  void await_writers_of(const Buffers& memory);
+
+  // A collective's task that its maker will finish. Later collectives end only after it.
   std::shared_ptr<Task> promise(Call call);
 
-  // Waits for what other ranks may still need of this one, unless the script has given any of it
-  // up.
-  void drain(Instant began, Instant deadline);
+  // Waits for what other ranks may still need of this one. Returns false if the script has given
+  // any of it up, or if the time runs out.
+  bool drain(Instant began, Instant deadline);
+  // Drains all groups of this process that have futures, whose callbacks may go on in any other.
+  static void drain_callbacks(Instant began, Instant deadline);
   void abort(const std::string& reason);
   // Aborts what is unfinished.
   void close();
 
-  // Closes all groups of this process, as it exits. Without an `error`, their work may first go on.
+  // Closes all groups of this process, as it exits. Their work gets `patience` first.
   static void close_all(const std::optional<std::string>& error, Seconds patience);
 
   // Callbacks may start more work, so drain() waits for them too.
-  void count_callbacks(int change) { callbacks_due_ += change; }
+  void expect_callbacks(const Task& task);
+  void note_end_of_callbacks(const Task& task);
 
   // Throws once the group is closed.
   std::shared_ptr<Handles> handles();
-  void throw_if_failed();
+  Connection connection();  // Null once the group is closed.
+  bool has_left(int rank);  // Throws if the group has failed.
+  void throw_if_failed() { has_left(rank_); }
   bool is_inherited() const { return process_ != getpid(); }
   void require_own_process() const;
 
-  std::vector<std::shared_ptr<Task>> tasks_between(const Task::Place& first,
-                                                   const Task::Place& end);
+  Tasks tasks_between(const Task::Place& first, const Task::Place& end);
   void forget(const Task& task);
 
   int rank() const { return rank_; }
@@ -77,8 +81,9 @@ class Group : public std::enable_shared_from_this<Group> {
 
  private:
   void hold_vote(const std::function<void()>& vote);
-  std::shared_ptr<Task> make_task(Call& call);
-  std::vector<std::shared_ptr<Task>> unfinished();
+  std::shared_ptr<Task> make_task(Call& call, const std::shared_ptr<Task>& earlier);
+  Tasks unfinished();
+  bool has_futures();
   void await_end_of_work(Instant deadline);
 
   const pid_t process_ = getpid();
@@ -86,12 +91,13 @@ class Group : public std::enable_shared_from_this<Group> {
   const std::vector<int> hosts_;
   const Seconds unreachable_timeout_;
   std::atomic<Seconds> timeout_;
-  std::atomic<int> callbacks_due_ = 0;
 
   std::recursive_mutex mutex_;  // Taken before any task's.
   std::shared_ptr<Handles> handles_;
   std::shared_ptr<Group> twin_;
   std::map<Task::Place, std::shared_ptr<Task>> unfinished_;
+  std::weak_ptr<Task> last_promise_;
+  std::multiset<const Task*> with_callbacks_;
   uint64_t tasks_made_ = 0;
   Inbox inbox_{*this, mutex_};
 };

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <set>
 
@@ -11,12 +10,15 @@ namespace weft::pytorch {
 // Receives that the library has not been given yet. They are matched in the order of their posting,
 // as in MPI.
 //
-// Weft receives only from a named rank, and cannot take a receive back: leaving with one aborts the
-// group. So each waits here until the daemon knows of a send, or, if it names its rank, until the
-// script asks for it. None passes one from any rank with its tag, whose send it could take away. It
-// loses nothing by that: any send that would have ended it ends the first instead.
+// The library receives only from a named rank, and fails the group if that rank leaves first. A
+// script may post a receive that it never needs. So each waits here until the daemon knows of a
+// send, or, if it names its rank, until the script asks for it. The library's rules hold here too:
 //
-// A thread apart looks for those sends. But a script that waits for a send of its own looks first,
+// - None passes an earlier one that shares its memory, or whose send it could take away.
+// - None times out while one that it waits behind advances.
+// - None fails alone while its send could still come, since the next would be given that.
+//
+// A thread apart looks for the sends. But a script that waits for a send of its own looks first,
 // since in an exchange that ends only when the peer has done the same.
 //
 // The group's mutex guards it.
@@ -30,33 +32,67 @@ class Inbox {
   // For a thread that is about to wait for the task. Call it without the mutex.
   void match_before(Task& awaited);
 
-  // Launches the receives that `call` must follow, as they share memory. Returns one that cannot
-  // be.
-  std::shared_ptr<Task> clear_the_way_for(const Call& call);
+  // Launches the receives that `call` must follow, as they share memory. Of those that cannot be
+  // launched yet, returns the last on each route.
+  Tasks clear_the_way_for(const Call& call);
+
+  // False once a search that began after `since` has found that no send is about to be received.
+  bool expects_sends(Instant since) const;
 
  private:
   struct Receive {
     Call call;
     std::shared_ptr<Task> task;
-    bool is_asked_for = false;
+    Tasks follows;
+    Instant progress_at{};
+
+    bool has_its_turn() const;
+  };
+  using Held = std::map<Task::Place, Receive>;
+
+  struct Launched {
+    std::weak_ptr<Task> task;
+    bool has_met_send = false;
   };
 
-  void match_until_empty();
-  bool is_empty();
+  // inbox.cc: the order of receives.
+  Held::iterator first_from(int sender, int tag);
+  Held::iterator first_for_send_from(int sender, int tag);
+  Tasks last_sharing_memory(const Call& call, bool (*meet)(const Buffers&, const Buffers&));
+  void launch_those_asked_for();
+  void launch(Held::iterator held, int sender, bool has_met_send);
+  Receive take(Held::iterator held);
+  void fail_if(const Error& failure, const std::function<bool(const Call&)>& is_affected);
+
+  // inbox_search.cc: the search for their sends.
+  void begin_search();
   void shorten_pause(Seconds pause);
-  bool match_all(Instant deadline);
-  bool match(int tag, Instant deadline);
-  bool launch_first(std::list<Receive>& receives, int sender);
-  void launch_those_asked_for(std::list<Receive>& receives);
-  void launch(const Receive& receive);
-  void withdraw_overdue(std::list<Receive>& receives);
+  void match_until_empty();
+  bool search(const std::function<void()>& ask);
+  void match_all();
+  void match_quickly(Instant deadline);
+  void match(int tag, Instant deadline);
+  std::optional<int> first_tag_from(int64_t least);
+  void forget_ended(int first_tag, int last_tag);
+  void check_for_senders();
+  void check_timeouts();
+  void fail_group(const Error& failure);
 
   Group& group_;
   std::recursive_mutex& mutex_;
-  std::map<int, std::list<Receive>> by_tag_;
-  // Tags and senders whose receives the daemon may not have heard of when it answers the present
-  // question. It would offer their sends again.
-  std::set<std::pair<int, int>> taken_;
+  Held held_;
+  std::map<std::pair<uintptr_t, uint64_t>, Receive*> by_address_;  // Of each hull, and by serial.
+  size_t longest_hull_ = 0;
+  std::map<Route, uint64_t> asked_until_;  // The last serial asked for, if that is still held.
+
+  // The last of each tag and sender. The daemon may not have heard of it, and offer its send again.
+  std::map<Route, Launched> launched_;
+  std::set<int> advancing_tags_;  // Since the timeouts were last checked.
+  uint64_t sends_met_ = 0;
+  Instant changed_at_{};
+  Instant found_nothing_at_{};
+  Instant checked_at_{};
+
   std::condition_variable_any posted_;
   Seconds pause_{};
   bool has_thread_ = false;

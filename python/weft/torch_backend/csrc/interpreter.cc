@@ -1,6 +1,6 @@
 #include "interpreter.h"
 
-#include <pybind11/pybind11.h>
+#include <torch/csrc/utils/pybind.h>
 #include <unistd.h>
 
 #include <optional>
@@ -18,9 +18,11 @@ bool holds_gil() {
   return !is_finalizing() && PyGILState_Check() != 0;
 }
 
-bool ask(const char* question) {
+template <typename Answer, typename... Arguments>
+Answer ask(const char* question, const Arguments&... arguments) {
   const pybind11::gil_scoped_acquire gil;
-  return pybind11::module_::import("weft.torch_backend.callers").attr(question)().cast<bool>();
+  const pybind11::object callers = pybind11::module_::import("weft.torch_backend.callers");
+  return callers.attr(question)(arguments...).template cast<Answer>();
 }
 
 void set_python_error(std::exception_ptr thrown) {
@@ -68,12 +70,26 @@ void without_gil(const std::function<void()>& wait) {
   wait();
 }
 
-bool callbacks_may_start_collectives() {
-  return is_finalizing() || ask("callbacks_may_start_collectives");
+void with_gil(const std::function<void()>& work) {
+  if (is_finalizing()) return;
+  const pybind11::gil_scoped_acquire gil;
+  work();
 }
 
-bool is_giving_up() {
-  return is_finalizing() || ask("is_giving_up");
+bool callbacks_may_start_collectives() {
+  return is_finalizing() || ask<bool>("callbacks_may_start_collectives");
+}
+
+Leaving how_to_leave() {
+  if (is_finalizing()) return {};
+  auto [error, seconds, leaves_all] =
+      ask<std::tuple<std::optional<std::string>, double, bool>>("how_to_leave");
+  return {std::move(error), seconds, leaves_all};
+}
+
+at::Tensor original_of(const at::Tensor& sparse) {
+  const bool may_be_view = sparse.dense_dim() > 0 && sparse.size(-1) == 2 && !is_finalizing();
+  return may_be_view ? ask<at::Tensor>("original_of", sparse) : sparse;
 }
 
 bool is_secondary_thread() {

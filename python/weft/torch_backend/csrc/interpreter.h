@@ -1,8 +1,12 @@
 // All that the backend asks of Python.
 #pragma once
 
+#include <ATen/core/Tensor.h>
+
 #include <exception>
 #include <functional>
+#include <optional>
+#include <string>
 
 namespace weft::pytorch::interpreter {
 
@@ -22,11 +26,22 @@ void raise_keyboard_interrupt();
 // PyTorch calls some functions that wait, such as Work::result, with the GIL held.
 void without_gil(const std::function<void()>& wait);
 
+// Does nothing once the interpreter is finalizing.
+void with_gil(const std::function<void()>& work);
+
 // Whether the future that this thread is taking may be given callbacks that start collectives.
 bool callbacks_may_start_collectives();
 
-// Whether this thread is in a signal handler, or an error is unwinding it.
-bool is_giving_up();
+// For a group that this thread is destroying: see exits.py.
+struct Leaving {
+  std::optional<std::string> error;
+  double patience_seconds = 0;
+  bool leaves_all_groups = false;
+};
+Leaving how_to_leave();
+
+// The script's complex tensor, if PyTorch has passed this sparse one in its place, or else itself.
+at::Tensor original_of(const at::Tensor& sparse);
 
 // Whether this is one of Python's threads, and not the main one.
 bool is_secondary_thread();

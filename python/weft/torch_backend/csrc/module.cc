@@ -36,9 +36,7 @@ Plain from_bytes(const std::string& bytes) {
 class Client {
  public:
   Client(const std::string& socket, Timeouts timeouts)
-      : socket_(socket),
-        connection_(connect(socket, timeouts.without_progress)),
-        timeouts_(timeouts) {}
+      : socket_(socket), connection_(connect(socket, timeouts)), timeouts_(timeouts) {}
 
   int host() const { return weft_host(connection_.get()); }
 
@@ -62,8 +60,8 @@ class Client {
  private:
   c10::intrusive_ptr<Backend> form(const weft_group_id& id, int rank,
                                    const std::vector<int>& hosts) const {
-    return c10::make_intrusive<Backend>(Group::join(connection_, id, rank, hosts, timeouts_),
-                                        socket_);
+    return c10::make_intrusive<Backend>(
+        Group::join(connection_, socket_, id, rank, hosts, timeouts_), socket_);
   }
 
   std::string socket_;
@@ -91,8 +89,20 @@ PYBIND11_MODULE(_weft_c10d, module) {
       .def_property_readonly("hosts", [](Backend& self) { return self.group()->hosts(); })
       .def(
           "raise_if_failed", [](Backend& self) { self.group()->throw_if_failed(); }, WithoutGil())
+      .def(
+          "has_left", [](Backend& self, int rank) { return self.group()->has_left(rank); },
+          WithoutGil())
+      .def(
+          "allocate_tensor",
+          [](Backend& self, int64_t size, at::ScalarType dtype, c10::Device device) {
+            return self.allocate(size, at::dtype(dtype).device(device));
+          },
+          pybind11::arg("size"), pybind11::kw_only(), pybind11::arg("dtype"),
+          pybind11::arg("device"))
+      // For ranks that stay out of a new group. NCCL needs them to form it, and Weft does not.
+      .def("perform_nocolor_split", [](Backend&, const c10::Device&) {})
       .def("go_on_with_survivors", &Backend::go_on_with_survivors, WithoutGil())
-      .def("draw_ticket", [](Backend& self) { return to_bytes(self.group()->draw_ticket()); })
+      .def("draw_ticket", [](Backend& self) { return to_bytes(self.draw_ticket()); })
       .def("admit", &admit)
       .def("accept", &Backend::accept, WithoutGil());
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "callbacks.h"
+#include "interpreter.h"
 
 namespace weft::pytorch {
 namespace {
@@ -16,11 +17,8 @@ class SparseSum {
   SparseSum(Group& group, const weft_group_id& id, Seconds timeout)
       : group_(group), twin_(group.twin(id)), timeout_(timeout) {}
 
-  void run(const at::Tensor& tensor) {
-    // This is not the caller's thread, and is not in its modes.
-    const c10::InferenceMode inference(tensor.is_inference());
-    const at::NoGradGuard no_gradients;
-    const at::Tensor own = tensor.coalesce();
+  at::Tensor total_of(const at::Tensor& input) {
+    const at::Tensor own = input.coalesce();
     const at::Tensor counts =
         gather_rows(at::full({1}, own._nnz(), at::kLong), std::vector<int64_t>(group_.size(), 1));
     const std::vector rows(counts.data_ptr<int64_t>(), counts.data_ptr<int64_t>() + group_.size());
@@ -32,7 +30,7 @@ class SparseSum {
     at::_validate_sparse_coo_tensor_args(indices, values, own.sizes());
     const at::Tensor total =
         at::sparse_coo_tensor(indices, values, own.sizes(), values.options().layout(at::kSparse));
-    tensor.copy_(total.coalesce().to(own.scalar_type()));
+    return total.coalesce().to(own.scalar_type());
   }
 
  private:
@@ -61,9 +59,28 @@ class SparseSum {
 
 }  // namespace
 
-std::shared_ptr<Task> SparseSums::start(Group& group, const at::Tensor& tensor,
+bool SparseSums::is_being_summed(const at::Tensor& tensor) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(last_sums_, [](const auto& each) {
+    const std::shared_ptr<Task> sum = each.second.lock();
+    return !sum || sum->has_ended();
+  });
+  return last_sums_.contains(tensor.unsafeGetTensorImpl());
+}
+
+std::shared_ptr<Task> SparseSums::start(Group& group, const at::Tensor& given,
                                         std::chrono::milliseconds timeout) {
-  require(tensor.is_cpu(), "sparse tensors must be on the CPU, not on ", tensor.device().type());
+  require(given.is_cpu(), "sparse tensors must be on the CPU, not on ", given.device().type());
+  const at::Tensor tensor = interpreter::original_of(given);
+  // Later calls may write its entries, so they are copied now. Those that an earlier sum has yet to
+  // give it will be in new memory, which no call can have been given.
+  await_turn(group, {});
+  at::Tensor input = tensor;
+  if (!is_being_summed(tensor)) {
+    await_contents({tensor._indices(), tensor._values()}, group);
+    input = tensor.detach().clone();
+  }
+
   // The first step takes the sum's place among the group's collectives, and spreads the twin's id.
   const auto id = std::make_shared<weft_group_id>();
   if (group.rank() == 0) check(weft_draw_group_id(group.handles()->connection.get(), id.get()));
@@ -80,12 +97,17 @@ std::shared_ptr<Task> SparseSums::start(Group& group, const at::Tensor& tensor,
 
   std::shared_ptr<Task> whole = group.promise({.name = kSparseSum, .timeout = timeout});
   const std::lock_guard lock(mutex_);
-  run_apart([previous = std::exchange(last_, whole), first, whole, id, tensor] {
+  last_sums_[tensor.unsafeGetTensorImpl()] = whole;
+  run_apart([first, whole, id, input, tensor, given] {
     std::optional<Error> failure;
     try {
-      if (previous && &previous->group() == &whole->group()) previous->await();
-      first->await();
-      SparseSum(whole->group(), *id, whole->timeout()).run(tensor);
+      first->await();  // And so the sum before this one.
+      // This is not the caller's thread, and is not in its modes.
+      const c10::InferenceMode inference(input.is_inference() || tensor.is_inference());
+      const at::NoGradGuard no_gradients;
+      const at::Tensor total = SparseSum(whole->group(), *id, whole->timeout()).total_of(input);
+      if (!given.is_same(tensor)) given.copy_(at::view_as_real(total));
+      tensor.copy_(total);
     } catch (const Error& ours) {
       failure = ours;
     } catch (const std::exception& other) {

@@ -7,11 +7,15 @@
 
 namespace weft::pytorch {
 
-Task::Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial)
+Task::Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial,
+           const std::shared_ptr<Task>& earlier)
     : group_(std::move(group)),
       name_(call.name),
       place_(Route::of(call), serial),
       timeout_(call.timeout),
+      outputs_(call.outputs),
+      shape_(call.shape),
+      earlier_(earlier),
       timed_from_(call.is_message() ? kNever : Instant()) {}
 
 void Task::launch(const Call& call) {
@@ -30,7 +34,7 @@ void Task::launch(const Call& call) {
   }
   const std::lock_guard lock(mutex_);
   connection_ = handles->connection;
-  accessors_ = {call.inputs.accessor, call.outputs.accessor};
+  reader_ = call.inputs.accessor;
   request_ = request;
   peer_ = call.rank;
   update_request();
@@ -43,6 +47,9 @@ void Task::finish(const std::optional<Error>& failure) {
   {
     const std::lock_guard lock(mutex_);
     if (failure) failure_ = std::make_exception_ptr(explain(*failure));
+    // The success of a barrier says only that the calls before it have succeeded.
+    if (!failure && earlier_ && outputs_.list.empty()) failure_ = earlier_->failure();
+    earlier_ = nullptr;
     released = std::move(connection_);
     request_ = nullptr;
     has_ended_ = true;
@@ -58,8 +65,9 @@ Error Task::explain(const Error& failure) const {
       return error(WEFT_TIMED_OUT, name_,
                    " has reached its timeout and failed: ", failure.message());
     case WEFT_MISMATCH:
-      return error(WEFT_MISMATCH, name_,
-                   " is not what another rank has called: ", failure.message());
+      return error(
+          WEFT_MISMATCH, name_, " is not what another rank has called: ", failure.message(),
+          shape_.empty() ? "" : "; in case of a mismatch of shapes, this rank's is ", shape_);
     default:
       return failure;
   }
@@ -98,6 +106,10 @@ void Task::throw_if_failed() const {
 bool Task::advance(Seconds time) {
   std::unique_lock lock(mutex_);
   if (has_ended_) return true;
+  if (const std::shared_ptr<Task> earlier = earlier_; earlier && !earlier->has_ended()) {
+    lock.unlock();
+    return earlier->advance(time) && advance({});
+  }
   if (request_ == nullptr || is_in_wait_) {
     if (time > Seconds()) changed_.wait_for(lock, time);
     return has_ended_;
@@ -133,9 +145,14 @@ bool Task::set_held(bool is_held) {
   return true;
 }
 
-bool Task::is_overdue() {
+bool Task::is_timed() {
   const std::lock_guard lock(mutex_);
-  return now() - timeout_ > timed_from_;
+  return timed_from_ != kNever;
+}
+
+bool Task::is_overdue(Instant last_progress) {
+  const std::lock_guard lock(mutex_);
+  return now() - timeout_ > std::max(timed_from_, last_progress);
 }
 
 void Task::on_end(std::function<void()> job) {

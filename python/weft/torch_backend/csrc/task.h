@@ -12,6 +12,9 @@
 namespace weft::pytorch {
 
 class Group;
+class Task;
+
+using Tasks = std::vector<std::shared_ptr<Task>>;
 
 // The outcome of a call. Unlike a weft_request, any number of threads may ask for it, and again.
 //
@@ -21,7 +24,9 @@ class Task : public std::enable_shared_from_this<Task> {
  public:
   using Place = std::pair<Route, uint64_t>;
 
-  Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial);
+  // It ends only after `earlier`, which may be null.
+  Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial,
+       const std::shared_ptr<Task>& earlier);
 
   // Whoever has made the task calls one of these two.
   void launch(const Call& call);
@@ -54,7 +59,10 @@ class Task : public std::enable_shared_from_this<Task> {
   void throw_if_failed() const;
 
   bool is_launched() const { return peer_ != kAnyRank; }
-  bool is_overdue();  // For one that is not launched: the library times the others.
+  bool is_timed();
+  // For one that is not launched: the library times the others.
+  bool is_overdue(Instant last_progress);
+  bool writes(const Buffers& memory) const { return overlap(outputs_, memory); }
   bool is_message() const { return place_.first != Route{}; }
   int peer() const { return peer_; }
   const Place& place() const { return place_; }
@@ -72,6 +80,8 @@ class Task : public std::enable_shared_from_this<Task> {
   const char* const name_;
   const Place place_;
   const Seconds timeout_;
+  const Buffers outputs_;
+  const std::string shape_;
   std::atomic<int> peer_ = kAnyRank;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_abandoned_ = false;
@@ -80,8 +90,9 @@ class Task : public std::enable_shared_from_this<Task> {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::exception_ptr failure_;
+  std::shared_ptr<Task> earlier_;
   Connection connection_;
-  std::array<std::shared_ptr<const weft_accessor>, 2> accessors_;
+  std::shared_ptr<const weft_accessor> reader_;
   weft_request* request_ = nullptr;
   // A thread is in weft_wait, which may release the request at any moment. No other may touch it,
   // so that thread passes their wishes on when it comes out.

@@ -1,7 +1,9 @@
 #include "tensors.h"
 
+#include <torch/csrc/distributed/c10d/debug.h>
 #include <numeric>
 
+#include "callbacks.h"
 #include "devices.h"
 
 namespace weft::pytorch {
@@ -33,7 +35,7 @@ size_t set_type(Call& call, at::ScalarType type, Group& group) {
   return half ? 2 : c10::elementSize(type);
 }
 
-void set_reduction(Call& call, const c10d::ReduceOp& op, at::ScalarType type) {
+void set_reduction(Call& call, const c10d::ReduceOp& op, at::ScalarType type, Group& group) {
   // In the order of ReduceOp::RedOpType.
   constexpr std::array kReductions = {WEFT_SUM, WEFT_AVERAGE, WEFT_PRODUCT,
                                       WEFT_MIN, WEFT_MAX,     WEFT_AND,
@@ -53,6 +55,7 @@ void set_reduction(Call& call, const c10d::ReduceOp& op, at::ScalarType type) {
 
   const auto* const given = dynamic_cast<c10d::NCCLPreMulSumSupplement*>(op.supplement_.get());
   require(given != nullptr && c10::isFloatingType(real), "PREMUL_SUM takes a factor, and floats");
+  if (given->tensor_factor.defined()) await_contents({given->tensor_factor}, group);
   call.factor =
       given->tensor_factor.defined() ? given->tensor_factor.item<double>() : given->double_factor;
 }
@@ -114,13 +117,28 @@ at::ScalarType common_type_of(const TensorCall& call) {
   return type.value_or(at::kByte);
 }
 
+// That of this rank's own tensors, if every rank's must have the same.
+std::string common_shape_in(const TensorCall& call) {
+  const bool scatters = call.kind == WEFT_SCATTER || call.kind == WEFT_REDUCE_SCATTER;
+  const Tensors& parts = scatters ? call.inputs : call.outputs;
+  const auto differ = [](const auto& one, const auto& next) { return one.sizes() != next.sizes(); };
+  const bool is_uneven = !(scatters ? call.input_counts : call.output_counts).empty() &&
+                         std::ranges::adjacent_find(parts, differ) != parts.end();
+  std::string shape;
+  if (is_uneven || call.kind == WEFT_ALLTOALL) return shape;
+  for (const at::Tensor& own : scatters ? call.outputs : call.inputs) {
+    shape += c10::str(own.sizes());
+  }
+  return shape;
+}
+
 }  // namespace
 
 Call translate(const TensorCall& given, const char* name, Group& group) {
   const int64_t lowest = given.kind == WEFT_RECEIVE ? kAnyRank : 0;
   require(given.rank >= lowest && given.rank < group.size(), "there is no rank ", given.rank,
           " in a group of ", group.size());
-  require(given.tag != kTagOfMonitoredBarriers, "tag ", given.tag, " is reserved");
+  require(given.tag > kTagOfMonitoredBarriers, "tag ", given.tag, " is reserved");
   Call call{.name = name,
             .kind = given.kind,
             .input_counts = given.input_counts,
@@ -130,7 +148,7 @@ Call translate(const TensorCall& given, const char* name, Group& group) {
             .label = given.label,
             .timeout = given.waiting.timeout};
   const at::ScalarType type = given.moves_bytes ? at::kByte : common_type_of(given);
-  if (given.op != nullptr) set_reduction(call, *given.op, type);
+  if (given.op != nullptr) set_reduction(call, *given.op, type, group);
   const size_t units = set_type(call, type, group);
   const auto units_of = [&](const at::Tensor& tensor) -> size_t {
     return given.moves_bytes ? tensor.element_size() : units;
@@ -141,7 +159,27 @@ Call translate(const TensorCall& given, const char* name, Group& group) {
   call.outputs.accessor = accessor_for(given.outputs);
   for (size_t& count : call.input_counts) count *= units;
   for (size_t& count : call.output_counts) count *= units;
+  if (c10d::debug_level() == c10d::DebugLevel::Detail && !call.is_message()) {
+    call.shape = common_shape_in(given);
+    call.label.insert(0, call.shape);
+  }
   return call;
+}
+
+void await_contents(const Tensors& tensors, Group& group) {
+  Buffers read;
+  for (const at::Tensor& tensor : tensors) append(read, tensor, 1);
+  await_turn(group, read);
+}
+
+Storages storages_of(const TensorCall& call) {
+  Storages storages;
+  for (const Tensors* side : {&call.inputs, &call.outputs}) {
+    for (const at::Tensor& tensor : *side) {
+      if (tensor.has_storage()) storages.push_back(tensor.storage());
+    }
+  }
+  return storages;
 }
 
 std::string types_and_counts_of(const Tensors& tensors) {

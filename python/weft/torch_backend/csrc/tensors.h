@@ -9,6 +9,7 @@
 namespace weft::pytorch {
 
 using Tensors = std::vector<at::Tensor>;
+using Storages = std::vector<c10::Storage>;
 
 // How the script waits for a call.
 struct Waiting {
@@ -33,6 +34,12 @@ struct TensorCall {
 
 // Throws if Weft cannot take the tensors.
 Call translate(const TensorCall& call, const char* name, Group& group);
+
+// Before the backend reads the tensors itself: waits for the group's calls that write them.
+void await_contents(const Tensors& tensors, Group& group);
+
+// They keep the call's memory although the script gives a tensor another, by `tensor.data = ...`.
+Storages storages_of(const TensorCall& call);
 
 // For ranks to compare: "Float[6]Int[2]".
 std::string types_and_counts_of(const Tensors& tensors);

@@ -18,9 +18,9 @@ class ThreadPool {
     std::unique_lock lock(mutex_);
     jobs_.push_back(std::move(job));
     if (interpreter::is_finalizing()) return;
-    if (jobs_.size() + busy_ > threads_) {
-      std::thread([this] { serve(); }).detach();
-      ++threads_;
+    // If no more can be had, the job waits for one that comes free.
+    while (jobs_.size() + busy_ > threads_ && !add_thread() && threads_ == 0) {
+      std::this_thread::sleep_for(kSlice);
     }
     lock.unlock();
     posted_.notify_one();
@@ -33,6 +33,16 @@ class ThreadPool {
 
  private:
   static constexpr Seconds kLongestIdle{10};
+
+  bool add_thread() {
+    try {
+      std::thread([this] { serve(); }).detach();
+    } catch (const std::system_error&) {
+      return false;
+    }
+    ++threads_;
+    return true;
+  }
 
   void serve() {
     pthread_setname_np(pthread_self(), "weft callbacks");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "profiler_event.h"
 #include "tensors.h"
 
 namespace weft::pytorch {
@@ -12,20 +13,23 @@ class Work final : public c10d::Work {
   ~Work() override;
 
   // `used` are kept for as long as the task may touch them.
-  void follow(std::shared_ptr<Task> task, Tensors used);
+  void follow(std::shared_ptr<Task> task, Storages used);
 
   bool wait(std::chrono::milliseconds timeout = kNoTimeout) override;
   bool isCompleted() override;
-  bool isSuccess() const override { return !task_->failure(); }
+  bool isSuccess() const override { return !poll() || !task_->failure(); }
   std::exception_ptr exception() const override;
   int sourceRank() const override;
   Tensors result() override;
   c10::intrusive_ptr<c10::ivalue::Future> getFuture() override;
 
  private:
+  bool poll() const;  // Tells whether it has ended.
+
   std::shared_ptr<Task> task_;
+  std::shared_ptr<ProfilerEvent> event_;
   Tensors results_;
-  Tensors used_;
+  Storages used_;
 };
 
 }  // namespace weft::pytorch

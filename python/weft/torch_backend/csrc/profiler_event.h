@@ -1,0 +1,32 @@
+#pragma once
+
+#include <torch/csrc/profiler/orchestration/observer.h>
+
+#include <functional>
+
+namespace weft::pytorch {
+
+// A call's event in torch.profiler. Stopping the profiler frees it, also before the call has ended.
+//
+// The script holds the GIL while it stops a profiler, so the GIL guards this too.
+class ProfilerEvent {
+ public:
+  // On the thread that has just begun the event. `end` keeps that thread's profiler in memory.
+  explicit ProfilerEvent(std::function<void()> end);
+
+  // Ends it, unless that has been done or the profiler has stopped.
+  void end();
+
+  // The same, and lets go of it. That would end it too, in any profiler that the thread has, so
+  // this must be called last, on a thread that has none.
+  void release();
+
+ private:
+  void end_if_running();
+
+  std::function<void()> end_;
+  const torch::profiler::impl::ProfilerStateBase* profiler_;  // Null if another observes the call.
+  bool has_ended_ = false;
+};
+
+}  // namespace weft::pytorch

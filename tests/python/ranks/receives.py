@@ -1,0 +1,160 @@
+"""One rank of a job in which each receive must get its own message, or an error."""
+import collections
+import os
+import random
+import time
+
+import pytest
+import torch
+import torch.distributed as dist
+from this_rank import CASE, LONG, RANK, SHORT, SIZE, group_with, hear, ones, tell
+
+import weft
+
+dist.init_process_group("weft")
+
+
+def random_programs() -> None:
+    """Receives are posted early or late, from a named rank or from any, and some are never needed."""
+    own = random.Random(RANK)
+    dist.irecv(ones(), (RANK + 1) % SIZE, tag=99)
+    for seed in range(40):
+        chance = random.Random(seed)
+        tags = [-5, 0, 1, 7, 2**31 - 1]
+        messages = [(chance.randrange(SIZE), chance.randrange(SIZE), chance.choice(tags)) for _ in range(30)]
+        # A receive from any rank could take a named one's send, so those have tags of their own.
+        from_any = set(chance.sample(tags, 2))
+        late = {each for each in messages if each[2] not in from_any and chance.random() < 0.3}
+        posted, sends, sent, received = [], [], collections.Counter(), collections.Counter()
+
+        def post(is_late: bool) -> None:
+            for sender, receiver, tag in own.sample(messages, len(messages)):
+                if receiver == RANK and ((sender, receiver, tag) in late) == is_late:
+                    tensor = torch.zeros(3, dtype=torch.int64)
+                    posted.append((dist.irecv(tensor, None if tag in from_any else sender, tag=tag), tensor, tag))
+                    if own.random() < 0.2:
+                        own.choice(posted)[0].is_completed()
+
+        post(is_late=False)
+        for message in own.sample(messages, len(messages)):
+            sender, receiver, tag = message
+            if sender == RANK:
+                sends.append(dist.isend(torch.tensor([RANK, tag, sent[message]]), receiver, tag=tag))
+                sent[message] += 1
+                if message not in late:
+                    sends[-1].wait()
+        dist.barrier()
+        post(is_late=True)
+        for work, tensor, tag in posted:
+            route = work._source_rank(), tag
+            assert tensor.tolist() == [*route, received[route]], f"seed {seed}"
+            received[route] += 1
+        for work in sends:
+            work.wait()
+        dist.barrier()
+
+
+def receives_into_one_tensor() -> None:
+    for senders in 10 * [(None, None, None), (None, 1, None), (1, None, 1)]:
+        tags, latest = (7, 3, 5), torch.zeros(1, dtype=torch.int64)
+        works = [dist.isend(torch.tensor([tag]), 0, tag=tag) for tag in tags if RANK == 1]
+        dist.barrier()
+        works += [dist.irecv(latest, sender, tag=tag) for sender, tag in zip(senders, tags) if RANK == 0]
+        for work in works:
+            work.wait()
+        assert RANK == 1 or latest.item() == tags[-1]
+
+
+def very_many_posted() -> None:
+    """To ask about every tag for each message would take a million questions."""
+    for tags in range(1500), [0] * 200:
+        received = torch.zeros(len(tags), 1)
+        works = [dist.irecv(row, 1, tag=tag) for row, tag in zip(received, tags) if RANK == 0]
+        dist.barrier()
+        for tag in reversed(tags if RANK == 1 else []):
+            dist.send(torch.ones(1), 0, tag=tag)
+        dist.barrier()
+        assert all(work.wait() for work in works) and (RANK == 1 or received.eq(1).all())
+
+
+def leaving_with_sends_waiting() -> None:
+    for sender in 1, None:
+        group, tensors = group_with(LONG), torch.full([4, 1000], RANK)
+        sends = [dist.isend(row, 0, group) for row in tensors if RANK == 1]
+        dist.barrier(group)
+        if RANK == 0:
+            for row in tensors:
+                dist.irecv(row, sender, group)
+            dist.destroy_process_group(group)
+        assert all(work.wait() for work in sends) and tensors.eq(1).all()
+
+
+def leaving_with_the_future_of_an_unmatched_receive() -> None:
+    group = group_with(LONG)
+    if RANK == 0:
+        dist.irecv(ones(), group=group).get_future()
+        dist.destroy_process_group(group)
+    dist.barrier()
+
+
+def messages_to_itself_once_alone() -> None:
+    group = group_with(LONG)
+    if RANK == 1:
+        return dist.destroy_process_group(group)
+    work = dist.irecv(tensor := torch.zeros(1), 0, group)
+    with pytest.raises(weft.PeerLostError, match="nobody is left"):
+        dist.recv(ones(), group=group)
+    assert dist.isend(torch.ones(1), 0, group).wait() and work.wait() and tensor.item() == 1
+
+
+def a_receive_that_times_out_fails_its_group() -> None:
+    """Or the next would be given its message."""
+    group = group_with(SHORT)
+    if RANK == 0:
+        with pytest.raises(weft.TimedOutError, match="no rank has sent"):
+            dist.recv(ones(), group=group)
+    dist.barrier()
+    with pytest.raises(weft.AbortedError, match="no rank has sent"):
+        dist.barrier(group, timeout=LONG)
+    dist.barrier()
+
+
+def queued_receives_outlast_the_timeout() -> None:
+    """On links of 20 Mb/s, they take 10 s."""
+    group, tensors = group_with(6 * SHORT), torch.ones(5, 1_250_000)
+    works = [dist.isend(row, 0, group) if RANK else dist.irecv(row, None, group) for row in tensors]
+    while not all([work.is_completed() for work in works]):
+        time.sleep(0.01)
+
+
+def posted_before_a_long_outage() -> None:
+    group, first, second = group_with(LONG), torch.zeros(1), torch.zeros(1)
+    early = dist.irecv(first, 1, group) if RANK == 0 else None
+    group.set_timeout(3 * SHORT)
+    tell(f"ready {RANK}")
+    hear("back")
+    group.set_timeout(LONG)
+    if RANK == 1:
+        for value in 1.0, 2.0:
+            dist.send(torch.tensor([value]), 0, group)
+    else:
+        dist.recv(second, 1, group)
+        assert early.wait() and (first.item(), second.item()) == (1, 2)
+
+
+def all_senders_cut_off() -> None:
+    """Rank 1 leaves, and the host of rank 2 is cut off."""
+    os.environ["WEFT_UNREACHABLE_TIMEOUT"] = "5"
+    group = group_with(LONG)
+    dist.barrier()
+    if RANK == 1:
+        dist.destroy_process_group(group)
+    tell(f"ready {RANK}")
+    hear("told" if RANK else "cut")
+    if RANK == 0:
+        with pytest.raises(weft.TimedOutError, match="host2"):
+            dist.recv(ones(), group=group)
+        tell("told")
+
+
+globals()[CASE]()

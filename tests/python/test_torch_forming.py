@@ -1,0 +1,51 @@
+"""Forming a PyTorch group waits for nothing that cannot come, and harms no other group or job."""
+import contextlib
+from pathlib import Path
+
+import pytest
+
+import weft
+from fabrics import Fabric, wait_for
+from jobs import await_ranks, start_case, succeed
+
+
+@pytest.mark.parametrize("case", ["with_a_bound_device", "after_a_death", "after_a_departure"])
+def test_case(fabric: Fabric, tmp_path: Path, case: str) -> None:
+    succeed(start_case(fabric, tmp_path, "forming", case, [0, 1, 2]))
+
+
+@pytest.mark.parametrize("case, word, fault", [
+    ("interrupted_without_a_daemon", "ready 0", "kill"),
+    ("interrupted_without_a_daemon", "ready 0", "pause"),
+    ("short_timeout_without_a_daemon", "formed", "pause"),
+])
+def test_case_in_an_outage(fabric: Fabric, tmp_path: Path, case: str, word: str, fault: str) -> None:
+    job = start_case(fabric, tmp_path, "forming", case, [0])
+    wait_for((tmp_path / word).exists, "the rank")
+    fabric.run("fault", fault, "host0")
+    (tmp_path / "out").touch()
+    wait_for(lambda: (tmp_path / "given up").exists() or job.processes[0].poll() is not None, "the rank to give up")
+    fabric.run("fault", "heal")
+    succeed(job)
+
+
+def test_the_first_group_waits_for_its_daemon(fabric: Fabric, tmp_path: Path) -> None:
+    fabric.run("fault", "pause", "host0")
+    job = start_case(fabric, tmp_path, "forming", "with_a_bound_device", [0])
+    wait_for(lambda: "waiting for this host's daemon" in job.output(0) or job.processes[0].poll(), "the rank to say so")
+    fabric.run("fault", "heal")
+    succeed(job)
+
+
+def test_a_jobs_groups_leave_the_last_places_to_other_jobs(fabric: Fabric, tmp_path: Path) -> None:
+    def can_connect() -> bool:
+        with contextlib.suppress(weft.UnavailableError), weft.connect(fabric.socket(0)):
+            return True
+        return False
+
+    job = start_case(fabric, tmp_path, "forming", "places_are_left_for_other_jobs", [0])
+    await_ranks(job, tmp_path)
+    wait_for((tmp_path / "formed").exists, "the groups")
+    wait_for(can_connect, "a place")
+    (tmp_path / "connected").touch()
+    succeed(job)
