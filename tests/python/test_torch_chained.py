@@ -20,3 +20,7 @@ from jobs import start_case, succeed
 def test_case(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, case: str) -> None:
     monkeypatch.setenv("DDP_DISABLE_COMM_MEM", "0")
     succeed(start_case(fabric, tmp_path, "chained", case))
+
+
+def test_no_rank_succeeds_in_a_call_in_which_two_others_differ(fabric: Fabric, tmp_path: Path) -> None:
+    succeed(start_case(fabric, tmp_path, "chained", "one_rank_differs", [0, 1, 2, 3]))

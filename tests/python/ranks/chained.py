@@ -71,6 +71,31 @@ def coalesced_sum_aborted_at_its_end() -> None:
         dist.destroy_process_group(group)
 
 
+def one_rank_differs() -> None:
+    """The others' own parts could end. A group's first call ends on all ranks together anyway."""
+    def broadcast(group: dist.ProcessGroup, count: int) -> None:
+        dist.broadcast(torch.ones(count), 0, group)
+
+    def gather(group: dist.ProcessGroup, count: int) -> None:
+        dist.gather(torch.ones(count), None if RANK else list(torch.ones(SIZE, 1)), 0, group)
+
+    def scatter(group: dist.ProcessGroup, count: int) -> None:
+        dist.scatter(torch.ones(count), None if RANK else list(torch.ones(SIZE, 1)), 0, group)
+
+    def all_to_all(group: dist.ProcessGroup, count: int) -> None:
+        dist.all_to_all([torch.ones(count), *torch.ones(SIZE - 1, 1)], list(torch.ones(SIZE, 1)), group)
+
+    for call in broadcast, gather, scatter, all_to_all:
+        for odd_one in range(1, SIZE):
+            call(group := group_with(LONG), 1)
+            dist.barrier()
+            time.sleep(0.1 * (RANK == odd_one))
+            with pytest.raises(weft.MismatchError, match=call.__name__):
+                call(group, 1 + (RANK == odd_one))
+            dist.barrier()
+            dist.destroy_process_group(group)
+
+
 def calls_that_outlast_the_profiler() -> None:
     for _ in range(10):
         if RANK == 0:

@@ -15,6 +15,7 @@ Task::Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial,
       timeout_(call.timeout),
       outputs_(call.outputs),
       shape_(call.shape),
+      imbalance_(call.imbalance),
       earlier_(earlier),
       timed_from_(call.is_message() ? kNever : Instant()) {}
 
@@ -117,6 +118,10 @@ bool Task::advance(Seconds time) {
   is_in_wait_ = true;
   lock.unlock();
   const weft_status status = weft_wait(request_, time.count());
+  if (status == WEFT_OK && imbalance_ && *imbalance_ != 0) {
+    finish(Error(WEFT_MISMATCH, "two other ranks differ in the size of a part between them"));
+    return true;
+  }
   if (status != WEFT_PENDING) {
     finish(status == WEFT_OK ? std::optional<Error>() : Error(status, weft_last_error()));
     return true;

@@ -149,6 +149,7 @@ Call translate(const TensorCall& given, const char* name, Group& group) {
             .timeout = given.waiting.timeout};
   const at::ScalarType type = given.moves_bytes ? at::kByte : common_type_of(given);
   if (given.op != nullptr) set_reduction(call, *given.op, type, group);
+  call.type_name = c10::toString(type);
   const size_t units = set_type(call, type, group);
   const auto units_of = [&](const at::Tensor& tensor) -> size_t {
     return given.moves_bytes ? tensor.element_size() : units;
