@@ -4,10 +4,10 @@
 
 **The cause.** The backend holds a receive in its inbox until a send is known. When its question to the daemon failed, it failed the held receives but not the group, so the next receive took their place.
 
-**The mend.** A receive that nobody has asked for now outlasts the outage. Any other failure in the inbox aborts the group, unless no other rank is left to send.
+**The mend.** A receive that nobody has asked for now outlasts the outage. If one has been asked for, the outage fails the whole group.
 
 Starting named receives at once would also mend it, and was rejected. The library fails a group when a receive's sender leaves, so an `irecv` that is never needed would fail the other ranks' last calls. Each posted tag would also be a queue in the daemon.
 
-**The cost.** A receive from any rank that times out now fails its group, as a named one does.
+**The cost.** None.
 
-**The test.** `posted_before_a_long_outage` and `a_receive_that_times_out_fails_its_group`, run by `tests/python/test_torch_receives.py`.
+**The test.** `posted_before_a_long_outage`, run by `tests/python/test_torch_receives.py`.

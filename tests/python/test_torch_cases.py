@@ -58,6 +58,7 @@ def start(fabric, folder, case, hosts):
     ("destroyed_by_a_signal_handler", [0, 2]),
     ("interrupted_anywhere", [0]),
     ("ctrl_c_in_every_wait", [0, 2]),
+    ("interrupted_before_the_wait", [0, 2]),
     ("forked_with_work_in_flight", [0, 2]),
     ("dead_rank", [0, 2]),
     ("departed_rank", [0, 0]),

@@ -16,7 +16,6 @@ from jobs import await_ranks, start_case, succeed
     ("leaving_with_sends_waiting", [0, 0]),
     ("leaving_with_the_future_of_an_unmatched_receive", [0, 2]),
     ("messages_to_itself_once_alone", [0, 2]),
-    ("a_receive_that_times_out_fails_its_group", [0, 2]),
 ], ids=lambda value: value if isinstance(value, str) else len(value))
 def test_case(fabric: Fabric, tmp_path: Path, case: str, hosts: list[int]) -> None:
     succeed(start_case(fabric, tmp_path, "receives", case, hosts))

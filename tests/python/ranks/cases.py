@@ -850,6 +850,17 @@ def ctrl_c_in_every_wait() -> None:
         dist.barrier()
 
 
+def interrupted_before_the_wait() -> None:
+    """Python may raise between the start of a blocking call and PyTorch's wait for it."""
+    if RANK == 0:
+        return hear("destroyed")
+    options = dist.AllreduceOptions()
+    options.asyncOp = False
+    dist.group.WORLD.allreduce([ones()], options)
+    dist.destroy_process_group()
+    tell("destroyed")
+
+
 def forked_with_work_in_flight() -> None:
     """As a data loader does. The child is refused, and its end does not disturb the parent."""
     hear("forked") if RANK else None

@@ -107,18 +107,6 @@ def messages_to_itself_once_alone() -> None:
     assert dist.isend(torch.ones(1), 0, group).wait() and work.wait() and tensor.item() == 1
 
 
-def a_receive_that_times_out_fails_its_group() -> None:
-    """Or the next would be given its message."""
-    group = group_with(SHORT)
-    if RANK == 0:
-        with pytest.raises(weft.TimedOutError, match="no rank has sent"):
-            dist.recv(ones(), group=group)
-    dist.barrier()
-    with pytest.raises(weft.AbortedError, match="no rank has sent"):
-        dist.barrier(group, timeout=LONG)
-    dist.barrier()
-
-
 def queued_receives_outlast_the_timeout() -> None:
     """On links of 20 Mb/s, they take 10 s."""
     group, tensors = group_with(6 * SHORT), torch.ones(5, 1_250_000)

@@ -81,7 +81,10 @@ WorkPtr Backend::issue(const Shown& shown, std::span<const TensorCall> calls) {
   const bool is_awaited = translated.back().is_awaited = calls.back().waiting.is_at_once;
   const std::shared_ptr<Task> task = start_in_turn(*group, std::move(translated.back()));
   // The wait begins here, since nothing binds the caller to it.
-  if (is_awaited) interpreter::without_gil([&] { task->advance(kSlice); });
+  if (is_awaited) {
+    interpreter::without_gil([&] { task->advance(kSlice); });
+    task->expect_wait();
+  }
   work->follow(task, storages_of(calls.back()));
   return work;
 }
@@ -137,7 +140,9 @@ WorkPtr Backend::allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions
   require(options.reduceOp.op_ == c10d::ReduceOp::SUM, "sparse tensors are reduced only with SUM");
   auto work = c10::make_intrusive<Work>(rank_, OpType::_ALLREDUCE_SPARSE, "weft:sparse_all_reduce",
                                         tensors, tensors);
-  work->follow(sparse_sums_.start(*formed_group(), tensors[0], options.timeout), {});
+  const auto task = sparse_sums_.start(*formed_group(), tensors[0], options.timeout);
+  if (!options.asyncOp) task->expect_wait();
+  work->follow(task, {});
   ++collectives_;
   return work;
 }

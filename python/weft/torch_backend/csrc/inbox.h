@@ -16,7 +16,7 @@ namespace weft::pytorch {
 //
 // - None passes an earlier one that shares its memory, or whose send it could take away.
 // - None times out while one that it waits behind advances.
-// - None fails alone while its send could still come, since the next would be given that.
+// - None that names its rank fails alone while its send could come: the next would get that.
 //
 // A thread apart looks for the sends. But a script that waits for a send of its own looks first,
 // since in an exchange that ends only when the peer has done the same.
@@ -76,6 +76,7 @@ class Inbox {
   void forget_ended(int first_tag, int last_tag);
   void check_for_senders();
   void check_timeouts();
+  void fail_overdue();
   void fail_group(const Error& failure);
 
   Group& group_;

@@ -221,11 +221,21 @@ void Inbox::check_timeouts() {
   const std::set<int> advancing = std::exchange(advancing_tags_, {});
   for (auto& [place, receive] : held_) {
     if (advancing.contains(receive.call.tag)) receive.progress_at = now();
-    if (receive.task->is_overdue(receive.progress_at)) {
-      return fail_group(error(WEFT_TIMED_OUT, "no rank has sent anything to rank ", group_.rank()));
-    }
   }
   for (const std::shared_ptr<Task>& task : ahead) task->hold_timeout(false);
+  fail_overdue();
+}
+
+void Inbox::fail_overdue() {
+  for (auto next = held_.begin(); next != held_.end();) {
+    const auto held = next++;
+    if (!held->second.task->is_overdue(held->second.progress_at)) continue;
+    const Error failure =
+        error(WEFT_TIMED_OUT, "no rank has sent anything to rank ", group_.rank());
+    if (held->second.call.rank != kAnyRank) return fail_group(failure);
+    take(held).task->finish(failure);
+  }
+  launch_those_asked_for();
 }
 
 void Inbox::fail_group(const Error& failure) {

@@ -134,6 +134,7 @@ bool Task::advance(Seconds time) {
 }
 
 void Task::hold_timeout(bool is_held) {
+  due_waiter_ = std::thread::id();
   if (place_.first.kind == WEFT_RECEIVE && !is_launched()) group_->ask_for(*this);
   if (!is_message() || !set_held(is_held) || is_held) return;
   for (const std::shared_ptr<Task>& earlier : group_->tasks_between({place_.first, 0}, place_)) {

@@ -4,6 +4,7 @@
 #include <exception>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include "call.h"
 #include "connection.h"
@@ -52,7 +53,9 @@ class Task : public std::enable_shared_from_this<Task> {
 
   // The script has given up waiting, so destroying the group need not wait either.
   void abandon() { is_abandoned_ = true; }
-  bool is_abandoned() const { return is_abandoned_; }
+  // So it has if the thread that is to wait next does something else, as after an interrupt.
+  void expect_wait() { due_waiter_ = std::this_thread::get_id(); }
+  bool is_abandoned() const { return is_abandoned_ || due_waiter_ == std::this_thread::get_id(); }
 
   bool has_ended() const { return has_ended_; }
   std::exception_ptr failure() const { return has_ended_ ? failure_ : nullptr; }
@@ -86,6 +89,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::atomic<int> peer_ = kAnyRank;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_abandoned_ = false;
+  std::atomic<std::thread::id> due_waiter_;
   std::atomic<bool> has_had_limit_ = false;
 
   std::mutex mutex_;
