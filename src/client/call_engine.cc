@@ -36,9 +36,6 @@ Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membersh
   // A rank's sends to itself and its receives from itself are counted apart.
   const Sequence queue = sequence_of(call.collective, call.receives);
   const uint64_t started = membership->operations_started.of(queue);
-  if (started == most_operations(call.collective)) {
-    return Error{ErrorCode::kInvalid, "these two ranks have made 2^31 sends: form a new group"};
-  }
   const Duration timeout = call.timeout.value_or(membership->timeout);
   Operation& operation = requests_.make(timeout, membership);
   Operation* roll_call = nullptr;

@@ -380,7 +380,6 @@ Result<bool> Client::offer_send(Membership& membership, int receiver, bool annou
                         .receiver = receiver,
                         .announces = announces};
   lock.unlock();
-  if (offer.number == most_operations(send)) return true;  // To start it gives the reason.
   const Result<int> answer = ask(offer, timeout_of(membership));
   if (!answer) return answer.error();
   return *answer == 1;

@@ -12,6 +12,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "core/base/lap.h"
 #include "core/collective/collective.h"
 #include "core/topology/shape.h"
 #include "core/transport/request.h"
@@ -306,14 +307,19 @@ constexpr bool is_type_name(std::string_view name) {
   return name.size() <= kLongestTypeName && std::ranges::all_of(name, is_printable);
 }
 
+// The messages of one lap of a queue. No message has this number, so a question may.
+inline constexpr uint64_t kMessagesInLap = (uint64_t{1} << kSendNumberBits) - 1;
+
+// At a million messages a second, this takes a thousand years.
 constexpr uint64_t most_operations(const Collective& collective) {
-  return collective.kind == CollectiveKind::kSend ? uint64_t{1} << kSendNumberBits
-                                                  : kFirstSendSequence;
+  return collective.kind == CollectiveKind::kSend ? kMessagesInLap << kLapBits : kFirstSendSequence;
 }
 
 constexpr Sequence sequence_of(const Collective& collective, uint64_t number) {
   if (collective.kind != CollectiveKind::kSend) return number;
-  return send_sequence(collective.root, collective.peer, collective.tag, number);
+  return in_lap(
+      send_sequence(collective.root, collective.peer, collective.tag, number % kMessagesInLap),
+      number / kMessagesInLap);
 }
 
 // The rank that sends in the operation with this sequence, if it is a send to `receiver` with

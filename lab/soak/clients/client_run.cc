@@ -113,6 +113,10 @@ class ClientRun {
     group = {.key = {random_.next(), 1},
              .timeout = plan_.timeout,
              .script = draw_script(ranks, random_)};
+    if (random_.chance(0.3)) {
+      group.earlier_messages = one_of(random_, {1, 2, 70'000}) * clients::kMessagesInLap;
+      group.earlier_messages -= random_.below(3);
+    }
     std::vector<const ScriptedRank*>& members = ranks_by_group_.emplace_back();
     for (int rank = 0; rank < ranks; ++rank) {
       Application& application = applications_[random_.below(applications_.size())];

@@ -95,6 +95,11 @@ void ScriptedRank::start_call(clients::Client& client) {
   clients::Call call = *make_call(step.collective, anywhere, anywhere, step.receives, *membership_);
   call.inputs = memory_->buffers_of(step.input);
   call.outputs = memory_->buffers_of(step.output);
+  const Sequence queue = clients::sequence_of(step.collective, step.receives ? 1 : 0);
+  if (step.collective.kind == CollectiveKind::kSend &&
+      membership_->operations_started.of(queue) == 0) {
+    membership_->operations_started.set(queue, group_.earlier_messages);
+  }
   const Result<clients::Operation*> started = client.start(membership_, std::move(call));
   if (started) {
     unfinished_[succeeded_.size()] = *started;

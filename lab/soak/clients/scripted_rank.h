@@ -22,6 +22,7 @@ class ScriptedRank {
     std::vector<HostId> hosts;
     Duration timeout{};
     Script script;
+    uint64_t earlier_messages = 0;  // That each queue is taken to have had.
   };
 
   ScriptedRank(const Group& group, int rank, uint64_t seed)

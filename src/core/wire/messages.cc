@@ -1,5 +1,6 @@
 #include "core/wire/messages.h"
 
+#include "core/base/lap.h"
 #include "core/wire/bytes.h"
 
 namespace weft {
@@ -16,6 +17,7 @@ constexpr size_t kProgressBytes = 24;
 constexpr uint8_t kHasData = 1;
 constexpr uint8_t kIsSponsored = 2;
 constexpr uint8_t kHasHighRankBits = 4;
+constexpr uint8_t kHasLap = 8;
 constexpr uint8_t kHasTag = 0x80;
 
 // A receipt packs its kind, attempt and path into 16 bits.
@@ -94,6 +96,33 @@ Receipt get_receipt(ByteReader& reader, uint64_t received, bool is_long) {
   return receipt;
 }
 
+// A daemon that knows no laps must drop an open that has one, or it would answer for the first
+// lap's message. It takes this mark for an impossible number of epochs.
+constexpr uint8_t kLapMark = 0xff;
+
+size_t lap_bytes(Sequence sequence) {
+  return lap_of(sequence) != 0 ? 4 : 0;
+}
+
+void put_lap(ByteWriter& writer, Sequence sequence) {
+  if (lap_of(sequence) == 0) return;
+  writer.put(kLapMark);
+  writer.put(static_cast<uint8_t>(lap_of(sequence) >> 16));
+  writer.put(static_cast<uint16_t>(lap_of(sequence)));
+}
+
+bool get_lap(ByteReader& reader, Sequence& sequence) {
+  const auto mark = reader.get<uint8_t>();
+  const uint32_t high = reader.get<uint8_t>();
+  sequence = in_lap(sequence, high << 16 | reader.get<uint16_t>());
+  return reader.ok() && mark == kLapMark && lap_of(sequence) != 0;
+}
+
+// A query or a report has its lap last.
+bool get_end(ByteReader& reader, Sequence& sequence) {
+  return (reader.left() == 0 || get_lap(reader, sequence)) && reader.ok() && reader.left() == 0;
+}
+
 // In the stream id of a query or a report.
 constexpr int kTagShift = 32;
 
@@ -134,7 +163,8 @@ Packet Open::to_packet() const {
   const bool has_high_bits = high_rank_bits != 0;
   const uint32_t tag = tag_of(sequence);
   const size_t bytes = kOpenBytes + (has_high_bits ? sizeof high_rank_bits : 0) +
-                       (tag != 0 ? sizeof tag : 0) + relief.bytes() + text.size();
+                       (tag != 0 ? sizeof tag : 0) + lap_bytes(sequence) + relief.bytes() +
+                       text.size();
   ByteWriter writer = start_body(packet, PacketKind::kOpen, bytes);
   writer.put(group);
   writer.put(without_tag(sequence));
@@ -146,6 +176,7 @@ Packet Open::to_packet() const {
   writer.put(incarnation);
   if (has_high_bits) writer.put(high_rank_bits);
   if (tag != 0) writer.put(tag);
+  put_lap(writer, sequence);
   relief.write(writer);
   writer.put_text(text);
   return packet;
@@ -165,6 +196,7 @@ std::optional<Open> Open::from(const Packet& packet) {
   open.incarnation = reader.get<uint64_t>();
   if ((flags & kHasHighRankBits) != 0) open.sequence |= with_tag(0, 0, reader.get<HighRankBits>());
   if ((flags & kHasTag) != 0) open.sequence |= with_tag(0, reader.get<uint32_t>());
+  if ((flags & kHasLap) != 0 && !get_lap(reader, open.sequence)) return std::nullopt;
   std::optional<Relief> relief = Relief::read(reader);
   if (!relief || reader.left() > kLongestDescription) return std::nullopt;
   open.relief = std::move(*relief);
@@ -302,22 +334,25 @@ std::optional<StallWarning> StallWarning::from(const Packet& packet) {
 
 Packet ProgressQuery::to_packet() const {
   Packet packet;
-  ByteWriter writer = start_body(packet, PacketKind::kProgressQuery, kProgressBytes);
+  ByteWriter writer =
+      start_body(packet, PacketKind::kProgressQuery, kProgressBytes + lap_bytes(sequence));
   put_progress(writer, group, sequence, sent_at);
+  put_lap(writer, sequence);
   packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits_of(sequence);
   return packet;
 }
 
 std::optional<ProgressQuery> ProgressQuery::from(const Packet& packet) {
   ByteReader reader(packet.body());
-  const auto query = get_progress<ProgressQuery>(packet, reader);
-  return reader.left() == 0 && !late_rank_in(packet) ? query : std::nullopt;
+  auto query = get_progress<ProgressQuery>(packet, reader);
+  return query && get_end(reader, query->sequence) && !late_rank_in(packet) ? query : std::nullopt;
 }
 
 Packet ProgressReport::to_packet() const {
   Packet packet;
-  ByteWriter writer = start_body(packet, PacketKind::kProgressReport,
-                                 kProgressBytes + 9 + (departed_rank ? sizeof(uint16_t) : 0));
+  ByteWriter writer =
+      start_body(packet, PacketKind::kProgressReport,
+                 kProgressBytes + 9 + (departed_rank ? sizeof(uint16_t) : 0) + lap_bytes(sequence));
   put_progress(writer, group, sequence, advanced_at);
   packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits_of(sequence);
   packet.stream_id |= static_cast<uint32_t>(late_rank.value_or(-1) + 1) << kLateRankShift;
@@ -325,6 +360,7 @@ Packet ProgressReport::to_packet() const {
                       departed_rank.value_or(0) >> 16 << kHighRankShift);
   writer.put(static_cast<uint64_t>(asked_at.time_since_epoch().count()));
   if (departed_rank) writer.put(static_cast<uint16_t>(*departed_rank));
+  put_lap(writer, sequence);
   return packet;
 }
 
@@ -336,7 +372,7 @@ std::optional<ProgressReport> ProgressReport::from(const Packet& packet) {
   if (report && (flags & kHasDeparture) != 0) {
     report->departed_rank = flags >> kHighRankShift << 16 | reader.get<uint16_t>();
   }
-  if (!report || !reader.ok() || reader.left() != 0) return std::nullopt;
+  if (!report || !get_end(reader, report->sequence)) return std::nullopt;
   report->standing = static_cast<Standing>(flags & kStandingMask);
   report->asked_at = Instant(Duration(asked_at));
   report->late_rank = late_rank_in(packet);

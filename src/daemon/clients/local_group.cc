@@ -326,8 +326,7 @@ Status LocalGroup::check_a_sender_remains(int receiver, Duration unreachable_tim
 
 // By naming a send that it can never have started.
 void LocalGroup::ask_after(int rank, int asker, Instant now) {
-  const Collective send{.kind = CollectiveKind::kSend, .root = rank, .peer = asker};
-  daemon_.host.ask_whether_departed({id_, sequence_of(send, most_operations(send) - 1)},
+  daemon_.host.ask_whether_departed({id_, send_sequence(rank, asker, 0, kMessagesInLap)},
                                     roster_->host_of(rank), now, share_);
 }
 

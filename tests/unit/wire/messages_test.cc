@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "core/base/lap.h"
 #include "core/wire/health_messages.h"
 
 namespace weft {
@@ -102,6 +103,16 @@ TEST(Messages, CarryTheTagOfASend) {
     EXPECT_EQ(sent_and_read(Open{.sequence = sequence, .description = "send"}).sequence, sequence);
     EXPECT_EQ(sent_and_read(ProgressQuery{.sequence = sequence}).sequence, sequence);
     EXPECT_EQ(sent_and_read(ProgressReport{.sequence = sequence}).sequence, sequence);
+  }
+}
+
+TEST(Messages, LapsSurviveTheWire) {
+  for (const uint64_t lap : {1, 1 << 16, (1 << kLapBits) - 1}) {
+    const Sequence sequence = in_lap(with_tag(5, 6, 0x11), lap);
+    EXPECT_EQ(sent_and_read(Open{.sequence = sequence, .description = "send"}).sequence, sequence);
+    EXPECT_EQ(sent_and_read(ProgressQuery{.sequence = sequence}).sequence, sequence);
+    EXPECT_EQ(sent_and_read(ProgressReport{.sequence = sequence, .departed_rank = 3}).sequence,
+              sequence);
   }
 }
 
