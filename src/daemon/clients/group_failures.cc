@@ -48,9 +48,10 @@ struct FailurePiece {
 
 void GroupFailures::read_table(Instant now) {
   const auto pieces = table_.read<FailurePiece>();
-  std::map<GroupId, std::string> begun;
+  // A power cut may have left pieces of several versions of a record. Their sizes tell them apart.
+  std::map<std::pair<GroupId, uint32_t>, std::string> begun;
   for (const auto& [row, piece] : pieces) {
-    std::string& whole = begun[piece.group];
+    std::string& whole = begun[{piece.group, piece.bytes_in_all}];
     if (piece.offset == 0) whole.clear();
     if (piece.offset != whole.size()) continue;
     whole.append(piece.bytes.data(), piece.bytes.size());

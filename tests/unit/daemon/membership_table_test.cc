@@ -76,6 +76,22 @@ TEST_F(NextDaemon, FindsATableThatHasStoppedGrowingThoughRanksComeAndGo) {
   EXPECT_TRUE(find_gone().contains(5 * kMany));
 }
 
+struct PieceOfFailure {
+  static constexpr RecordTable::Kind kKind = RecordTable::Kind::kFailure;
+  std::array<uint64_t, 6> words{};
+};
+
+TEST_F(NextDaemon, DoesNotJoinPiecesOfTwoVersionsOfAFailure) {
+  failures_->remind(7, std::vector<HostId>(100, 1), error_, 1000, now_);
+  const PieceOfFailure first_of_old = table_.read<PieceOfFailure>().front().second;
+  fail(7);
+  auto pieces = table_.read<PieceOfFailure>();
+  pieces.front().second = first_of_old;
+  for (auto& [row, piece] : pieces) table_.replace(row, piece);
+  restart();
+  EXPECT_EQ(failure_of(7), nullptr);
+}
+
 TEST_F(NextDaemon, OfTheSameHostGoesOnRemindingUntilTheSameTime) {
   fail(7);
   now_ += 3000s;
