@@ -8,4 +8,4 @@ An outside test of the client found it (`repro_receive_is_delivered_after_destro
 
 **Cost.** The protocol between library and daemon is now version 6.
 
-**Test.** `test_a_receive_that_has_not_arrived_by_then_fails_with_its_send` in `tests/system/test_api_endings.py`. It replaces a test that allowed either outcome. The soak catches two planted bugs of this kind.
+**Test.** `test_a_receive_that_has_not_arrived_by_then_fails_with_its_send` and the one after it, in `tests/system/test_api_endings.py`. They replace a test that allowed either outcome. The soak catches two planted bugs of this kind.

@@ -28,10 +28,10 @@ bool CallQueues::has_room(const Queue& queue, const Operation& call) const {
   if (queue.under_way.empty()) return true;
   if (queue.unsubmitted != nullptr) return false;
   if (!queue.waiting.empty() && queue.waiting.begin()->first <= queue.urgent_until) return true;
-  // The daemon takes each lap for a queue, and would not count the last one's progress for this
-  // one.
-  if (call.sequence && lap_of(*queue.under_way.front()->sequence) != lap_of(*call.sequence))
+  // To the daemon each lap is a queue, whose progress does not count for the next.
+  if (call.sequence && lap_of(*queue.under_way.front()->sequence) != lap_of(*call.sequence)) {
     return false;
+  }
   const auto size_of = [](const Operation& each) {
     return std::max(each.call.sizes.input_bytes, each.call.sizes.output_bytes);
   };

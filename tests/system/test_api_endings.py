@@ -1,4 +1,6 @@
 """A call ends once: its slot decides the outcome, its memory is let go, and only then is anybody told."""
+import os
+import signal
 import time
 from typing import Callable
 
@@ -51,6 +53,31 @@ def test_a_receive_that_has_not_arrived_by_then_fails_with_its_send(
         requests = [rank.send(numbers(1, 7), 0), rank.receive(array, 0)]
         part(rank)
     assert list(map(status_of, requests)) == [ABORTED, ABORTED] and array == 0
+
+
+def test_so_does_one_whose_bytes_reach_the_daemon_before_it_hears_of_that(fabric: Fabric, library: Library) -> None:
+    def attempt() -> None:
+        leaver, sender = ranks = library.form(fabric, [0, 2])
+        receive = leaver.receive(array := numbers(100), 1)
+        check_sum(ranks)
+        # The daemons take turns: the open leaves, it is answered, and the data leaves.
+        with frozen(receiving_daemon):
+            send = sender.send(numbers(100, 4), 0)
+            time.sleep(0.03)
+            os.kill(sending_daemon, signal.SIGSTOP)
+        time.sleep(0.03)
+        with frozen(receiving_daemon):
+            os.kill(sending_daemon, signal.SIGCONT)
+            time.sleep(0.03)
+            leaver.leave()
+            expected = OK if array.any() else ABORTED
+            array[:] = 99
+        assert status_of(receive) == expected and (array == 99).all()
+        assert expected == OK or status_of(send) > PENDING
+
+    receiving_daemon, sending_daemon = fabric.pid("host0"), fabric.pid("host2")
+    for _ in range(5):
+        attempt()
 
 
 @pytest.mark.parametrize("reuse", ["free", "overwrite"])

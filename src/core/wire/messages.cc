@@ -171,7 +171,8 @@ Packet Open::to_packet() const {
   writer.put(ordinal);
   writer.put(serial);
   writer.put<uint8_t>((has_data ? kHasData : 0) | (is_sponsored ? kIsSponsored : 0) |
-                      (has_high_bits ? kHasHighRankBits : 0) | (tag != 0 ? kHasTag : 0));
+                      (has_high_bits ? kHasHighRankBits : 0) | (tag != 0 ? kHasTag : 0) |
+                      (lap_of(sequence) != 0 ? kHasLap : 0));
   writer.put(fingerprint);
   writer.put(incarnation);
   if (has_high_bits) writer.put(high_rank_bits);
