@@ -91,6 +91,11 @@ WEFT_API weft_status weft_find_host(weft_client* client, const char* name, doubl
  * this host's daemon. */
 WEFT_API weft_status weft_is_cut_off(weft_client* client, double timeout_seconds, int* is_cut_off);
 
+/* Likewise, whether no full packet gets to `host` and back. That also shows a wrong MTU, a leaf
+ * without spines, and a daemon there that is down. */
+WEFT_API weft_status weft_is_cut_off_from(weft_client* client, int host, double timeout_seconds,
+                                          int* is_cut_off);
+
 /* Of all the host's ports together, in bits per second. */
 WEFT_API double weft_link_rate(const weft_client* client);
 
@@ -537,7 +542,8 @@ WEFT_API weft_status weft_group_admit(weft_group* group, const weft_ticket* tick
 WEFT_API size_t weft_group_invitation_bytes(const weft_group* group);
 WEFT_API weft_status weft_group_invitation(const weft_group* group, void* invitation, size_t bytes);
 
-/* 4. On the newcomer, within the group's timeout. Otherwise the others lose it as any host. */
+/* 4. On the newcomer, within the group's timeout. Otherwise the others go on without the
+ * newcomers of its host. That host's old ranks stay. */
 WEFT_API weft_status weft_group_accept(weft_client* client, const void* invitation, size_t bytes,
                                        weft_group** group);
 

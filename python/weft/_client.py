@@ -120,6 +120,12 @@ class Client:
         connection = self._open()
         return Group(self, connection, create("weft_group_accept", connection, invitation, len(invitation)))
 
+    def is_cut_off_from(self, host: int, *, timeout: float = 10) -> bool:
+        """Whether no full packet gets to that host and back. A yes takes about a second."""
+        answer = ctypes.c_int()
+        call("weft_is_cut_off_from", self._open(), number(host), float(timeout), ctypes.byref(answer))
+        return bool(answer.value)
+
     def is_cut_off(self, *, timeout: float = 10) -> bool:
         """Whether nothing that this host sends to its leaves comes back. A yes takes about a second."""
         answer = ctypes.c_int()

@@ -47,6 +47,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_group_set_timeout": [c_int, _HANDLE, c_double],
     "weft_group_set_unreachable_timeout": [c_int, _HANDLE, c_double],
     "weft_is_cut_off": [c_int, _HANDLE, c_double, _OUT],
+    "weft_is_cut_off_from": [c_int, _HANDLE, c_int, c_double, _OUT],
     "weft_offer_send": [c_int, _HANDLE, c_int, c_int, _OUT],
     "weft_group_has_left": [c_int, _HANDLE, c_int, _OUT],
     "weft_group_abort": [None, _HANDLE, c_char_p],

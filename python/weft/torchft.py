@@ -20,11 +20,11 @@ from torchft.process_group import ProcessGroupWrapper
 
 from . import Client, Error, UnavailableError, connect
 from ._exchanges import Exchanges
+from ._reach import MOST_HOSTS_TRIED, spread
 from .torch_backend import extension
 from .torch_backend.groups import form_backend, group_around
 
-# How many of the replicas' hosts each replica tries to reach, and for how long.
-_MOST_HOSTS_TRIED = 8
+# For how long each replica tries to reach the others' hosts.
 _ANSWER_SECONDS = 1.0
 _EXCHANGE_SECONDS = 3.0
 
@@ -130,7 +130,7 @@ class ProcessGroupWeft(ProcessGroupWrapper):
         own = _own_host()
         roll_call.add("failures", int(self._follows_failure))
         hosts = gather("hosts", own)
-        tried = _spread(sorted({host for each in hosts for host in each}))
+        tried = spread(sorted({host for each in hosts for host in each}))
         reached = own and sorted(_reach(set(tried) - set(own)) | (set(tried) & set(own)))
         core, absent = _find_absent(hosts, gather("reached", reached))
         # Of two hosts that do not reach each other, there is no telling which is cut off.
@@ -184,12 +184,6 @@ def _own_host() -> list[int]:
     return list(found)
 
 
-def _spread(hosts: Sequence[int]) -> list[int]:
-    """Some that are far apart in number, and so on as many leaves as can be."""
-    count = min(len(hosts), _MOST_HOSTS_TRIED)
-    return [hosts[step * len(hosts) // count] for step in range(count)]
-
-
 def _find_absent(
     hosts: Sequence[Sequence[int]], reaches: Sequence[Sequence[int]]
 ) -> tuple[set[int], list[int]]:
@@ -221,7 +215,7 @@ def _find_core(hosts: Sequence[Sequence[int]], reaches: Sequence[Sequence[int]])
 def _reach(hosts: Collection[int]) -> set[int]:
     """Those that answer."""
     try:
-        with connect() as client, ThreadPoolExecutor(_MOST_HOSTS_TRIED) as pool:
+        with connect() as client, ThreadPoolExecutor(MOST_HOSTS_TRIED) as pool:
             answers = pool.map(lambda host: _answers(client, host), hosts)
             return {host for host, has_answered in zip(hosts, answers) if has_answered}
     except UnavailableError:

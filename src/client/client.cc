@@ -352,11 +352,11 @@ Result<int> Client::find_host(std::string_view name, Duration timeout) {
 }
 
 // It counts echoes and not time, so that a daemon which is only starved does not seem cut off.
-Result<bool> Client::is_cut_off(Duration timeout) {
+Result<bool> Client::is_cut_off(Duration timeout, std::optional<HostId> from) {
   constexpr int kMostEchoes = 100;
   std::optional<int> answers;
   for (int sent = 0; sent < kMostEchoes; ++sent) {
-    const Result<int> latest = ask(SendEcho{}, timeout);
+    const Result<int> latest = ask(SendEcho{}, timeout, from ? encode(*from) : "");
     if (!latest) return latest.error();
     if (std::exchange(answers, *latest).value_or(*latest) != *latest) return false;
     std::this_thread::sleep_for(10ms);

@@ -138,7 +138,7 @@ class Client final : private CallEngine::Driver {
   Result<int> find_sender(const Membership& membership, uint32_t tag, Instant deadline = kNever);
   Result<int> find_tag(const Membership& membership, int least);  // Or FindTag::kNone.
 
-  Result<bool> is_cut_off(Duration timeout);
+  Result<bool> is_cut_off(Duration timeout, std::optional<HostId> from = {});
   Result<bool> has_left(const Membership& membership, int rank);
   Result<bool> offer_send(Membership& membership, int receiver, bool announces);
 

@@ -15,9 +15,6 @@ struct Heading {
 };
 constexpr size_t kBytesPerRank = sizeof(HostId) + sizeof(Incarnation) + sizeof(int);
 
-// Seeds the hash, so that an invitation in another format fails its check.
-constexpr uint64_t kFormat = 1;
-
 }  // namespace
 
 size_t Invitation::bytes_for(int ranks) {

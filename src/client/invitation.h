@@ -11,6 +11,9 @@ namespace weft::clients {
 
 // All that a newcomer needs to join the group that has admitted it. Applications carry it.
 struct Invitation {
+  // Seeds the hash, so that one in another format fails its check.
+  static constexpr uint64_t kFormat = 1;
+
   GroupKey key{};
   Duration timeout{};
   Duration unreachable_timeout = Duration::max();

@@ -294,6 +294,7 @@ struct FindHost {
 
 // Has the host send a packet to itself, by way of its leaf. The answer is a number that changes
 // whenever one has come back.
+// If a HostId follows, a full packet goes to that host instead, and only its answers count.
 struct SendEcho {
   MessageKind kind = MessageKind::kSendEcho;
   uint32_t slot = 0;

@@ -28,7 +28,7 @@ Ballot some_ballot(Input& input) {
 }
 
 Message some_message(Input& input) {
-  Message message{.kind = static_cast<Message::Kind>(input.below(9)),
+  Message message{.kind = static_cast<Message::Kind>(input.below(13)),
                   .ballot = some_ballot(input),
                   .proposal = {some_ballot(input)},
                   .held = input.below(3),
@@ -39,12 +39,22 @@ Message some_message(Input& input) {
   for (Member member = 0; member <= kMembers; ++member) {
     if ((lost >> member & 1) != 0) message.proposal.successor.lost.push_back(member);
   }
+  const bool is_promise = message.kind == Message::Kind::kPromise;
+  if (is_promise) message.ranks_staying = static_cast<uint16_t>(input.below(3));
+  if (!message.proposal.exists() && (is_promise || message.is_check())) {
+    message.proposal.successor = {};
+    return message;
+  }
   if (!message.proposal.exists()) {
     std::swap(message.absence.members, message.proposal.successor.lost);
     if (lost != 0) message.absence.rounds = std::max(input.number<uint32_t>(), 1U);
     return message;
   }
   message.proposal.successor.newcomers.resize(input.below(4) == 1 ? input.below(40) : 0);
+  if (input.below(4) == 1) {
+    message.proposal.successor.trims = {
+        {static_cast<Member>(input.below(kMembers + 1)), static_cast<uint16_t>(input.below(3))}};
+  }
   return message;
 }
 
@@ -63,7 +73,8 @@ class FuzzedHost {
         vote_.detach(rank);
         break;
       case 2:
-        if (vote_.has(rank)) vote_.call(rank, input.below(3), {kMembers, kSelf, 1ms}, now_);
+        if (vote_.has(rank))
+          vote_.call(rank, {.held = input.below(3)}, {kMembers, kSelf, 1ms}, now_);
         break;
       case 3: {
         const size_t at = input.below(sizeof(uint64_t) * votes.size());

@@ -20,7 +20,7 @@ void fuzz(Input input) {
   if (const auto node = NodeId::parse(text)) WEFT_CHECK(NodeId::parse(node->name()) == node);
   if (const auto key = FabricKey::parse(text)) WEFT_CHECK(FabricKey::parse(key->to_text()) == key);
   if (const auto keys = KeyRing::parse(text)) WEFT_CHECK(KeyRing::parse(keys->to_text()) == keys);
-  const std::string checked = clients::encode(hash_of(text), text);
+  const std::string checked = clients::encode(hash_of(text, clients::Invitation::kFormat), text);
   if (const auto invitation = clients::Invitation::decode(checked)) {
     WEFT_CHECK(invitation->encoded() == checked);
   }

@@ -43,6 +43,10 @@ def test_a_loss_just_before_an_admission_costs_no_other_rank(fabric: Fabric, tmp
     assert_success(job, [0, 1, *range(3, len(hosts))])
 
 
+def test_an_invitation_outlives_rank_0(fabric: Fabric, tmp_path: Path) -> None:
+    assert_success(Job(fabric, tmp_path / "job").start_ranks([0, 1, 2, 3], SCRIPT, "lost_invitation", tmp_path), [1, 2, 3])
+
+
 @pytest.mark.parametrize("case", ["newcomer", "some_commits_in_doubt", "all_commits_in_doubt"])
 def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path: Path, case: str) -> None:
     job = Job(fabric, tmp_path / "job").start_ranks([0, 1, 2], HERE / "ranks/elastic_states.py", case, tmp_path)
@@ -81,23 +85,33 @@ def test_a_wrong_timeout_for_unreachable_hosts_is_refused(monkeypatch: pytest.Mo
 
 def test_a_host_that_is_cut_off_stays_out_of_torchruns_rendezvous(fabric: Fabric, tmp_path: Path) -> None:
     job, port = Job(fabric, tmp_path / "job"), free_port()
-    for host in [0, 2, 3]:
+
+    def start(host: int) -> None:
         job.start(host, "-m", "torch.distributed.run", "--nnodes=2:3", "--max-restarts=9", "--rdzv-backend=c10d",
                   f"--rdzv-endpoint=127.0.0.1:{port}", "--local-addr=127.0.0.1",
                   f"--rdzv-conf=last_call_timeout=1,is_host={int(host == 0)}",
-                  HERE / "ranks/count_ranks.py", WEFT_UNREACHABLE_TIMEOUT="2",
-                  TORCH_DISABLE_SHARE_RDZV_TCP_STORE="1")  # Or torchrun hangs if an agent misses its first round.
+                  HERE / "ranks/count_ranks.py", WEFT_UNREACHABLE_TIMEOUT="2")
 
     def wait_for_size(size: int) -> None:
         old = len(job.output(0))
         wait_for(lambda: f"{size} ranks" in job.output(0)[old:], f"a step of {size} ranks")
 
+    fabric.run("fault", "kill", "host3")  # So its agent also misses the first round.
+    for host in [0, 1, 3]:
+        start(host)
+    wait_for(lambda: "so torchrun stays out" in job.output(2))
+    wait_for_size(2)
+    fabric.run("fault", "heal")
     wait_for_size(3)
     fabric.run("fault", "down", "host3-leaf1")
     wait_for(lambda: "host3 is cut off from the fabric, so torchrun stays out" in job.output(2))
     wait_for_size(2)
     fabric.run("fault", "heal")
     wait_for_size(3)
+    for spine in range(2):
+        fabric.run("fault", "down", f"leaf1-spine{spine}")
+    wait_for(lambda: "host3 is cut off from most of its job" in job.output(2))
+    wait_for_size(2)
 
 
 def test_ddp_loses_hosts_and_takes_them_back(fabric: Fabric, tmp_path: Path) -> None:

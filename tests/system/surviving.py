@@ -1,5 +1,7 @@
 """Ranks that make steps of inexact sums through the Python package, and the check of their outcomes."""
 import importlib
+import os
+import signal
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -9,7 +11,7 @@ import numpy as np
 import pytest
 
 from c_api import LONG, Library
-from fabrics import PATIENCE, Fabric
+from fabrics import PATIENCE, Fabric, wait_for
 from inexact import Inexact
 
 weft = importlib.import_module("weft")  # Only c_api has put it on the path.
@@ -131,6 +133,11 @@ def find_no_majority(player: Player, call: Callable[["weft.Group"], object]) -> 
     with pytest.raises(weft.TimedOutError, match="no majority"):
         call(player.group)
     player.group.set_timeout(LONG)
+
+
+def restart(fabric: Fabric, *hosts: int) -> None:
+    for host in hosts:
+        os.kill(wait_for(lambda host=host: fabric.pid(f"host{host}")), signal.SIGKILL)
 
 
 @pytest.fixture

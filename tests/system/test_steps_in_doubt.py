@@ -23,7 +23,7 @@ def step_in_c(player: Player, *calls: tuple[np.ndarray, int | None]) -> None:
 
 def test_a_loss_in_the_barrier_is_told_by_the_next_step(fabric: Fabric, job: Job) -> None:
     """Since ranks that have passed the barrier could not tell it sooner."""
-    victim, *players = job.form(fabric, range(3), NEVER)
+    victim, *players = form_without_steps(fabric, job)
     steps = [job.pool.submit(each.group.step, np.ones(4)) for each in players]
     victim.sum_as_in_a_step(np.ones(4)).wait()
     with pytest.raises(weft.Error):  # Some rank is then in the step's barrier, which meets no plain one.

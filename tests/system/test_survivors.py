@@ -1,6 +1,5 @@
 """Groups that go on without a lost host, and take it back."""
 import ctypes
-import os
 import signal
 import subprocess
 import threading
@@ -11,13 +10,8 @@ import numpy as np
 import pytest
 
 from c_api import INVALID, LONG, Library, failure_of
-from fabrics import PATIENCE, Fabric, wait_for
-from surviving import NEVER, Job, Player, find_no_majority, form_without_steps, job, one_outcome, sum_of, weft
-
-
-def restart(fabric: Fabric, *hosts: int) -> None:
-    for host in hosts:
-        os.kill(wait_for(lambda host=host: fabric.pid(f"host{host}")), signal.SIGKILL)
+from fabrics import PATIENCE, Fabric
+from surviving import NEVER, Job, Player, find_no_majority, form_without_steps, job, one_outcome, restart, sum_of, weft
 
 
 def test_a_killed_process_costs_no_timeout_and_is_replaced_in_cpp(fabric: Fabric, program: Path, tmp_path: Path) -> None:

@@ -129,6 +129,9 @@ bool ElasticRank::admit_applicants() {
     if (fits) list = longer;
     return fits;
   });
+  if (is_first && list.empty() && job.admits_absentees && step_ % 4 == 2) {
+    list.push_back({host(), random_.next() & ~kKnowsUs});
+  }
   if (list.empty()) return true;
 
   Status admitted;

@@ -23,6 +23,7 @@ struct ElasticJob {
   std::optional<Duration> grace;  // If given, ranks shrink by themselves, and not by make_step().
 
   bool has_broadcasts = false;
+  bool admits_absentees = false;  // Beside its own ranks. They never accept.
 
   uint64_t steps_begun = 0;
   uint64_t steps = UINT64_MAX;

@@ -95,8 +95,8 @@ class ElasticRun final : private sim::Watcher {
       known = std::max(known, open->relief);
     }
     if (trace_.detail == Detail::kPackets && packet.kind == PacketKind::kMembership) {
-      constexpr std::array kNames{"prepare", "promise",  "wait",   "gone",
-                                  "accept",  "accepted", "decided"};
+      constexpr std::array kNames{"prepare", "promise",  "wait",   "gone",    "accept", "accepted",
+                                  "decided", "outdated", "search", "unknown", "ping",   "pong"};
       const auto piece = membership::Piece::from(packet).value_or(membership::Piece{});
       trace(fmt::format("{} > {}: {} {}.{} in {:x}", link.from.name(), packet.destination.name(),
                         kNames[static_cast<int>(piece.message.kind)], piece.message.ballot.number,
@@ -119,6 +119,7 @@ class ElasticRun final : private sim::Watcher {
     job.longest_pause = kTimeout / one_of(random_, {4, 10});
     if (random_.chance(0.3)) job.grace = kTimeout / one_of(random_, {1, 5, 5});
     job.has_broadcasts = job.key[0] % 2 == 0;
+    job.admits_absentees = job.key[0] % 5 == 0;
     for (int rank = 0; rank < std::ssize(hosts); ++rank) add_rank(job, hosts[rank], rank);
   }
 
@@ -186,7 +187,8 @@ class ElasticRun final : private sim::Watcher {
     const Duration waited = std::min(rank.time_in_call(), fabric_.now() - faults_.last_strike());
     const std::string what = fmt::format("a rank on host{} still waits", rank.host());
     if (waited > kLongestCall) history_.report("nothing hangs", what);
-    if (faults_.kills_only_ranks() && waited > kTimeout && !rank.may_fail()) {
+    if (faults_.kills_only_ranks() && waited > kTimeout && !rank.may_fail() &&
+        !rank.job().admits_absentees) {
       history_.report("a death costs no timeout", what);
     }
   }

@@ -22,8 +22,9 @@ from torch.nn.parallel import DistributedDataParallel
 
 from .. import (AbortedError, Error, ExcludedError, InvalidError, MismatchError, PeerLostError, TimedOutError,
                 UnavailableError)
+from .._reach import spread
 from .groups import unreachable_timeout
-from .lobby import Lobby, Offer
+from .lobby import Lobby, Offer, choose_founders
 from .states import Stateful, from_rank, load_exactly, send_state
 
 _log = logging.getLogger("weft")
@@ -81,9 +82,11 @@ class ElasticJob:
         dist.init_process_group(
             "weft", store=dist.HashStore(), rank=0, world_size=1, timeout=timeout, enable_reconfigure=True)
         self._backend: Any = dist.distributed_c10d._get_default_group()._get_backend(torch.device("cpu"))
-        self._is_founder = store.add("arrivals", 1) <= size
+        handle = dist._get_reconfigure_handle()
+        founders = choose_founders(store, size, handle, timeout)
+        self._is_founder = handle in founders
         if self._is_founder:
-            self._found(store, size)
+            dist._reconfigure(0, founders).wait()
         self._is_excluded = not self._is_founder
         self._settle()
 
@@ -107,6 +110,7 @@ class ElasticJob:
         self._has_gradients = False
         if stands:
             self.step += 1
+            self._lobby.note_step()
             self._fruitless_votes = 0
             for parameter, gradient in zip(self._model.parameters(), self._kept_gradients or []):
                 parameter.grad = gradient
@@ -122,14 +126,8 @@ class ElasticJob:
                     self._vote(self.step)
             if dist.get_rank() == 0 and not self._is_excluded:
                 self._lobby.close()
+        self._lobby.stop()
         dist.destroy_process_group()
-
-    def _found(self, store: dist.Store, size: int) -> None:
-        store.append("handles", dist._get_reconfigure_handle() + "\n")  # type: ignore[attr-defined]
-        if store.add("founders", 1) == size:
-            store.set("founded", "")
-        store.wait(["founded"], self._timeout)
-        dist._reconfigure(0, set(store.get("handles").decode().split())).wait()
 
     def _has_failed(self) -> bool:
         try:
@@ -211,7 +209,7 @@ class ElasticJob:
             has_newcomers = self._is_excluded or bool(self._offers)
             if self._is_excluded:
                 seconds = self._timeout.total_seconds()
-                self._backend.accept(self._lobby.await_invitation(self._backend.draw_ticket, seconds))
+                self._backend.accept(self._lobby.await_invitation(self._backend.draw_ticket(), seconds))
                 self._is_excluded = False
             try:
                 if not self._admit():
@@ -221,6 +219,8 @@ class ElasticJob:
                     dist.barrier(timeout=unreachable_timeout(can_go_on=True) or self._timeout)
                 self._share_state()
                 self._parallel = self._wrap(self._model)
+                if dist.get_rank() == 0:
+                    self._lobby.lead(self._backend.hosts)
             except RuntimeError as error:
                 if self._offers or (not isinstance(error, ExcludedError) and not self._has_failed()):
                     raise
@@ -238,7 +238,9 @@ class ElasticJob:
             except (TimedOutError, UnavailableError):
                 self._offers = offers  # They may yet be admitted, so the next attempt must ask again.
                 raise
-            if dist.get_rank() == 0:
+            # The newcomers' hosts now count, so those that are left may be no majority without them.
+            hosts = self._backend.hosts
+            if dist.get_rank() in (0, *map(hosts.index, spread(sorted(set(hosts))))):
                 self._lobby.invite(offers, invitation)
         return True
 

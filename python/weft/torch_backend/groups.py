@@ -15,7 +15,7 @@ from . import DEVICES, extension
 from .exits import close_groups_at_exit
 from .losses import LossWatch
 from .rendezvous import ask_for_patience, meet
-from .torchrun import has_restarts, tell_agent_of
+from .torchrun import has_restarts, tell_agent_of, tell_agent_of_hosts
 
 _UNREACHABLE_TIMEOUT = timedelta(seconds=30)
 
@@ -63,6 +63,8 @@ def form_backend(store: dist.Store, rank: int, size: int, timeout: timedelta, ca
     client = _connect(store, timeout, can_go_on)
     group_id, hosts = meet(client, store, rank, size, timeout.total_seconds(),
                            LossWatch(ranks_in_default_group).find_loss)
+    if not dist.is_initialized():
+        tell_agent_of_hosts(hosts)
     return client.join(group_id, rank, hosts)
 
 

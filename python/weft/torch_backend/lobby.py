@@ -1,19 +1,27 @@
 """Where processes wait to be admitted to a running job: some keys in a store.
 
-Newcomers offer tickets in numbered rounds. To admit one that has died would stall the job, so rank 0
-takes only the offers of a round that it has just opened. Older ones only make it open another.
+Newcomers offer their tickets again in each of the numbered rounds that rank 0 opens. To admit one that
+has died would stall the job, so rank 0 takes only those that it has just seen in two rounds in a row.
 """
 
+import atexit
+import contextlib
+import queue
+import threading
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Callable, NamedTuple, Sequence
+from datetime import timedelta
+from typing import NamedTuple, Sequence
 
 from torch.distributed import Store
 
-from .. import ExcludedError, TimedOutError, connect
+from .. import Client, ExcludedError, TimedOutError, connect
+from .._reach import out_of_reach, spread
 
 _NEWCOMERS_PAUSE_SECONDS = 0.02
 _SECONDS_BETWEEN_LOOKS = 0.2
+_SECONDS_OF_AN_OFFER = 2.0
+_LONGEST_CLOSING_SECONDS = 5.0
+_LONGEST_ABSENCE_SECONDS = 600.0
 
 
 class Offer(NamedTuple):
@@ -21,58 +29,118 @@ class Offer(NamedTuple):
     ticket: bytes
 
 
+def choose_founders(store: Store, size: int, handle: str, timeout: timedelta) -> set[str]:
+    """The handles of `size` processes. Each arrival has all give theirs anew, since some may have died."""
+    if store.add("arrivals", 1) >= size:
+        store.set("enough arrivals", "")
+    store.wait(["enough arrivals"], timeout)
+    deadline, given_in = time.monotonic() + timeout.total_seconds(), None
+    while not store.check(["founded"]):
+        if time.monotonic() > deadline:
+            raise TimedOutError(f"some of the job's first {size} processes have died before it began: start them again")
+        if (key := f"handles/{store.add('arrivals', 0)}") != given_in:
+            store.append(given_in := key, handle + "\n")  # type: ignore[attr-defined]
+            if store.add(f"{key}/count", 1) == size:
+                store.compare_set("founded", "", " ".join(store.get(key).decode().split()[:size]))
+        time.sleep(_NEWCOMERS_PAUSE_SECONDS)
+    return set(store.get("founded").decode().split())
+
+
 class Lobby:
+    """No step waits for the store. A job whose store is lost goes on, and admits nobody."""
+
     def __init__(self, store: Store) -> None:
         self._store = store
         store.add("round", 0)
-        self._thread = ThreadPoolExecutor(1)  # So that no step waits for the store.
-        self._look: Future[list[Offer]] | None = None
-        self._looked_at = 0.0
-        self._round_opened: int | None = None
+        self._writes: queue.SimpleQueue[tuple[str, str] | None] = queue.SimpleQueue()
+        self._is_looking = False
+        self._last_seen: set[Offer] = set()
+        self._found: tuple[float, set[Offer]] = 0.0, set()  # And when.
+        self._invited: set[Offer] = set()
+        self._invited_at: float | None = None  # This process, if it has made no step since.
+        self._absence = 0.0
+        # Python would wait at its exit for any other kind of thread, even beside a store that is silent.
+        self._thread = threading.Thread(target=self._serve, name="weft lobby", daemon=True)
+        self._thread.start()
+        atexit.register(self.stop)
+
+    def lead(self, hosts: Sequence[int]) -> None:
+        """For rank 0, whenever the job's hosts have changed."""
+        self._writes.put(("hosts", " ".join(map(str, spread(sorted(set(hosts)))))))
+        self._is_looking = True
 
     def take_offers(self) -> list[Offer]:
-        """For rank 0, in every step. A job whose store is lost goes on, and admits nobody."""
-        if self._look is None:
-            if time.monotonic() > self._looked_at + _SECONDS_BETWEEN_LOOKS:
-                self._look = self._thread.submit(self._find_offers)
-        elif self._look.done():
-            look, self._look, self._looked_at = self._look, None, time.monotonic()
-            return [] if look.exception() else look.result()
-        return []
+        found_at, offers = self._found
+        return list(offers - self._invited) if time.monotonic() < found_at + _SECONDS_OF_AN_OFFER else []
 
     def invite(self, offers: Sequence[Offer], invitation: bytes) -> None:
+        self._invited.update(offers)
         for offer in offers:
-            self._thread.submit(self._store.set, f"invitation/{offer.ticket.hex()}", invitation.hex())
+            self._writes.put((f"invitation/{offer.ticket.hex()}", invitation.hex()))
+
+    def note_step(self) -> None:
+        self._invited_at, self._absence = None, 0.0
 
     def close(self) -> None:
-        self._thread.submit(self._store.set, "closed", "")
+        self._writes.put(("closed", ""))
 
-    def await_invitation(self, draw_ticket: Callable[[], bytes], seconds: float) -> bytes:
-        self._look = None  # What it found as rank 0 is out of date.
-        store, deadline = self._store, time.monotonic() + seconds
-        offered_in, key = None, None
+    def stop(self) -> None:
+        atexit.unregister(self.stop)
+        self._writes.put(None)
+        self._thread.join(_LONGEST_CLOSING_SECONDS)
+
+    def await_invitation(self, ticket: bytes, seconds: float) -> bytes:
+        """`seconds` count from when the job last took note of this process."""
+        self._is_looking = False
+        store, key = self._store, f"invitation/{ticket.hex()}"
+        noted_at = returns_at = time.monotonic() + self._lengthen_absence()
+        offered_in = None
         with connect() as client:
-            while time.monotonic() < deadline:
-                # In this order, since the next round opens only after the invitations are there.
+            while time.monotonic() < noted_at + seconds:
                 round_now = int(store.get("round"))
-                if key is not None and store.check([key]):
+                if store.check([key]):
+                    self._invited_at = time.monotonic()
                     return bytes.fromhex(store.get(key).decode())
                 if store.check(["closed"]):
                     raise ExcludedError("the job of this store has ended: a new job needs a new store")
-                if round_now != offered_in and not client.is_cut_off():
-                    ticket = draw_ticket().hex()
-                    store.append(f"offers/{round_now}", f"{client.host} {ticket}\n")  # type: ignore[attr-defined]
-                    offered_in, key = round_now, f"invitation/{ticket}"
+                if offered_in not in (None, round_now):
+                    offered_in, noted_at = None, time.monotonic()
+                if offered_in is None and time.monotonic() >= returns_at and self._reaches_job(client):
+                    store.append(f"offers/{round_now}", f"{client.host} {ticket.hex()}\n")  # type: ignore[attr-defined]
+                    offered_in = round_now
                 time.sleep(_NEWCOMERS_PAUSE_SECONDS)
         raise TimedOutError(f"no job has admitted this process in {seconds:g} s: a new job needs a new store")
 
-    def _find_offers(self) -> list[Offer]:
-        opened, self._round_opened = self._round_opened, None
-        round_now = int(self._store.get("round"))
-        if not self._store.check([f"offers/{round_now}"]):
-            return []
-        if round_now != opened:
-            self._round_opened = self._store.add("round", 1)
-            return []
-        lines = self._store.get(f"offers/{round_now}").decode().splitlines()
-        return [Offer(int(host), bytes.fromhex(ticket)) for host, ticket in map(str.split, lines)]
+    def _lengthen_absence(self) -> float:
+        """One that is left out before its first step may have a fault that no check here finds."""
+        if self._invited_at is not None:
+            stall, self._invited_at = time.monotonic() - self._invited_at, None
+            self._absence = min(max(stall, 4 * self._absence), _LONGEST_ABSENCE_SECONDS)
+        return self._absence
+
+    def _reaches_job(self, client: Client) -> bool:
+        if not self._store.check(["hosts"]):
+            return False
+        hosts = [int(host) for host in self._store.get("hosts").split()]
+        return not out_of_reach(client, hosts)
+
+    def _serve(self) -> None:
+        while True:
+            with contextlib.suppress(Exception):
+                try:
+                    if (write := self._writes.get(timeout=_SECONDS_BETWEEN_LOOKS)) is None:
+                        return
+                    self._store.set(*write)
+                except queue.Empty:
+                    if self._is_looking:
+                        self._found = time.monotonic(), self._find_offers()
+
+    def _find_offers(self) -> set[Offer]:
+        key = f"offers/{int(self._store.get('round'))}"
+        if not self._store.check([key]):
+            return set()
+        lines = self._store.get(key).decode().splitlines()
+        self._store.add("round", 1)
+        offers = {Offer(int(host), bytes.fromhex(ticket)) for host, ticket in map(str.split, lines)}
+        before, self._last_seen = self._last_seen, offers
+        return offers & before

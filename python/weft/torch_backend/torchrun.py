@@ -14,12 +14,19 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, NamedTuple, Sequence
 
 from .. import Error, connect
+from .._reach import out_of_reach, spread
 
-_SOCKETS_FILE = "WEFT_TORCHRUN_SOCKETS"  # The agent sets this variable for its workers.
+# The agent sets these variables for its workers.
+_SOCKETS_FILE = "WEFT_TORCHRUN_SOCKETS"
+_HOSTS_FILE = "WEFT_TORCHRUN_HOSTS"
+
 _PAUSE_SECONDS = 1.0
+
+# Beyond the rendezvous's last call: for the other hosts to notice a failure, and stop their workers.
+_SECONDS_TO_REGROUP = 15.0
 
 
 def has_restarts() -> bool:
@@ -30,6 +37,11 @@ def tell_agent_of(socket: str) -> None:
     # A worker in a container of its own may not see the agent's file.
     with contextlib.suppress(KeyError, OSError), open(os.environ[_SOCKETS_FILE], "ab") as file:
         file.write(os.fsencode(socket) + b"\0")
+
+
+def tell_agent_of_hosts(hosts: Sequence[int]) -> None:
+    with contextlib.suppress(KeyError, OSError):
+        Path(os.environ[_HOSTS_FILE]).write_text(" ".join(map(str, spread(sorted(set(hosts))))))
 
 
 def guard_rendezvous() -> Callable[[Any], Any]:
@@ -49,45 +61,69 @@ def _create_handler(create: Callable[[Any], Any], parameters: Any) -> Any:
     return handler
 
 
+class _Trouble(NamedTuple):
+    text: str
+    is_here: bool = True  # Otherwise it may as well be the other hosts that are lost.
+
+
 class _Guard:
     def __init__(self, handler: Any) -> None:
         self._handler = handler
         self._join = handler.next_rendezvous
         self._sockets = tempfile.NamedTemporaryFile(prefix="weft-torchrun-")
+        self._hosts = tempfile.NamedTemporaryFile(prefix="weft-torchrun-")
 
     def next_rendezvous(self) -> Any:
-        os.environ[_SOCKETS_FILE] = self._sockets.name
+        os.environ[_SOCKETS_FILE], os.environ[_HOSTS_FILE] = self._sockets.name, self._hosts.name
         if trouble := self._find_trouble():
-            print(f"weft: {trouble}, so torchrun stays out of the rendezvous until that is mended",
+            print(f"weft: {trouble.text}, so torchrun stays out of the rendezvous until that is mended",
                   file=sys.stderr, flush=True)
-            self._stay_away(trouble)
-        return self._join()
+            self._stay_away()
+        # PyTorch tells the address of the workers' store only in an agent's first round, so an agent
+        # that comes later would wait for it in vain.
+        if self._own_sockets():
+            self._handler._bootstrap_store_info = None
+        joined = self._join()
+        if joined.rank == 0:  # Also if its own workers have yet to show that the job uses Weft.
+            address = joined.bootstrap_store_info
+            joined.store.set(address.MASTER_ADDR_KEY, address.master_addr)
+            joined.store.set(address.MASTER_PORT_KEY, str(address.master_port))
+        return joined
 
-    def _find_trouble(self) -> str | None:
-        used = set(map(os.fsdecode, Path(self._sockets.name).read_bytes().split(b"\0")))
-        for socket in filter(None, used | {os.environ.get("WEFT_SOCKET", "")}):
+    def _own_sockets(self) -> set[str]:
+        used = map(os.fsdecode, Path(self._sockets.name).read_bytes().split(b"\0"))
+        return {*used, os.environ.get("WEFT_SOCKET", "")} - {""}
+
+    def _find_trouble(self) -> _Trouble | None:
+        hosts = [int(host) for host in Path(self._hosts.name).read_text().split()]
+        for socket in self._own_sockets():
             try:
                 with connect(socket) as client:
                     if client.is_cut_off():
-                        return f"host{client.host} is cut off from the fabric"
+                        return _Trouble(f"host{client.host} is cut off from the fabric")
+                    lost = out_of_reach(client, hosts)
+                    # Of two halves, that with the first host goes on.
+                    if lost and 2 * len(lost) + (hosts[0] in lost) > len(hosts):
+                        return _Trouble(f"host{client.host} is cut off from most of its job", is_here=False)
             except Error as error:
-                if socket in used:  # Otherwise the setting is wrong, which the workers will say.
-                    return str(error)
+                return _Trouble(str(error))
         return None
 
-    def _stay_away(self, trouble: str) -> None:
+    def _stay_away(self) -> None:
         """For as long as the job runs without this host, and otherwise for the rendezvous's timeout."""
         from torch.distributed.elastic.rendezvous import RendezvousTimeoutError, dynamic_rendezvous
 
-        handler = self._handler
-        patience = handler.settings.timeout.join.total_seconds()
-        deadline = time.monotonic() + patience
+        handler, timeouts = self._handler, self._handler.settings.timeout
+        left_at = running_at = time.monotonic()
         # No new round begins until every member has left the last.
         handler._stop_heartbeats()
-        handler._op_executor.run(dynamic_rendezvous._RendezvousExitOp(), deadline)
-        while not handler.is_closed() and self._find_trouble():
+        handler._op_executor.run(dynamic_rendezvous._RendezvousExitOp(), left_at + timeouts.join.total_seconds())
+        while not handler.is_closed() and (trouble := self._find_trouble()):
+            now = time.monotonic()
             if handler._state_holder.state.complete:
-                deadline = time.monotonic() + patience
-            if time.monotonic() > deadline:
-                raise RendezvousTimeoutError(trouble)
+                running_at = now
+            if not trouble.is_here and now > running_at + timeouts.last_call.total_seconds() + _SECONDS_TO_REGROUP:
+                return  # Nobody has gone on without it.
+            if trouble.is_here and now > running_at + timeouts.join.total_seconds():
+                raise RendezvousTimeoutError(trouble.text)
             time.sleep(_PAUSE_SECONDS)

@@ -103,6 +103,12 @@ Result<std::unique_ptr<Participants>> make_participants(const Collective& collec
   return {std::make_unique<RecordedParticipants>(roster, own, first.peers, only_peer, deliveries)};
 }
 
+bool has_met(const RankRecord& reader, const Roster& roster, int rank) {
+  return std::atomic_ref(reader.peers[roster.member_of(rank)]) != 0 ||
+         (rank != reader.rank &&
+          (std::atomic_ref(reader.peers[roster.members() + rank]) & kKnowsUs) != 0);
+}
+
 Status read_roll(const Roster& roster, const RankRecord& reader, std::span<const std::byte> roll) {
   for (int rank = 0; rank < roster.ranks(); ++rank) {
     Incarnation called = 0;

@@ -44,6 +44,9 @@ bool recognize_one_another(const Roster& roster, std::span<const RankRecord> ran
 // As read_roll() will recognize it, or 0 if the reader knows none.
 Incarnation incarnation_known_to(const RankRecord& reader, const Roster& roster, int rank);
 
+// Whether that rank has had a part in an operation with the reader, in this very group.
+bool has_met(const RankRecord& reader, const Roster& roster, int rank);
+
 // The same for all ranks that have read one roll, and 0 for one that has read none.
 uint64_t digest_of_roll(const RankRecord& reader, const Roster& roster);
 

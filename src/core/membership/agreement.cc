@@ -47,6 +47,11 @@ std::optional<Message> Agreement::receive(Member from, const Message& message, I
     case Kind::kOutdated:
       withdraw();
       break;
+    case Kind::kSearch:
+    case Kind::kUnknown:
+    case Kind::kPing:
+    case Kind::kPong:
+      break;
     case Kind::kPromise:
     case Kind::kWait:
     case Kind::kGone:
@@ -107,7 +112,8 @@ std::optional<Message> Agreement::answer(const Message& question) {
                  .held = held_,
                  .suspect = terms_.suspect,
                  .newcomers = terms_.digest_of_newcomers(),
-                 .full_size = question.full_size};
+                 .full_size = question.full_size,
+                 .ranks_staying = terms_.ranks_staying};
 }
 
 // A proposer that can send but not hear has no quorum, and so holds the others back only once.

@@ -48,6 +48,7 @@ class Agreement {
   Instant deadline() const { return deadline_; }
   void wake(Instant now);
 
+  bool is_proposing() const { return proposer_.has_value(); }
   const Vote& vote() const { return vote_; }
 
   // Null until it is known here. It may list this very member as lost.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -26,6 +27,12 @@ struct LocalRank {
   std::span<uint64_t> votes;  // See VoteRecord.
 };
 
+// How a vote stands, as one host sees it.
+struct Round {
+  bool has_quorum = false;
+  std::optional<HostId> unreachable;
+};
+
 struct Call {
   uint64_t held = 0;   // That of the rank's first call in the group stands.
   Duration timeout{};  // For hosts that say "wait", and for finding a majority.
@@ -40,6 +47,9 @@ struct Call {
 
   // They join only if every rank that stays gives the same list.
   std::vector<Newcomer> newcomers;
+
+  // Hears of each round while the call is open. It must not call the service.
+  std::function<void(const Round&, Instant now)> on_round;
 };
 
 struct Outcome {

@@ -21,7 +21,7 @@ struct PieceHeader {
   BigEndian<uint64_t> held;
   BigEndian<Member> suspect;
   BigEndian<uint64_t> newcomers;
-  BigEndian<uint32_t> absent_rounds;
+  BigEndian<uint32_t> number;  // See number_in().
   BigEndian<uint64_t> digest;
   BigEndian<uint16_t> index;
   BigEndian<uint16_t> count;
@@ -29,6 +29,12 @@ struct PieceHeader {
 };
 constexpr uint8_t kHasQuorum = 1;
 constexpr uint8_t kFullSize = 2;
+constexpr uint8_t kAbsenceIsSilent = 4;
+
+uint32_t number_in(const Message& message) {
+  if (message.is_check()) return static_cast<uint32_t>(message.rank);
+  return message.kind == Message::Kind::kPromise ? message.ranks_staying : message.absence.rounds;
+}
 
 std::string value_of(const Message& message) {
   if (message.proposal.exists()) return encode(message.proposal.successor);
@@ -41,24 +47,31 @@ std::optional<Piece> Piece::from(const Packet& packet) {
   if (packet.length < sizeof(PieceHeader)) return std::nullopt;
   ByteReader reader(packet.body());
   const auto header = load<PieceHeader>(reader.get_bytes(sizeof(PieceHeader)).data());
-  const Piece piece{.heading = {header.group, header.roll},
-                    .message = {.kind = static_cast<Message::Kind>(header.kind),
-                                .ballot = header.ballot.get(),
-                                .proposal = {header.proposed_in.get()},
-                                .held = header.held,
-                                .suspect = header.suspect,
-                                .newcomers = header.newcomers,
-                                .has_quorum = (header.flags & kHasQuorum) != 0,
-                                .full_size = (header.flags & kFullSize) != 0,
-                                .absence = {.rounds = header.absent_rounds}},
-                    .digest = header.digest,
-                    .index = header.index,
-                    .count = header.count,
-                    .bytes = reader.get_rest_as_text().substr(0, header.length)};
-  const Message& message = piece.message;
+  Piece piece{.heading = {header.group, header.roll},
+              .message = {.kind = static_cast<Message::Kind>(header.kind),
+                          .ballot = header.ballot.get(),
+                          .proposal = {header.proposed_in.get()},
+                          .held = header.held,
+                          .suspect = header.suspect,
+                          .newcomers = header.newcomers,
+                          .has_quorum = (header.flags & kHasQuorum) != 0,
+                          .full_size = (header.flags & kFullSize) != 0},
+              .digest = header.digest,
+              .index = header.index,
+              .count = header.count,
+              .bytes = reader.get_rest_as_text().substr(0, header.length)};
+  Message& message = piece.message;
+  if (message.is_check()) {
+    message.rank = static_cast<int>(header.number);
+  } else if (message.kind == Message::Kind::kPromise) {
+    message.ranks_staying = static_cast<uint16_t>(header.number);
+  } else {
+    message.absence.rounds = header.number;
+    message.absence.is_silent = (header.flags & kAbsenceIsSilent) != 0;
+  }
   const bool needs_proposal =
       message.kind == Message::Kind::kAccept || message.kind == Message::Kind::kDecided;
-  if (message.kind > Message::Kind::kOutdated || (needs_proposal && !message.proposal.exists()) ||
+  if (message.kind > Message::Kind::kPong || (needs_proposal && !message.proposal.exists()) ||
       piece.bytes.size() != header.length || piece.index >= piece.count ||
       piece.count * piece.bytes.size() > kMostBytesInPieces) {
     return std::nullopt;
@@ -75,19 +88,21 @@ std::span<const Packet> Encoder::packets_of(const Heading& heading, const Messag
   const std::string value = value_of(message);
   const size_t room = payload_bytes_ - sizeof(PieceHeader);
   const auto count = static_cast<uint16_t>(std::max<size_t>((value.size() + room - 1) / room, 1));
-  PieceHeader header{.group = heading.group,
-                     .roll = heading.roll,
-                     .kind = static_cast<uint8_t>(message.kind),
-                     .flags = static_cast<uint8_t>((message.has_quorum ? kHasQuorum : 0) |
-                                                   (message.full_size ? kFullSize : 0)),
-                     .ballot = EncodedBallot::of(message.ballot),
-                     .proposed_in = EncodedBallot::of(message.proposal.ballot),
-                     .held = message.held,
-                     .suspect = message.suspect,
-                     .newcomers = message.newcomers,
-                     .absent_rounds = message.absence.rounds,
-                     .digest = hash_of(value),
-                     .count = count};
+  PieceHeader header{
+      .group = heading.group,
+      .roll = heading.roll,
+      .kind = static_cast<uint8_t>(message.kind),
+      .flags = static_cast<uint8_t>((message.has_quorum ? kHasQuorum : 0) |
+                                    (message.full_size ? kFullSize : 0) |
+                                    (message.absence.is_silent ? kAbsenceIsSilent : 0)),
+      .ballot = EncodedBallot::of(message.ballot),
+      .proposed_in = EncodedBallot::of(message.proposal.ballot),
+      .held = message.held,
+      .suspect = message.suspect,
+      .newcomers = message.newcomers,
+      .number = number_in(message),
+      .digest = hash_of(value),
+      .count = count};
   for (uint16_t index = 0; index < count; ++index) {
     const std::string_view piece = std::string_view(value).substr(index * room, room);
     header.index = index;

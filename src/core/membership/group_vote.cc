@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/membership/succession.h"
+
 namespace weft::membership {
 namespace {
 
@@ -31,10 +33,26 @@ GroupVote::GroupVote(Group group, HostId self, Ring<Outcome>& outcomes)
     : group_(std::move(group)),
       self_(static_cast<Member>(group_.roster->member_at(self))),
       outcomes_(outcomes),
-      agreement_(idle_terms(*group_.roster, self_)) {}
+      agreement_(idle_terms(*group_.roster, self_)),
+      silence_(group_.roster->members(), self_) {}
 
 bool GroupVote::is_excluded() const {
   return successor() != nullptr ? !successor()->keeps(self_) : is_outdated_;
+}
+
+Incarnation GroupVote::incarnation_of(int rank) const {
+  if (ranks_.empty()) return 0;
+  return incarnation_known_to(ranks_.begin()->second.memory.record, *group_.roster, rank) &
+         ~kKnowsUs;
+}
+
+bool GroupVote::has_met(int rank) const {
+  return !ranks_.empty() &&
+         weft::has_met(ranks_.begin()->second.memory.record, *group_.roster, rank);
+}
+
+bool GroupVote::has_lost(Incarnation rank) const {
+  return std::ranges::any_of(departed_, [&](int each) { return incarnation_of(each) == rank; });
 }
 
 void GroupVote::attach(const LocalRank& rank) {
@@ -55,7 +73,7 @@ void GroupVote::attach(const LocalRank& rank) {
     highest = own->vote;
     roll_ = own->heading.roll;
   }
-  is_voting_ = false;
+  is_voting_ = is_without_newcomers_ = false;
   saved_ = {};
   stand_by(highest);
 }
@@ -90,7 +108,7 @@ bool GroupVote::has_read_roll(int rank) {
 }
 
 bool GroupVote::can_vote() {
-  if (is_voting_ || !has_all_ranks()) return is_voting_;
+  if (is_voting_ || !(has_all_ranks() || is_without_newcomers_)) return is_voting_;
   if (group_.roster->members() == 1) {
     std::vector<RankRecord> records;
     for (const auto& [number, rank] : ranks_) records.push_back(rank.memory.record);
@@ -104,13 +122,29 @@ bool GroupVote::can_vote() {
   return is_voting_ = true;
 }
 
+int GroupVote::first_newcomer() const {
+  const size_t newcomers = parent_ ? parent_->vote.accepted.successor.newcomers.size() : 0;
+  return group_.roster->ranks() - static_cast<int>(newcomers);
+}
+
+bool GroupVote::has_waited_for_newcomers() const {
+  const std::span<const int> own = group_.roster->ranks_of(self_);
+  if (has_all_ranks() || has_met(own.front()) || own.front() >= first_newcomer()) return false;
+  return std::ranges::all_of(own, [&](int number) {
+    if (number >= first_newcomer()) return true;
+    const auto rank = ranks_.find(number);
+    return rank != ranks_.end() && rank->second.call &&
+           rounds_ - rank->second.call->made_in >= rank->second.call->terms.newcomer_rounds;
+  });
+}
+
 // To the others this looks like a restart of the daemon.
 void GroupVote::stand_by(const Vote& vote) {
   agreement_ = Agreement(idle_terms(*group_.roster, self_), vote);
   if (!departed_.empty()) agreement_.withdraw();
 }
 
-void GroupVote::call(int rank, uint64_t held, Terms terms, Instant now) {
+void GroupVote::call(int rank, const Call& call, Terms terms, Instant now) {
   Rank& caller = ranks_.at(rank);
   if (!has_read_roll(rank)) {
     end(rank, Verdict::kExcluded,
@@ -119,8 +153,9 @@ void GroupVote::call(int rank, uint64_t held, Terms terms, Instant now) {
     departed_.insert(rank);
     agreement_.withdraw();
   } else if (!caller.call) {
+    if (roll_ == 0) roll_ = caller.roll;  // For its questions, should it be unable to vote.
     next_round_at_ = std::min(next_round_at_, now + terms.period);
-    caller.call = {record_of(caller).fix_held(held), std::move(terms), rounds_};
+    caller.call = {record_of(caller).fix_held(call.held), std::move(terms), rounds_, call.on_round};
     go_on_if_all_have_called(now);
   }
   settle();
@@ -129,13 +164,17 @@ void GroupVote::call(int rank, uint64_t held, Terms terms, Instant now) {
 void GroupVote::go_on_if_all_have_called(Instant now) {
   if (!departed_.empty() || is_outdated_ || successor() != nullptr || !can_vote()) return;
   std::optional<OpenCall> joint;
+  uint16_t callers = 0;
   for (const auto& [number, rank] : ranks_) {
+    if (is_without_newcomers_ && number >= first_newcomer()) break;
     if (!rank.call) return;
+    ++callers;
     if (!joint) joint = rank.call;
     joint->held = std::min(joint->held, rank.call->held);
     if (joint->terms.newcomers != rank.call->terms.newcomers) joint->terms.newcomers.clear();
   }
   if (!joint) return;
+  if (is_without_newcomers_) joint->terms.ranks_staying = callers;
   if (parent_) joint->terms.parents_held = parent_->vote.accepted.successor.least_held;
   agreement_ = Agreement(joint->terms, agreement_.vote());
   agreement_.go_on(joint->held, now);
@@ -150,18 +189,23 @@ void GroupVote::go_on_if_all_have_called(Instant now) {
 std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Message& message,
                                           Instant now) {
   const bool knows_answer = can_vote() || !departed_.empty() || successor() != nullptr;
-  if (!knows_answer) return message.reply(Kind::kWait);
+  if (message.ranks_staying >= group_.roster->ranks_of(from).size()) return std::nullopt;
+  silence_.note_heard(from);
+  const bool is_verdict = message.kind == Kind::kDecided || message.kind == Kind::kOutdated;
+  if (!knows_answer && !is_verdict) return message.reply(Kind::kWait);
   if (roll != roll_) return message.reply(Kind::kGone);
   is_outdated_ |= message.kind == Kind::kOutdated;
   if (message.has_quorum) last_round_with_quorum_ = rounds_;
   std::optional<Message> answer = agreement_.receive(from, message, now);
-  if (answer && answer->kind == Kind::kWait) put_off_ = {from, message};
+  if (answer && answer->kind == Kind::kWait && message.ballot.number > 0)
+    put_off_ = {from, message};
   settle();
   return answer;
 }
 
 std::optional<Outgoing> GroupVote::transmit() {
   if (late_answer_) return std::exchange(late_answer_, std::nullopt);
+  if (to_check_) return Outgoing{*std::exchange(to_check_, std::nullopt), SilenceWatch::question()};
   std::optional<Outgoing> next = agreement_.transmit();
   if (next && next->message.has_quorum) last_round_with_quorum_ = rounds_;
   return next;
@@ -173,11 +217,30 @@ bool GroupVote::has_run_out(const OpenCall& call) const {
          rounds_ - call.made_in > kMostWaits * (patience + call.terms.silent_rounds);
 }
 
+void GroupVote::report_round(Instant now) {
+  for (const auto& [number, rank] : ranks_) {
+    if (!rank.call || !rank.call->on_round) continue;
+    Round round{.has_quorum = last_round_with_quorum_ == rounds_ && rounds_ > 0};
+    if (const auto silent = silence_.silent_for(rank.call->terms.rounds_in(kUntilUnreachable))) {
+      round.unreachable = group_.roster->hosts()[*silent];
+    }
+    rank.call->on_round(round, now);
+  }
+}
+
 void GroupVote::expire(Instant now) {
   if (now >= agreement_.deadline()) agreement_.wake(now);
   settle();
   if (now < next_round_at_) return;
+  report_round(now);
   ++rounds_;
+  const std::optional<Member> due = silence_.end_round(agreement_.vote().absence);
+  if (!agreement_.is_proposing() && successor() == nullptr) to_check_ = due;
+  if (!is_without_newcomers_ && has_waited_for_newcomers()) {
+    is_without_newcomers_ = true;
+    go_on_if_all_have_called(now);
+    settle();
+  }
   next_round_at_ = kNever;
   for (const auto& [number, rank] : ranks_) {
     if (!rank.call) continue;
@@ -209,7 +272,8 @@ void GroupVote::settle() {
           fmt::format("has lost rank {}, and a host stays only with all its ranks; rejoin as a "
                       "newcomer",
                       *departed_.begin()));
-    } else if (is_excluded() || !is_voter(number)) {
+    } else if (is_excluded() || !is_voter(number) ||
+               !keeps_rank(*successor(), *group_.roster, number)) {
       end(number, Verdict::kExcluded,
           "was silent or late, and the group has gone on without it; rejoin as a newcomer");
     } else {

@@ -7,6 +7,7 @@
 #include "core/base/ring.h"
 #include "core/membership/agreement.h"
 #include "core/membership/call.h"
+#include "core/membership/silence_watch.h"
 #include "core/membership/vote_record.h"
 
 namespace weft::membership {
@@ -15,7 +16,8 @@ namespace weft::membership {
 // their memory, and gives each call its outcome.
 //
 // The host votes only while all its ranks are attached and have read one roll, and saves the vote
-// in each before it answers. So after a restart any one of them knows all that was promised.
+// in each before it answers. So after a restart any one of them knows all that was promised. It can
+// do without newcomers that have been in no collective, since it never votes without its old ranks.
 class GroupVote {
  public:
   GroupVote(Group group, HostId self, Ring<Outcome>& outcomes);
@@ -29,6 +31,11 @@ class GroupVote {
   bool has_read_roll(int rank);
   bool is_excluded() const;
 
+  // As this host's ranks know. The first is 0 if they do not.
+  Incarnation incarnation_of(int rank) const;
+  bool has_met(int rank) const;  // It has had a part in an operation of this group.
+  bool has_lost(Incarnation rank) const;
+
   void attach(const LocalRank& rank);
   void detach(int rank);
   void note_joined_successor(Incarnation rank);
@@ -37,7 +44,7 @@ class GroupVote {
   std::optional<int> take_deserter();
   const Successor* successor() const { return agreement_.successor(); }
 
-  void call(int rank, uint64_t held, Terms terms, Instant now);
+  void call(int rank, const Call& call, Terms terms, Instant now);
 
   // As in Agreement, but the vote has been saved when they return.
   std::optional<Message> receive(Member from, uint64_t roll, const Message& message, Instant now);
@@ -50,6 +57,7 @@ class GroupVote {
     uint64_t held = 0;
     Terms terms;
     int64_t made_in = 0;  // A round.
+    std::function<void(const Round&, Instant)> on_round;
   };
 
   struct Rank {
@@ -62,6 +70,9 @@ class GroupVote {
   VoteRecord record_of(const Rank& rank) const { return {rank.memory.votes, *group_.roster}; }
   bool has_all_ranks() const { return ranks_.size() == group_.roster->ranks_of(self_).size(); }
   bool can_vote();
+  int first_newcomer() const;
+  bool has_waited_for_newcomers() const;
+  void report_round(Instant now);
   void stand_by(const Vote& vote);
   void go_on_if_all_have_called(Instant now);
   bool has_run_out(const OpenCall& call) const;
@@ -77,6 +88,7 @@ class GroupVote {
   uint64_t roll_ = 0;        // Until it is known.
   bool is_voting_ = false;
   bool is_outdated_ = false;
+  bool is_without_newcomers_ = false;
   std::optional<SavedVote> parent_;
   std::vector<uint64_t> ancestors_;
 
@@ -84,6 +96,8 @@ class GroupVote {
   Vote saved_;                       // In every attached rank.
   std::optional<Outgoing> put_off_;  // The last question that got a "wait", and who asked it.
   std::optional<Outgoing> late_answer_;
+  SilenceWatch silence_;
+  std::optional<Member> to_check_;
 
   // Calls count rounds, not time, so that a daemon that was frozen asks before it gives up.
   Instant next_round_at_ = kNever;

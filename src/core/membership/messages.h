@@ -22,14 +22,23 @@ struct Newcomer {
   auto operator<=>(const Newcomer&) const = default;
 };
 
+// A member that stays without its newcomers, since one of them has never joined.
+struct Trim {
+  Member member = 0;
+  uint16_t ranks_staying = 0;  // Its first so many.
+
+  auto operator<=>(const Trim&) const = default;
+};
+
 // What the members of a group agree on.
 struct Successor {
   std::vector<Member> lost;  // Rising. All others stay, in their old order.
   uint64_t least_held = 0;   // The least of the numbers that those who stay gave.
   std::vector<Newcomer> newcomers;
+  std::vector<Trim> trims;  // Rising. Never beside newcomers.
 
   bool keeps(int member) const { return !std::ranges::binary_search(lost, member); }
-  bool keeps_all() const { return lost.empty(); }
+  bool keeps_all() const { return lost.empty() && trims.empty(); }
   auto operator<=>(const Successor&) const = default;
 };
 
@@ -58,6 +67,7 @@ struct Proposal {
 struct Absence {
   std::vector<Member> members;  // Rising.
   uint32_t rounds = 0;
+  bool is_silent = false;  // None of them has answered in all that time.
 
   bool exists() const { return rounds > 0; }
   bool is_among(int group) const { return members.empty() || members.back() < group; }
@@ -74,6 +84,12 @@ struct Message {
     kAccepted,  // Has done so.
     kDecided,   // A majority has accepted `proposal`.
     kOutdated,  // The group's successor has one of its own, so whoever still asks is out.
+
+    // These are no part of a vote.
+    kSearch,   // Has a host look for `rank`, whose incarnation is `held`.
+    kUnknown,  // It has never heard of that rank.
+    kPing,
+    kPong,
   };
 
   Kind kind = Kind::kPrepare;
@@ -92,6 +108,10 @@ struct Message {
 
   Absence absence;  // In a prepare, which has no proposal.
 
+  uint16_t ranks_staying = 0;  // In a promise: as in the sender's Terms.
+  int rank = 0;
+
+  bool is_check() const { return kind >= Kind::kSearch; }
   bool is_question() const { return kind == Kind::kPrepare || kind == Kind::kAccept; }
 
   // An answer that is no vote, if any answer is due.

@@ -74,6 +74,7 @@ void Proposer::receive(Member from, const Message& answer) {
     voter.answer = std::max(voter.answer, Answer::kPromised);
     voter.held = answer.held;
     voter.suspect = answer.suspect;
+    voter.ranks_staying = answer.ranks_staying;
     voter.welcomes = answer.newcomers == terms_.digest_of_newcomers();
     if (answer.proposal.ballot > proposal_.ballot) proposal_ = answer.proposal;
   }
@@ -106,15 +107,19 @@ void Proposer::end_round() {
 
 // Whoever goes missing later has a wait of its own, which is counted once this one has ended.
 void Proposer::count_absence() {
-  auto& [members, rounds] = absence_;
+  auto& [members, rounds, are_silent] = absence_;
+  const auto is_unheard = [&](Member member) { return voters_[member].heard_in == 0; };
   const auto has_come = [&](int member) { return voters_[member].answer >= Answer::kPromised; };
   std::erase_if(members, has_come);
-  if (!members.empty() && rounds++ < std::max(terms_.late_rounds, terms_.silent_rounds)) return;
+  are_silent = are_silent && std::ranges::all_of(members, is_unheard);
+  const int64_t longest = std::max(are_silent ? 0 : terms_.late_rounds, terms_.silent_rounds);
+  if (!members.empty() && rounds++ < longest) return;
   for (const Member member : std::exchange(members, {})) voters_[member].is_overdue = true;
   for (int member = 0; member < terms_.members; ++member) {
     if (!has_come(member)) members.push_back(static_cast<Member>(member));
   }
   rounds = members.empty() ? 0 : 1;
+  are_silent = !members.empty() && std::ranges::all_of(members, is_unheard);
 }
 
 // Rounds without a quorum do not count: the proposer may be the one that was cut off, and when that
@@ -157,11 +162,15 @@ Successor Proposer::choose() const {
     if (stays(voters_[member])) {
       successor.least_held = std::min(successor.least_held, voters_[member].held);
       all_welcome &= voters_[member].welcomes;
+      if (const uint16_t ranks = voters_[member].ranks_staying; ranks > 0) {
+        successor.trims.push_back({static_cast<Member>(member), ranks});
+        all_welcome = false;
+      }
     } else {
       successor.lost.push_back(static_cast<Member>(member));
     }
   }
-  if (successor.lost.empty() && successor.least_held == terms_.parents_held) {
+  if (successor.keeps_all() && successor.least_held == terms_.parents_held) {
     const Member suspect = most_suspected();
     if (suspect != kNobody && leaves_majority({&suspect, 1}, terms_.members)) {
       successor.lost = {suspect};

@@ -42,6 +42,7 @@ class Proposer {
     int64_t heard_in = 0;           // A round, or 0 for never.
     uint64_t held = 0;
     Member suspect = kNobody;
+    uint16_t ranks_staying = 0;
     bool welcomes = false;    // It names the same newcomers as the proposer.
     bool is_overdue = false;  // Its absence has lasted as long as any wait.
 

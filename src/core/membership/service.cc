@@ -37,6 +37,14 @@ bool are_alike(const Roster& one, const Roster& other) {
   return one.hash() == other.hash() && one.ranks() == other.ranks() && one.hosts() == other.hosts();
 }
 
+// A packet that waits to leave is replaced only by one to the same host on the same topic.
+uint64_t topic_of(const Message& message) {
+  if (message.is_check())
+    return static_cast<uint64_t>(message.kind) << 32 | static_cast<uint32_t>(message.rank);
+  const bool is_watching = message.ballot == SilenceWatch::question().ballot;
+  return uint64_t{is_watching} << 1 | uint64_t{message.is_question()};
+}
+
 Error shrinking_on(HostId host) {
   return {
       ErrorCode::kAborted,
@@ -113,7 +121,7 @@ void Service::note_departure(const Group& group, int rank, Instant now) {
   follow_up(entry, now);
 }
 
-Status Service::call(GroupId group, int rank, Call call, Instant now) {
+Status Service::call(GroupId group, int rank, const Call& call, Instant now) {
   const auto found = groups_.find(group);
   if (found == groups_.end() || !found->second.vote.has(rank)) {
     return invalid("rank {} is not in this group on {}", rank, host_name(self_));
@@ -126,28 +134,34 @@ Status Service::call(GroupId group, int rank, Call call, Instant now) {
   } else if (!vote.has_read_roll(rank)) {
     return invalid("a group takes in newcomers only after its first collective; run a barrier");
   }
-  const uint64_t held = call.held;
-  vote.call(rank, held, terms_for(vote.group(), std::move(call)), now);
+  vote.call(rank, call, terms_for(vote.group(), call), now);
   follow_up(found->second, now);
   return {};
 }
 
-Terms Service::terms_for(const Group& group, Call call) const {
+Terms Service::terms_for(const Group& group, const Call& call) const {
   const Roster& roster = *group.roster;
   const Duration to_ask_all = roster.members() * timing_.packet / settings_.shape.planes;
   const Duration rest = kLongestRest + roster.members() * kRestPerMember;
+  const Error* const failure = transport_.outcomes().failure_of(group.id);
   Terms terms{.members = roster.members(),
               .self = static_cast<Member>(roster.member_at(self_)),
               .period = std::max(timing_.fabric_return() + to_ask_all,
                                  std::min(call.timeout / kRoundsPerTimeout, rest)),
-              .suspect = suspect_in(transport_.outcomes().failure_of(group.id), roster),
+              .suspect = suspect_in(failure, roster),
               .new_hosts = new_hosts_among(call.newcomers, roster),
-              .newcomers = std::move(call.newcomers)};
+              .newcomers = call.newcomers};
   const Duration silence = std::min(call.timeout, call.unreachable_timeout);
   const Duration last_chance = std::min(silence / kTimeoutsPerLastChance, kLongestLastChance);
   terms.late_rounds = terms.rounds_in(call.timeout);
   terms.silent_rounds = terms.rounds_in(call.grace.value_or(silence));
   terms.suspect_rounds = terms.rounds_in(call.grace.value_or(last_chance));
+  // Newcomers have had their time if the group has timed out. Otherwise they get most of it, since
+  // this host must vote before the others find it late.
+  const bool has_timed_out =
+      failure != nullptr && failure->code == ErrorCode::kTimedOut && silence == call.timeout;
+  terms.newcomer_rounds = terms.rounds_in(std::min(
+      call.grace.value_or(call.timeout), has_timed_out ? last_chance : call.timeout * 3 / 4));
   return terms;
 }
 
@@ -155,6 +169,7 @@ void Service::receive(const Packet& packet, Instant now) {
   const std::optional<Piece> piece = Piece::from(packet);
   if (!piece) return;
   const HostId from = packet.source.index();
+  if (piece->message.is_check()) return receive_check(*piece, from, now);
   const auto found = groups_.find(piece->heading.group);
   const bool is_decided = found != groups_.end() && found->second.vote.successor() != nullptr;
   if (!is_decided && answer_for_parent(*piece, from, now)) return;
@@ -228,7 +243,8 @@ void Service::answer_for_successor(const Piece& piece, HostId from, Instant now)
 }
 
 bool Service::ask_next(Instant now) {
-  bool has_asked = false;
+  bool has_asked = !searches_due_.empty();
+  send_searches(now);
   while (!asking_.empty()) {
     Entry& entry = groups_.at(asking_.front());
     const Group& group = entry.vote.group();
@@ -255,8 +271,7 @@ bool Service::ask_next(Instant now) {
 void Service::send(const Heading& heading, const Message& message, HostId to, UserId user,
                    bool checks_path, Instant now) {
   for (const Packet& packet : encoder_.packets_of(heading, message)) {
-    // A question must not take the place of an answer to the same host.
-    const OperationId subject{heading.group, uint64_t{message.is_question()}};
+    const OperationId subject{heading.group, topic_of(message)};
     transport_.send_datagram(packet, {to, subject, user, /*is_repeat=*/checks_path}, now);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -29,19 +30,38 @@ class Service {
 
   // An attached rank wants to go on. Without newcomers this fails the group, if nothing else has.
   // Unless it is refused, one outcome follows. It is repeated to a daemon that has restarted.
-  Status call(GroupId group, int rank, Call call, Instant now);
+  Status call(GroupId group, int rank, const Call& call, Instant now);
   std::optional<Outcome> take_outcome() { return outcomes_.try_pop(); }
+
+  // For a rank that an operation waits for. If it went before it joined the group, or its host has
+  // forgotten all, nobody would miss it. So its host is asked to look for its process.
+  void search_for(GroupId group, int rank, Duration unreachable_timeout, Instant now);
+
+  // The driver does that, and has the rank depart if it has gone. It says whether it knows anything
+  // of it. `was_here` if the service has seen that process leave another group.
+  using LookForRank = std::function<bool(const GroupRank&, Incarnation, bool was_here)>;
+  void on_search(LookForRank look) { look_for_rank_ = std::move(look); }
+
+  // Asks another host to return a full packet, and says how many it has returned so far.
+  uint32_t ping(HostId host, UserId user, Instant now);
 
   // The rest is for Host.
   void receive(const Packet& packet, Instant now);
 
   // Queues a few of the proposers' questions in the transport, if it has room. Says whether it did.
-  bool ask(Instant now) { return !asking_.empty() && ask_next(now); }
+  bool ask(Instant now) { return (!asking_.empty() || !searches_due_.empty()) && ask_next(now); }
 
   Instant deadline() const { return timers_.empty() ? kNever : timers_.begin()->first; }
   void expire(Instant now);
 
  private:
+  struct Search {
+    Duration patience{};
+    Instant next_at = Instant::min();
+    Instant first_unknown;
+    Instant last_unknown = Instant::min();
+  };
+
   struct Entry {
     GroupVote vote;
     Decoder decoder;
@@ -49,6 +69,7 @@ class Service {
     Instant next_path_check_at = Instant::min();
     bool is_asking = false;
     std::vector<int> missing_in_successor;  // Ranks of that group.
+    std::map<int, Search> searches;         // By rank.
   };
 
   // Groups with no rank left here.
@@ -60,7 +81,7 @@ class Service {
   Entry& entry_for(const Group& group);
   void forget(GroupId group);
   void note_departure(const Group& group, int rank, Instant now);
-  Terms terms_for(const Group& group, Call call) const;
+  Terms terms_for(const Group& group, const Call& call) const;
   bool answer_for_parent(const Piece& piece, HostId from, Instant now);
   bool answer_for_ancestor(const Piece& piece, HostId from, Instant now);
   bool answer_for_lost_rank(const Piece& piece, HostId from, Instant now);
@@ -70,6 +91,12 @@ class Service {
             bool checks_path, Instant now);
   void follow_up(Entry& entry, Instant now);
   void fail_successor(const GroupVote& parent, int departed_rank, Instant now);
+
+  // In peer_checks.cc.
+  void send_searches(Instant now);
+  bool is_unknown(GroupId group, const Message& search);
+  void note_unknown(const GroupRank& rank, HostId from, Instant now);
+  void receive_check(const Piece& piece, HostId from, Instant now);
 
   const Settings& settings_;
   const Timing& timing_;
@@ -85,6 +112,12 @@ class Service {
   std::deque<GroupId> asking_;
   std::set<std::pair<Instant, GroupId>> timers_;
   Ring<Outcome> outcomes_;
+
+  LookForRank look_for_rank_;
+  std::vector<GroupRank> searches_due_;
+  std::map<HostId, uint32_t> pongs_;
+  std::map<UserId, std::set<HostId>> pinged_;  // Since they were renewed.
+  Instant pings_renewed_at_ = Instant::min();
 };
 
 }  // namespace weft::membership

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "core/base/invalid.h"
 #include "core/membership/terms.h"
@@ -49,13 +50,24 @@ Status check_newcomers(std::span<const Newcomer> newcomers, const Roster& roster
 }
 
 bool can_follow(const Successor& successor, const Roster& roster) {
+  int last = -1;
+  for (const auto& [member, ranks] : successor.trims) {
+    if (member <= std::exchange(last, member) || member >= roster.members() ||
+        !successor.keeps(member) || ranks == 0 || ranks >= roster.ranks_of(member).size()) {
+      return false;
+    }
+  }
   return (successor.lost.empty() || successor.lost.back() < roster.members()) &&
          leaves_majority(successor.lost, roster.members()) &&
-         successor.newcomers.size() <= most_newcomers(roster);
+         (successor.newcomers.empty() || successor.trims.empty()) &&
+         successor.newcomers.size() + successor.trims.size() <= most_newcomers(roster);
 }
 
 bool keeps_rank(const Successor& successor, const Roster& parent, int rank) {
-  return successor.keeps(parent.member_of(rank));
+  const int member = parent.member_of(rank);
+  const auto trim = std::ranges::lower_bound(successor.trims, member, {}, &Trim::member);
+  if (trim == successor.trims.end() || trim->member != member) return successor.keeps(member);
+  return rank < parent.ranks_of(member)[trim->ranks_staying];
 }
 
 std::vector<HostId> hosts_in(const Successor& successor, const Roster& parent) {

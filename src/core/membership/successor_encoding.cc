@@ -8,7 +8,8 @@
 namespace weft::membership {
 namespace {
 
-// The lost members follow, as a list or as a bitmap, whichever is shorter. Then come the newcomers.
+// The lost members follow, as a list or as a bitmap, whichever is shorter. Then come the newcomers,
+// and all the rest are trims.
 struct SuccessorHeader {
   BigEndian<uint64_t> least_held;
   BigEndian<uint16_t> listed;
@@ -16,6 +17,7 @@ struct SuccessorHeader {
   BigEndian<uint16_t> newcomers;
 };
 constexpr size_t kNewcomerBytes = sizeof(HostId) + sizeof(Incarnation);
+constexpr size_t kTrimBytes = sizeof(Member) + sizeof(uint16_t);
 
 size_t bitmap_bytes_for(size_t members) {
   return (members + 7) / 8;
@@ -35,9 +37,9 @@ std::string encode(const Successor& successor) {
     for (const Member member : listed) bitmap[member / 8] |= std::byte{1} << member % 8;
     listed = {};
   }
-  std::string bytes(
-      most_encoded_bytes(0, successor.newcomers.size()) + listed.size_bytes() + bitmap.size(),
-      '\0');
+  std::string bytes(most_encoded_bytes(0, successor.newcomers.size()) + listed.size_bytes() +
+                        bitmap.size() + successor.trims.size() * kTrimBytes,
+                    '\0');
   const SuccessorHeader header{successor.least_held, static_cast<uint16_t>(listed.size()),
                                static_cast<uint16_t>(bitmap.size()),
                                static_cast<uint16_t>(successor.newcomers.size())};
@@ -49,6 +51,10 @@ std::string encode(const Successor& successor) {
     writer.put(newcomer.host);
     writer.put(newcomer.incarnation);
   }
+  for (const Trim& trim : successor.trims) {
+    writer.put(trim.member);
+    writer.put(trim.ranks_staying);
+  }
   return bytes;
 }
 
@@ -58,7 +64,8 @@ std::optional<Successor> decode_successor(std::string_view bytes) {
   const auto header = load<SuccessorHeader>(reader.get_bytes(sizeof(SuccessorHeader)).data());
   const size_t length =
       header.listed * sizeof(Member) + header.bitmap_bytes + header.newcomers * kNewcomerBytes;
-  if (reader.left() != length || header.bitmap_bytes > bitmap_bytes_for(kNobody)) {
+  if (reader.left() < length || (reader.left() - length) % kTrimBytes != 0 ||
+      header.bitmap_bytes > bitmap_bytes_for(kNobody)) {
     return std::nullopt;
   }
   Successor successor{std::vector<Member>(header.listed), header.least_held,
@@ -73,6 +80,9 @@ std::optional<Successor> decode_successor(std::string_view bytes) {
   for (Newcomer& newcomer : successor.newcomers) {
     newcomer.host = reader.get<HostId>();
     newcomer.incarnation = reader.get<Incarnation>();
+  }
+  while (reader.left() > 0) {
+    successor.trims.push_back({reader.get<Member>(), reader.get<uint16_t>()});
   }
   if (std::ranges::adjacent_find(successor.lost, std::greater_equal()) != successor.lost.end()) {
     return std::nullopt;

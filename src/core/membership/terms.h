@@ -36,6 +36,10 @@ struct Terms {
   // then two hosts may have lost only each other, and that suspect is left out.
   std::optional<uint64_t> parents_held;
 
+  // Until this member goes on without newcomers that it lacks. If it has, so many ranks are left.
+  int64_t newcomer_rounds = INT64_MAX;
+  uint16_t ranks_staying = 0;
+
   int new_hosts = 0;  // Those of the newcomers that are no members.
   std::vector<Newcomer> newcomers;
 

@@ -28,7 +28,8 @@ struct SlotHeader {
   EncodedBallot promised;
   EncodedBallot accepted;
   BigEndian<uint32_t> absent_rounds;
-  BigEndian<uint16_t> is_decided;
+  uint8_t is_absence_silent = 0;
+  uint8_t is_decided = 0;
   BigEndian<uint16_t> length;
 };
 
@@ -47,7 +48,8 @@ void write_slot(const SavedVote& saved, std::span<uint64_t> slot) {
   std::byte* bytes = std::as_writable_bytes(slot).data();
   store(SlotHeader{saved.heading.group, saved.heading.roll, EncodedBallot::of(saved.vote.promised),
                    EncodedBallot::of(saved.vote.accepted.ballot), absence.rounds,
-                   uint16_t{saved.vote.decided}, static_cast<uint16_t>(value.size())},
+                   uint8_t{absence.is_silent}, uint8_t{saved.vote.decided},
+                   static_cast<uint16_t>(value.size())},
         bytes);
   ByteWriter(bytes + sizeof(SlotHeader)).put_text(value);
 }
@@ -61,7 +63,8 @@ std::optional<SavedVote> read_slot(std::span<const uint64_t> slot) {
   if (header.absent_rounds > 0) {
     return SavedVote{{header.group, header.roll},
                      {.promised = header.promised.get(),
-                      .absence = {std::move(successor->lost), header.absent_rounds}}};
+                      .absence = {std::move(successor->lost), header.absent_rounds,
+                                  header.is_absence_silent != 0}}};
   }
   return SavedVote{{header.group, header.roll},
                    {header.promised.get(),

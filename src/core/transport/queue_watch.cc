@@ -56,6 +56,7 @@ QueueWatch::QueueWatch(Context& context, StallNews& news, const Request& request
       news_(&news),
       timeout_(request.timeout),
       unreachable_timeout_(request.unreachable_timeout),
+      resumed_at_(now),
       own_{{context.self, Symptom::kRestarting}, context.self},
       looked_at_(now),
       in_touch_at_(now),
@@ -70,6 +71,7 @@ QueueWatch::QueueWatch(Context& context, StallNews& news, const Request& request
     own_.in_all = now - idle_since_;
   }
   if (request.suspect) {
+    if (request.suspect->is_unreachable()) inherited_ = request.suspect;
     news.warnings.try_emplace(request.suspect->host,
                               StallNews::Warning{*request.suspect, context.self, now});
   }
@@ -86,12 +88,20 @@ Status QueueWatch::look(Operation& first, const QueueDeadline& deadline, Instant
   timeout_ = deadline.timeout();
   idle_since_ = deadline.last_progress().counted_from();
   const AwaitedPeers awaited = first.awaited_peers();
+  if (deadline.last_progress().at > resumed_at_ ||
+      now > resumed_at_ + kRoundsOfAWarning * round()) {
+    inherited_.reset();
+  }
   observe(first, awaited, now);
 
   const std::optional<Evidence> culprit = find_culprit(/*believes_warnings=*/true);
   const bool is_known = culprit && certainty_of(*culprit) > Certainty::kPossible;
   if (request.keep_suspect) {
-    request.keep_suspect(is_known ? std::optional(culprit->suspect) : std::nullopt);
+    // A silence that is still short is kept too, or frequent restarts would never let it grow.
+    const bool is_kept =
+        is_known || (culprit && culprit->suspect.symptom == Symptom::kSilent &&
+                     culprit->suspect.lasted > 0s && unreachable_timeout_ < timeout_);
+    request.keep_suspect(is_kept ? std::optional(culprit->suspect) : inherited_);
   }
   const bool is_witness =
       culprit && culprit->witness == context_->self && culprit->suspect.lasted > 0s;
@@ -176,15 +186,28 @@ void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, In
     suspect.host = suspect.symptom == Symptom::kDropsData
                        ? cable_that_drops_data(host).value_or(suspect.host)
                        : host;
+    inherit(peer.evidence);
+    if (suspect.symptom == Symptom::kAbsent && suspect.lasted > 0s && first.request().on_absence) {
+      first.request().on_absence(host, now);
+    }
     peer.evidence.in_all = std::min(peer.evidence.in_all, now - idle_since_);
   }
   own_.add(own, time);
+  inherit(own_);
   if (stopped > 0s) {
     own_.add(Symptom::kStopped, stopped);
   } else if (is_in_touch) {
     in_touch_at_ = now;
   }
   own_.in_all = std::min(own_.in_all, now - idle_since_);
+}
+
+void QueueWatch::inherit(Evidence& evidence) {
+  Suspect& seen = evidence.suspect;
+  if (inherited_ && seen.lasted > 0s && seen.host == inherited_->host &&
+      seen.symptom == inherited_->symptom) {
+    evidence.add(seen.symptom, std::exchange(inherited_, std::nullopt)->lasted);
+  }
 }
 
 // If both are held to be blackholed, the older verdict is the likelier to have outlasted its fault.
@@ -209,7 +232,10 @@ std::optional<Symptom> QueueWatch::symptom_in_answers(HostId host,
     if (streams.lacks_data && cable_that_drops_data(host)) {
       return Symptom::kDropsData;
     }
-    return streams.has_no_path ? std::optional(Symptom::kNoPath) : std::nullopt;
+    const bool is_cut = streams.has_no_path ||
+                        (streams.lacks_data &&
+                         !context_->steering.explain_cut(host, /*own_cable_works=*/true).empty());
+    return is_cut ? std::optional(Symptom::kNoPath) : std::nullopt;
   }
   if (streams.has_forgotten) {
     return Symptom::kLost;
@@ -267,6 +293,10 @@ void QueueWatch::ask(Operation& first, const AwaitedPeers& awaited, Instant now)
 }
 
 void QueueWatch::note_answer(HostId peer, const ProgressReport& report) {
+  if (inherited_ && ((inherited_->host == peer && inherited_->symptom == Symptom::kSilent) ||
+                     inherited_->symptom == Symptom::kNoEcho)) {
+    inherited_.reset();
+  }
   const auto found = peers_.find(peer);
   if (found != peers_.end() && report.asked_at >= found->second.answered) {
     found->second.standing = report.standing;

@@ -84,6 +84,7 @@ class QueueWatch {
   Duration between_queries() const;
   bool is_silent(const Operation& first, HostId host, Instant now) const;
   void observe(const Operation& first, const AwaitedPeers& awaited, Instant now);
+  void inherit(Evidence& evidence);
   std::optional<HostId> cable_that_drops_data(HostId peer) const;
   std::optional<Symptom> symptom_in_answers(HostId host, const AwaitedPeer& streams) const;
   void ask(Operation& first, const AwaitedPeers& awaited, Instant now);
@@ -99,6 +100,10 @@ class QueueWatch {
   Duration timeout_;
   Duration unreachable_timeout_;
   Instant idle_since_;
+
+  // What an earlier daemon had seen of an unreachable host. It counts on if this one sees the same.
+  std::optional<Suspect> inherited_;
+  Instant resumed_at_;
 
   Evidence own_;
   std::map<HostId, Peer> peers_;

@@ -141,6 +141,7 @@ struct Request {
   // time to ask. Only the first of a queue is told, about once a second.
   std::optional<Suspect> suspect;
   std::function<void(const std::optional<Suspect>&)> keep_suspect;
+  std::function<void(HostId, Instant now)> on_absence;  // Of a host whose ranks are in no call.
 
   // Set by the transport, for the slices that it makes (side_lanes.h).
   bool is_on_side_lane = false;

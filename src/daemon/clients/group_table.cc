@@ -36,11 +36,13 @@ GroupTable::GroupTable(const Daemon& daemon, RecordTable& records,
   failures_.read_table(now);
   daemon_.host.on_failure([this](GroupId id) { note_failure(id); });
   daemon_.host.set_rank_service(this);
+  daemon_.host.membership().on_search(std::bind_front(&GroupTable::look_for, this));
 }
 
 GroupTable::~GroupTable() {
   daemon_.host.on_failure(nullptr);
   daemon_.host.set_rank_service(nullptr);
+  daemon_.host.membership().on_search(nullptr);
 }
 
 Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const Join& join,
@@ -62,7 +64,8 @@ Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const
     return other_roster(daemon_);
   }
   const auto rank = static_cast<int>(join.rank);
-  const auto admission = memberships_.join({id, rank}, roster->hash(), user.id(), owner);
+  const auto admission =
+      memberships_.join({id, rank}, roster->hash(), user.id(), owner, join.incarnation);
   if (admission == MembershipTable::Admission::kOtherRoster) return other_roster(daemon_);
   if (admission == MembershipTable::Admission::kUsedBefore) return already_used(rank, daemon_);
   failures_.restore(id, now);
@@ -170,6 +173,16 @@ void GroupTable::note_failure(GroupId id) {
   failures_.keep(id, *outcomes.failure_of(id), outcomes.user_of_failed(id));
 }
 
+bool GroupTable::look_for(const GroupRank& rank, Incarnation incarnation, bool was_here) {
+  using enum MembershipTable::Whereabouts::Kind;
+  const auto [kind, user] = memberships_.look_for(rank, incarnation);
+  if (kind == kHereOrLate) return true;
+  if (kind == kUnknown && !was_here) return false;
+  const auto entry = groups_.find(rank.group);
+  found_gone_[rank] = entry != groups_.end() ? entry->second.user : user;
+  return true;
+}
+
 void GroupTable::note_abort(GroupId id, HostId from, Instant now) {
   if (from != daemon_.self) return failures_.note_heard(id, from);
   if (const auto entry = groups_.find(id); entry != groups_.end()) {
@@ -188,6 +201,11 @@ void GroupTable::adopt_failure(GroupId id, std::vector<HostId> hosts, const Erro
 }
 
 Instant GroupTable::take_completions(Instant now) {
+  for (const auto& [rank, user] : std::exchange(found_gone_, {})) {
+    const bool is_here = !groups_.contains(rank.group) ||
+                         std::ranges::count(ranks_on(rank.group, daemon_.self), rank.rank) > 0;
+    if (is_here) depart(rank, user, Departure::kUnseen, now);
+  }
   Instant due = kNever;
   while (const std::optional<Completion> completion = daemon_.host.take_completion()) {
     due = std::min(due, complete(*completion, now));

@@ -72,6 +72,7 @@ class GroupTable : public RankDirectory, private RankService {
 
   void forget_idle_groups(UserState& own);
   void note_failure(GroupId id);
+  bool look_for(const GroupRank& rank, Incarnation incarnation, bool was_here);
   void note_abort(GroupId id, HostId from, Instant now) override;
   void note_departure_elsewhere(const GroupRank& rank) override;
   std::optional<int> late_rank_in(const OperationId& id) const override;
@@ -89,6 +90,7 @@ class GroupTable : public RankDirectory, private RankService {
   std::map<GroupId, Entry> groups_;  // Up to a million, so nothing may walk them all.
   std::set<GroupId> busy_;           // All that have operations, and some that had.
   std::vector<GroupId> newly_failed_;
+  std::map<GroupRank, UserId> found_gone_;  // They depart once the host has returned.
   uint64_t joins_ = 0;
 };
 

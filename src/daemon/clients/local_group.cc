@@ -195,6 +195,9 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   request->user = share_;
+  request->on_absence = [this, sequence](HostId host, Instant at) {
+    search_on(host, sequence, at);
+  };
   daemon_.host.submit(std::move(*request), now);
   answer_offer(sequence, now);
   return kNever;
@@ -217,6 +220,20 @@ Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, In
   entry->second.call_at = now + kCallPeriod;
   daemon_.host.ask_whether_departed(id, peer, now, share_);
   return false;
+}
+
+// For the ranks of that host which the operation needs, and may lack.
+void LocalGroup::search_on(HostId host, Sequence sequence, Instant now) {
+  const auto entry = operations_.find(sequence);
+  const int member = roster_->member_at(host);
+  if (entry == operations_.end() || member == Roster::kNoMember) return;
+  const LocalOperation& operation = *entry->second.operation;
+  for (const int rank : roster_->ranks_of(member)) {
+    const bool is_needed = sequence < kFirstSendSequence || rank == sending_rank(sequence) ||
+                           rank == receiving_rank(sequence);
+    if (!is_needed || has(rank)) continue;
+    daemon_.host.membership().search_for(id_, rank, operation.unreachable_timeout(), now);
+  }
 }
 
 // This host, if no other takes part.
@@ -587,6 +604,9 @@ Instant LocalGroup::expire(Instant now) {
                       to_seconds(deadline - operation.last_progress().counted_from()))};
       fail(daemon_.host.with_first_cause(id_, late), now);
       return kNever;
+    }
+    if (is_first && now >= operation.last_progress().at + kGatheringCheckPeriod) {
+      search_on(daemon_.self, sequence, now);
     }
     next = std::min({next, deadline, now + kGatheringCheckPeriod});
   }

@@ -123,6 +123,7 @@ class LocalGroup {
   Result<Instant> try_to_start(Operations::iterator entry, Instant now);
   Result<bool> take_room(Operations::iterator entry, bool is_first, Instant now);
   HostId peer_in(const Collective& collective) const;
+  void search_on(HostId host, Sequence sequence, Instant now);
   bool awaits_opening(Sequence sequence) const;
   void watch_waiting_calls(Sequence sequence, Instant now);
   QueueDeadline deadline_of_queue(Sequence sequence, Instant now);

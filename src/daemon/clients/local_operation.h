@@ -114,6 +114,7 @@ class LocalOperation final : public Requesters {
   void conclude(const Status& status);
 
   const std::string& description() const { return description_; }
+  Duration unreachable_timeout() const { return unreachable_timeout_; }
   Duration timeout() const { return timeout_; }  // The shortest of its parts'.
   void limit_timeout(Duration timeout) { timeout_ = std::min(timeout_, timeout); }
 

@@ -39,7 +39,8 @@ MembershipTable::MembershipTable(RecordTable& table, std::unique_ptr<PresenceWat
 }
 
 MembershipTable::Admission MembershipTable::join(const GroupRank& rank, uint64_t roster_hash,
-                                                 UserId user, const Owner& owner) {
+                                                 UserId user, const Owner& owner,
+                                                 Incarnation incarnation) {
   const auto end = members_.upper_bound({rank.group, INT_MAX});
   const auto earlier = std::find_if(members_.lower_bound({rank.group, 0}), end,
                                     [](const auto& each) { return each.second.roster_hash; });
@@ -48,6 +49,10 @@ MembershipTable::Admission MembershipTable::join(const GroupRank& rank, uint64_t
   if (std::exchange(member.roster_hash, roster_hash)) return Admission::kUsedBefore;
   member.row = table_.add(
       Record{rank.group, rank.rank, user, 0, owner.process, pid_namespace_, owner.presence});
+  member.incarnation = incarnation & ~kKnowsUs;
+  if (member.incarnation != 0) {
+    ++incarnations_.try_emplace(member.incarnation, Process{.user = user}).first->second.groups;
+  }
   stop_awaiting(rank);
   return Admission::kAdmitted;
 }
@@ -68,6 +73,7 @@ void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
   }
   while (rows_of_gone_.size() > kMostGone) table_.erase(rows_of_gone_.pop());
   table_.erase(std::exchange(member.row, RecordTable::kNoRow));
+  if (member.incarnation != 0) note_one_group_less(std::exchange(member.incarnation, 0));
   stop_awaiting(rank);
 
   Ring<GroupId>& vacant = vacant_[user];
@@ -76,6 +82,26 @@ void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
   if (const GroupId oldest = vacant.pop(); !has_ranks(oldest)) {
     members_.erase(members_.lower_bound({oldest, 0}), members_.upper_bound({oldest, INT_MAX}));
   }
+}
+
+void MembershipTable::note_one_group_less(Incarnation incarnation) {
+  Process& process = incarnations_.at(incarnation);
+  if (--process.groups > 0) return;
+  Ring<Incarnation>& gone = in_no_group_[process.user];
+  gone.push(incarnation);
+  if (gone.size() <= kMostGone) return;
+  const auto oldest = incarnations_.find(gone.pop());
+  if (oldest != incarnations_.end() && oldest->second.groups == 0) incarnations_.erase(oldest);
+}
+
+MembershipTable::Whereabouts MembershipTable::look_for(const GroupRank& rank,
+                                                       Incarnation incarnation) const {
+  // While an earlier daemon's ranks are awaited, this may be one of them.
+  if (members_.contains(rank) || !awaited_.empty()) return {};
+  const auto found = incarnations_.find(incarnation);
+  if (found == incarnations_.end()) return {Whereabouts::Kind::kUnknown};
+  if (found->second.groups > 0) return {};
+  return {Whereabouts::Kind::kGone, found->second.user};
 }
 
 size_t MembershipTable::first_awaited_from(const GroupRank& rank) const {

@@ -7,6 +7,7 @@
 
 #include "core/base/record_table.h"
 #include "core/base/ring.h"
+#include "core/collective/rank_records.h"
 #include "core/transport/request.h"
 #include "daemon/clients/presence_watch.h"
 
@@ -41,12 +42,21 @@ class MembershipTable {
 
   // Only a rank that has joined under this daemon is known to use its id a second time.
   enum class Admission { kAdmitted, kOtherRoster, kUsedBefore };
-  Admission join(const GroupRank& rank, uint64_t roster_hash, UserId user, const Owner& owner);
+  Admission join(const GroupRank& rank, uint64_t roster_hash, UserId user, const Owner& owner,
+                 Incarnation incarnation = 0);
   void note_gone(const GroupRank& rank, UserId user);
 
   bool has_gone(const GroupRank& rank) const;
   std::optional<int> find_gone(const OperationId& id) const;  // One that has a part in it.
   bool has_ranks(GroupId group) const;                        // That are here, or may come back.
+
+  // A rank keeps its incarnation in subsets and successors, and joins those only while it is in
+  // their parent. So one that is in no group any more will never join another.
+  struct Whereabouts {
+    enum class Kind { kHereOrLate, kGone, kUnknown } kind = Kind::kHereOrLate;
+    UserId user = kOperator;
+  };
+  Whereabouts look_for(const GroupRank& rank, Incarnation incarnation) const;
 
   // Earlier daemons' ranks that will never come back, until note_gone() has been told of each.
   std::vector<Record> look_for_gone(Instant now);
@@ -57,11 +67,17 @@ class MembershipTable {
     std::optional<uint64_t> roster_hash;  // Once it has joined.
     bool has_gone = false;
     RecordTable::Row row = RecordTable::kNoRow;  // While it is here.
+    Incarnation incarnation = 0;                 // Likewise.
+  };
+  struct Process {
+    int groups = 0;
+    UserId user = kOperator;
   };
   using Awaited = std::vector<std::pair<RecordTable::Row, Record>>;
 
   size_t first_awaited_from(const GroupRank& rank) const;
   void stop_awaiting(const GroupRank& rank);
+  void note_one_group_less(Incarnation incarnation);
   std::set<uint64_t> test_locks();
 
   RecordTable& table_;
@@ -70,6 +86,8 @@ class MembershipTable {
   std::map<GroupRank, Member> members_;
   std::map<UserId, Ring<GroupId>> vacant_;  // Kept apart, so that no user pushes out another's.
   Ring<RecordTable::Row> rows_of_gone_;
+  std::map<Incarnation, Process> incarnations_;
+  std::map<UserId, Ring<Incarnation>> in_no_group_;
 
   // Earlier daemons' ranks, sorted. There may be a million, and a map would take seconds to build.
   Awaited awaited_;

@@ -456,6 +456,12 @@ Session::Answer Session::answer_to(const Asked<FindHost>& asked) const {
 }
 
 Session::Answer Session::answer_to(const Asked<SendEcho>& asked) const {
+  std::string_view tail = asked.tail;
+  if (const std::optional<HostId> host = take<HostId>(tail)) {
+    if (*host >= services_.daemon.settings.shape.hosts()) return 0;
+    return static_cast<int>(
+        services_.daemon.host.membership().ping(*host, user_.share_id(), asked.now) & INT32_MAX);
+  }
   services_.daemon.host.send_echo(asked.now);
   return static_cast<int>(services_.daemon.host.liveness().answers() & INT32_MAX);
 }

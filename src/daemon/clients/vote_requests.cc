@@ -7,6 +7,10 @@ namespace {
 
 using Verdict = membership::Outcome::Verdict;
 
+uint64_t owner_of_vote(const GroupRank& rank) {
+  return mix(rank.group) | 1;
+}
+
 Status status_of(const membership::Outcome& outcome) {
   if (outcome.verdict == Verdict::kStays) return {};
   const bool is_excluded = outcome.verdict == Verdict::kExcluded;
@@ -41,6 +45,11 @@ void VoteRequests::ask(const GroupRank& rank, membership::Call call, Reply reply
     return reply.conclude(invalid("rank {} cannot vote, or waits for a vote already", rank.rank));
   }
   voter->second.request = std::make_unique<Request>(Request{std::move(call), std::move(reply)});
+  Request& request = *voter->second.request;
+  const auto kept = request.reply.slot().last_progress(owner_of_vote(rank), now);
+  request.progress = kept.value_or(LastProgress{now});
+  request.has_restarted_again = kept && !request.progress.note_restart(now);
+  request.reply.slot().set_last_progress(owner_of_vote(rank), request.progress);
   pass_on(rank, voter->second, now);
   end_if_interrupted(rank);
 }
@@ -53,13 +62,40 @@ void VoteRequests::pass_on(const GroupRank& rank, Voter& voter, Instant now) {
 }
 
 Status VoteRequests::make_call(const GroupRank& rank, Voter& voter, membership::Call call,
-                               Instant now) const {
+                               Instant now) {
   if (const Duration limit = voter.standing_call->unreachable_timeout_ms.load() * 1ms; limit > 0s) {
     call.unreachable_timeout = limit;
   }
+  call.on_round = std::bind_front(&VoteRequests::note_round, this, rank);
   Status made = daemon_.host.membership().call(rank.group, rank.rank, std::move(call), now);
   voter.has_open_call = made.ok();
   return made;
+}
+
+// The service counts a call's timeout from when this daemon made it.
+void VoteRequests::note_round(const GroupRank& rank, const membership::Round& round, Instant now) {
+  const auto voter = voters_.find(rank);
+  if (voter == voters_.end() || !voter->second.request) return;
+  Request& request = *voter->second.request;
+  if (round.has_quorum) {
+    request.progress.follow({now});
+    request.has_restarted_again = false;
+    request.reply.slot().set_last_progress(owner_of_vote(rank), request.progress);
+  }
+  if (std::exchange(request.named, round.unreachable) != round.unreachable && round.unreachable) {
+    request.reply.account().memory->table().post_notice(
+        "the vote on who is left waits for a host that is unreachable: " +
+        describe(Suspect{*round.unreachable, Symptom::kSilent}));
+  }
+  if (request.has_restarted_again &&
+      now >= request.progress.counted_from() + request.call.timeout) {
+    const Error error{
+        ErrorCode::kTimedOut,
+        fmt::format("{} found no majority for {:.3g} s ({}); call again when the others are back",
+                    daemon_.name(), to_seconds(now - request.progress.at),
+                    keeps_restarting(daemon_.self))};
+    std::exchange(voter->second.request, {})->reply.conclude(error);
+  }
 }
 
 void VoteRequests::end_if_interrupted(const GroupRank& rank) {

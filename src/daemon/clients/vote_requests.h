@@ -34,6 +34,9 @@ class VoteRequests {
     membership::Call call;
     Reply reply;
     bool is_passed_on = false;  // Not while an earlier call of the rank's is open.
+    LastProgress progress;      // A majority that answers counts as that.
+    bool has_restarted_again = false;
+    std::optional<HostId> named;
   };
   struct Voter {
     StandingCall* standing_call = nullptr;
@@ -42,7 +45,8 @@ class VoteRequests {
   };
 
   void pass_on(const GroupRank& rank, Voter& voter, Instant now);
-  Status make_call(const GroupRank& rank, Voter& voter, membership::Call call, Instant now) const;
+  Status make_call(const GroupRank& rank, Voter& voter, membership::Call call, Instant now);
+  void note_round(const GroupRank& rank, const membership::Round& round, Instant now);
 
   const Daemon& daemon_;
   std::map<GroupRank, Voter> voters_;

@@ -13,6 +13,7 @@ from torch.distributed.distributed_c10d import SHRINK_ABORT
 
 import weft
 from weft.torch_backend.elastic import ElasticJob
+from weft.torch_backend.lobby import Lobby
 
 ME, SIZE = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
 FOLDER = Path(sys.argv[2])
@@ -159,12 +160,26 @@ def interrupted_admission() -> None:
 
     if ME <= 2:
         dist.barrier = fatal_barrier
+    train_until(job, [0, 1, *range(3, SIZE)])
+
+
+def lost_invitation() -> None:
+    """Rank 0 dies as it invites the fourth host, without which the rest are no majority."""
+    meet("started", range(SIZE))
+    if ME == 3:
+        STORE.wait(["founded"])
+    if ME == 0:
+        Lobby.invite = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+    job = ElasticJob(STORE, 3, torch.nn.Linear(1, 1))
+    train_until(job, [1, 2, 3])
+
+
+def train_until(job: ElasticJob, wanted: list[int]) -> None:
     members: list[int] = []
-    while 2 in members or len(members) < SIZE - 1:
+    while sorted(members) != wanted:
         with job.attempt():
             dist.all_gather_object(members := [0] * dist.get_world_size(), ME)
         assert job.commit()
-    assert sorted(members) == [0, 1, *range(3, SIZE)]
     job.close()
 
 

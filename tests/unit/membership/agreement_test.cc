@@ -241,6 +241,17 @@ TEST(Agreement, AnInheritedWaitIsNotHeldAgainstAHostThatHadCome) {
   EXPECT_THAT(group.agreed().lost, ElementsAre(4));
 }
 
+TEST(Agreement, NewProposersDoNotStartTheGraceAgain) {
+  Network group(3);
+  group.freeze(2);
+  group.all_go_on();
+  for (int halves = 0; halves < 4; ++halves) {
+    group.run(kGrace / 2);
+    group.restart(0);
+  }
+  EXPECT_THAT(group.agreed().lost, ElementsAre(2));
+}
+
 TEST(Agreement, OfTwoHalvesOnlyTheFirstMembersGoesOn) {
   Network group(6);
   group.drops = [&](int from, int to, auto&) { return group.elapsed() < 1s && from % 2 != to % 2; };

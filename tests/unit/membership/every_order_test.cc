@@ -183,12 +183,13 @@ int check_every_order(const Bounds& bounds) {
   const Walk walk(bounds);
   EXPECT_FALSE(walk.disagreed());
   for (int number = 0; number < walk.successors().size(); ++number) {
-    const auto& [lost, least_held, newcomers] = walk.successors()[number];
+    const auto& [lost, least_held, newcomers, trims] = walk.successors()[number];
     int first = 0;
     while (std::ranges::count(lost, first) > 0) ++first;
     const int staying = bounds.members - static_cast<int>(lost.size());
     EXPECT_TRUE(2 * staying > bounds.members || (2 * staying == bounds.members && first == 0));
     EXPECT_EQ(least_held, Walk::held_by(first));
+    EXPECT_TRUE(trims.empty());
   }
   return walk.successors().size();
 }
