@@ -4,19 +4,21 @@
 
 namespace weft::nccl {
 
-Channel::Channel(const weft_group_id& id, int other_host, std::shared_ptr<Presence> presence)
-    : end_(presence ? kReceiver : kSender),
+Channel::Channel(Lease client, const weft_group_id& id, int other_host,
+                 std::shared_ptr<Presence> presence)
+    : client_(std::move(client)),
+      end_(presence ? kReceiver : kSender),
       other_host_(other_host),
       presence_(std::move(presence)) {
   std::vector<int> hosts(2, other_host);
-  hosts[end_] = client().host();
-  group_ = client().join(id, end_, hosts, kTimeoutSeconds);
+  hosts[end_] = client_->host();
+  group_ = client_->join(id, end_, hosts, kTimeoutSeconds);
   // The sender's part in this is how the listener learns its host.
   greeting_ = group_->barrier();
   if (end_ == kReceiver) {
     presence_->accept();
   } else {
-    listener_.emplace(id, other_host);
+    listener_.emplace(*client_, id, other_host);
   }
 }
 
@@ -35,7 +37,7 @@ Channel::Posting* Channel::post(std::span<const Message> messages, const int* ta
   std::ranges::copy(messages, posting.messages.begin());
   for (size_t index = 0; index < posting.count; ++index) {
     const int tag = tags[index];
-    streams_.try_emplace(tag, end_, tag).first->second.post(posting.messages[index]);
+    streams_.try_emplace(tag, *client_, end_, tag).first->second.post(posting.messages[index]);
   }
   advance();
   return &posting;
@@ -80,7 +82,7 @@ std::string Channel::describe_failure(const char* reason) const {
     senders += (senders.empty() ? "" : ", ") + std::to_string(tag);
   }
   const auto host_of = [this](End end) {
-    return "host" + std::to_string(end == end_ ? client().host() : other_host_);
+    return "host" + std::to_string(end == end_ ? client_->host() : other_host_);
   };
   return "the connection from NCCL's rank " + senders + " on " + host_of(kSender) + " to " +
          host_of(kReceiver) +

@@ -21,7 +21,8 @@ class Channel {
   };
 
   // Waits for the daemon. The receiver's end takes over its listener's presence.
-  Channel(const weft_group_id& id, int other_host, std::shared_ptr<Presence> presence = nullptr);
+  Channel(Lease client, const weft_group_id& id, int other_host,
+          std::shared_ptr<Presence> presence = nullptr);
   Channel(const Channel&) = delete;
 
   // Waits for the daemon to let go of the requests' memory.
@@ -39,6 +40,7 @@ class Channel {
   void advance();
   std::string describe_failure(const char* reason) const;
 
+  Lease client_;
   End end_;
   int other_host_;
   std::list<Posting> postings_;

@@ -65,7 +65,7 @@ def launch(weft, ranks):
         port = probe.getsockname()[1]
     with tempfile.TemporaryDirectory() as folder:
         os.environ.update(
-            WEFT_FABRIC=f"{folder}/fabric", NCCL_NET_PLUGIN="weft", NCCL_NET="Weft",
+            WEFT_FABRIC=f"{folder}/fabric", NCCL_NET_PLUGIN="weft", NCCL_NET="Weft", NCCL_NET_PLUGIN_REF_COUNT="1",
             LD_LIBRARY_PATH=f"{weft.parent}:{os.environ.get('LD_LIBRARY_PATH', '')}".rstrip(":"),
             NCCL_SOCKET_IFNAME="lo", MASTER_ADDR="127.0.0.1", MASTER_PORT=str(port),
             WORLD_SIZE=str(ranks))

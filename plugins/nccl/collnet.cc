@@ -6,6 +6,7 @@
 #include <list>
 #include <vector>
 
+#include "clients.h"
 #include "device.h"
 #include "errand.h"
 
@@ -30,9 +31,13 @@ constexpr std::array<ElementType, 10> kTypes = {{{WEFT_INT8, 1},
                                                  {WEFT_BFLOAT16, 2}}};
 constexpr std::array kReductions = {WEFT_SUM, WEFT_PRODUCT, WEFT_MAX, WEFT_MIN};
 
+constexpr int kFirstFloat = 6;
+constexpr int kFirstComparison = 2;
+
+// In NCCL's minima and maxima a NaN loses, and in Weft's it wins, so those of floats stay NCCL's.
 bool is_supported(int type, int reduction) {
   return type >= 0 && type < std::ssize(kTypes) && reduction >= 0 &&
-         reduction < std::ssize(kReductions);
+         reduction < (type < kFirstFloat ? std::ssize(kReductions) : kFirstComparison);
 }
 
 size_t element_bytes(int type, int reduction) {
@@ -90,7 +95,7 @@ class Communicator {
     Request request;
   };
 
-  explicit Communicator(Group group) : group_(std::move(group)) {}
+  Communicator(Lease client, Group group) : client_(std::move(client)), group_(std::move(group)) {}
 
   const Group& group() const { return *group_; }
   void leave() { group_.reset(); }
@@ -100,7 +105,8 @@ class Communicator {
               Segments destinations) {
     const size_t input_bytes = bytes_in(sources);
     const size_t output_bytes = bytes_in(destinations);
-    Call call{this, std::move(destinations), allocate(input_bytes), allocate(output_bytes)};
+    Call call{this, std::move(destinations), allocate(*client_, input_bytes),
+              allocate(*client_, output_bytes)};
     std::byte* place = call.input.get();
     for (const Segment& source : sources) {
       place = std::copy_n(static_cast<const std::byte*>(source.data), source.bytes, place);
@@ -127,13 +133,14 @@ class Communicator {
   }
 
  private:
+  Lease client_;
   std::list<Call> calls_;
   std::optional<Group> group_;  // Last, since leaving ends the calls, whose destructors wait.
 };
 
 Outcome listen(int, void* handle, void** listener) {
-  *listener = &client();  // NCCL needs one, though it holds nothing.
-  return guard([=] { Handle::draw().write_to(handle); });
+  *listener = handle;  // NCCL needs one, though it holds nothing.
+  return guard([=] { Handle::draw(*lease_client()).write_to(handle); });
 }
 
 // The group takes the first rank's id.
@@ -143,8 +150,9 @@ Outcome connect(void** handles, int ranks, int rank, void*, void** communicator)
     std::vector<int> hosts(ranks);
     std::transform(handles, handles + ranks, hosts.begin(),
                    [](const void* handle) { return Handle::read_from(handle).host; });
+    const Lease client = lease_client();
     *communicator = new Communicator(
-        client().join(Handle::read_from(handles[0]).id, rank, hosts, kTimeoutSeconds));
+        client, client->join(Handle::read_from(handles[0]).id, rank, hosts, kTimeoutSeconds));
   });
 }
 

@@ -1,47 +1,31 @@
 #include "device.h"
 
-#include <strings.h>
-
 #include <algorithm>
-#include <chrono>
 #include <cstring>
-#include <filesystem>
 #include <mutex>
-#include <thread>
+
+#include "clients.h"
 
 namespace weft::nccl {
 namespace {
 
 constexpr int kMostConnections = 8192;
-constexpr std::chrono::seconds kLongestRestart{60};
-constexpr std::chrono::milliseconds kPauseBetweenConnects{50};
 
 Logger the_logger = nullptr;
-Client* the_client = nullptr;
 
-// A plugin that declines leaves NCCL to its other networks, which is right only where there is no
-// Weft. A daemon that has died leaves its socket behind.
-bool expects_daemon(const std::filesystem::path& socket) {
-  const char* const network = std::getenv("NCCL_NET");
-  return (network != nullptr && strcasecmp(network, "Weft") == 0) || is_socket(socket);
-}
+// As the first client found it. NCCL keeps the pointers in it, so it is never destroyed.
+const PropertiesV8* the_device = nullptr;
 
-Client connect_to_daemon() {
-  const char* const named = std::getenv("WEFT_SOCKET");
-  const std::filesystem::path socket =
-      std::filesystem::absolute(named != nullptr && *named != '\0' ? named : "/run/weft/socket");
-  const auto deadline =
-      std::chrono::steady_clock::now() + (expects_daemon(socket) ? 1 : 0) * kLongestRestart;
-  while (true) {
-    try {
-      return Client(socket.c_str());
-    } catch (const Failure& failure) {
-      if (failure.status() != WEFT_UNAVAILABLE || std::chrono::steady_clock::now() >= deadline) {
-        throw;
-      }
-    }
-    std::this_thread::sleep_for(kPauseBetweenConnects);
-  }
+PropertiesV8 device_of(const weft_client* client) {
+  const auto megabits = static_cast<int>(weft_link_rate(client) / 1e6);
+  const char* const path = weft_link_device(client);
+  return {.identity = {.name = "weft0",
+                       .pci_path = path != nullptr ? strdup(path) : nullptr,
+                       .memory_kinds = kHostMemory},
+          .abilities = {.megabits_per_second = std::max(1, megabits),
+                        .latency_microseconds = static_cast<float>(weft_link_latency(client) * 1e6),
+                        .most_connections = kMostConnections,
+                        .most_grouped_receives = kMostGroupedReceives}};
 }
 
 }  // namespace
@@ -49,24 +33,15 @@ Client connect_to_daemon() {
 Outcome initialize(Logger logger) {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
-  if (the_client != nullptr) return kSuccess;
+  if (the_device != nullptr) return kSuccess;
   the_logger = logger;
   return guard([logger] {
-    the_client = new Client(connect_to_daemon());
+    const Lease client = lease_client();
+    the_device = new PropertiesV8(device_of(client->get()));
     if (logger == nullptr) return;
     logger(kLogInformation, kLogEverywhere, __FILE__, __LINE__, "NET/Weft: on host%d",
-           client().host());
+           client->host());
   });
-}
-
-Client& client() {
-  return *the_client;
-}
-
-Buffer<std::byte> allocate(size_t bytes) {
-  void* buffer = nullptr;
-  check(weft_alloc_uninitialized(client().get(), bytes, &buffer));
-  return {static_cast<std::byte*>(buffer), Free{client().get()}};
 }
 
 Handle Handle::read_from(const void* bytes) {
@@ -85,15 +60,7 @@ Outcome count_devices(int* count) {
 }
 
 Outcome describe(int, PropertiesV8* properties) {
-  const weft_client* const handle = client().get();
-  const auto megabits = static_cast<int>(weft_link_rate(handle) / 1e6);
-  properties->identity = {
-      .name = "weft0", .pci_path = weft_link_device(handle), .memory_kinds = kHostMemory};
-  properties->abilities = {
-      .megabits_per_second = std::max(1, megabits),
-      .latency_microseconds = static_cast<float>(weft_link_latency(handle) * 1e6),
-      .most_connections = kMostConnections,
-      .most_grouped_receives = kMostGroupedReceives};
+  *properties = *the_device;
   return kSuccess;
 }
 

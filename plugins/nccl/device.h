@@ -5,7 +5,7 @@
 
 #include "abi.h"
 
-// What both of NCCL's interfaces share: the process's one client, its description, and the log.
+// What both of NCCL's interfaces share: the device's description, handles, and the log.
 namespace weft::nccl {
 
 // NCCL posts receives long before the other rank reaches its send, and has its own watchdog. A
@@ -17,15 +17,9 @@ inline constexpr int kMostGroupedReceives = 8;
 
 Outcome initialize(Logger logger);
 
-// Once initialize() has succeeded. Never destroyed, since NCCL's threads may outlive main().
-Client& client();
-
-// Bytes pass through these, because NCCL frees its own buffers before it closes what has failed.
-Buffer<std::byte> allocate(size_t bytes);
-
 // NCCL carries this from a listener to those who connect.
 struct Handle {
-  static Handle draw() { return {client().draw_group_id(), client().host()}; }
+  static Handle draw(Client& client) { return {client.draw_group_id(), client.host()}; }
   static Handle read_from(const void* bytes);
   void write_to(void* bytes) const;
 

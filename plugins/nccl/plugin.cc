@@ -21,6 +21,7 @@ struct Listener {
   std::optional<Errand<std::shared_ptr<Presence>>> arrival;
   std::shared_ptr<Presence> presence;
   std::chrono::steady_clock::time_point next_look;
+  std::optional<std::chrono::steady_clock::time_point> first_look;
   std::optional<Opening> opening;  // Gives null if no sender has called yet.
 };
 
@@ -34,10 +35,11 @@ Connecting& connecting = *new Connecting;
 
 Outcome listen(int, void* handle, void** listener) {
   return guard([=] {
-    const Handle made = Handle::draw();
+    const Lease client = lease_client();
+    const Handle made = Handle::draw(*client);
     made.write_to(handle);
     auto fresh = std::make_unique<Listener>(Listener{made});
-    fresh->arrival.emplace([=] { return std::make_shared<Presence>(made.id); });
+    fresh->arrival.emplace([=] { return std::make_shared<Presence>(client, made.id); });
     *listener = fresh.release();
   });
 }
@@ -51,9 +53,9 @@ Outcome connect(int, void* handle, void** connection, void**) {
     std::unique_lock lock(connecting.mutex);
     auto earlier = connecting.openings.extract(key);
     lock.unlock();
-    Opening opening =
-        earlier ? std::move(earlier.mapped())
-                : Opening([given] { return std::make_unique<Channel>(given.id, given.host); });
+    Opening opening = earlier ? std::move(earlier.mapped()) : Opening([given] {
+      return std::make_unique<Channel>(lease_client(), given.id, given.host);
+    });
     if (opening.is_done()) {
       *connection = opening.take().release();
     } else {
@@ -64,11 +66,15 @@ Outcome connect(int, void* handle, void** connection, void**) {
 }
 
 std::unique_ptr<Channel> answer_caller(const Handle& handle, std::shared_ptr<Presence> presence) {
+  const Lease client = presence->client();
   int host = 0;
-  const weft_status status = weft_find_caller(client().get(), &handle.id, kTimeoutSeconds, &host);
-  if (status == WEFT_PENDING) return nullptr;
+  const weft_status status = weft_find_caller(client->get(), &handle.id, kTimeoutSeconds, &host);
+  if (status == WEFT_PENDING) {
+    presence->check();
+    return nullptr;
+  }
   check(status);
-  return std::make_unique<Channel>(handle.id, host, std::move(presence));
+  return std::make_unique<Channel>(client, handle.id, host, std::move(presence));
 }
 
 // Takes the outcome of an errand that is done, which leaves room for the next.
@@ -84,6 +90,10 @@ Outcome accept(void* opaque, void** connection, void**) {
   if (now < listener.next_look) return kSuccess;
   listener.next_look = now + kPauseBetweenAccepts;
   return guard([&] {
+    if (!listener.first_look) listener.first_look = now;
+    if (now - *listener.first_look > std::chrono::duration<double>(kTimeoutSeconds)) {
+      throw Failure(WEFT_TIMED_OUT, "no sender has connected in 30 minutes");
+    }
     if (listener.arrival) {
       if (!listener.arrival->is_done()) return;
       listener.presence = finish(listener.arrival);

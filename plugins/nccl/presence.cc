@@ -17,17 +17,29 @@ weft_group_id presence_id(weft_group_id connection) {
 
 // The watcher's host is not known yet. It matters only if it is this one, since no operation of the
 // group ever starts here.
-Presence::Presence(const weft_group_id& connection)
-    : group_(client().join(presence_id(connection), kListener, {client().host(), client().host()},
+Presence::Presence(Lease client, const weft_group_id& connection)
+    : client_(std::move(client)),
+      group_(client_->join(presence_id(connection), kListener, {client_->host(), client_->host()},
                            kTimeoutSeconds)) {}
+
+// A daemon keeps the failures only of groups that have ranks on its host, as this one has.
+void Presence::check() {
+  int sender = 0;
+  const weft_status status = weft_find_sender(group_.get(), &sender);
+  if (status == WEFT_PEER_LOST || status == WEFT_ABORTED) {
+    throw Failure(status,
+                  std::string("the sender went before it was accepted: ") + weft_last_error());
+  }
+  if (status != WEFT_PENDING) weft::check(status);
+}
 
 void Presence::accept() {
   group_.abort("the connection has been accepted");
 }
 
-ListenerWatch::ListenerWatch(const weft_group_id& connection, int listeners_host)
-    : group_(client().join(presence_id(connection), kWatcher, {listeners_host, client().host()},
-                           kTimeoutSeconds)),
+ListenerWatch::ListenerWatch(Client& client, const weft_group_id& connection, int listeners_host)
+    : group_(client.join(presence_id(connection), kWatcher, {listeners_host, client.host()},
+                         kTimeoutSeconds)),
       request_(group_->receive(&unused_, 1, kListener)) {}
 
 void ListenerWatch::check() {

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <optional>
-#include <weft/weft.hpp>
 
-// How a sender learns that a listener has gone without accepting.
+#include "clients.h"
+
+// How each end learns that the other has gone before their connection was accepted.
 //
 // A listener cannot join the connection's group until it knows the sender's host, so its daemon
 // could not tell a listener that has died from one that is slow to accept. It therefore joins
@@ -13,19 +14,25 @@ namespace weft::nccl {
 // The listener's side.
 class Presence {
  public:
-  explicit Presence(const weft_group_id& connection);
+  Presence(Lease client, const weft_group_id& connection);
+
+  const Lease& client() const { return client_; }
+
+  // Throws if a sender has come and gone. Waits for the daemon.
+  void check();
 
   // From now on the connection's own group tells whether this end is there.
   void accept();
 
  private:
+  Lease client_;
   Group group_;
 };
 
 // The sender's side.
 class ListenerWatch {
  public:
-  ListenerWatch(const weft_group_id& connection, int listeners_host);
+  ListenerWatch(Client& client, const weft_group_id& connection, int listeners_host);
   ~ListenerWatch() { stop(); }
 
   // Throws if the listener has gone.

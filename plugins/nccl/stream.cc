@@ -65,7 +65,7 @@ void Stream::send_batch(Group& group) {
   for (size_t index = 0; index < batch.header.count; ++index) {
     batch.header.sizes[index] = sizes_.emplace_back(messages_[first + index]->bytes);
   }
-  if (batch.needs_body()) batch.body = allocate(batch.bytes());
+  if (batch.needs_body()) batch.body = allocate(client_, batch.bytes());
   const auto send_header = [&] {
     batch.header_request = group.send(reinterpret_cast<const std::byte*>(&batch.header),
                                       sizeof batch.header, kReceiver, header_tag_);
@@ -103,7 +103,7 @@ void Stream::open_header(Group& group) {
     check_size(group, sizes[index], *messages_[sizes_.size() + index]);
   }
   if (batch.needs_body()) {
-    batch.body = allocate(batch.bytes());
+    batch.body = allocate(client_, batch.bytes());
     batch.body_request = group.receive(batch.body.get(), batch.bytes(), kSender, body_tag_);
   }
   sizes_.insert(sizes_.end(), sizes.begin(), sizes.end());

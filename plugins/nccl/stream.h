@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "clients.h"
 #include "device.h"
 
 // The messages of one tag on one connection: in order, each of a size that only the sender knows.
@@ -47,7 +48,8 @@ class Stream {
   // Each of NCCL's tags takes two of Weft's.
   static constexpr int kMostTags = INT_MAX / 2;
 
-  Stream(End end, int tag) : end_(end), header_tag_(2 * tag), body_tag_(2 * tag + 1) {}
+  Stream(Client& client, End end, int tag)
+      : client_(client), end_(end), header_tag_(2 * tag), body_tag_(2 * tag + 1) {}
 
   // The message must stay in its place until it is done.
   void post(Message& message) { messages_.push_back(&message); }
@@ -62,6 +64,7 @@ class Stream {
   void open_header(Group& group);
   void deliver(Group& group);
 
+  Client& client_;
   End end_;
   int header_tag_;
   int body_tag_;

@@ -13,7 +13,9 @@ from nccl_driver import INVALID_USAGE, REMOTE_ERROR, NcclError, Plugin, loader, 
 TYPES = "int8 uint8 int32 uint32 int64 uint64 float16 float32 float64".split()
 BFLOAT16, FLOAT8 = 9, 10
 REDUCTIONS = [np.add, np.multiply, np.maximum, np.minimum]
-SUM, AVERAGE = 0, 4
+SUM, MAXIMUM, MINIMUM, AVERAGE = 0, 2, 3, 4
+# A NaN would win these, and loses in NCCL's own.
+COMPARISONS_OF_FLOATS = [(kind, reduction) for kind in range(TYPES.index("float16"), FLOAT8) for reduction in (MAXIMUM, MINIMUM)]
 Rank = tuple[Plugin, c_void_p]
 
 
@@ -53,6 +55,8 @@ def test_every_type_and_reduction_that_it_offers_is_right(ranks: list[Rank]) -> 
     random = np.random.default_rng(1)
     for reduction, function in enumerate(REDUCTIONS):
         for kind, name in enumerate([*TYPES, "float32"]):
+            if (kind, reduction) in COMPARISONS_OF_FLOATS:
+                continue
             assert is_offered(ranks[0][0], kind, reduction)
             values = random.integers(-5, 6, (len(ranks), 1001)).astype(name)
             expected = function.reduce(values, dtype=name)
@@ -62,7 +66,7 @@ def test_every_type_and_reduction_that_it_offers_is_right(ranks: list[Rank]) -> 
             assert (values == expected).all(), (kind, function)
 
 
-@pytest.mark.parametrize("kind, reduction", [(FLOAT8, SUM), (0, AVERAGE)])
+@pytest.mark.parametrize("kind, reduction", [(FLOAT8, SUM), (0, AVERAGE), *COMPARISONS_OF_FLOATS])
 def test_it_declines_the_rest(ranks: list[Rank], kind: int, reduction: int) -> None:
     assert not is_offered(ranks[0][0], kind, reduction)
     with pytest.raises(NcclError, match=str(INVALID_USAGE)):
