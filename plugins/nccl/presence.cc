@@ -42,6 +42,12 @@ ListenerWatch::ListenerWatch(Client& client, const weft_group_id& connection, in
                          kTimeoutSeconds)),
       request_(group_->receive(&unused_, 1, kListener)) {}
 
+// Merely to leave would fail nothing, and a listener that has not accepted would go on waiting.
+void ListenerWatch::stop() {
+  if (group_) weft_group_abort(group_->get(), "the connection has been closed");
+  group_.reset();
+}
+
 void ListenerWatch::check() {
   try {
     request_.test();

@@ -37,7 +37,7 @@ class ListenerWatch {
 
   // Throws if the listener has gone.
   void check();
-  void stop() { group_.reset(); }
+  void stop();
 
  private:
   std::byte unused_{};

@@ -52,7 +52,7 @@ def test_accept_fails_once_its_sender_has_gone(fabric: Fabric, load: Loader, res
 
 def test_a_process_has_more_connections_than_one_client_has_room_for(fabric: Fabric, load: Loader) -> None:
     plugin = load(fabric.socket(0))
-    pairs = [connect(plugin, plugin) for _ in range(1100)]
+    pairs = [connect(plugin, plugin) for _ in range(1100)]  # Each has two ends here.
     for sending, receiving in pairs[::100]:
         exchange(plugin, sending, plugin, receiving, [10, 5000])
 
