@@ -365,7 +365,8 @@ WEFT_API weft_status weft_find_sender(weft_group* group, int* from_rank);
 WEFT_API weft_status weft_find_sender_with_tag(weft_group* group, int tag, int* from_rank);
 
 /* The same, but it also returns WEFT_PENDING if the daemon has not answered within `seconds`. The
- * next call with that tag then takes up the same question, so even a limit of 0 serves to poll. */
+ * next call with that tag then takes up the same question, so even a limit of 0 serves to poll. It
+ * gives that late answer only if it has no time for a new one. */
 WEFT_API weft_status weft_find_sender_within(weft_group* group, int tag, double seconds,
                                              int* from_rank);
 

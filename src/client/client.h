@@ -162,11 +162,15 @@ class Client final : private CallEngine::Driver {
     Operation* question = nullptr;
     std::set<int> taken;  // Senders whose receives the daemon may not know of when it answers.
     int last_named = -1;
+    int late_answer = -1;  // To an earlier call. It is given if there is no time for a new one.
     bool has_caller = false;
   };
+  Result<int> pursue(SenderSearch& search, const Membership& membership, Instant deadline,
+                     std::unique_lock<std::mutex>& lock);
+  bool make_room_for_search(std::unique_lock<std::mutex>& lock);
   Status ask_for_sender(SenderSearch& search, const Membership& membership);
   void note_in_searches(const Membership& membership, const Call& call);
-  void drop_late_answers();
+  void collect_late_answers();
 
   // A call of send_file() that has yet to return.
   struct SendCall {

@@ -1,6 +1,7 @@
 // Finds the ranks whose sends wait for a receive.
 
 #include <algorithm>
+#include <utility>
 
 #include "client/client.h"
 #include "client/undo.h"
@@ -9,9 +10,14 @@ namespace weft::clients {
 namespace {
 
 // Each holds one of the slots that are kept for questions.
-constexpr size_t kMostSearches = 64;
+constexpr size_t kMostLateQuestions = 64;
 
 constexpr size_t kMostTurnsRemembered = 4096;
+
+// A daemon that works has mostly answered by then, and a later call asks again if it has time.
+constexpr Duration kTimeToAnswer = 2ms;
+
+constexpr Duration kNoTimeout = 365 * 24h;
 
 }  // namespace
 
@@ -22,8 +28,7 @@ Result<int> Client::find_sender(const Membership& membership, uint32_t tag, Inst
     return !each.has_caller && each.member == membership.number && each.tag == tag;
   });
   if (search == searches_.end()) {
-    if (searches_.size() >= kMostSearches) drop_late_answers();
-    if (searches_.size() >= kMostSearches && deadline != kNever) return -1;
+    if (!make_room_for_search(lock) && deadline != kNever) return -1;
     search = searches_.insert(searches_.end(), {.member = membership.number, .tag = tag});
     if (const int* last = last_senders_.find({membership.number, tag})) search->last_named = *last;
   }
@@ -31,36 +36,75 @@ Result<int> Client::find_sender(const Membership& membership, uint32_t tag, Inst
   const Undo leave_search([&] {
     if (!lock) lock.lock();
     search->has_caller = false;
-    if (search->question == nullptr) searches_.erase(search);
+    search->late_answer = -1;
+    if (search->question == nullptr) {
+      searches_.erase(search);
+    } else if (surroundings_.now() < search->question->started + membership.timeout) {
+      search->question->timeout =
+          kNoTimeout;  // The daemon is not given up unless somebody asks again.
+    }
   });
 
+  Result<int> sender = pursue(*search, membership, deadline, lock);
+  if (!sender || *sender < 0) return sender;
+  last_senders_.renew({membership.number, tag}) = search->last_named = *sender;
+  if (last_senders_.size() > kMostTurnsRemembered) last_senders_.take(last_senders_.oldest());
+  return sender;
+}
+
+Result<int> Client::pursue(SenderSearch& search, const Membership& membership, Instant deadline,
+                           std::unique_lock<std::mutex>& lock) {
+  const auto late_answer = [&] {
+    if (membership.failure || search.taken.contains(search.late_answer)) search.late_answer = -1;
+    return search.late_answer;
+  };
   for (std::set<int> named;;) {
-    const bool is_inherited = search->question != nullptr;
+    const bool is_inherited = search.question != nullptr;
     if (!is_inherited) {
-      if (Status asked = ask_for_sender(*search, membership); !asked) return asked.error();
+      if (late_answer() >= 0 && surroundings_.now() >= deadline) return search.late_answer;
+      if (Status asked = ask_for_sender(search, membership); !asked) return asked.error();
     }
+    search.question->timeout = membership.timeout;
+    const bool is_old = is_inherited && has_ended(*search.question) &&
+                        deadline > search.question->started + kTimeToAnswer;
     lock.unlock();
-    const bool is_answered = wait(*search->question, deadline);
+    const bool is_answered = wait(*search.question, deadline);
     lock.lock();
-    if (!is_answered) return -1;
-    const int sender = slot_of(*search->question).found;
-    const Status status = requests_.outcome_of(*search->question);
-    requests_.release(*std::exchange(search->question, nullptr));
+    if (!is_answered) return late_answer();
+    const int sender = slot_of(*search.question).found;
+    const Status status = requests_.outcome_of(*search.question);
+    requests_.release(*std::exchange(search.question, nullptr));
     // Since an earlier call asked, the group may have failed, or a send have come: from this rank
     // itself, if nobody else was left.
-    const bool is_outdated =
-        status ? sender < 0 || membership.failure : search->taken.contains(membership.rank);
+    const bool is_outdated = status ? sender < 0 || is_old || membership.failure
+                                    : search.taken.contains(membership.rank);
+    search.late_answer = status && is_old ? sender : -1;
+    if (status && search.taken.contains(sender)) search.last_named = sender;
     if (is_inherited && is_outdated) continue;
     if (!status) return status.error();
-    if (sender < 0) return sender;
-    search->last_named = sender;
-    if (!search->taken.contains(sender)) {
-      last_senders_.renew({membership.number, tag}) = sender;
-      if (last_senders_.size() > kMostTurnsRemembered) last_senders_.take(last_senders_.oldest());
-      return sender;
-    }
+    if (!search.taken.contains(sender)) return sender;
     if (!is_inherited && !named.insert(sender).second) return -1;
   }
+}
+
+// A moment's wait, or one who polls many tags without a pause would never get to ask about the
+// last.
+bool Client::make_room_for_search(std::unique_lock<std::mutex>& lock) {
+  const auto is_late = [](const SenderSearch& each) {
+    return !each.has_caller && each.question != nullptr;
+  };
+  const auto has_room = [&] {
+    if (searches_.size() >= kMostLateQuestions) collect_late_answers();
+    return std::cmp_less(std::ranges::count_if(searches_, is_late), kMostLateQuestions);
+  };
+  if (has_room()) return true;
+  SenderSearch& oldest = *std::ranges::find_if(searches_, is_late);
+  oldest.has_caller = true;
+  lock.unlock();
+  wait(*oldest.question, oldest.question->started + kTimeToAnswer);
+  lock.lock();
+  oldest.has_caller = false;
+  return has_room();
 }
 
 Status Client::ask_for_sender(SenderSearch& search, const Membership& membership) {
@@ -87,11 +131,17 @@ void Client::note_in_searches(const Membership& membership, const Call& call) {
   }
 }
 
-void Client::drop_late_answers() {
+// Frees their slots. Only those that name a sender are kept.
+void Client::collect_late_answers() {
+  for (SenderSearch& each : searches_) {
+    if (each.has_caller || each.question == nullptr || !has_ended(*each.question)) continue;
+    if (requests_.outcome_of(*each.question)) each.late_answer = slot_of(*each.question).found;
+    requests_.release(*std::exchange(each.question, nullptr));
+  }
   searches_.remove_if([this](const SenderSearch& each) {
-    if (each.has_caller || !has_ended(*each.question)) return false;
-    requests_.release(*each.question);
-    return true;
+    return !each.has_caller && each.question == nullptr &&
+           (each.late_answer < 0 || each.taken.contains(each.late_answer) ||
+            !memberships_.contains(each.member));
   });
 }
 

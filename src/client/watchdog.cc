@@ -254,7 +254,7 @@ void Client::tend_link(Instant now) {
 
 // Tells a new daemon all that the last one knew of this client.
 void Client::reintroduce() {
-  drop_late_answers();  // They may say that the daemon is down.
+  collect_late_answers();  // They may say that the daemon is down.
   if (!job_.empty()) link_.send({encode(NameJob{}, job_)});
   std::vector<Operation*> succeeded_unheard;
   for (Operation* operation : requests_.with_slots()) {

@@ -181,6 +181,41 @@ def test_late_questions_about_many_tags_leave_room_for_calls(fabric: Fabric, lib
     wait_for(lambda: sender_to(ranks[0], 0.0) == 1, "the send")
 
 
+def test_polls_of_many_tags_find_a_send_with_the_last(fabric: Fabric, library: Library) -> None:
+    ranks = library.form(fabric, [0, 2], timeout=2 * PATIENCE)
+    ranks[1].send(numbers(4), 0)
+    wait_for(lambda: sender_to(ranks[0], PATIENCE) == 1, "the send")
+    leave_a_question_behind(fabric, ranks[0])
+    with frozen(fabric.pid("host0")):
+        assert all(sender_to(ranks[0], 0.0, tag) is None for tag in range(1, 300))
+    for _ in range(2):  # The second finds all those answered, and needs their slots.
+        assert sender_to(ranks[0], -1.0, tag=300) is None
+    with frozen(fabric.pid("host0")):
+        assert sender_to(ranks[0], 0.0) == 1
+    wait_for(lambda: 1 in [sender_to(ranks[0], 0.0, tag) for tag in reversed(range(300))], "the sender")
+
+
+def test_a_late_answer_does_not_hide_a_failure(fabric: Fabric, library: Library) -> None:
+    ranks = library.form(fabric, [0, 2], timeout=2 * PATIENCE)
+    ranks[1].send(numbers(4), 0)
+    wait_for(lambda: sender_to(ranks[0], PATIENCE) == 1, "the send")
+    leave_a_question_behind(fabric, ranks[0])
+    assert sender_to(ranks[0], PATIENCE, tag=1) is None
+    ranks[1].abort("on purpose")
+    failure = failure_of(lambda: wait_for(lambda: sender_to(ranks[0], PATIENCE, tag=1), "the abort"))
+    assert failure_of(lambda: sender_to(ranks[0], -1.0)).status == failure.status
+
+
+def test_a_question_that_was_left_behind_does_not_give_a_daemon_up(fabric: Fabric, library: Library) -> None:
+    ranks = library.form(fabric, [0, 2], timeout=PATIENCE)
+    with frozen(fabric.pid("host0")):
+        library.call("group_set_timeout", ranks[0].handle, 3.0)
+        assert sender_to(ranks[0], 0.0) is None
+        library.call("group_set_timeout", ranks[0].handle, PATIENCE)
+        time.sleep(5)
+    check_sum(ranks)
+
+
 def test_questions_with_a_limit_time_out_while_the_daemon_is_down(fabric: Fabric, library: Library) -> None:
     rank = library.form(fabric, [0, 2], timeout=1.0)[0]
     before = fabric.pid("host0")
