@@ -7,6 +7,6 @@ first=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1p)
 port=$((20000 + SLURM_JOB_ID % 10000))  # Jobs that share a machine each need their own.
 
 # shellcheck disable=SC2016  # Each task expands its own number.
-exec srun --ntasks-per-node 1 --cpu-bind none --kill-on-bad-exit \
+exec srun --ntasks "$SLURM_JOB_NUM_NODES" --ntasks-per-node 1 --cpu-bind none --kill-on-bad-exit \
   sh -c 'exec python3 -m torch.distributed.run --node-rank "$SLURM_NODEID" "$@"' torchrun \
   --nnodes "$SLURM_JOB_NUM_NODES" --master-addr "$first" --master-port "$port" "$@"

@@ -3,7 +3,7 @@
 #   sbatch --nodes 96 --exclusive deploy/slurm.sh scenarios/run-many-machines.toml
 set -euo pipefail
 weft=${WEFT:-$(command -v weft || echo build/weft)}
-fabric=$PWD/fabric-$SLURM_JOB_ID
+fabric=$PWD/fabric-$SLURM_JOB_ID${SLURM_RESTART_COUNT:+.$SLURM_RESTART_COUNT}  # A requeued job keeps its id.
 
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # Weft refuses a state root that another user made first, so nobody must be able to foresee its name.
@@ -13,7 +13,7 @@ state=$(mktemp --dry-run "/tmp/weft-$SLURM_JOB_ID-XXXXXXXXXX")
   "${machines[@]/%/:${WEFT_PORT:-12000}}"
 
 # shellcheck disable=SC2016  # Each task expands its own number.
-srun --ntasks-per-node 1 --cpu-bind none \
+srun --ntasks "$SLURM_JOB_NUM_NODES" --ntasks-per-node 1 --cpu-bind none \
   sh -c 'exec "$0" start --fabric "$1" --machine "$SLURM_PROCID"' "$weft" "$fabric" &
 trap 'kill $!; wait' EXIT
 

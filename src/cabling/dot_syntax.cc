@@ -91,10 +91,13 @@ void check_attributes(std::span<const Token> tokens, Mistakes& mistakes) {
     const Token& before = tokens[at - 1];
     if (tokens[at].text == "[" && before.text != "]") node = subject_of_list(tokens, at);
     is_in_list = tokens[at].text == "[" || (is_in_list && tokens[at].text != "]");
-    if (!is_in_list || tokens[at].text != "=") continue;
+    if (tokens[at].text != "=") continue;
     const auto* known = std::ranges::find(kAttributes, letters_of(before.name()), letters_of);
     if (known == std::end(kAttributes)) continue;
-    if (node.empty()) {
+    if (!is_in_list) {
+      mistakes.add(before.line,
+                   fmt::format("this gives {0} to the graph; write \"NODE\" [{0}=...]", *known));
+    } else if (node.empty()) {
       if (*known != "mgmt_ip" && *known != "formerly") continue;  // A cable may have a number.
       mistakes.add(before.line, fmt::format("this gives {0} to a cable; write \"HOST\" [{0}=...] "
                                             "on a line of its own",
@@ -108,6 +111,24 @@ void check_attributes(std::span<const Token> tokens, Mistakes& mistakes) {
       mistakes.add(before.line, fmt::format("{} already has {}={}, on line {}", node, *known,
                                             first.text, first.line));
     }
+  }
+}
+
+// Graphviz takes a cable that lacks its -- for two mentions of nodes.
+void check_ports_are_cabled(std::span<const Token> tokens, Mistakes& mistakes) {
+  const auto is_cable = [&](size_t at) {
+    return at < tokens.size() && (tokens[at].text == "--" || tokens[at].text == "->");
+  };
+  for (size_t at = 2; at < tokens.size(); ++at) {
+    if (tokens[at].text != ":") continue;
+    const size_t node = at - 1;
+    while (at < tokens.size() && tokens[at].text == ":") at += 2;
+    if (is_cable(node - 1) || is_cable(at) || at + 1 >= tokens.size()) continue;
+    if (tokens[at + 1].text != ":" || tokens[at].line != tokens[node].line) continue;
+    const auto opening = std::ranges::count(tokens.first(node), "{", &Token::text);
+    if (opening - std::ranges::count(tokens.first(node), "}", &Token::text) > 1)
+      return;  // It may be a set of ends.
+    return mistakes.add(tokens[node].line, "these two ports need -- between them");
   }
 }
 
@@ -125,6 +146,7 @@ void check_syntax(std::span<const Token> tokens, Mistakes& mistakes) {
   for (const Token& token : tokens) check_spelling(token, mistakes);
   check_nothing_follows(tokens, mistakes);
   check_attributes(tokens, mistakes);
+  check_ports_are_cabled(tokens, mistakes);
 }
 
 bool is_strict(std::span<const Token> tokens) {

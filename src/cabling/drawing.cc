@@ -102,7 +102,14 @@ class Reader {
                                 "dots and dashes, and not \"controller\"",
                                 name, note_on_characters(name)));
     }
-    if (node.role == Role::kHost) node.former_name = attribute(read, "formerly");
+    node.former_name = attribute(read, "formerly");
+    if (node.role != Role::kHost && !node.former_name.empty()) {
+      mistakes_.add(
+          node.line,
+          fmt::format(
+              "only a host takes `formerly`; to rename {}, give it the `number` that it had",
+              name));
+    }
     if (!node.former_name.empty() && !is_plain_name(node.former_name)) {
       mistakes_.add(node.line, fmt::format("\"{}\" cannot have been a name", node.former_name));
     }

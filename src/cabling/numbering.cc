@@ -192,6 +192,8 @@ Result<std::vector<std::string>> find_addresses(const Drawing& drawing) {
   Mistakes mistakes(drawing.file_name);
   std::vector<std::string> addresses;
   std::map<std::string, std::string> owners;
+  const Drawing::Node* local = nullptr;  // Debian gives a machine's own name a loopback address.
+  bool has_real_addresses = false;
   for (const Drawing::Node& node : drawing.nodes) {
     std::string& ip = addresses.emplace_back();
     if (node.role != Role::kHost) continue;
@@ -204,10 +206,17 @@ Result<std::vector<std::string>> find_addresses(const Drawing& drawing) {
       continue;
     }
     ip = address->ip();
+    has_real_addresses |= !address->is_loopback();
+    if (address->is_loopback() && written != ip) local = &node;
     if (const auto [owner, is_new] = owners.try_emplace(ip, node.name); !is_new) {
       mistakes.add(node.line,
                    fmt::format("{} and {} both have the address {}", owner->second, node.name, ip));
     }
+  }
+  if (local != nullptr && has_real_addresses) {
+    mistakes.add(local->line, fmt::format("{} has a loopback address here, which other hosts "
+                                          "cannot reach; give its real one as mgmt_ip",
+                                          local->name));
   }
   if (const Status status = mistakes.status(); !status) return status.error();
   return addresses;

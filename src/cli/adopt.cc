@@ -5,14 +5,21 @@
 #include "cli/command.h"
 #include "cli/fabric_option.h"
 #include "config/disk_claim.h"
+#include "controller/sqlite_store.h"
+#include "daemon/sharing.h"
 
 namespace weft::cli {
 namespace {
 
+std::optional<uint64_t> read_owner_in(NodeId node, const std::filesystem::path& state) {
+  return node.is_host() ? read_hosts_fabric_id(state) : read_controllers_fabric_id(state);
+}
+
 ExitStatus adopt(const std::string& directory, bool are_marked) {
   const Result<Cluster> cluster = Cluster::load(directory);
   if (!cluster) return report(cluster.error());
-  const Result<std::vector<std::filesystem::path>> folders = adopt_records(*cluster, are_marked);
+  const Result<std::vector<std::filesystem::path>> folders =
+      adopt_records(*cluster, are_marked, read_owner_in);
   if (!folders) return report(folders.error());
   for (const std::filesystem::path& folder : *folders) {
     fmt::print("The records in {} are this fabric's.\n", folder.string());

@@ -226,6 +226,13 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
     }
     addresses.push_back(*address);
   }
+  const auto local = std::ranges::find_if(addresses, &Address::is_loopback);
+  if (local != addresses.end() && !std::ranges::all_of(addresses, &Address::is_loopback)) {
+    return invalid(
+        "one machine has the address {}, perhaps from /etc/hosts, which the others cannot reach; "
+        "give its real address in place of its name",
+        local->ip());
+  }
   if (machines.empty()) addresses = {draw_loopback_address(port_.value_or(kDefaultPort))};
 
   if (!payload_) {

@@ -173,27 +173,38 @@ class Claim {
   }
 
   // Returns whether there was anything to adopt.
-  bool adopt(const KeyRing& keys) const {
+  Result<bool> adopt(const KeyRing& keys, const ReadOwner& read_owner) const {
     if (!fs::exists(folder_)) return false;
     const bool has_unmarked = fabrics_marked_in(folder_).empty() && has_records();
     if (!has_unmarked && !has_unmarked_aside()) return false;
+    if (has_unmarked && names_another_fabric(read_owner)) {
+      return invalid(
+          "the records in {} were written under another `salt`. Put that one back. If it is lost "
+          "or was wrong, "
+          "add --marked, which keeps received files and their receipts, but no drains",
+          folder_.string());
+    }
     check(make_only_mark(folder_, kAdoption, name_of_key(keys)), "cannot mark", folder_);
     sync_folder(folder_);
     return true;
   }
 
   // The same for a folder that this fabric has used under a wrong `id` or salt.
-  Result<bool> adopt_marked() const {
+  Result<bool> adopt_marked(const ReadOwner& read_owner) const {
     if (!fs::exists(folder_)) return false;
     const std::vector<std::string> marked = fabrics_marked_in(folder_);
-    if (marked.size() != 1 || marked.front() == self_) return false;
+    if (marked.empty() ? !names_another_fabric(read_owner)
+                       : marked.size() > 1 || marked.front() == self_) {
+      return false;
+    }
     if (fs::exists(others_ / self_)) {
       return invalid(
           "{} holds earlier records of this fabric, which cannot be merged with those in {}. Take "
           "the received files that you need out of it, and move it away",
           (others_ / self_).string(), folder_.string());
     }
-    fs::rename(mark_of(folder_, marked.front()), mark_of(folder_, self_));
+    if (!marked.empty()) fs::rename(mark_of(folder_, marked.front()), mark_of(folder_, self_));
+    check(make_mark(self_), "cannot mark", folder_);
     sync_folder(folder_);
     return true;
   }
@@ -210,6 +221,11 @@ class Claim {
   std::optional<uint64_t> find_owner(const ReadOwner& read_owner) const {
     if (std::ranges::none_of(entries_in(folder_, records_), holds_a_file)) return std::nullopt;
     return read_owner ? read_owner() : 0;
+  }
+
+  bool names_another_fabric(const ReadOwner& read_owner) const {
+    const uint64_t owner = find_owner(read_owner).value_or(0);
+    return owner != 0 && cluster_.settings().identity().excludes(owner);
   }
 
   // Notes concern only jobs that are running, and none outlives an upgrade or a new key.
@@ -368,7 +384,8 @@ Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwne
                [&] { return claim_state(cluster, node, read_owner, await_fabric); });
 }
 
-Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_marked) {
+Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_marked,
+                                            const ReadOwnerIn& read_owner_in) {
   if (are_marked && (cluster.settings().fabric_id == 0 || !cluster.check_salt())) {
     return invalid("{}/salt cannot be read. Copy it from another machine first",
                    cluster.directory().string());
@@ -395,7 +412,9 @@ Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_mar
         const fs::path state = node.is_host() ? find_state_directory(cluster, node.index())
                                               : cluster.state_directory(node);
         const Claim folder(cluster, state, kRecords, kDeliveries);
-        const Result<bool> has_any = are_marked ? folder.adopt_marked() : folder.adopt(*keys);
+        const ReadOwner read_owner = [&] { return read_owner_in(node, state); };
+        const Result<bool> has_any =
+            are_marked ? folder.adopt_marked(read_owner) : folder.adopt(*keys, read_owner);
         if (!has_any) return has_any.error();
         if (*has_any) adopted.push_back(state);
       }

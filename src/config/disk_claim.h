@@ -35,6 +35,9 @@ Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwne
 // Takes the operator's word that the unmarked records of this machine's nodes are this fabric's,
 // unless they name another. Or that those under another's mark are. Returns the folders that hold
 // any.
-Result<std::vector<std::filesystem::path>> adopt_records(const Cluster& cluster, bool are_marked);
+using ReadOwnerIn =
+    std::function<std::optional<uint64_t>(NodeId, const std::filesystem::path& state)>;
+Result<std::vector<std::filesystem::path>> adopt_records(const Cluster& cluster, bool are_marked,
+                                                         const ReadOwnerIn& read_owner_in);
 
 }  // namespace weft

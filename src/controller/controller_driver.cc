@@ -26,13 +26,6 @@ std::string former_etcd_prefix(const KeyRing& keys) {
                                                                           : "";
 }
 
-std::optional<uint64_t> read_fabric_id_in(const std::filesystem::path& database) {
-  const Result<std::unique_ptr<ControlStore>> store = open_sqlite_store(database);
-  const Result<std::string> record = store ? (*store)->load() : store.error();
-  if (record && record->empty()) return std::nullopt;
-  return record ? fabric_of_record(*record) : 0;
-}
-
 Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId self,
                                                  const KeyRing& keys) {
   if (self == kReadOnlyController) {
@@ -44,12 +37,12 @@ Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId 
                    "standby controllers need etcd to agree on a leader. Name its endpoints in the "
                    "cluster file, or keep to one controller"};
     }
-    const std::filesystem::path file = cluster.state_directory(self) / "controller.sqlite";
-    const auto read_owner = [&] { return read_fabric_id_in(file); };
+    const std::filesystem::path state = cluster.state_directory(self);
+    const auto read_owner = [&] { return read_controllers_fabric_id(state); };
     if (const Status claimed = claim_state_directory(cluster, self, read_owner); !claimed) {
       return claimed.error();
     }
-    return open_sqlite_store(file);
+    return open_sqlite_store(state / kDatabaseFile);
   }
   // Fabrics that share an etcd are kept apart by a name, which a rotation must not change.
   const std::string& id = cluster.plan().id;
@@ -172,7 +165,12 @@ void ControllerDriver::follow_names(Instant now) {
   const LeaderTerm* term = controller_->term(now);
   if (term == nullptr || term->plan_digest() == names_followed_) return;
   names_followed_ = term->plan_digest();
-  use_names(term->topology().labels());
+  // A full grid has no labels to replace those of a cabling.toml that has not been applied.
+  Labels labels = term->topology().labels();
+  if (labels.empty() && has_given_names()) {
+    for (const NodeId node : term->shape().nodes()) labels[node] = {node.numbered_name()};
+  }
+  use_names(labels);
 }
 
 // The socket belongs to the loop's thread, which reads it without the lock.

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
 
+#include "core/control/encoding.h"
+
 namespace weft {
 namespace {
 
@@ -101,6 +103,13 @@ Result<std::unique_ptr<ControlStore>> open_sqlite_store(const std::filesystem::p
   }
   if (!ready) return ready.error();
   return std::unique_ptr<ControlStore>(std::move(store));
+}
+
+std::optional<uint64_t> read_controllers_fabric_id(const std::filesystem::path& state) {
+  const Result<std::unique_ptr<ControlStore>> store = open_sqlite_store(state / kDatabaseFile);
+  const Result<std::string> record = store ? (*store)->load() : store.error();
+  if (record && record->empty()) return std::nullopt;
+  return record ? fabric_of_record(*record) : 0;
 }
 
 }  // namespace weft

@@ -11,4 +11,9 @@ namespace weft {
 // that was in it.
 Result<std::unique_ptr<ControlStore>> open_sqlite_store(const std::filesystem::path& file);
 
+inline constexpr const char* kDatabaseFile = "controller.sqlite";
+
+// Of the record in a state directory: see ReadOwner.
+std::optional<uint64_t> read_controllers_fabric_id(const std::filesystem::path& state);
+
 }  // namespace weft

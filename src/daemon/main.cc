@@ -60,7 +60,16 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
       loop, cluster, self,
       [&](const ControlMessage& message) { receiver->receive_control(message); });
   if (!management) return management.error();
-  Result<HostDisk> disk = open_disk_of(cluster, self);
+  // Jobs run on beside a failing disk, but a folder that awaits the operator ends the daemon.
+  Status outcome;
+  Result<HostDisk> disk = open_disk_of(cluster, self, [&](const Error& error) {
+    loop.post([&, error] {
+      spdlog::error("event=state_directory_unusable error={:?}", error.message);
+      if (error.code != ErrorCode::kInvalid) return;
+      outcome = error;
+      loop.stop();
+    });
+  });
   if (!disk) return disk.error();
 
   if (Status linked = link_from_runtime_directory(cluster, self); !linked) return linked;
@@ -74,7 +83,7 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   receiver = daemon->get();
 
   while (!loop.is_stopped()) loop.run_once((*daemon)->poll());
-  return {};
+  return outcome;
 }
 
 }  // namespace

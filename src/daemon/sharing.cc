@@ -57,8 +57,10 @@ Status share_state_directory(const fs::path& state) {
   return {};
 }
 
+}  // namespace
+
 // The host's own Disk is not open before the directory is claimed, so this takes another.
-uint64_t read_fabric_id_in(const fs::path& state) {
+uint64_t read_hosts_fabric_id(const fs::path& state) {
   std::promise<uint64_t> id;
   const Result<std::unique_ptr<Disk>> disk = open_directory_disk(state);
   if (!disk) return 0;
@@ -69,9 +71,8 @@ uint64_t read_fabric_id_in(const fs::path& state) {
   return id.get_future().get();
 }
 
-}  // namespace
-
-Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host) {
+Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
+                              const std::function<void(const Error&)>& on_refusal) {
   std::promise<void> joined;
   const auto await_fabric = [joining = joined.get_future().share()] {
     try {
@@ -81,13 +82,17 @@ Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host) {
       return false;
     }
   };
-  auto disk = open_directory_disk(cluster.state_directory(host), [&cluster, host, await_fabric] {
-    Status prepared = prepare_state_directory(cluster, host);
-    const auto read_owner = [&] { return read_fabric_id_in(cluster.state_directory(host)); };
-    if (prepared) prepared = claim_state_directory(cluster, host, read_owner, await_fabric);
-    if (!prepared || !cluster.plan().is_shared) return prepared;
-    return share_state_directory(cluster.state_directory(host));
-  });
+  auto disk = open_directory_disk(
+      cluster.state_directory(host), [&cluster, host, await_fabric, on_refusal] {
+        Status prepared = prepare_state_directory(cluster, host);
+        const auto read_owner = [&] { return read_hosts_fabric_id(cluster.state_directory(host)); };
+        if (prepared) prepared = claim_state_directory(cluster, host, read_owner, await_fabric);
+        if (prepared && cluster.plan().is_shared) {
+          prepared = share_state_directory(cluster.state_directory(host));
+        }
+        if (!prepared && on_refusal) on_refusal(prepared.error());
+        return prepared;
+      });
   if (!disk) return disk.error();
   return HostDisk{std::move(*disk), std::move(joined)};
 }

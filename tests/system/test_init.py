@@ -49,3 +49,7 @@ def test_the_cluster_file_names_every_secret_that_a_machine_needs(program, tmp_p
     fabric.run("init", "127.0.0.1")
     named = re.findall(r"`(\w+)`", (fabric.directory / "cluster.toml").read_text().splitlines()[0])
     assert {*named, "cluster.toml", "new-fabric"} == {path.name for path in fabric.directory.iterdir()}
+
+
+def test_a_loopback_address_among_real_ones_is_refused(program, tmp_path):
+    assert "cannot reach" in Fabric(program, tmp_path / "fabric").run("init", "127.0.1.1", "10.0.0.2", status=2).stderr

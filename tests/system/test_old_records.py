@@ -187,3 +187,25 @@ def test_a_machine_may_run_under_its_new_name_before_that_is_applied(hall):
     start(hall, "weftd", "gpu-new")
     wait_for(lambda: "mismatch" in problems_with(hall, "gpu-old"), "the new daemon's answer")
     hall.apply()
+
+
+def test_a_first_plan_that_is_not_applied_renames_nothing(fabric, tmp_path):
+    plan = fabric.run("cabling", "show").stdout.replace('"spine1"', '"spine2"').replace('"spine0"', '"spine1"')
+    (tmp_path / "plan.dot").write_text(plan)
+    fabric.run("fault", "kill", "controller")
+    wait_for(lambda: fabric.pid("controller") is None, "its port")
+    fabric.run("cabling", "update", tmp_path / "plan.dot")
+    start(fabric, "weft-controller")
+    wait_in_sync(fabric, 4)
+    fabric.run("drain", "spine1", "--timeout", "100s")
+    [drained] = [path for path in fabric.json("trace", "host0", "host2")["paths"] if path["state"] == "drained"]
+    assert ":2001:" in drained["address"]
+
+
+@pytest.mark.parametrize("line, complaint", [
+    ('"gpu-b" formerly="gpu-c"', "gives formerly to the graph"), ('"spine-x" [formerly="spine-w"]', "only a host"),
+    ('"leaf-a":"swp9" "spine-x":"swp9"', "need -- between"), ('"gpu-a" [mgmt_ip="localhost"]', "loopback")])
+def test_a_line_of_a_plan_that_would_be_misread_is_refused(hall, line, complaint):
+    plan = hall.write_plan(cables(HOSTS), {"gpu-b": 'mgmt_ip="10.0.0.2"', "gpu-old": 'mgmt_ip="10.0.0.3"'})
+    plan.write_text(plan.read_text().replace("}", line + "\n}"))
+    assert complaint in hall.run("init", "--switches", "external", "--link-rate", "1Gbps", "--cabling", plan, "10.0.0.9", status=2).stderr

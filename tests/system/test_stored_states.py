@@ -83,3 +83,12 @@ def test_a_new_fabric_without_an_id_is_refused_the_disks(stored: StoredFabric, h
     refusal = stored.run("up", status=None)
     assert refusal.returncode != 0 and "`weft adopt" in refusal.stderr
     assert records_of(stored) == before
+
+
+@pytest.mark.parametrize("stored", ["0.3"], indirect=True)
+def test_records_of_another_salt_are_adopted_only_on_request(stored: StoredFabric) -> None:
+    (stored.directory / "salt").write_text("ab" * 32)
+    assert "another `salt`" in stored.run("adopt", status=2).stderr
+    stored.run("adopt", "--marked")
+    stored.up()
+    assert stored.ask("kept").startswith("saved") and (stored.inbox / "kept").read_bytes() == WHOLE

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from fabrics import Fabric, wait_for
+from fabrics import PATIENCE, Fabric, wait_for
 from halls import Hall, stop
 from operating import status_of
 from test_controller import etcd  # noqa: F401
@@ -187,3 +187,17 @@ def test_no_history_with_a_wrong_file_undoes_what_was_confirmed(machines: Machin
             machines.start(restarted)
         assert set(machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4)["drains"]) == drains
         assert {host: fabric.received(host, "weights").read_text() for host in saved} == saved
+
+
+def test_a_daemon_whose_folder_is_refused_late_exits_and_says_why(machines: Machines) -> None:
+    machines.start_all()
+    send(machines.fabric, "first")
+    state = machines.fabric.directory / "host1/state"
+    for node in "host1", "controller":
+        give_another_salt(machines.files(node))
+    machines.start("host1")
+    machines.wait_for_problem("mismatch", "host1", "another `salt`")
+    (state / "fabric-0123456789abcdef").touch()
+    machines.start("controller")
+    assert machines.processes["host1"].wait(PATIENCE) == 2
+    assert "records of two fabrics" in machines.log("host1")
