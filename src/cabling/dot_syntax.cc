@@ -126,8 +126,9 @@ void check_ports_are_cabled(std::span<const Token> tokens, Mistakes& mistakes) {
     if (is_cable(node - 1) || is_cable(at) || at + 1 >= tokens.size()) continue;
     if (tokens[at + 1].text != ":" || tokens[at].line != tokens[node].line) continue;
     const auto opening = std::ranges::count(tokens.first(node), "{", &Token::text);
-    if (opening - std::ranges::count(tokens.first(node), "}", &Token::text) > 1)
+    if (opening - std::ranges::count(tokens.first(node), "}", &Token::text) > 1) {
       return;  // It may be a set of ends.
+    }
     return mistakes.add(tokens[node].line, "these two ports need -- between them");
   }
 }

@@ -241,8 +241,9 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
       return Drain::parse(request.target, settings().shape).error();
     }
     if (request.drained) {
-      if (Status planned = check_is_planned(drains->front(), term.topology()); !planned)
+      if (Status planned = check_is_planned(drains->front(), term.topology()); !planned) {
         return planned;
+      }
     }
     const Status status = term.set_drained(*drains, request.drained, request.force, now);
     order.version = term.config().version;

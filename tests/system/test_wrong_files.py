@@ -154,7 +154,7 @@ def test_a_leader_that_hosts_pass_over_gives_way_however_long_its_lease(
     useless = start_controller_with(give_another_salt, fabric, tmp_path / "files")
     assert any("state=catching_up" in line for line in useless.stderr)
     fabric.run("fault", "heal", "controller", status=None)
-    wait_for(lambda: status_of(fabric)["controller"]["serving"], "the other to lead")
+    wait_for(lambda: status_of(fabric)["controller"]["name"] == "controller", "the other to lead")
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -185,7 +185,8 @@ def test_no_history_with_a_wrong_file_undoes_what_was_confirmed(machines: Machin
             path.write_text(text)
         for restarted in {node, draw.choice(NODES)}:
             machines.start(restarted)
-        assert set(machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4)["drains"]) == drains
+        status = machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == status["fabric"]["hosts_answering"] == 4)
+        assert set(status["drains"]) == drains
         assert {host: fabric.received(host, "weights").read_text() for host in saved} == saved
 
 

@@ -110,8 +110,9 @@ void ConfigPublisher::use_plan(PathPlan plan, std::string bytes) {
     if (!topology_.has_same_node(before, host)) draft_.members[host.index()] = false;
   }
   for (const auto& [drain, drained] : std::exchange(drain_requests_, {})) {
-    if (const auto moved = same_drain(drain, before, topology_, shape_))
+    if (const auto moved = same_drain(drain, before, topology_, shape_)) {
       drain_requests_[*moved] = drained;
+    }
   }
   has_changes_ = true;
 }

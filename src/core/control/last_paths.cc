@@ -128,8 +128,9 @@ std::optional<std::string> LastPaths::find_newly_drained_in(const PathPlan& next
   const std::vector<Link> drained = links_of(drains, shape);
   // A link that is under repair is likely to be down, and to come back before it is undrained.
   std::vector<Reading> readings = readings_;
-  if (readings.back().known.links != missing_ports_)
+  if (readings.back().known.links != missing_ports_) {
     readings.push_back({{.links = missing_ports_}});
+  }
   for (const Reading& reading : readings) {
     const Need before(term_.plan(), shape, reading.known, drained_before, drained_before);
     const Need after(next, shape, reading.known, drained, drained);
