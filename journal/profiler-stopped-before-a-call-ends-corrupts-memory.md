@@ -4,8 +4,8 @@
 
 **The cause.** Stopping the profiler frees its events, and the backend ended each whenever its call did.
 
-**The mend.** `ProfilerEvent` ends one only while its profiler's callback is installed. It holds the GIL meanwhile, as PyTorch does while it stops a profiler. PyTorch 2.16 itself guards a profiler of all threads.
+**The mend.** The backend ends a profiler's open events just before it stops. PyTorch has no hook there, so `groups.py` wraps its `_disable_profiler`. For a profiler that is stopped in some other way, `ProfilerEvent` ends an event only while that profiler's callback is installed. That check alone leaves a short race, and the GIL does not close it: PyTorch releases the GIL while it stops.
 
-**The cost.** Under the profiler, an event and its future can end up to 5 ms late while the script runs Python.
+**The cost.** An unfinished call's event ends with the profile.
 
 **The test.** `calls_that_outlast_the_profiler`, run by `tests/python/test_torch_chained.py`.

@@ -9,6 +9,12 @@ from fabrics import Fabric, wait_for
 from jobs import await_ranks, start_case, succeed
 
 
+def take_daemon_out(fabric: Fabric, fault: str) -> None:
+    status = Path(f"/proc/{fabric.pid('host0')}/status")
+    fabric.run("fault", fault, "host0")
+    wait_for(lambda: fabric.pid("host0") is None if fault == "kill" else "State:\tT" in status.read_text(), "the fault")
+
+
 @pytest.mark.parametrize("case", ["with_a_bound_device", "after_a_death", "after_a_departure"])
 def test_case(fabric: Fabric, tmp_path: Path, case: str) -> None:
     succeed(start_case(fabric, tmp_path, "forming", case, [0, 1, 2]))
@@ -22,7 +28,7 @@ def test_case(fabric: Fabric, tmp_path: Path, case: str) -> None:
 def test_case_in_an_outage(fabric: Fabric, tmp_path: Path, case: str, word: str, fault: str) -> None:
     job = start_case(fabric, tmp_path, "forming", case, [0])
     wait_for((tmp_path / word).exists, "the rank")
-    fabric.run("fault", fault, "host0")
+    take_daemon_out(fabric, fault)
     (tmp_path / "out").touch()
     wait_for(lambda: (tmp_path / "given up").exists() or job.processes[0].poll() is not None, "the rank to give up")
     fabric.run("fault", "heal")
@@ -30,7 +36,7 @@ def test_case_in_an_outage(fabric: Fabric, tmp_path: Path, case: str, word: str,
 
 
 def test_the_first_group_waits_for_its_daemon(fabric: Fabric, tmp_path: Path) -> None:
-    fabric.run("fault", "pause", "host0")
+    take_daemon_out(fabric, "pause")
     job = start_case(fabric, tmp_path, "forming", "with_a_bound_device", [0])
     wait_for(lambda: "waiting for this host's daemon" in job.output(0) or job.processes[0].poll(), "the rank to say so")
     fabric.run("fault", "heal")

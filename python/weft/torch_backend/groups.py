@@ -72,10 +72,23 @@ def _connect(store: dist.Store, timeout: timedelta, can_go_on: bool) -> Any:
     unreachable = unreachable_timeout(can_go_on)
     native = extension.load(while_compiling=lambda: ask_for_patience(store))
     close_groups_at_exit(os.getpid())
+    _end_events_before_profilers_stop()
     socket = os.path.abspath(os.environ.get("WEFT_SOCKET") or "/run/weft/socket")
     client = native.connect(os.fsencode(socket), timeout, unreachable)
     tell_agent_of(socket)
     return client
+
+
+@functools.cache
+def _end_events_before_profilers_stop() -> None:
+    """To stop one frees the events of unfinished calls, and PyTorch has no hook for that."""
+    stop = torch.autograd.profiler._disable_profiler
+
+    def end_and_stop() -> Any:
+        extension.load().end_profiler_events()
+        return stop()
+
+    vars(torch.autograd.profiler)["_disable_profiler"] = end_and_stop
 
 
 def unreachable_timeout(can_go_on: bool) -> timedelta:

@@ -1,7 +1,6 @@
 """One rank of two. Rank 1 is started, leaves work unfinished and ends as the case's three words say."""
 import atexit
 import functools
-import os
 import signal
 import sys
 import threading

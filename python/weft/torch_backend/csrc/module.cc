@@ -123,6 +123,7 @@ PYBIND11_MODULE(_weft_c10d, module) {
                 int size) -> c10::intrusive_ptr<c10d::ProcessGroup> {
                return c10::make_intrusive<NamedGroup>(std::move(store), rank, size);
              });
+  module.def("end_profiler_events", &ProfilerEvent::end_all, WithoutGil());
   module.def("close_all", &Group::close_all, WithoutGil());
 }
 

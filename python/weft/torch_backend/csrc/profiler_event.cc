@@ -1,8 +1,11 @@
 #include "profiler_event.h"
 
+#include <mutex>
+#include <set>
 #include <utility>
 
 #include "interpreter.h"
+#include "threads.h"
 
 namespace weft::pytorch {
 namespace {
@@ -22,20 +25,43 @@ const ProfilerStateBase* profiler_of_this_thread() {
   return state != nullptr && ProfilerState::is_running(*state) ? state : nullptr;
 }
 
+struct OpenEvents {
+  std::mutex mutex;
+  std::set<ProfilerEvent*> events;
+};
+
 }  // namespace
 
 ProfilerEvent::ProfilerEvent(std::function<void()> end)
-    : end_(std::move(end)), profiler_(profiler_of_this_thread()) {}
+    : end_(std::move(end)), profiler_(profiler_of_this_thread()) {
+  auto& [mutex, events] = of_this_process<OpenEvents>();
+  const std::lock_guard lock(mutex);
+  events.insert(this);
+}
+
+ProfilerEvent::~ProfilerEvent() {
+  auto& [mutex, events] = of_this_process<OpenEvents>();
+  const std::lock_guard lock(mutex);
+  events.erase(this);
+}
+
+void ProfilerEvent::end_all() {
+  const ProfilerStateBase* const own = profiler_of_this_thread();
+  auto& [mutex, events] = of_this_process<OpenEvents>();
+  const std::lock_guard lock(mutex);
+  for (ProfilerEvent* event : events) {
+    if (event->profiler_ == own) event->end_if_running();
+  }
+}
 
 void ProfilerEvent::end() {
-  interpreter::with_gil([this] { end_if_running(); });
+  const std::lock_guard lock(of_this_process<OpenEvents>().mutex);
+  end_if_running();
 }
 
 void ProfilerEvent::release() {
-  interpreter::with_gil([this] {
-    end_if_running();
-    end_ = nullptr;
-  });
+  end();
+  interpreter::with_gil([this] { end_ = nullptr; });  // The profiler may hold Python's objects.
 }
 
 void ProfilerEvent::end_if_running() {

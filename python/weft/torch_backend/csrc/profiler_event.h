@@ -7,12 +7,16 @@
 namespace weft::pytorch {
 
 // A call's event in torch.profiler. Stopping the profiler frees it, also before the call has ended.
-//
-// The script holds the GIL while it stops a profiler, so the GIL guards this too.
 class ProfilerEvent {
  public:
   // On the thread that has just begun the event. `end` keeps that thread's profiler in memory.
   explicit ProfilerEvent(std::function<void()> end);
+  ProfilerEvent(const ProfilerEvent&) = delete;
+  ProfilerEvent& operator=(const ProfilerEvent&) = delete;
+  ~ProfilerEvent();
+
+  // For a thread that is about to stop its profiler, so that no other ends an event meanwhile.
+  static void end_all();
 
   // Ends it, unless that has been done or the profiler has stopped.
   void end();
