@@ -38,7 +38,7 @@ def original_of(sparse: torch.Tensor) -> torch.Tensor:
     def is_pytorchs(frame: FrameType) -> bool:
         return frame.f_globals.get("__name__", "").startswith("torch.")
 
-    candidates = [sparse._base]
+    candidates: list[object] = [sparse._base]
     for frame in itertools.takewhile(is_pytorchs, _callers_of(sys._getframe())):
         candidates += _arguments_in(frame)
     for each in candidates:
