@@ -240,6 +240,39 @@ def test_the_daemon_records_one_that_is_never_raised(fabric: Fabric, ending: str
     wait_for(lambda: "dropped from host0" in fabric.run("status", status=None).stdout, "the status to show it")
 
 
+def test_it_keeps_one_that_was_only_polled_until_that_is_raised(fabric: Fabric) -> None:
+    run(fabric, """
+        import os, pytest, weft
+
+        client, closed = weft.connect(), weft.connect()
+        polled, raised = [client.send_file(name, 0, weft.__file__, name) for name in ("polled", "raised")]
+        assert polled.done(None) and raised.done(None)
+        pytest.raises(weft.InvalidError, raised.wait)
+        closed.send_file("closed", 0, weft.__file__, "closed")
+        pytest.raises(weft.InvalidError, closed.close)
+        os._exit(0)
+    """)
+
+    def listed() -> list[str]:
+        return re.findall(r"(\w+) from host0", fabric.run("status", status=None).stdout)
+
+    wait_for(lambda: listed() == ["polled"], "the status to show only that one")
+
+
+def test_a_send_goes_on_after_closing_though_an_array_keeps_the_connection(fabric: Fabric) -> None:
+    fabric.run("fault", "kill", "host2")
+    run(fabric, """
+        import subprocess, sys, time, weft
+
+        with weft.connect() as client:
+            weights = client.zeros(16)
+            client.send_file("step9", 2, weft.__file__, "step9", timeout=6)
+        time.sleep(7)
+    """)
+    fabric.run("fault", "heal")
+    wait_for(fabric.received(2, "step9").exists, "the file")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="it changes its user")
 def test_a_process_that_may_have_no_more_threads_is_told_that_it_cannot_send(fabric: Fabric) -> None:
     run(fabric, """

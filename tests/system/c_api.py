@@ -106,6 +106,11 @@ class Client:
     def ask_file(self, identity, to_host, timeout=LONG):
         return self._outcome_of("ask_file", identity, to_host, timeout)
 
+    def find_file_failure(self, identity: str) -> int:
+        failure = ctypes.c_int()
+        self.library.call("find_file_failure", self.handle, identity.encode(), ctypes.c_double(LONG), ctypes.byref(failure))
+        return failure.value
+
     def cancel_file(self, identity, to_host, timeout=LONG):
         return self._outcome_of("cancel_file", identity, to_host, timeout)
 

@@ -1,4 +1,5 @@
 """A send that nobody waits for goes on trying, and its failure is never lost."""
+import json
 import os
 import re
 import resource
@@ -12,6 +13,7 @@ import pytest
 from c_api import FILE_CANCELLED, PENDING, Client, Library, failure_of
 from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED, RawClient, file_order
+from operating import page_of, request
 
 ROUTE = ("--id", "step9", "--from", "host0", "--to", "host3")
 
@@ -181,3 +183,11 @@ def test_but_not_if_its_journal_was_written_just_in_time(fabric: Fabric, library
     os.kill(daemon, signal.SIGKILL)
     wait_for(lambda: ask(fabric).stdout, "the next daemon")
     assert "failed: " not in ask(fabric).stdout
+
+
+def test_its_name_is_shown_only_with_the_token(fabric: Fabric, library: Library, source: Path) -> None:
+    library.connect(fabric.socket(0)).send_file("step9", 3, source, "../secret")
+    wait_for(lambda: is_listed(fabric, "secret"), "the status to show it")
+    status, text = request(page_of(fabric) + "api/status")
+    assert status == 200 and json.loads(text)["failed_sends"]["host0"]["count"] == 1
+    assert "secret" not in text

@@ -1,4 +1,5 @@
 """Whatever its file system does, a source is saved as it was at the call, or its send fails in time."""
+import fcntl
 import os
 import subprocess
 import sys
@@ -146,3 +147,27 @@ def test_sends_leave_no_descriptor_or_thread_behind(fabric: Fabric, library: Lib
         client.send_file(number, 3, Path(__file__), number).wait()
         failure_of(lambda: client.send_file("missing", 3, tmp_path / "missing", "missing"))
     wait_for(lambda: held() <= before, "all to be given back")
+
+
+@pytest.mark.parametrize("by_descriptor", [False, True])
+def test_sending_a_file_leaves_the_applications_lock_on_it(fabric: Fabric, library: Library, tmp_path: Path, by_descriptor: bool) -> None:
+    def descriptors() -> int:
+        return sum(os.path.realpath(link) == str(source) for link in list(Path("/proc/self/fd").iterdir()))
+
+    def send(name: str, path: Path) -> None:
+        client.send_file(name, 3, path, name).wait()
+        wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
+
+    (source := tmp_path.resolve() / "database").write_text("rows")
+    client = library.connect(fabric.socket(0))
+    threads = set(os.listdir("/proc/self/task"))
+    with source.open("r+b") as database:
+        fcntl.lockf(database, fcntl.LOCK_EX)
+        for number in map(str, range(5)):
+            send(number, Path(f"/proc/self/fd/{database.fileno()}") if by_descriptor else source)
+        rival = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+b'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+        assert b"BlockingIOError" in subprocess.run([sys.executable, "-c", rival, source], capture_output=True).stderr
+        assert by_descriptor or descriptors() < 5
+    for number in map(str, range(5, 10)):
+        send(number, Path(__file__))
+    assert descriptors() == 0

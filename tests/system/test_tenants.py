@@ -511,3 +511,13 @@ def test_one_user_cannot_fill_a_receivers_disk(program, library, folder):
         wait_for(is_saved, "room for Mallory, who has removed her files")
     finally:
         fabric.close()
+
+
+def test_no_tenant_can_open_the_daemons_own_files_whatever_made_them(fabric: Fabric) -> None:
+    state = fabric.directory / "host1/state"
+    (saved, *_) = wait_for(lambda: list(state.glob("path-set.*")), "the path set")
+    assert not succeeds_as(MALLORY, "cat", saved)
+    fabric.run("fault", "kill", "host1")
+    saved.chmod(0o666)
+    fabric.run("fault", "heal")
+    wait_for(lambda: not succeeds_as(MALLORY, "cat", saved), "the next daemon to mend its mode")

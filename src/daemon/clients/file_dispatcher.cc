@@ -27,9 +27,14 @@ size_t descriptors_left_to(const User& user) {
   return user.is_tenant() ? kMost - std::min(kMost, user.closer().shared()) : SIZE_MAX;
 }
 
-bool fits(const User& user, size_t own, size_t used) {
-  constexpr size_t kPlaces = FileService::kMostTransfers;
-  return is_within_share(user.id(), own, kPlaces - std::min(kPlaces, used));
+// Each send keeps its source open. Under a low limit of descriptors, more must wait for a place.
+size_t count_places() {
+  constexpr rlim_t kForTheDisk = 512;
+  constexpr rlim_t kFewest = 16;
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  const rlim_t left = descriptors.rlim_cur - std::min(descriptors.rlim_cur, kForTheDisk);
+  return std::clamp<rlim_t>(left / 3 * 2, kFewest, FileService::kMostTransfers);
 }
 
 uint64_t owner_of(TransferId id) {
@@ -124,6 +129,7 @@ Slot::FileState state_of(FilePhase phase) {
 
 FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon, AbortLogs& logs)
     : daemon_(daemon),
+      places_(count_places()),
       records_(loop, daemon, logs),
       proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
       line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {}
@@ -207,6 +213,10 @@ size_t FileDispatcher::places_used_by(const User& user) const {
                             [](const auto& entry) { return entry.second.user.share_id(); });
 }
 
+bool FileDispatcher::fits(const User& user, size_t own, size_t used) const {
+  return is_within_share(user.id(), own, places_ - std::min(places_, used));
+}
+
 bool FileDispatcher::has_place_for(const User& user, const FileRequest& request) const {
   return descriptors_left_to(user) > 0 && (daemon_.host.files().progress(request.id) ||
                                            fits(user, places_used_by(user), places_used()));
@@ -280,7 +290,7 @@ void FileDispatcher::offer_places(Instant now) {
   const std::set<Sequence> unclaimed = offered_sequences();
   std::set<Sequence> held_up = unclaimed;
   size_t used = places_used();
-  for (auto order = line_.begin(); order != line_.end() && used < FileService::kMostTransfers;) {
+  for (auto order = line_.begin(); order != line_.end() && used < places_;) {
     const User& user = order->user;
     const auto [share, is_new] = shares.try_emplace(user.share_id());
     Usage& usage = share->second;

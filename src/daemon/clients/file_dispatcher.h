@@ -73,6 +73,7 @@ class FileDispatcher {
   // Of the host's places for sends, or of a user's.
   size_t places_used() const;
   size_t places_used_by(const User& user) const;
+  bool fits(const User& user, size_t own, size_t used) const;
   bool has_place_for(const User& user, const FileRequest& request) const;
   void join_line(const User& user, FileRequest request, Descriptor& source, Reply reply,
                  bool was_offered, Instant now);
@@ -86,6 +87,7 @@ class FileDispatcher {
   void complete(const FileCompletion& completion);
 
   const Daemon& daemon_;
+  const size_t places_;
   SendRecords records_;
   std::multimap<TransferId, Waiter> waiters_;
   CallerId last_caller_ = kNoCaller;

@@ -162,5 +162,15 @@ TEST_F(NextDaemon, FindsNothingIfThereWasNoFile) {
   EXPECT_TRUE(find_gone().empty());
 }
 
+TEST_F(NextDaemon, HasFewRowsToReadHoweverLongATenantsReasons) {
+  const Error wordy{ErrorCode::kAborted, std::string(500, 'r')};
+  for (GroupId group = 1; group <= kMany; ++group) {
+    failures_->remind(group, std::vector<HostId>{1}, wordy, 1000, now_);
+  }
+  restart();
+  EXPECT_LE(words_.size() * sizeof(uint64_t), 16 << 20);
+  EXPECT_NE(failure_of(kMany), nullptr);
+}
+
 }  // namespace
 }  // namespace weft::clients

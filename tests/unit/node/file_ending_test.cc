@@ -165,6 +165,18 @@ TEST_F(FileEnding, ARequestThatItsApplicationHasGivenUpTakesNoTurn) {
   EXPECT_EQ(ask(), FilePhase::kUnknown);
 }
 
+TEST_F(FileEnding, ASavedFileIsFoundSavedThoughTheDiskSavesNothingMore) {
+  begin(1000);
+  expect_delivery();
+  disk(kReceiver).set_timing({.sync = 1h});
+  restart(kReceiver);
+  EXPECT_EQ(
+      send(
+          {.id = request_.id, .receiver = kReceiver, .timeout = 20ms, .action = FileAction::kQuery})
+          .progress.phase,
+      FilePhase::kSaved);
+}
+
 TEST_F(FileEnding, AnAbandonedTransferIsCollectedAfterADay) {
   begin(40 * kMegabyte);
   run_until_saved(kMegabyte);

@@ -41,6 +41,9 @@ class FileTransfer : public testing::Test, private Observer {
     disk(id).cut_power(random_);
   }
 
+  // What this host sends is lost, until another or none is named.
+  void mute(std::optional<HostId> id) { muted_ = id; }
+
   void restart(HostId id) {
     kill(id);
     start(id);
@@ -158,7 +161,7 @@ class FileTransfer : public testing::Test, private Observer {
       if (end.host->deadline() <= now_) end.host->expire(now_);
       EXPECT_FALSE(end.host->take_completion());
       const std::optional<Packet> packet = take_packet(*end.host, now_);
-      if (!packet) continue;
+      if (!packet || muted_ == &end - ends_.data()) continue;
       if (packet->kind == PacketKind::kMessage && &end == &ends_[kSender]) {
         messages_.push_back(*packet);
       }
@@ -168,6 +171,7 @@ class FileTransfer : public testing::Test, private Observer {
 
   Random random_{1};
   uint64_t lives_ = 0;
+  std::optional<HostId> muted_;
   std::vector<End> ends_;
 };
 

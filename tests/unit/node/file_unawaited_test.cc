@@ -28,6 +28,10 @@ class UnawaitedFile : public FileTransfer {
     const FailedSend* failure = sender().failures().find(request_.id);
     return failure != nullptr ? failure->error.message : "";
   }
+
+  void damage(const std::string& path) {
+    disk(kSender).overwrite_from_outside(path, Contents::patterned(100, 3));
+  }
 };
 
 TEST_F(UnawaitedFile, OutlastsItsTimeoutAndARestartOfItsSender) {
@@ -109,6 +113,68 @@ TEST_F(UnawaitedFile, KeepsItsFailureThroughAPowerCutAtAnyMoment) {
   }
   ASSERT_TRUE(send(request_).status);
   EXPECT_EQ(recorded(), "");
+}
+
+TEST_F(UnawaitedFile, SoDoesOneWhoseCallerIsStillThere) {
+  request_.timeout = 15ms;
+  kill(kReceiver);
+  for (Duration after{}; after < 600us; after += 100us) {
+    ++request_.id;
+    begin(1000);
+    ASSERT_FALSE(finish(request_).status);
+    run_for(after);
+    cut_power(kSender);
+    start(kSender);
+    run_for(1ms);
+    ASSERT_NE(recorded(), "") << to_seconds(after);
+  }
+}
+
+TEST_F(UnawaitedFile, IsJournaledWhileTheReceiversDiskHangs) {
+  request_.timeout = 1s;
+  disk(kReceiver).hang_directory(now_ + 1h);
+  begin(1000);
+  run_for(12ms);
+  EXPECT_FALSE(sender().is_only_in_memory(request_.id));
+}
+
+TEST_F(UnawaitedFile, IsRecordedAndLoggedIfItsJournalIsDamaged) {
+  begin_and_leave(kMegabyte);
+  kill(kSender);
+  for (const std::string& path : disk(kSender).paths_under("transfers/sending/")) damage(path);
+  start(kSender);
+  EXPECT_THAT(recorded(), HasSubstr("damaged"));
+  int heard = 0;
+  sender().failures().set_listener([&](const FailedSend&) { ++heard; });
+  EXPECT_EQ(heard, 1);
+  ASSERT_TRUE(send(request_).status);
+  EXPECT_EQ(recorded(), "");
+}
+
+TEST_F(UnawaitedFile, StaysRecordedIfOneFileOfTheRecordsIsDamagedAndTellsIfBothAre) {
+  sender().failures().add(failure_of(request_, {ErrorCode::kTimedOut, "lost"}), now_);
+  run_for(2ms);
+  kill(kSender);
+  damage("transfers/failed.0");
+  start(kSender);
+  EXPECT_EQ(recorded(), "lost");
+  run_for(2ms);
+  kill(kSender);
+  damage("transfers/failed.1");
+  start(kSender);
+  ASSERT_EQ(sender().failures().recent(now_).size(), 1);
+  EXPECT_THAT(sender().failures().recent(now_).front().first->error.message, HasSubstr("damaged"));
+}
+
+TEST_F(UnawaitedFile, GoesOnOnceItIsLetGoUntilItsCallerWaitsAgain) {
+  bool is_let_go = true;
+  request_.caller = 1;
+  request_.is_let_go = [&] { return is_let_go; };
+  begin(20 * kMegabyte);
+  lose_the_receiver_for_long();
+  EXPECT_FALSE(sender().take_completion());
+  is_let_go = false;
+  EXPECT_FALSE(finish().status);
 }
 
 TEST_F(UnawaitedFile, MakesWayOnlyOnceItIsOverdue) {

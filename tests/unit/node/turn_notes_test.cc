@@ -68,5 +68,20 @@ TEST(ArchivedNote, LetsALaterSendReplaceTheFileThatItTellsOf) {
   EXPECT_FALSE(*may_take_name(disk, "model", first, 1));
 }
 
+// Where stamps are coarse and inodes are used again, a later file can look like the one it found.
+TEST(TurnNotes, KeepAnEarlierSendOutThoughTheFileLooksUnchanged) {
+  MemoryDisk disk;
+  disk.create_from_outside("received/model", Contents::patterned(10, 1));
+  const files::Turn turn = issue_turn(disk, "model", 1, 1);
+  const uint64_t other = turn.found() + 2;
+  const auto is_kept_out_by = [&](const TurnNote& note, uint64_t incarnation) {
+    return write_note(disk, hash_of_name("model"), note) &&
+           !*may_take_name(disk, "model", turn, incarnation);
+  };
+  EXPECT_TRUE(is_kept_out_by({1, 2 * turn.serial(), turn.found(), other}, 1));
+  EXPECT_TRUE(is_kept_out_by({2, 1, turn.found(), other}, 3));
+  EXPECT_TRUE(is_kept_out_by({2, 2, other, turn.found()}, 3));  // This one never renamed.
+}
+
 }  // namespace
 }  // namespace weft

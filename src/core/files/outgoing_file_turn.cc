@@ -1,0 +1,82 @@
+// How a send gets its turn.
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/files/outgoing_file.h"
+
+namespace weft {
+namespace {
+
+// A send behind others asks the receiver nothing unless they have got no turn for this part of its
+// timeout. Then it does, to find out for itself whether it should time out, and whom to blame.
+constexpr int kQuietPartOfTimeout = 8;
+
+}  // namespace
+
+// The next incarnation cannot go on from this, but it reports the loss.
+void OutgoingFile::journal_without_turn() {
+  journal_due_ = kNever;
+  if (journal_.has_turn() || std::exchange(is_journaled_without_turn_, true)) return;
+  record_.store(journal_.SerializeAsString());
+}
+
+void OutgoingFile::follow_earlier_sends(Instant now) {
+  if (!waits_for_earlier_sends_ || journal_.has_turn()) return;
+  if (journal_.is_hashed()) note_disk_work(position_.moved_at());
+  if (position_.is_next()) {
+    waits_for_earlier_sends_ = false;
+    return exchange_.begin_new_session(now);  // A turn that is on its way may be too early.
+  }
+  const Instant quiet_until = position_.moved_at() + timeout() / kQuietPartOfTimeout;
+  if (now < quiet_until) exchange_.pause(quiet_until);
+}
+
+bool OutgoingFile::is_given_up() const {
+  return !journal_.has_turn() && std::ranges::all_of(turn_watchers_, [](const TurnWatcher& each) {
+    return each.was_given_up && each.was_given_up();
+  });
+}
+
+// The turn was issued before this moment. So if an application still waits, the turn comes before
+// that of every send that begins after the application hears of a failure.
+Status OutgoingFile::take_turn(files::Turn turn, Instant now) {
+  if (journal_.has_turn()) return {};
+  if (waits_for_earlier_sends_) {
+    if (journal_.is_hashed()) note_disk_work(last_answer_);  // They will get theirs too.
+    return {};
+  }
+  if (is_given_up()) {
+    return local_trouble({ErrorCode::kAborted, "its application has given up waiting"});
+  }
+  turn.set_is_late(turn_deadline_.has_passed(now));
+  // The receiver decides at the rename. To give up here keeps no newer send out, and leaves the
+  // identity free to be used again.
+  if (turn.is_late() && !position_.follows_no_stranger(turn)) {
+    return local_trouble(
+        {ErrorCode::kTimedOut,
+         fmt::format("it first reached {} after its timeout, and that has been sent a file of this "
+                     "name which may be newer; send it again if it is still wanted",
+                     host_name(receiver()))});
+  }
+  position_.complete(turn);
+  keep_turn(turn, now);
+  return {};
+}
+
+void OutgoingFile::keep_turn(const files::Turn& turn, Instant now) {
+  for (const TurnWatcher& each : std::exchange(turn_watchers_, {})) {
+    if (each.note_turn) each.note_turn(turn.SerializeAsString());
+  }
+  position_.note_taken(turn, now);
+  *journal_.mutable_turn() = turn;
+  journal_.set_fabric_id(context_.settings.fabric_id);
+  journal_.set_sender_key(context_.key);
+  journal_.set_receiver_key(*exchange_.receiver_key());
+  record_.store(journal_.SerializeAsString());
+  if (progress_.phase == FilePhase::kAwaitingTurn) enter(FilePhase::kOffering, now);
+}
+
+}  // namespace weft
