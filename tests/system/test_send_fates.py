@@ -156,3 +156,14 @@ def test_sends_wait_for_a_daemon_that_may_have_few_descriptors(fabric: Fabric, l
     fabric.run("fault", "heal")
     for send in sends:
         send.wait()
+
+
+def test_a_flush_ends_though_the_log_hangs(fabric: Fabric, program: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    shim = "#include <unistd.h>\nint posix_fallocate(int file, off_t at, off_t length) { for (;;) pause(); }"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "hang.so"], input=shim, text=True, check=True)
+    with monkeypatch.context() as environment:
+        environment.setenv("LD_PRELOAD", f"{os.environ.get('LD_PRELOAD', '')} {tmp_path / 'hang.so'}")
+        sender = start_sender(fabric, program, "step9", ENDINGS["flushes"])
+    fabric.run("fault", "pause", "host0")
+    assert sender.communicate("\n\n", PATIENCE)[0] == "\n"
+    fabric.run("fault", "heal")

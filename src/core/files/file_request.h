@@ -38,6 +38,7 @@ enum class FileAction : uint8_t {
 struct Headway {
   uint64_t bytes = 0;   // That the receiver has. An earlier daemon may have come as far.
   bool is_new = false;  // Work has been done that no later daemon will need again.
+  Instant turn_deadline{};
 };
 using HeadwayWatcher = std::function<void(const Headway&, Instant now)>;
 

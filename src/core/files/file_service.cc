@@ -111,11 +111,13 @@ Status FileService::send(FileRequest request, Instant now) {
     loader_.hold(request, now);
   } else {
     std::unique_ptr<OutgoingFile>& file = outgoing_[request.id];
+    const bool was_on_record = failures_.find(request.id) != nullptr;
     if (!file) {
       failures_.note_sent_again(request.id, request.receiver, now);
       file = std::make_unique<OutgoingFile>(context_, request, now);
     }
     if (!file->join(request, now)) return identity_in_use();
+    if (was_on_record) file->journal_without_turn();  // It may be a flushed send that is repeated.
     if (advance_sender(*file, now)) outgoing_.erase(request.id);
   }
   return {};

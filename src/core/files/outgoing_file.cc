@@ -442,7 +442,7 @@ void OutgoingFile::report_headway(Instant now) {
     is_journaled_ = has_made_headway_ = true;
   }
   callers_.tell({std::max(progress_.bytes_saved, progress_.bytes_delivered),
-                 std::exchange(has_made_headway_, false)},
+                 std::exchange(has_made_headway_, false), turn_deadline_.at()},
                 now);
 }
 

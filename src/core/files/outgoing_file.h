@@ -40,6 +40,7 @@ class OutgoingFile final : private Storage {
     return (journal_.has_turn() || is_journaled_without_turn_) && record_.is_saved();
   }
 
+  void journal_without_turn();
   void note_replaced() { is_unwanted_ = true; }
 
   // Whether nobody waits for it, and it has made no progress for its timeout.
@@ -95,7 +96,6 @@ class OutgoingFile final : private Storage {
   void note_digest(Digest digest);
   void follow_earlier_sends(Instant now);
   bool is_given_up() const;
-  void journal_without_turn();
   Status take_turn(files::Turn turn, Instant now);
   void keep_turn(const files::Turn& turn, Instant now);
   void enter(FilePhase phase, Instant now);

@@ -27,6 +27,10 @@ Descriptor open_own(const fs::path& path) {
   return is_own ? std::move(file) : Descriptor();
 }
 
+bool is_in_log(const LogEntry& entry) {
+  return entry.offset != 0 && entry.offset != SendNotes::kSettled;
+}
+
 void warn_of(const fs::path& path) {
   spdlog::warn(R"(event=no_restart_notes error="{}")",
                system_error("cannot make " + path.string()).message);
@@ -110,23 +114,32 @@ void AbortLogs::settle(UserId user, SendNotes& send) {
 }
 
 void AbortLogs::settle(UserId user, const LogEntry& entry) {
-  if (entry.offset == 0 || entry.offset == SendNotes::kSettled) return;
+  if (!is_in_log(entry)) return;
   std::vector<LogEntry>& entries = settled_[user];
   if (entries.empty()) hold(user);
   if (entries.size() < kMostEntries) entries.push_back(entry);
 }
 
 void AbortLogs::erase_settled() {
-  for (auto& [user, settled] : std::exchange(settled_, {})) {
-    const auto erase = [entries = std::move(settled)](const Descriptor& log) {
-      for (const LogEntry& entry : entries) erase_left_send(log, entry);
-    };
-    if (user == kOperator) {
-      linker_.run_once([erase, log = operators_] { erase(*log); });
-    } else if (tenants_.contains(user)) {
-      remover_.run_once([erase, path = tenants_.at(user).path] { erase(open_own(path)); });
-    }
+  for (auto& [user, entries] : std::exchange(settled_, {})) {
+    erase(user, std::move(entries));
     take_back(user);
+  }
+}
+
+void AbortLogs::erase(UserId user, SendNotes& send) {
+  const LogEntry entry{send.offset_in_log.exchange(SendNotes::kSettled)};
+  if (is_in_log(entry)) erase(user, {entry});
+}
+
+void AbortLogs::erase(UserId user, std::vector<LogEntry> entries) {
+  const auto erase_from = [entries = std::move(entries)](const Descriptor& log) {
+    for (const LogEntry& entry : entries) erase_left_send(log, entry);
+  };
+  if (user == kOperator) {
+    linker_.run_once([erase_from, log = operators_] { erase_from(*log); });
+  } else if (tenants_.contains(user)) {
+    remover_.run_once([erase_from, path = tenants_.at(user).path] { erase_from(open_own(path)); });
   }
 }
 

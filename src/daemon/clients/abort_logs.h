@@ -37,11 +37,12 @@ class AbortLogs {
   // The sends that they left to a daemon which never woke. Each is settled by this.
   std::vector<std::pair<UserId, LeftSend>> take_lost_sends();
 
-  // This daemon has journaled that send, or ended it.
+  // This daemon has journaled that send, or saved its file.
+  void erase(UserId user, SendNotes& send);
+
+  // It has failed that send, whose entry stays until erase_settled(): once the failure is saved.
   void settle(UserId user, SendNotes& send);
   void settle(UserId user, const LogEntry& entry);
-
-  // For when the failures of those that have been settled are saved.
   bool has_settled() const { return !settled_.empty(); }
   void erase_settled();
 
@@ -56,6 +57,7 @@ class AbortLogs {
 
   std::filesystem::path entry_of(UserId user) const { return folder_ / std::to_string(user); }
   std::filesystem::path make_log(UserId tenant);
+  void erase(UserId user, std::vector<LogEntry> entries);
 
   std::filesystem::path folder_;
   // Kept open, since even closing a copy would wait for a disk that hangs.

@@ -59,11 +59,14 @@ bool survives_arrival(Slot& slot, const FileRequest& request, Instant now) {
 // that of a slow disk's queue.
 HeadwayWatcher watch_headway(const FileRequest& request, const Reply& reply, Instant arrival) {
   return [memory = reply.account().memory, slot = &reply.slot(), owner = owner_of(request.id),
+          notes = &reply.send_notes(),
           proven_at = arrival + request.timeout](const Headway& headway, Instant now) {
+    if (slot->is_concluded()) return;
+    notes->turn_deadline = headway.turn_deadline;
     const uint64_t known = slot->file_bytes_saved;
     const bool is_lasting = headway.is_new || headway.bytes > known;
     const bool is_working = now > proven_at && slot->incarnation <= kMostFreshStarts;
-    if (slot->is_concluded() || !(is_lasting || is_working)) return;
+    if (!is_lasting && !is_working) return;
     if (is_lasting) slot->incarnation = 1;
     slot->file_bytes_saved = std::max(known, headway.bytes);
     slot->set_last_progress(owner, {now});
@@ -289,6 +292,7 @@ void FileDispatcher::offer_places(Instant now) {
   std::map<UserId, Usage> shares;
   const std::set<Sequence> unclaimed = offered_sequences();
   std::set<Sequence> held_up = unclaimed;
+  std::set<Sequence> moving;
   size_t used = places_used();
   for (auto order = line_.begin(); order != line_.end() && used < places_;) {
     const User& user = order->user;
@@ -298,6 +302,7 @@ void FileDispatcher::offer_places(Instant now) {
     const Sequence sequence = sequence_of(order->request, order->reply);
     // It waits only for its own client, which may be stopped.
     if (unclaimed.contains(sequence)) order->advanced_at = now;
+    if (moving.contains(sequence)) put_off_lateness(order->request, order->reply, now);
     if (held_up.contains(sequence) || (usage.descriptors_left == 0 && !order->source) ||
         !fits(user, usage.places, used)) {
       held_up.insert(sequence);
@@ -306,6 +311,7 @@ void FileDispatcher::offer_places(Instant now) {
     }
     ++used;
     ++usage.places;
+    put_off_lateness(order->request, order->reply, now);
     if (order->source) {
       take_place(std::move(*order), now);
     } else {
@@ -315,6 +321,7 @@ void FileDispatcher::offer_places(Instant now) {
       order->reply.send_notes().pass_to_library();
       slot.found = kPlaceOffered;
       offered_[&slot] = sequence;
+      moving.insert(sequence);
       held_up.insert(sequence);
     }
     order = line_.erase(order);

@@ -119,7 +119,11 @@ void SendRecords::find_failure(const User& user, const FileOrder& order, const R
 void SendRecords::follow_disk(Instant now) {
   unjournaled_.remove_if([&](const Unjournaled& order) {
     if (daemon_.host.files().is_only_in_memory(order.id)) return false;
-    logs_.settle(order.user, *order.notes);
+    if (failures().find(order.id) != nullptr) {
+      logs_.settle(order.user, *order.notes);
+    } else {
+      logs_.erase(order.user, *order.notes);
+    }
     logs_.take_back(order.user);
     return true;
   });

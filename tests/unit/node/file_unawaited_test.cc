@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 namespace weft {
 namespace {
 
@@ -186,13 +188,18 @@ TEST_F(UnawaitedFile, MakesWayOnlyOnceItIsOverdue) {
   EXPECT_THAT(recorded(), HasSubstr("needed its place"));
 }
 
-TEST_F(UnawaitedFile, NoUserPushesOutAnothersRecord) {
+TEST_F(UnawaitedFile, NoUserPushesOutAnothersRecordOrStallsTheHost) {
   FailedSends& failures = sender().failures();
   for (TransferId id = 0; id <= FailedSends::kMost; ++id) {
     failures.add({.id = id, .user = id == 0 ? kOperator : 2001}, now_);
   }
   EXPECT_NE(failures.find(0), nullptr);
   EXPECT_EQ(failures.find(1), nullptr);
+
+  // It takes about 0.1 s. To walk all the others for each would take hundreds of times as long.
+  const std::clock_t began = std::clock();
+  for (TransferId id = 1; id <= 300'000; ++id) failures.add({.id = id, .user = 2001}, now_);
+  EXPECT_LT(std::clock() - began, 10 * CLOCKS_PER_SEC);
 }
 
 }  // namespace
