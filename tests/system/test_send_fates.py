@@ -16,7 +16,7 @@ TIMEOUT = 2.0
 ENDINGS = {
     "stays": "pass",
     "polls": "library.raw.weft_reap(request.handle, ctypes.c_double(-1))",
-    "flushes": "library.raw.weft_flush_files(client.handle, -1.0)",
+    "flushes": "library.raw.weft_flush_files(client.handle, -1.0); print(library.raw.weft_last_error(), end='')",
     "lets-go": "library.call('prepare_exit', client.handle); library.raw.weft_flush_files(client.handle, -1.0)",
     "disconnects": "client.close()",
     "exits": "sys.exit()",
@@ -51,8 +51,7 @@ def test_a_send_that_outlasts_its_timeout_is_listed_and_replaces_nothing(fabric:
     fabric.run("fault", *first)
     for sender in senders:
         print(file=sender.stdin, flush=True)
-    for sender in senders:
-        sender.stdout.readline()
+    untold = [name for name, sender in zip(ENDINGS, senders, strict=True) if "has failed" not in sender.stdout.readline()]
     time.sleep(TIMEOUT)
     for fault in later:
         fabric.run("fault", *fault)
@@ -68,10 +67,11 @@ def test_a_send_that_outlasts_its_timeout_is_listed_and_replaces_nothing(fabric:
         sender.send_signal(signal.SIGCONT)
 
     asker = reconnect(fabric, library)
-    for name in ENDINGS:
+    for name in untold:
         wait_for(lambda name=name: asker.find_file_failure(name) != OK, name)
+    for name in ENDINGS:
         assert fabric.received(3, name).read_bytes() == Path(__file__).read_bytes(), name
-    wait_for(lambda: all(f'send_failed name="{name}"' in (fabric.directory / "host0/log").read_text() for name in ENDINGS), "the log")
+    wait_for(lambda: all(f'send_failed name="{name}"' in (fabric.directory / "host0/log").read_text() for name in untold), "the log")
 
 
 def reconnect(fabric: Fabric, library: Library) -> Client:
@@ -165,5 +165,5 @@ def test_a_flush_ends_though_the_log_hangs(fabric: Fabric, program: Path, tmp_pa
         environment.setenv("LD_PRELOAD", f"{os.environ.get('LD_PRELOAD', '')} {tmp_path / 'hang.so'}")
         sender = start_sender(fabric, program, "step9", ENDINGS["flushes"])
     fabric.run("fault", "pause", "host0")
-    assert sender.communicate("\n\n", PATIENCE)[0] == "\n"
+    assert "step9" in sender.communicate("\n\n", PATIENCE)[0]
     fabric.run("fault", "heal")

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/files/sender_journal.h"
 #include "core/transport/transport.h"
@@ -163,10 +162,11 @@ const FailedSend* FailedSends::find(TransferId id) const {
 std::vector<std::pair<const FailedSend*, Duration>> FailedSends::recent(Instant now) const {
   std::vector<std::pair<const FailedSend*, Duration>> recent;
   const CalendarTime today = context_.disk.calendar_time(now);
-  for (const auto& [number, failure] : std::views::reverse(failures_)) {
+  for (const auto& [number, failure] : failures_) {
     const std::chrono::nanoseconds age = std::max(today, failure.time) - failure.time;
     if (age < kRecent) recent.emplace_back(&failure, age);
   }
+  std::ranges::reverse(recent);
   return recent;
 }
 

@@ -15,8 +15,11 @@ constexpr Duration kBetweenLooks = 500ms;
 // for the next daemon. Whoever waits for one that is forgotten times out.
 constexpr size_t kMostGone = 1 << 16;
 
+// In all of a tenant's groups of those, which then take about 65 MB.
+constexpr size_t kMostGoneRanks = 8 * kMostGone;
+
 // No host has so many in a group, but a client could claim that they had left, to slow each search.
-constexpr int kMostRanksHere = 2048;
+constexpr size_t kMostRanksHere = 2048;
 
 }  // namespace
 
@@ -57,10 +60,12 @@ MembershipTable::Admission MembershipTable::join(const GroupRank& rank, uint64_t
   return Admission::kAdmitted;
 }
 
+size_t MembershipTable::count_ranks(GroupId group) const {
+  return std::distance(members_.lower_bound({group, 0}), members_.upper_bound({group, INT_MAX}));
+}
+
 void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
-  if (!members_.contains(rank) &&
-      std::distance(members_.lower_bound({rank.group, 0}),
-                    members_.upper_bound({rank.group, INT_MAX})) >= kMostRanksHere) {
+  if (!members_.contains(rank) && count_ranks(rank.group) >= kMostRanksHere) {
     return stop_awaiting(rank);
   }
   Member& member = members_[rank];
@@ -76,11 +81,16 @@ void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
   if (member.incarnation != 0) note_one_group_less(std::exchange(member.incarnation, 0));
   stop_awaiting(rank);
 
-  Ring<GroupId>& vacant = vacant_[user];
-  if (is_news && !has_ranks(rank.group)) vacant.push(rank.group);
-  if (vacant.size() <= kMostGone) return;
-  if (const GroupId oldest = vacant.pop(); !has_ranks(oldest)) {
-    members_.erase(members_.lower_bound({oldest, 0}), members_.upper_bound({oldest, INT_MAX}));
+  if (!is_news || has_ranks(rank.group)) return;
+  VacantGroups& vacant = vacant_[user];
+  const size_t count = count_ranks(rank.group);
+  vacant.groups.push({rank.group, count});
+  vacant.ranks += count;
+  while (vacant.groups.size() > kMostGone || (user != kOperator && vacant.ranks > kMostGoneRanks)) {
+    const auto [oldest, ranks] = vacant.groups.pop();
+    vacant.ranks -= ranks;
+    if (!has_ranks(oldest))
+      members_.erase(members_.lower_bound({oldest, 0}), members_.upper_bound({oldest, INT_MAX}));
   }
 }
 

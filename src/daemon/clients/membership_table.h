@@ -73,8 +73,13 @@ class MembershipTable {
     int groups = 0;
     UserId user = kOperator;
   };
+  struct VacantGroups {
+    Ring<std::pair<GroupId, size_t>> groups;  // With their ranks, the oldest first.
+    size_t ranks = 0;
+  };
   using Awaited = std::vector<std::pair<RecordTable::Row, Record>>;
 
+  size_t count_ranks(GroupId group) const;
   size_t first_awaited_from(const GroupRank& rank) const;
   void stop_awaiting(const GroupRank& rank);
   void note_one_group_less(Incarnation incarnation);
@@ -84,7 +89,7 @@ class MembershipTable {
   std::unique_ptr<PresenceWatch> presences_;
   uint64_t pid_namespace_;
   std::map<GroupRank, Member> members_;
-  std::map<UserId, Ring<GroupId>> vacant_;  // Kept apart, so that no user pushes out another's.
+  std::map<UserId, VacantGroups> vacant_;  // Kept apart, so that no user pushes out another's.
   Ring<RecordTable::Row> rows_of_gone_;
   std::map<Incarnation, Process> incarnations_;
   std::map<UserId, Ring<Incarnation>> in_no_group_;

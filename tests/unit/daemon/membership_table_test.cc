@@ -172,5 +172,18 @@ TEST_F(NextDaemon, HasFewRowsToReadHoweverLongATenantsReasons) {
   EXPECT_NE(failure_of(kMany), nullptr);
 }
 
+TEST_F(NextDaemon, ATenantsLargeGroupsAreForgottenSooner) {
+  constexpr GroupId kGroups = 20'000;
+  constexpr int kRanks = 32;
+  leave(kGroups + 1);
+  for (GroupId group = 1; group <= kGroups; ++group) {
+    for (int rank = 0; rank < kRanks; ++rank) ranks_->join({group, rank}, 1, 1000, {});
+    for (int rank = kRanks - 1; rank >= 0; --rank) ranks_->note_gone({group, rank}, 1000);
+  }
+  EXPECT_FALSE(ranks_->has_gone({1, 0}));
+  EXPECT_TRUE(ranks_->has_gone({kGroups / 2, 0}));
+  EXPECT_TRUE(ranks_->has_gone({kGroups + 1, 0}));
+}
+
 }  // namespace
 }  // namespace weft::clients
