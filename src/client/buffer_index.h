@@ -22,8 +22,13 @@ class BufferIndex {
 
  private:
   // Buffers of like size lie together, since only among those is the search for an overlap short.
+  // The hulls of a matrix's columns all overlap, so those lie in the order of their phases.
   struct Entry {
     int size_bits = 0;
+    uintptr_t stretch = 0;  // Its start, rounded down to about its size.
+    uint64_t period = 0;
+    uint64_t row_bytes = 0;
+    uint64_t phase = 0;  // Its start, modulo the period.
     uintptr_t start = 0;
     uint64_t bytes = 0;
     uint64_t place = 0;
@@ -31,8 +36,9 @@ class BufferIndex {
     auto operator<=>(const Entry&) const = default;
   };
 
-  static Entry entry_of(std::span<std::byte> hull, uint64_t place);
-  uint64_t find_before(const Footprint& sought, uint64_t later) const;
+  static Entry entry_of(const Buffers::Outline& outline, uint64_t place);
+  static uint64_t phases_to_skip(const Entry& entry, const Entry& sought);
+  uint64_t find_before(const Entry& sought, const Footprint& footprint) const;
 
   std::multimap<Entry, Footprint> entries_;
 };

@@ -86,6 +86,11 @@ bool Buffers::append(std::byte* data, uint64_t row_bytes, std::span<const weft_a
   hulls_.emplace_back(data - static_cast<uint64_t>(address_of(data) - lowest),
                       static_cast<uint64_t>(end - lowest));
   bytes_ += bytes;
+  if (!region.axes.empty()) {
+    const Footprint footprint = region.footprint();
+    region.period = footprint.period();
+    region.joined_row_bytes = footprint.row_bytes();
+  }
 
   Region* const last = regions_.empty() ? nullptr : &regions_.back();
   if (last != nullptr && last->axes.empty() && region.axes.empty() &&
@@ -112,6 +117,12 @@ bool Buffers::share_bytes_with(const Buffers& other) const {
   BufferIndex index;
   index.add(other, 1);
   return index.find_before(*this, 2) != 0;
+}
+
+Buffers::Outline Buffers::outline(size_t region) const {
+  const Region& each = regions_[region];
+  const std::span<std::byte> hull = each.hull();
+  return {hull, each.period, each.period != 0 ? each.joined_row_bytes : hull.size()};
 }
 
 bool Buffers::cover(const Buffers& other) const {
@@ -164,8 +175,9 @@ std::byte* Buffers::Region::row(uint64_t number) const {
 std::span<std::byte> Buffers::Region::hull() const {
   uint64_t below = 0;
   uint64_t above = row_bytes;
-  for (const Axis& axis : axes)
+  for (const Axis& axis : axes) {
     (axis.stride < 0 ? below : above) += axis.distance() * (axis.count - 1);
+  }
   return {data - below, below + above};
 }
 

@@ -39,7 +39,12 @@ class Buffers {
 
   // Buffers that touch make one region.
   size_t count_regions() const { return regions_.size(); }
-  std::span<std::byte> hull(size_t region) const { return regions_[region].hull(); }
+  struct Outline {
+    std::span<std::byte> hull;
+    uint64_t period = 0;  // Its rows begin at multiples of this in its hull. 0 if it has only one.
+    uint64_t row_bytes = 0;
+  };
+  Outline outline(size_t region) const;  // Needs no memory.
   Footprint footprint(size_t region) const { return regions_[region].footprint(); }
 
   // Whether all of the other's bytes are plainly among these.
@@ -70,6 +75,8 @@ class Buffers {
     std::byte* data = nullptr;
     uint64_t row_bytes = 0;
     std::vector<Axis> axes;  // The innermost first.
+    uint64_t period = 0;     // These two are its footprint's, if it has axes.
+    uint64_t joined_row_bytes = 0;
     bool is_skipped = false;
     mutable bool is_known_readable = false;
     mutable bool is_known_writable = false;

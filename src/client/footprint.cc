@@ -88,6 +88,12 @@ uint64_t Footprint::span() const {
   return bytes;
 }
 
+uint64_t Footprint::period() const {
+  uint64_t period = 0;
+  for (const Axis& axis : axes_) period = std::gcd(period, axis.stride);
+  return period;
+}
+
 uint64_t Footprint::count_rows() const {
   uint64_t count = 1;
   for (const Axis& axis : axes_) count *= axis.count;

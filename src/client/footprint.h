@@ -20,6 +20,7 @@ class Footprint {
   uint64_t span() const;  // From its lowest byte to its highest.
 
   uint64_t row_bytes() const { return row_bytes_; }
+  uint64_t period() const;  // The greatest that divides all its strides, or 0.
   uint64_t count_rows() const;
   uint64_t offset_of_row(uint64_t number) const;
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <map>
 #include <random>
 
@@ -47,6 +48,24 @@ TEST(BufferIndexTest, ColumnsOfAMatrixAreApartButCrossItsRows) {
   index.add(received, 1);
   EXPECT_FALSE(index.find_before(column(4), 2));
   EXPECT_TRUE(index.find_before(Buffers(std::span(matrix).subspan(50, 10)), 2));
+}
+
+TEST(BufferIndexTest, AColumnIsFoundAmongThousandsAboutAsQuicklyAsARow) {
+  constexpr ptrdiff_t kCount = 20'000;
+  std::vector<std::byte> matrix(4 * kCount);
+  const auto time_on_a_core = [&](ptrdiff_t apart, ptrdiff_t stride) {
+    const std::clock_t began = std::clock();
+    const weft_axis down{.count = 4, .stride = stride};
+    BufferIndex index;
+    for (ptrdiff_t number = 0; number < kCount; ++number) {
+      Buffers buffers;
+      buffers.append(&matrix[number * apart], 1, {&down, 1});
+      index.add(buffers, 1 + number);
+      EXPECT_EQ(index.find_before(buffers, 1 + kCount), 1 + number);
+    }
+    return std::clock() - began;
+  };
+  EXPECT_LT(time_on_a_core(1, kCount), 20 * time_on_a_core(4, 1) + 3 * CLOCKS_PER_SEC);
 }
 
 }  // namespace
