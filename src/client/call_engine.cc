@@ -336,7 +336,7 @@ void CallEngine::conclude(Operation& call) {
   if (outcome) {
     if (!queues_.wait_to_deliver(call)) return await_copy(call, kOutput);
     call.stage = kArrived;
-    return;
+    return requests_.free_only_slot(call);  // The calls that it waits for may need one.
   }
   const std::shared_ptr<Membership> membership = call.membership;
   if (call.loan.must_restore_input()) {

@@ -27,7 +27,9 @@ void CallQueues::retry(std::list<Queue>& queues) {
 bool CallQueues::has_room(const Queue& queue, const Operation& call) const {
   if (queue.under_way.empty()) return true;
   if (queue.unsubmitted != nullptr) return false;
-  if (!queue.waiting.empty() && queue.waiting.begin()->first <= queue.urgent_until) return true;
+  if (!queue.waiting.empty() && queue.waiting.begin()->first <= queue.urgent_until) {
+    return under_way_ < kSlots / 2;  // The rest are for the receives that let these end.
+  }
   // To the daemon each lap is a queue, whose progress does not count for the next.
   if (call.sequence && lap_of(*queue.under_way.front()->sequence) != lap_of(*call.sequence)) {
     return false;

@@ -115,7 +115,7 @@ class CallQueues {
     std::vector<Operation*> under_way;
     const Operation* unsubmitted = nullptr;
     uint64_t awaited_place = 0;        // Of the call that has stalled it, or 0.
-    uint64_t urgent_until = 0;         // Its calls up to this place begin whatever the limits are.
+    uint64_t urgent_until = 0;         // Its calls up to this place are spared the limits above.
     std::list<Queue>* list = nullptr;  // That it is in.
 
     Duration shortest_running_timeout() const;

@@ -81,6 +81,10 @@ Status Requests::take_slot(Operation& operation, Kind kind, Instant now) {
 
 void Requests::free_slot(Operation& operation) {
   std::exchange(operation.loan, {}).return_to(arena_);
+  free_only_slot(operation);
+}
+
+void Requests::free_only_slot(Operation& operation) {
   const uint32_t slot = std::exchange(operation.slot, kNoSlot);
   if (slot == kNoSlot) return;
   by_slot_[slot] = nullptr;

@@ -23,6 +23,7 @@ class Requests {
   enum class Kind { kFile, kQuestion, kCall };
   Status take_slot(Operation& operation, Kind kind, Instant now);
   void free_slot(Operation& operation);  // And its loan.
+  void free_only_slot(Operation& operation);
   Slot& slot_of(const Operation& operation) const { return arena_.table().slots[operation.slot]; }
   Operation* in_slot(uint32_t slot) const {
     return slot < by_slot_.size() ? by_slot_[slot] : nullptr;

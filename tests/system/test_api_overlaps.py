@@ -8,7 +8,7 @@ from typing import Any, Callable
 import numpy as np
 import pytest
 
-from c_api import ABORTED, INT32, INVALID, PENDING, TIMED_OUT, UNAVAILABLE, Library, Rank, Request, failure_of, wait_all
+from c_api import ABORTED, INT32, INVALID, OK, PENDING, TIMED_OUT, UNAVAILABLE, Library, Rank, Request, failure_of, wait_all
 from fabrics import PATIENCE, Fabric, wait_for
 from test_api_lists import start
 from test_api_queues import numbers
@@ -104,6 +104,19 @@ def test_receives_may_overwrite_the_buffers_of_sends_in_any_order(fabric: Fabric
             expected[rank.rank, target] = message
     wait_all(requests)
     np.testing.assert_array_equal(arrays, expected)
+
+
+def test_sends_that_a_receive_waits_for_leave_slots_for_other_receives(fabric: Fabric, library: Library) -> None:
+    first, second = library.form(fabric, [0, 0], 1800)
+    rows = np.zeros((34_000, 1), np.int32)
+    for row in rows:
+        first.send(row, 1)
+    first.receive(rows[-1], 1)
+    second.send(numbers(1), 0).wait()
+    # The first of these may begin before the sends have been hurried.
+    for _ in range(2):
+        second.send(numbers(1), 0)
+        assert first.receive(numbers(1), 1).wait(3 * PATIENCE) == OK
 
 
 def test_a_timeout_stands_still_behind_a_held_send_that_waits_for_a_held_receive(fabric: Fabric, library: Library) -> None:
