@@ -139,7 +139,8 @@ WEFT_API weft_status weft_draw_group_id(weft_client* client, weft_group_id* id);
  * An operation fails after `timeout_seconds` without progress, be it for a rank that does not
  * arrive, a path or a daemon; 0 means 10 seconds. Progress counts on any host that it waits for,
  * and in any operation that is queued before it: the collectives are one queue, and the sends from
- * one rank to another are one. A group fails as a whole: once one operation has,
+ * one rank to another are one. It also counts in an operation whose buffer it waits for.
+ * A group fails as a whole: once one operation has,
  * all others do, on every rank, with the same reason. Destroy it and form another, or see
  * weft_step. */
 WEFT_API weft_status weft_group_create(weft_client* client, const weft_group_id* id, int rank,

@@ -56,7 +56,7 @@ Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membersh
     enqueue(*roll_call, number++);
   }
   enqueue(operation, number++);
-  if (operation.room != Operation::Room::kLent) pass_on_timeouts(operation);
+  if (operation.room != Operation::Room::kLent) pass_on_timeouts(operation, now);
   membership->operations_started.set(queue, number);
   withdraw.cancel();
   operation.expects_caller = operation.call.is_awaited;
@@ -119,7 +119,7 @@ bool CallEngine::advance(Instant now) {
       } else if (Operation* const next = queues_.next()) {
         begin(*next, now);
       } else {
-        pass_on_inherited_timeouts(/*is_due=*/false);
+        pass_on_news(/*is_due=*/false, now);
         // Before looking, so that whatever is concluded afterwards rings.
         if (queues_.has_waiting() || unattended_ > 0) doorbell.listen(Doorbell::kAnyConclusion);
         if (!collect()) return true;
@@ -132,7 +132,7 @@ bool CallEngine::advance(Instant now) {
 }
 
 void CallEngine::check_timeouts(Instant now) try {
-  pass_on_inherited_timeouts(/*is_due=*/true);
+  pass_on_news(/*is_due=*/true, now);
   if (!queues_.has_waiting()) return;
   queues_.retry_overdue(now);
   advance(now);
@@ -282,8 +282,7 @@ void CallEngine::submit(Operation& call) {
   message.peers = membership.peers;
   message.incarnation = membership.incarnation;
   message.weight = call.weight;
-  requests_.slot_of(call).set_unreachable_timeout(call.unreachable_timeout);
-  pass_on_timeouts(call);
+  pass_on_timeouts(call, call.started);
   const Finish finish = finish_after_opening(*call.sequence);
   driver_.launch(call, {encode(message, encode(finish, call.call.type_name))});
   drop_copy(call);
@@ -292,22 +291,29 @@ void CallEngine::submit(Operation& call) {
   call.loan.has_slices_due() ? await_copy(call, kSlices) : nudge(call);
 }
 
-void CallEngine::pass_on_timeouts(const Operation& call) {
-  const Duration shortest = queues_.shortest_timeout_waiting_with(call);
+void CallEngine::pass_on_timeouts(const Operation& call, Instant now) {
+  auto [shortest, unreachable] = queues_.shortest_timeouts_waiting_with(call);
   bool is_news = false;
-  for (const Operation* each : queues_.under_way_with(call)) {
+  const std::span<Operation* const> under_way = queues_.under_way_with(call);
+  for (size_t left = under_way.size(); left > 0; --left) {
+    Operation* const each = under_way[left - 1];
     if (each->slot == kNoSlot) continue;
     const uint32_t behind = shortest < each->timeout ? to_milliseconds(shortest) : 0;
     Slot& slot = requests_.slot_of(*each);
     each->is_held && !queues_.inherits_timeout(call) ? slot.hold_timeout() : slot.let_timeout_run();
-    const uint32_t known = slot.timeout_behind_ms.exchange(behind);
-    is_news |= known != behind && each->stage == kSubmitted;
+    unreachable = std::min(unreachable, each->unreachable_timeout);
+    slot.limit_unreachable_timeout(unreachable);
+    if (!slot.set_timeout_behind(behind)) continue;
+    each->behind_since = now;
+    is_news |= each->stage == kSubmitted;
   }
   if (is_news) driver_.send({encode(ReviewTimeouts{.member = call.membership->number})});
 }
 
-void CallEngine::pass_on_inherited_timeouts(bool is_due) {
-  for (const Operation* each : queues_.update_inherited_timeouts(is_due)) pass_on_timeouts(*each);
+void CallEngine::pass_on_news(bool is_due, Instant now) {
+  const CallQueues::News news = queues_.take_news(is_due);
+  for (const Operation* each : news.heirs) pass_on_timeouts(*each, now);
+  for (const Dependency& each : news.dependencies) driver_.send({encode(each)});
 }
 
 // Returns whether any slot had been announced.
@@ -427,7 +433,7 @@ void CallEngine::hold_timeout(Operation& call, bool is_held, Instant now) {
   call.is_held = is_held;
   if (call.stage == kEnded) return;
   queues_.set_held(call, is_held);
-  pass_on_timeouts(call);
+  pass_on_timeouts(call, now);
   advance(now);
 }
 

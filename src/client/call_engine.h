@@ -49,6 +49,9 @@ class CallEngine {
   // memory.
   void check_timeouts(Instant now);
 
+  // The next check tells it of the calls that wait here.
+  void note_new_daemon() { queues_.note_new_daemon(); }
+
   // A large copy, of this call or of any, that no other thread is making. The driver calls copy(),
   // for which it need not keep others out, and then finish_copy().
   Operation* take_copy(Operation* only);
@@ -104,8 +107,8 @@ class CallEngine {
   void publish(Operation& call, Status outcome);
   void watch(Operation& call);
   void watch_those_before(const Operation& collective);
-  void pass_on_timeouts(const Operation& call);
-  void pass_on_inherited_timeouts(bool is_due);
+  void pass_on_timeouts(const Operation& call, Instant now);
+  void pass_on_news(bool is_due, Instant now);
 
   Arena& arena_;
   Requests& requests_;

@@ -80,6 +80,7 @@ bool CallQueues::wait_to_deliver(Operation& call) {
   made.push_back({.key = {member, call.place},
                   .waiting = {{call.place, &call}},
                   .timeouts = {{call.timeout, call.place}},
+                  .unreachable_timeouts = {{call.unreachable_timeout, call.place}},
                   .list = &made});
   const auto own = made.begin();
   if (former->held.contains(call.place)) own->held.insert(call.place);
@@ -126,6 +127,9 @@ void CallQueues::add(Operation& call) {
   queue->waiting.emplace(call.place, &call);
   ++waiting_;
   queue->timeouts.emplace(call.timeout, call.place);
+  if (call.unreachable_timeout != Duration::max()) {
+    queue->unreachable_timeouts.emplace(call.unreachable_timeout, call.place);
+  }
   group.unread_inputs.add(call.call.inputs, call.place);
   group.outputs.add(call.call.outputs, call.place);
 }
@@ -150,6 +154,7 @@ void CallQueues::leave(Position queue, const Operation& call) {
   waiting_ -= queue->waiting.erase(call.place);
   under_way_ -= std::erase(queue->under_way, &call);
   queue->timeouts.erase({call.timeout, call.place});
+  queue->unreachable_timeouts.erase({call.unreachable_timeout, call.place});
   queue->held.erase(call.place);
   if (queue->unsubmitted == &call) queue->unsubmitted = nullptr;
   retry(queue);
@@ -202,6 +207,7 @@ void CallQueues::begin(Operation& call) {
   ++under_way_;
   waiting_ -= queue.waiting.erase(call.place);
   queue.timeouts.erase({call.timeout, call.place});
+  queue.unreachable_timeouts.erase({call.unreachable_timeout, call.place});
   queue.unsubmitted = &call;
 }
 
@@ -293,65 +299,6 @@ std::set<int> CallQueues::senders_awaited(const Membership& membership, uint32_t
 
 std::span<Operation* const> CallQueues::under_way_with(const Operation& call) const {
   return find(call)->under_way;
-}
-
-Duration CallQueues::Queue::shortest_running_timeout() const {
-  for (auto earliest = timeouts.begin(); earliest != timeouts.end();
-       earliest = timeouts.upper_bound({earliest->first, UINT64_MAX})) {
-    if (held.empty() || earliest->second < *held.begin()) return earliest->first;
-  }
-  return Duration::max();
-}
-
-Duration CallQueues::shortest_timeout_waiting_with(const Operation& call) const {
-  const auto queue = find(call);
-  const auto inherited = inherited_.find(queue->key);
-  return std::min(queue->shortest_running_timeout(),
-                  inherited != inherited_.end() ? inherited->second : Duration::max());
-}
-
-std::map<CallQueues::Key, Duration> CallQueues::find_inherited_timeouts() const {
-  std::map<Key, Duration> inherited;
-  if (waiting_ == 0) return inherited;
-  for (const auto& [key, stalled] : queues_) {
-    const Duration timeout = stalled->shortest_running_timeout();
-    if (timeout == Duration::max()) continue;
-    for (Position queue = stalled; queue->awaited_place != 0;) {
-      const auto awaited = places_.at(queue->awaited_place).queue;
-      if (std::exchange(queue, awaited) == awaited) break;
-      Duration& shortest = inherited.try_emplace(queue->key, Duration::max()).first->second;
-      if (shortest <= timeout) break;
-      shortest = timeout;
-    }
-  }
-  return inherited;
-}
-
-std::vector<Operation*> CallQueues::update_inherited_timeouts(bool is_due) {
-  constexpr size_t kQueuesPerChange = 64;
-  if (changes_ == 0 || (!is_due && changes_ * kQueuesPerChange < queues_.size())) return {};
-  std::map<Key, Duration> inherited = find_inherited_timeouts();
-  std::vector<std::pair<Key, Duration>> changes;
-  std::ranges::set_symmetric_difference(inherited, inherited_, std::back_inserter(changes));
-  std::vector<Operation*> calls;
-  for (const auto& [key, timeout] : changes) {
-    const auto queue = queues_.find(key);
-    if (queue == queues_.end() || queue->second->under_way.empty()) continue;
-    calls.push_back(queue->second->under_way.front());
-  }
-  inherited_ = std::move(inherited);
-  changes_ = 0;
-  return calls;
-}
-
-void CallQueues::set_held(Operation& call, bool is_held) {
-  ++changes_;
-  std::set<uint64_t>& held = find(call)->held;
-  if (is_held && call.timeout >= kShortestTimeoutToHold) {
-    held.insert(call.place);
-  } else {
-    held.erase(call.place);
-  }
 }
 
 }  // namespace weft::clients

@@ -84,19 +84,31 @@ class CallQueues {
   // The ranks from which a receive with this tag waits for its turn.
   std::set<int> senders_awaited(const Membership& membership, uint32_t tag) const;
 
+  struct Timeouts {
+    Duration plain = Duration::max();
+    Duration unreachable = Duration::max();
+
+    bool limit_to(const Timeouts& other);  // Returns whether either has become shorter.
+    auto operator<=>(const Timeouts&) const = default;
+  };
+
   // A call keeps its own timeout while it waits, which those under way before it must enforce. It
   // stands still behind a call whose timeout is held.
   std::span<Operation* const> under_way_with(const Operation& call) const;
-  Duration shortest_timeout_waiting_with(const Operation& call) const;
+  Timeouts shortest_timeouts_waiting_with(const Operation& call) const;
   void set_held(Operation& call, bool is_held);
 
-  // So must those of another queue that it waits for, even if their own timeouts are held. This
-  // gives a call under way of each queue for which that has changed. It looks at every queue, so
-  // among many it lets changes gather, unless `is_due`.
-  std::vector<Operation*> update_inherited_timeouts(bool is_due);
-  bool inherits_timeout(const Operation& call) const {
-    return inherited_.contains(find(call)->key);
-  }
+  // So must those of another queue that it waits for, even if their own timeouts are held.
+  bool inherits_timeout(const Operation& call) const;
+
+  // What has changed in who waits for whom. This looks at every queue, so among many it lets
+  // changes gather, unless `is_due`.
+  struct News {
+    std::vector<Operation*> heirs;  // A call under way of each queue that inherits other timeouts.
+    std::vector<Dependency> dependencies;
+  };
+  News take_news(bool is_due);
+  void note_new_daemon();  // To which all dependencies are news.
 
  private:
   struct Key {
@@ -109,9 +121,10 @@ class CallQueues {
 
   struct Queue {
     Key key;
-    std::map<uint64_t, Operation*> waiting;            // By place.
-    std::set<std::pair<Duration, uint64_t>> timeouts;  // Of those, with their places.
-    std::set<uint64_t> held;                           // Places, of calls under way too.
+    std::map<uint64_t, Operation*> waiting;                        // By place.
+    std::set<std::pair<Duration, uint64_t>> timeouts;              // Of those, with their places.
+    std::set<std::pair<Duration, uint64_t>> unreachable_timeouts;  // Likewise.
+    std::set<uint64_t> held;  // Places, of calls under way too.
     std::vector<Operation*> under_way;
     const Operation* unsubmitted = nullptr;
     uint64_t awaited_place = 0;        // Of the call that has stalled it, or 0.
@@ -119,6 +132,7 @@ class CallQueues {
     std::list<Queue>* list = nullptr;  // That it is in.
 
     Duration shortest_running_timeout() const;
+    Timeouts shortest_timeouts() const;
   };
   using Position = std::list<Queue>::iterator;
 
@@ -147,7 +161,8 @@ class CallQueues {
   bool has_room(const Queue& queue, const Operation& call) const;
   uint64_t find_user_of_output(const Operation& call, uint64_t place) const;
   uint64_t find_dependency(const Operation& call, uint64_t place) const;
-  std::map<Key, Duration> find_inherited_timeouts() const;
+  std::map<Key, Timeouts> find_inherited_timeouts() const;
+  std::map<Key, Key> find_dependencies() const;
 
   // Each queue is in one of these, or is stalled at a place.
   std::list<Queue> ready_;    // To be looked at.
@@ -156,8 +171,9 @@ class CallQueues {
   std::map<Key, Position> queues_;
   std::map<MemberNumber, Group> groups_;  // Those that have queues.
   std::map<uint64_t, Place> places_;      // Of all calls.
-  std::map<Key, Duration> inherited_;
-  size_t changes_ = 0;  // Since those were updated.
+  std::map<Key, Timeouts> inherited_;
+  std::map<Key, Key> dependencies_;  // For each stalled queue, the one at the end of its chain.
+  size_t changes_ = 0;               // Since those were updated.
   uint64_t last_place_ = 0;
   size_t waiting_ = 0;
   size_t under_way_ = 0;

@@ -217,7 +217,8 @@ class Client final : private CallEngine::Driver {
   void tend_link(Instant now);
   void reintroduce();
   void repeat_announcements();
-  Duration shortest_timeout_at(const Operation& operation) const;
+  Instant end_of_patience(const Operation& operation, Instant silent_since, Duration least,
+                          double part) const;
   void watch_silence(Instant now);
   void give_up(const Error& error, bool daemon_may_wake);
   void declare_all_left();

@@ -48,6 +48,7 @@ struct Operation {
   Outgoing message;  // Kept, to be sent again to a restarted daemon.
   Instant started;   // When it took its slot.
   Duration timeout{};
+  Instant behind_since;  // When Slot::timeout_behind_ms began to run.
 
   std::shared_ptr<Membership> membership;  // None for a file or a question.
   std::optional<Error> taken_back;         // Why the library, and not the daemon, has ended it.

@@ -115,7 +115,7 @@ Status Client::ask_for_sender(SenderSearch& search, const Membership& membership
                            .member = search.member,
                            .tag = search.tag,
                            .last_named = search.last_named};
-  slot_of(**question).set_unreachable_timeout(membership.unreachable_timeout);
+  slot_of(**question).limit_unreachable_timeout(membership.unreachable_timeout);
   launch(**question, {encode(message)});
   search.question = *question;
   return {};

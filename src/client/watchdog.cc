@@ -161,8 +161,7 @@ Status Client::meet_daemon() {
 bool Client::is_about_to_give_up(Instant now) {
   return silent_since_ &&
          std::ranges::any_of(requests_.unfinished(), [&](const Operation* operation) {
-           const Duration silence = now - std::max(*silent_since_, operation->started);
-           return silence >= std::max(shortest_timeout_at(*operation), kShortestFreeze) * 3 / 4;
+           return now >= end_of_patience(*operation, *silent_since_, kShortestFreeze, 0.75);
          });
 }
 
@@ -295,6 +294,7 @@ void Client::reintroduce() {
   for (Operation* operation : succeeded_unheard) arena_.table().conclude(operation->slot, {});
   reintroduce_sends();
   for (const Operation* operation : requests_.unfinished()) link_.send(operation->message);
+  calls_.note_new_daemon();
   // Its answer ends the outage. Otherwise an idle client would count the next one from this one.
   link_.send({encode(Ping{})});
 }
@@ -312,10 +312,17 @@ void Client::repeat_announcements() {
   if (has_any) arena_.table().doorbell.wake_all();
 }
 
-// Its own, or that of a call which waits behind it.
-Duration Client::shortest_timeout_at(const Operation& operation) const {
+// When a silence has lasted for this part of its timeout, or of that of a call which waits behind
+// it. Each counts only from its own start.
+Instant Client::end_of_patience(const Operation& operation, Instant silent_since, Duration least,
+                                double part) const {
+  const auto end_of = [&](Instant start, Duration timeout) {
+    return std::max({silent_since, operation.started, start}) +
+           scaled(std::max(timeout, least), part);
+  };
   const Duration behind = slot_of(operation).timeout_behind_ms.load() * 1ms;
-  return behind > 0s ? std::min(behind, operation.timeout) : operation.timeout;
+  return std::min(end_of(operation.started, operation.timeout),
+                  behind > 0s ? end_of(operation.behind_since, behind) : kNever);
 }
 
 // Operations are timed out by the daemon, so this must catch a daemon that no longer answers.
@@ -338,8 +345,9 @@ void Client::watch_silence(Instant now) {
   for (Operation* operation : waiting) {
     const Instant unanswered_since = std::max(*silent_since_, operation->started);
     const Duration silence = now - unanswered_since;
-    if (silence < shortest_timeout_at(*operation) || slot_of(*operation).is_concluded()) continue;
-    if (link_.is_up() && silence < kShortestFreeze) continue;
+    const Duration least = link_.is_up() ? kShortestFreeze : Duration();
+    if (now < end_of_patience(*operation, *silent_since_, least, 1)) continue;
+    if (slot_of(*operation).is_concluded()) continue;
     // A send that was left to the daemon times out only for somebody who still waits for it.
     const bool is_awaited = operation->awaited_until >= unanswered_since + operation->timeout;
     if (link_.is_up() && operation->is_left_to_daemon && !is_awaited) continue;

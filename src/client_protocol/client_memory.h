@@ -47,6 +47,7 @@ struct Budget {
   int64_t operations = 0;      // In the transport. The ranks of a host make one of a collective.
   int64_t past_successes = 0;  // These are never given back.
   int64_t planned_ranges = 0;
+  int64_t dependencies = 1 << 17;  // See Dependency.
 
   // What of those two is kept for operations that are the first of their queues.
   int64_t reserved_operations = 0;

@@ -61,6 +61,7 @@ enum class MessageKind : uint32_t {
   kRecordFileFailure,
   kForgetFileFailure,
   kFindTag,
+  kDependency,
   kWelcome = kHello - 1,
 };
 
@@ -201,6 +202,16 @@ struct Submit {
 struct ReviewTimeouts {
   MessageKind kind = MessageKind::kReviewTimeouts;
   MemberNumber member = 0;
+};
+
+// The member has started a call that it cannot submit, since a call of another of its queues has
+// the buffer. Each queue is named by its sequence 0, or 1 if the member is its receiver.
+struct Dependency {
+  MessageKind kind = MessageKind::kDependency;
+  uint32_t has_ended = 0;
+  MemberNumber member = 0;
+  Sequence queue = 0;
+  Sequence awaited_queue = 0;
 };
 
 // With the kind kWithdrawReceives it ends only the member's receives. Tail: the error's message.

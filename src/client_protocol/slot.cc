@@ -15,6 +15,7 @@ void Slot::clear() {
   hold_ = 0;
   suspect_lasted_ms_.store(0, std::memory_order_relaxed);
   timeout_behind_ms = 0;
+  unreachable_timeout_ms_.store(0, std::memory_order_relaxed);
   found = -1;
   state_ = kPending;
 }
@@ -24,9 +25,22 @@ void Slot::let_timeout_run() {
   hold_.compare_exchange_strong(held, kHoldEnded);
 }
 
-void Slot::set_unreachable_timeout(Duration timeout) {
-  unreachable_timeout_ms_.store(timeout == Duration::max() ? 0 : timeout / 1ms,
-                                std::memory_order_release);
+// In this order, so that the daemon never counts a new timeout from the start of an old one.
+bool Slot::set_timeout_behind(uint32_t milliseconds) {
+  if (timeout_behind_ms == milliseconds) return false;
+  behind_since_ = kNever;
+  timeout_behind_ms = milliseconds;
+  return true;
+}
+
+Instant Slot::note_timeout_behind(Instant now) {
+  Instant since = kNever;
+  behind_since_.compare_exchange_strong(since, now);
+  return std::clamp(since, Instant(), now);
+}
+
+void Slot::limit_unreachable_timeout(Duration timeout) {
+  if (timeout < unreachable_timeout()) unreachable_timeout_ms_ = timeout / 1ms;
 }
 
 // It sets how often a peer is asked, and never runs out for one that is only late.

@@ -111,11 +111,15 @@ class Slot {
   void let_timeout_run();
 
   // By the library: the shortest timeout of the calls that wait there behind this one, if it is
-  // shorter than this one's. Otherwise 0.
+  // shorter than this one's. Otherwise 0. The setter returns whether it has changed.
   std::atomic<uint32_t> timeout_behind_ms;
+  bool set_timeout_behind(uint32_t milliseconds);
 
-  // By the library, before it submits an operation: as in Request.
-  void set_unreachable_timeout(Duration timeout);
+  // By the daemon, on its clock, after it has read that timeout: when any daemon first did.
+  Instant note_timeout_behind(Instant now);
+
+  // By the library, for the operation and for each call that waits for it: as in Request.
+  void limit_unreachable_timeout(Duration timeout);
   Duration unreachable_timeout() const;
 
   // By the daemon. take_end_of_hold() is true once after each hold.
@@ -163,7 +167,8 @@ class Slot {
   void set_message(std::string_view text);
 
   std::atomic<uint32_t> state_;
-  std::array<char, 892> message_;                 // The daemon may write it before it loses.
+  std::array<char, 884> message_;                 // The daemon may write it before it loses.
+  std::atomic<Instant> behind_since_;             // Or kNever.
   std::atomic<uint32_t> unreachable_timeout_ms_;  // 0 if there is none.
   std::atomic<uint32_t> suspect_;                 // Its symptom above its host.
   std::atomic<uint32_t> suspect_lasted_ms_;       // 0 if there is none.

@@ -4,7 +4,7 @@ import time
 import numpy as np
 import pytest
 
-from c_api import PENDING, TIMED_OUT, failure_of, wait_all
+from c_api import PENDING, TIMED_OUT, UNAVAILABLE, failure_of, wait_all
 
 pytestmark = pytest.mark.sanitized
 
@@ -78,4 +78,16 @@ def test_a_late_rank_is_given_the_whole_timeout(fabric, library, hosts):
     set_timeout(rank, 2)
     began = time.monotonic()
     assert failure_of(lambda: rank.barrier().wait(FAR_TOO_LONG)).status == TIMED_OUT
+    assert time.monotonic() - began >= 2
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_call_that_waits_in_the_library_counts_a_daemons_absence_from_its_own_start(fabric, library, fault):
+    rank, _ = form(library, fabric, [0, 1])
+    buffer = np.zeros(4, np.int32)
+    fabric.run("fault", fault, "host0")
+    assert rank.allreduce(buffer, buffer).wait(3) == PENDING
+    set_timeout(rank, 2)
+    began = time.monotonic()
+    assert failure_of(lambda: rank.allreduce(buffer, buffer).wait(FAR_TOO_LONG)).status == UNAVAILABLE
     assert time.monotonic() - began >= 2

@@ -38,6 +38,15 @@ def test_a_rank_that_waits_times_out_while_its_daemon_keeps_restarting(make_fabr
     assert failure_amid_restarts(fabric, 0, first.barrier()).status in (TIMED_OUT, UNAVAILABLE)
 
 
+def test_restarts_do_not_put_off_the_timeout_of_a_call_that_waits_in_the_library(fabric, library):
+    first, _ = ranks = library.form(fabric, [0, 1], 100 * PATIENCE)
+    check_sum(ranks)
+    buffer = np.zeros(4, np.int32)
+    first.allreduce(buffer, buffer)
+    library.call("group_set_timeout", first.handle, float(TIMEOUT))
+    assert failure_amid_restarts(fabric, 0, first.allreduce(buffer, buffer)).status in (TIMED_OUT, UNAVAILABLE)
+
+
 RECEIVER = """
 import os, sys
 import numpy as np

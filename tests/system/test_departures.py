@@ -368,3 +368,17 @@ def test_a_join_that_failed_and_was_tried_again_leaves_no_abort(fabric: Fabric, 
     until = time.monotonic() + 1  # A host is told of one group first, and of more every 250 ms.
     while time.monotonic() < until:
         wait_all([first.send(word(), 1), second.receive(word(), 0)])
+
+
+def test_asking_after_many_ranks_in_turn_finds_the_last(fabric: Fabric, library: Library) -> None:
+    asker, *_, leaver = library.form(fabric, [0] + [1, 2, 3] * 12, TIMEOUT)
+    leaver.leave()
+    has_left = c_int()
+
+    def sweep() -> bool:
+        time.sleep(0.3)  # The daemon limits its questions in each quarter of a second.
+        for rank in range(1, asker.size):
+            library.call("group_has_left", asker.handle, rank, byref(has_left))
+        return bool(has_left.value)
+
+    wait_for(sweep, "the news that the last rank has left")

@@ -80,3 +80,16 @@ def test_a_host_knows_whether_it_is_cut_off(fabric: Fabric, library: Library, fa
     assert is_cut_off(cut)
     fabric.run("fault", "heal")
     wait_for(lambda: not is_cut_off(cut))
+
+
+@pytest.mark.parametrize("place", ["in the daemon", "in the library", "in another queue"])
+def test_the_limit_holds_behind_a_call_that_has_none(fabric: Fabric, library: Library, place: str) -> None:
+    rank, _ = ranks = library.form(fabric, [0, 3], TIMEOUT)
+    check_sum(ranks, 10)
+    buffer = np.zeros(4, np.int32)
+    rank.allreduce(buffer, buffer)
+    library.call("group_set_unreachable_timeout", rank.handle, 2.0)
+    fabric.run("fault", "kill", "host3")
+    request = {"in the daemon": rank.barrier, "in the library": lambda: rank.allreduce(buffer, buffer),
+               "in another queue": lambda: rank.send(buffer, 1)}[place]()
+    assert failure_of(lambda: request.wait(PATIENCE)).status == TIMED_OUT

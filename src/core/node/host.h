@@ -94,6 +94,11 @@ class Host : private Reporter {
   void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now) {
     transport_.watch_for_calls(in_queue, calls, now);
   }
+  // Here or where it waits. Nothing if it is not under way.
+  std::optional<Instant> last_progress_of(const OperationId& id) const {
+    Operation* const operation = transport_.find(id);
+    return operation != nullptr ? std::optional(operation->progress().anywhere()) : std::nullopt;
+  }
   Error with_first_cause(GroupId group, Error timeout) const {
     return transport_.with_first_cause(group, std::move(timeout));
   }

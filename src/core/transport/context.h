@@ -8,6 +8,7 @@
 #include "core/steering/planes.h"
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
+#include "core/transport/crowd.h"
 #include "core/transport/live_hosts.h"
 #include "core/transport/receive_queue.h"
 #include "core/transport/request.h"
@@ -50,6 +51,8 @@ struct Context {
 
   Tickets tickets_given;  // By this lane's receivers.
   Tickets tickets_held;   // For its senders.
+
+  Crowd crowd;
 };
 
 }  // namespace weft

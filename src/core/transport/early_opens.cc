@@ -17,21 +17,32 @@ std::vector<Packet> EarlyOpens::take(const OperationId& id) {
 }
 
 void EarlyOpens::note_query(const OperationId& id) {
-  if (!asked_after_.insert(id).second) return;
-  queries_.push(id);
-  if (queries_.size() > kMost) asked_after_.erase(queries_.pop());
+  asked_after_.renew(id);
+  if (asked_after_.size() > kMost) asked_after_.take(asked_after_.oldest());
+}
+
+void EarlyOpens::note_successes(GroupId group, Sequence first, Sequence last) {
+  const auto erase_from = [&]<typename Key, typename Value>(LruMap<Key, Value>& records) {
+    auto entry = records.by_key().lower_bound(Key{OperationId{group, first}});
+    const Key end{OperationId{group, last + 1}};
+    while (entry != records.by_key().end() && entry->first < end) records.take(entry++->first);
+  };
+  erase_from(opens_);
+  erase_from(asked_after_);
 }
 
 std::vector<Sequence> EarlyOpens::queried_operations(GroupId group) const {
   std::vector<Sequence> sequences;
-  auto id = asked_after_.lower_bound({group, 0});
-  for (; id != asked_after_.end() && id->group == group; ++id) sequences.push_back(id->sequence);
+  auto entry = asked_after_.by_key().lower_bound({group, 0});
+  for (; entry != asked_after_.by_key().end() && entry->first.group == group; ++entry) {
+    sequences.push_back(entry->first.sequence);
+  }
   return sequences;
 }
 
 bool EarlyOpens::is_awaited(const OperationId& id) const {
   const auto entry = opens_.by_key().lower_bound({id});
-  return (entry != opens_.by_key().end() && entry->first.id == id) || asked_after_.contains(id);
+  return (entry != opens_.by_key().end() && entry->first.id == id) || was_queried(id);
 }
 
 std::optional<HostId> EarlyOpens::caller_of(GroupId group) const {

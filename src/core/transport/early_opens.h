@@ -1,11 +1,10 @@
 #pragma once
 
 #include <optional>
-#include <set>
+#include <variant>
 #include <vector>
 
 #include "core/base/lru_map.h"
-#include "core/base/ring.h"
 #include "core/transport/request.h"
 #include "core/wire/packet.h"
 
@@ -30,9 +29,12 @@ class EarlyOpens {
   // A host that has nothing to send in an operation opens nothing, but asks after it.
   void note_query(const OperationId& id);
 
-  // The sequences of the group's operations that have been asked after. Some may since have ended.
+  // Nobody waits for these any more. Their successes may be forgotten before this would be.
+  void note_successes(GroupId group, Sequence first, Sequence last);
+
+  // The sequences of the group's operations that have been asked after. Some may since have begun.
   std::vector<Sequence> queried_operations(GroupId group) const;
-  bool was_queried(const OperationId& id) const { return asked_after_.contains(id); }
+  bool was_queried(const OperationId& id) const { return asked_after_.by_key().contains(id); }
 
   // Whether another host has opened or asked after this operation.
   bool is_awaited(const OperationId& id) const;
@@ -46,8 +48,7 @@ class EarlyOpens {
   };
 
   LruMap<Origin, Packet> opens_;
-  std::set<OperationId> asked_after_;
-  Ring<OperationId> queries_;  // The same, the oldest first.
+  LruMap<OperationId, std::monostate> asked_after_;
 };
 
 }  // namespace weft

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/transport/crowd.h"
+
 namespace weft {
 namespace {
 
@@ -41,24 +43,26 @@ void Line::wake(const Operation& operation) {
 void Line::wake(Place& place) {
   if (std::exchange(place.is_awake, true)) return;
   awake_.emplace(place.number, &place);
-  const auto behind = place.peer ? behind_.find(*place.peer) : behind_.end();
+  const auto behind = behind_.find(place.peer);
   if (behind == behind_.end()) return;
   behind->second.erase(place.number);
   if (behind->second.empty()) behind_.erase(behind);
 }
 
 void Line::wake_next_to(std::optional<HostId> peer) {
-  const auto behind = peer ? behind_.find(*peer) : behind_.end();
+  const auto behind = behind_.find(peer);
   if (behind != behind_.end()) wake(*behind->second.begin()->second);
 }
 
 void Line::note_refusal(Place& place, Use use) {
-  if (use == Use::kBlocked) {
-    if (!place.peer || awake_.size() <= kAwakeForEachWindow ||
-        ++blocked_[*place.peer] <= kAwakeForEachWindow) {
+  const bool is_crowded = use != Use::kIdle && Crowd::stands_aside(places_.size(), refusals_++);
+  if (use == Use::kBlocked || is_crowded) {
+    // Some always stay awake for each destination, to bring the others back.
+    if ((!place.peer && !is_crowded) || awake_.size() <= kAwakeForEachWindow ||
+        ++blocked_[place.peer] <= kAwakeForEachWindow) {
       return;
     }
-    behind_[*place.peer].emplace(place.number, &place);
+    behind_[place.peer].emplace(place.number, &place);
   } else {
     wake_next_to(place.peer);
     if (use == Use::kDeclined) return;

@@ -35,6 +35,7 @@ class Line {
   void remove(const Operation& operation);
   void send_to_back(const Operation& operation);
   bool empty() const { return places_.empty(); }
+  bool is_idle() const { return awake_.empty(); }
 
   // It may no longer be idle.
   void wake(const Operation& operation);
@@ -47,6 +48,7 @@ class Line {
   template <typename Transmit>
   std::optional<Taker> offer(Transmit& transmit) {
     blocked_.clear();
+    refusals_ = 0;
     for (auto next = awake_.begin(); next != awake_.end();) {
       Place& place = *next->second;
       const LinkUse usage = transmit(*place.operation);
@@ -75,8 +77,9 @@ class Line {
 
   // Those that wait for the same window as several that are awake. Whenever one of the latter
   // ceases to wait for it, the first of these takes its place.
-  std::map<HostId, Places> behind_;
-  std::map<HostId, int> blocked_;  // In the offer under way.
+  std::map<std::optional<HostId>, Places> behind_;
+  std::map<std::optional<HostId>, int> blocked_;  // In the offer under way.
+  int refusals_ = 0;                              // Likewise, by those that had something to send.
   uint64_t numbers_ = 0;
 };
 

@@ -385,11 +385,12 @@ void Operation::expire(Instant now) {
 
   // On a link that control packets fill, an open is unanswered because it has not left yet. To
   // repeat it would lengthen the queue without end, and keep all data behind it.
-  const Duration round_trip = context_.timing.round_trip;
-  const Instant repeat_at = outbox_.is_backlogged(now) ? now + round_trip : now;
+  const Duration pause = std::max(context_.timing.round_trip,
+                                  std::min(context_.crowd.between_looks(), between_retries() / 4));
+  const Instant repeat_at = outbox_.is_backlogged(now) ? now + pause : now;
   for (const auto& sender : senders_) {
     const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
-    if (is_retry || now >= due_at()) {
+    if ((is_retry && sender->pause_in_a_crowd() == 0s) || now >= due_at()) {
       outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
       if (!outbox_.is_backlogged(now)) {
         for (Packet& scout : sender->take_round_of_search(now)) outbox_.push(std::move(scout));
@@ -398,6 +399,11 @@ void Operation::expire(Instant now) {
     deadline_ = std::min(deadline_, due_at());
   }
   open_more_senders(now);
+}
+
+size_t Operation::queries_in_round() const {
+  return std::clamp<size_t>(std::min(receivers_.size(), request_.hosts.size() - 1), 1,
+                            QueueWatch::kMostAskedAtOnce);
 }
 
 // A peer that asks long before this host would have has a shorter timeout, which must be met too.

@@ -67,7 +67,8 @@ class Operation {
   // Whether it has bytes to send and has got nowhere for a good part of its timeout, or of a
   // peer's. Each such spell is reported once.
   bool take_starvation() { return std::exchange(is_starved_, false); }
-  bool note_query(Instant now);  // False if the query cannot matter to any slice.
+  size_t queries_in_round() const;  // Roughly, while it is idle. It never changes.
+  bool note_query(Instant now);     // False if the query cannot matter to any slice.
   void skip_waits();
 
   // Sends the opens that `peer` has not accepted, if their next turn is far off. False if none is.

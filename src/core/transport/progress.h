@@ -63,12 +63,13 @@ class Progress {
     std::erase_if(askers_, [&](const auto& entry) {
       return now - entry.second.asked_at > timeout_ / kQueryLifetimesPerTimeout;
     });
-    // Once all has come to a stop, small news matters: it adds up along a chain of hosts.
-    const bool has_stopped = now - anywhere() > timeout_ / kMostReportsPerTimeout * 4;
-    const Duration least_news =
-        is_last ? Duration()
-                : timeout_ / (has_stopped ? kLastNewsPerTimeout : kMostReportsPerTimeout);
     for (auto& [key, asker] : askers_) {
+      const Duration timeout = std::min(timeout_, asker.query.timeout);
+      // Once all has come to a stop, small news matters: it adds up along a chain of hosts.
+      const bool has_stopped = now - anywhere() > timeout / kMostReportsPerTimeout * 4;
+      const Duration least_news =
+          is_last ? Duration()
+                  : timeout / (has_stopped ? kLastNewsPerTimeout : kMostReportsPerTimeout);
       if (asker.told && anywhere() - *asker.told <= least_news) continue;
       asker.told = anywhere();
       send(key.first, ProgressReport{asker.query.group, asker.query.sequence,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "core/transport/operation.h"
@@ -14,7 +15,6 @@ using Standing = ProgressReport::Standing;
 
 constexpr int kRoundsPerTimeout = 8;
 constexpr int kQueriesPerRound = 4;  // To a host that does not answer.
-constexpr size_t kMostAskedAtOnce = 32;
 
 // A query also finds that a rank has gone, or that the news of a failure was missed. That must not
 // take minutes because the timeout is half an hour.
@@ -42,7 +42,8 @@ std::string but_first(HostId held_up, std::string_view why) {
 
 Duration QueueWatch::round_for(Duration timeout, const Context& context) {
   // Hosts that stall together must not all warn at once.
-  const Duration longest = kLongestRound - static_cast<int>(mix(context.self) % 10'000) * 1us;
+  const Duration longest = std::max(kLongestRound, context.crowd.between_queries()) -
+                           static_cast<int>(mix(context.self) % 10'000) * 1us;
   return std::max(std::min(timeout / kRoundsPerTimeout, longest), context.timing.fabric_return());
 }
 
@@ -85,6 +86,10 @@ Duration QueueWatch::between_queries() const {
 
 Status QueueWatch::look(Operation& first, const QueueDeadline& deadline, Instant now) {
   const Request& request = first.request();
+  if (request.requesters != nullptr) {
+    unreachable_timeout_ =
+        std::min(unreachable_timeout_, request.requesters->unreachable_timeout());
+  }
   timeout_ = deadline.timeout();
   idle_since_ = deadline.last_progress().counted_from();
   const AwaitedPeers awaited = first.awaited_peers();
@@ -283,10 +288,14 @@ void QueueWatch::ask(Operation& first, const AwaitedPeers& awaited, Instant now)
   if (!hosts.empty() && !is_backlogged) {
     hosts.push_back(self);
   }
+  // Rounded up, so that hosts whose timeouts are much the same keep their own pace.
+  const auto seconds = std::bit_ceil(static_cast<uint64_t>(timeout_ / 1s) + 1);
+  const Duration timeout = std::min<Duration>(
+      std::chrono::seconds(std::min<uint64_t>(seconds, 1 << 20)), askers_timeout_);
   for (const HostId host : hosts) {
     // One echo that has yet to leave serves all queues.
     const OperationId id = host == self ? OperationId() : first.request().id;
-    first.send(ProgressQuery{id.group, id.sequence, now}.to_packet(), host, id);
+    first.send(ProgressQuery{id.group, id.sequence, now, timeout}.to_packet(), host, id);
     context_->liveness.note_query(host, now);
   }
   look_by(std::min(next_round(), ask_again_at_));
@@ -302,6 +311,14 @@ void QueueWatch::note_answer(HostId peer, const ProgressReport& report) {
     found->second.standing = report.standing;
     found->second.answered = report.asked_at;
   }
+}
+
+// It asks at once, or the word would take a round for each host of a chain.
+bool QueueWatch::keep_pace_with(Duration timeout, Instant now) {
+  if (timeout >= std::min(timeout_, askers_timeout_)) return false;
+  askers_timeout_ = timeout;
+  round_at_ = std::min(round_at_, now - round());
+  return true;
 }
 
 bool QueueWatch::suspects(HostId peer) const {

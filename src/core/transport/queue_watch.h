@@ -39,6 +39,8 @@ struct StallNews {
 // warns the group, so every host's error can name the end of the chain and not a neighbour.
 class QueueWatch {
  public:
+  static constexpr size_t kMostAskedAtOnce = 32;
+
   // `news` is that of the request's group, and must outlive this.
   QueueWatch(Context& context, StallNews& news, const Request& request, Instant now);
 
@@ -50,6 +52,9 @@ class QueueWatch {
 
   void note_answer(HostId peer, const ProgressReport& report);
   bool suspects(HostId peer) const;
+
+  // A host that waits for this queue needs news within `timeout`. True if a look is due for that.
+  bool keep_pace_with(Duration timeout, Instant now);
 
   // If this queue waits for a host that is unreachable, makes that the culprit of `timeout`.
   bool blame_unreachable_host(Error& timeout) const;
@@ -80,7 +85,9 @@ class QueueWatch {
 
   enum class Certainty { kPossible, kLate, kUnreachable, kLost };
 
-  Duration round() const { return round_for(std::min(timeout_, unreachable_timeout_), *context_); }
+  Duration round() const {
+    return round_for(std::min({timeout_, unreachable_timeout_, askers_timeout_}), *context_);
+  }
   Duration between_queries() const;
   bool is_silent(const Operation& first, HostId host, Instant now) const;
   void observe(const Operation& first, const AwaitedPeers& awaited, Instant now);
@@ -99,6 +106,7 @@ class QueueWatch {
   StallNews* news_;
   Duration timeout_;
   Duration unreachable_timeout_;
+  Duration askers_timeout_ = Duration::max();
   Instant idle_since_;
 
   // What an earlier daemon had seen of an unreachable host. It counts on if this one sees the same.

@@ -30,6 +30,10 @@ class RankService {
     UserId user = kOperator;
   };
   virtual std::optional<WaitForRoom> wait_for_room(const OperationId& id, Instant now) = 0;
+
+  // Ranks may have started an operation that is not here yet, since it needs the buffer of one in
+  // another queue. If that is so for all who are missing, this gives the one that they wait for.
+  virtual std::optional<OperationId> dependency_of(const OperationId& id) const = 0;
 };
 
 }  // namespace weft

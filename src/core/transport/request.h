@@ -97,6 +97,9 @@ class Requesters {
 
   // Whether the timeout is to begin again now, because they have held it since the last question.
   virtual bool puts_off_timeout(Instant) { return false; }
+
+  // As in Request. Calls that they start later, and that wait for this one, may shorten it.
+  virtual Duration unreachable_timeout() const { return Duration::max(); }
 };
 
 // The relief that this host would propose, now that it has reduced so much of the tensor.

@@ -53,6 +53,7 @@ class Sender {
 
   // When make_open() is due again, or kNever if there is nothing to ask about.
   Instant open_due_at();
+  Duration pause_in_a_crowd() const;  // The least between two opens.
 
   // Lets the next packet go without waiting for its share of the receiver's link.
   void skip_wait() { ways_.skip_wait(); }
@@ -87,7 +88,9 @@ class Sender {
   // Whether the receiver has failed to answer lately, or says that it has no such operation.
   bool is_unanswered() const { return unanswered_opens_ >= 2; }
   bool is_unknown_there() const { return unknown_there_; }
-  bool is_forgotten_there() const { return unknown_there_ && !is_disputed_ && was_accepted(); }
+  bool is_forgotten_there() const {
+    return unknown_there_ && !is_disputed_ && !is_denial_stale_ && was_accepted();
+  }
   bool has_no_path() const { return ways_.has_no_path(); }
   bool has_started() const { return receiver_id_ != 0; }
 
@@ -168,6 +171,10 @@ class Sender {
   bool wants_tail_probes_ = false;
   bool unknown_there_ = false;
   bool is_disputed_ = false;  // It is unknown there only because the receiver runs another plan.
+  // An early open is denied, and accepted when its operation starts. The denial may arrive last.
+  bool is_denial_stale_ = false;
+  uint64_t accepted_serial_ = 0;
+  Crowd::Member in_crowd_{&context_.crowd.unanswered_senders};
 
   uint32_t serial_ = 0;
   uint32_t serial_at_start_ = 0;

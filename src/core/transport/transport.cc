@@ -86,8 +86,10 @@ void Transport::admit(Request request, Instant now) {
   if (earlier) request.last_progress = earlier.mapped().first.last();
   Outbox& outbox = outbox_of(request.user);
   auto& operation = operations_[id];
+  context_.crowd.operations = operations_.size();
   operation = std::make_unique<Operation>(context_, streams_, outbox, news_[id.group],
                                           std::move(request), now);
+  context_.crowd.queries += operation->queries_in_round();
   if (earlier) std::tie(operation->progress(), operation->watch()) = earlier.mapped();
   set_timer(*operation);
   if (is_ready()) return start(*operation, now);
@@ -169,6 +171,7 @@ void Transport::follow_up(Operation& operation, Instant now) {
   if (Operation* next = next_in_queue(id)) next->progress().follow(operation.progress());
   outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
   if (success_log_ && !request.is_file()) success_log_->append(id, request.own_incarnation());
+  early_opens_.note_successes(id.group, id.sequence, id.sequence);
   share_success(request);
   completions_.push({.id = id, .advanced_at = advanced_at});
   const Instant next_look = operation.watch().next_look();
@@ -190,7 +193,9 @@ void Transport::remove(const Operation& operation) {
                       [](Transport& lane, const Operation& slice, Instant) { lane.remove(slice); });
   if (!operation.has_started()) std::erase(waiting_, id);
   timers_.erase({operation.timer_at, id});
+  context_.crowd.queries -= operation.queries_in_round();
   operations_.erase(id);
+  context_.crowd.operations = operations_.size();
   drop_unused_news(id.group);
 }
 
@@ -278,6 +283,7 @@ void Transport::restore_successes(GroupId group, Incarnation incarnation, Sequen
                                   Sequence last_sequence) {
   if (first_sequence > last_sequence) return;
   outcomes_.record_success(group, incarnation, first_sequence, last_sequence);
+  early_opens_.note_successes(group, first_sequence, last_sequence);
   if (context_.side_lanes == nullptr) return;
   context_.side_lanes->for_each(Instant::min(), [&](int, Transport& lane, Instant) {
     lane.restore_successes(group, incarnation, first_sequence, last_sequence);

@@ -211,10 +211,13 @@ class Transport {
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error, UserId user);
   void drop_unused_news(GroupId group);
+  std::vector<OperationId> due_in_this_pass(Instant now) const;
   void share_out_local_work(Instant now);
   void announce(Instant now);
   void receive_warning(const StallWarning& warning, HostId witness, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);
+  void answer_from_queue(const OperationId& last, const ProgressQuery& query, HostId asker,
+                         Instant now);
   void receive_report(const ProgressReport& report, HostId peer, Instant now);
   bool report_departure(const OperationId& id, HostId asker);
   void receive_departure(const OperationId& id, int rank, HostId peer, Instant now);

@@ -91,13 +91,25 @@ void Transport::set_timer(Operation& operation) {
   if (at != kNever) timers_.emplace(at, id);
 }
 
+// No packet moves during a pass, and a driver sends only some dozens between two. So of a crowd it
+// serves fewer than that, those that are longest overdue first.
+std::vector<OperationId> Transport::due_in_this_pass(Instant now) const {
+  constexpr size_t kMostOfACrowd = 16;
+  const size_t most = operations_.size() > Crowd::kFew ? kMostOfACrowd : Crowd::kFew;
+  std::vector<OperationId> due;
+  for (const auto& [at, id] : timers_) {
+    if (at > now || due.size() == most) break;
+    due.push_back(id);
+  }
+  return due;
+}
+
 // No packet moves meanwhile, so however many operations have local work, only a few get a turn.
 // Those that have any are always due.
 void Transport::share_out_local_work(Instant now) {
   constexpr size_t kMostTurns = 4;
   std::set<OperationId> working;
-  for (const auto& [at, id] : timers_) {
-    if (at > now) break;
+  for (const OperationId& id : due_in_this_pass(now)) {
     if (find(id)->has_local_work()) working.insert(id);
   }
   for (size_t turn = 0; turn < std::min(kMostTurns, working.size()); ++turn) {
@@ -119,8 +131,7 @@ void Transport::expire(Instant now) {
   dequeue(now);
   share_out_local_work(now);
   std::set<OperationId> queues;
-  for (const auto& [at, id] : timers_) {
-    if (at > now) break;
+  for (const OperationId& id : due_in_this_pass(now)) {
     queues.insert(start_of_queue(id));
   }
   for (const OperationId& first : queues) expire_queue(first, now);

@@ -26,8 +26,8 @@ Error Transport::with_first_cause(GroupId group, Error timeout) const {
   return timeout;
 }
 
-// Of the operations up to the one asked about, that which advanced last answers. With none, this
-// host's ranks are late, and that is what a timeout is for, unless they wait for room.
+// With no operation up to the one asked about, this host's ranks are late, and that is what a
+// timeout is for, unless they wait for room or for another queue.
 void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant now) {
   using enum ProgressReport::Standing;
   if (asker == context_.self) {
@@ -53,15 +53,26 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
     if (const auto wait = ranks_ != nullptr ? ranks_->wait_for_room(asked, now) : std::nullopt) {
       return reply(kWaiting, query.sent_at + (wait->advanced_at - now), wait->user);
     }
+    if (const auto dependency = ranks_ != nullptr ? ranks_->dependency_of(asked) : std::nullopt;
+        dependency && operations_.contains(*dependency)) {
+      return answer_from_queue(*dependency, query, asker, now);
+    }
     const auto news = news_.find(asked.group);
     if (news != news_.end()) news->second.kept_waiting[asker] = now;
     return reply(news != news_.end() ? kBusy : kAbsent, {}, kOperator);
   }
   if (first->first == asked) feed_if_asked_after(*first->second, now);
   if (Operation* operation = find(asked)) reopen_if_asked_after(*operation, asker, now);
+  answer_from_queue(asked, query, asker, now);
+}
 
+// Of the queue's operations up to `last`, that which advanced last answers.
+void Transport::answer_from_queue(const OperationId& last, const ProgressQuery& query, HostId asker,
+                                  Instant now) {
+  const auto first = operations_.lower_bound(start_of_queue(last));
+  if (first->second->watch().keep_pace_with(query.timeout, now)) look_at_queue_by(last, now);
   Operation* latest = first->second.get();
-  for (auto next = first; next != operations_.end() && next->first <= asked; ++next) {
+  for (auto next = first; next != operations_.end() && next->first <= last; ++next) {
     if (next->second->progress().anywhere() > latest->progress().anywhere()) {
       latest = next->second.get();
     }

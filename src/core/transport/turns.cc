@@ -35,22 +35,47 @@ void Turns::add(Operation& operation, const Request& request) {
 }
 
 void Turns::add_to_group(Operation& operation, const Request& request) {
-  auto found = std::ranges::find_if(classes_, [group = class_of(request)](const Class& each) {
-    return each.groups == nullptr && each.group == group;
-  });
-  if (found == classes_.end()) {
-    found = classes_.insert(classes_.begin(), {.group = class_of(request)});
-  }
+  const auto [entry, is_new] = groups_.try_emplace(class_of(request));
+  if (is_new) entry->second = insert({.group = entry->first});
+  const Classes::iterator found = entry->second;
   set_weight(*found, request.weight);
   found->line.add(operation, only_peer(request));
   class_of_[&operation] = found;
+  wake(found);
+}
+
+// At the head of the line.
+Turns::Classes::iterator Turns::insert(Class made) {
+  made.number = -++numbers_;
+  const auto inserted = classes_.insert(classes_.end(), std::move(made));
+  wake(inserted);
+  return inserted;
+}
+
+void Turns::erase(Classes::iterator gone) {
+  awake_.erase({gone->due, gone->number});
+  aside_.erase({gone->due, gone->number});
+  classes_.erase(gone);
+}
+
+void Turns::wake(Classes::iterator woken) {
+  awake_.try_emplace({woken->due, woken->number}, woken);
+  aside_.erase({woken->due, woken->number});
+}
+
+void Turns::note_refusal(Classes::iterator group) {
+  const InOrder::key_type order{group->due, group->number};
+  if (group->line.is_idle()) {
+    awake_.erase(order);
+  } else if (Crowd::stands_aside(classes_.size(), refusals_++)) {
+    aside_.insert(awake_.extract(order));
+  }
 }
 
 Turns::Classes::iterator Turns::class_of_tenant(UserId tenant) {
   const auto [entry, is_new] = tenants_.try_emplace(tenant);
   if (is_new) {
-    entry->second =
-        classes_.insert(classes_.begin(), {.tenant = tenant, .groups = std::make_unique<Turns>()});
+    entry->second = insert({.tenant = tenant, .groups = std::make_unique<Turns>()});
   }
   return entry->second;
 }
@@ -60,6 +85,7 @@ void Turns::wake(const Operation& operation) {
   if (found == class_of_.end()) return;
   if (found->second->groups != nullptr) return found->second->groups->wake(operation);
   found->second->line.wake(operation);
+  wake(found->second);
   first_.wake(operation);
 }
 
@@ -70,9 +96,10 @@ void Turns::remove(const Operation& operation) {
   if (found->groups != nullptr) return found->groups->remove(operation);
   found->line.remove(operation);
   first_.remove(operation);
-  if (!found->line.empty()) return;
+  if (!found->line.empty()) return wake(found);
   set_weight(*found, 0);
-  classes_.erase(found);
+  groups_.erase(found->group);
+  erase(found);
 }
 
 void Turns::set_weight(Class& changed, Weight weight) {
@@ -120,10 +147,13 @@ void Turns::charge_share(Classes::iterator tenant, double packets) {
 }
 
 void Turns::put_off(Classes::iterator sender, uint64_t time) {
+  wake(sender);
+  auto entry = awake_.extract({sender->due, sender->number});
   sender->due = std::max(virtual_time_, sender->due) + time;
-  auto place = classes_.end();
-  while (std::prev(place) != sender && std::prev(place)->due > sender->due) --place;
-  classes_.splice(place, classes_, sender);
+  sender->number = ++numbers_;
+  entry.key() = {sender->due, sender->number};
+  awake_.insert(std::move(entry));
+  if (!aside_.empty()) wake(aside_.begin()->second);
 }
 
 }  // namespace weft

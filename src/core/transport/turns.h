@@ -9,6 +9,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "core/transport/crowd.h"
 #include "core/transport/line.h"
 #include "core/transport/request.h"
 
@@ -57,21 +58,18 @@ class Turns {
     for (const auto& [user, tenant] : tenants_) {
       if (offer_early_to_tenant(tenant, transmit, send_control)) return true;
     }
-    for (auto next = classes_.begin(); next != classes_.end();) {
-      const auto each = next++;
-      if (each->groups != nullptr ? offer_to_tenant(each, transmit, send_control)
-                                  : offer_to_group(each, transmit).has_value()) {
-        return true;
-      }
-    }
-    return false;
+    return find_taker([&](Classes::iterator each) {
+      return each->groups != nullptr ? offer_to_tenant(each, transmit, send_control)
+                                     : offer_to_group(each, transmit).has_value();
+    });
   }
 
  private:
   struct Class {
     std::optional<GroupId> group;  // None for the files.
     Weight weight = 0;
-    uint64_t due = 0;  // The virtual time of its next packet.
+    uint64_t due = 0;    // The virtual time of its next packet.
+    int64_t number = 0;  // Orders those that are due together.
     Line line;
 
     // A tenant's class has these instead of a group, a weight and a line.
@@ -81,6 +79,24 @@ class Turns {
     uint64_t due_at_best = 0;  // What `due` would be if its groups had the default weight.
   };
   using Classes = std::list<Class>;
+  using InOrder = std::map<std::pair<uint64_t, int64_t>, Classes::iterator>;  // By due and number.
+
+  template <typename Takes>
+  bool find_taker(Takes takes) {
+    refusals_ = 0;
+    for (auto next = awake_.begin(); next != awake_.end();) {
+      const auto [order, each] = *next;
+      if (takes(each)) return true;
+      next = awake_.upper_bound(order);
+    }
+    // Those that were ahead of them have fallen idle.
+    while (!aside_.empty() && !Crowd::stands_aside(classes_.size(), refusals_)) {
+      const Classes::iterator each = aside_.begin()->second;
+      wake(each);
+      if (takes(each)) return true;
+    }
+    return false;
+  }
 
   template <typename Transmit>
   std::optional<LinkUse> offer_out_of_turn(Transmit& transmit) {
@@ -96,7 +112,10 @@ class Turns {
   template <typename Transmit>
   std::optional<LinkUse> offer_to_group(Classes::iterator group, Transmit& transmit) {
     const std::optional<Line::Taker> taker = group->line.offer(transmit);
-    if (!taker) return std::nullopt;
+    if (!taker) {
+      note_refusal(group);
+      return std::nullopt;
+    }
     if (taker->use == Use::kSentData) {
       group->line.send_to_back(*taker->operation);
       charge(group, taker->packets);
@@ -131,8 +150,11 @@ class Turns {
     if (tenant->control_sent < 1 && offer_control()) return true;
     Turns& own = *tenant->groups;
     std::optional<LinkUse> usage = own.offer_out_of_turn(transmit);
-    for (auto next = own.classes_.begin(); !usage && next != own.classes_.end();) {
-      usage = own.offer_to_group(next++, transmit);
+    if (!usage) {
+      own.find_taker([&](Classes::iterator group) {
+        usage = own.offer_to_group(group, transmit);
+        return usage.has_value();
+      });
     }
     if (usage && usage->use == Use::kSentData) {
       tenant->control_sent = 0;
@@ -142,7 +164,7 @@ class Turns {
     // Not before its turn has come, or it could leave to come back at the head of the line.
     if (own.empty()) {
       tenants_.erase(tenant->tenant);
-      classes_.erase(tenant);
+      erase(tenant);
     }
     return false;
   }
@@ -150,6 +172,10 @@ class Turns {
   bool offer_to_control(Classes::iterator tenant, const SendControl& send_control);
   void add_to_group(Operation& operation, const Request& request);
   Classes::iterator class_of_tenant(UserId tenant);
+  Classes::iterator insert(Class made);
+  void erase(Classes::iterator gone);
+  void wake(Classes::iterator woken);
+  void note_refusal(Classes::iterator group);
   void set_weight(Class& changed, Weight weight);
   static uint64_t time_per_packet(const Class& sender);
   bool has_share_left(const Class& tenant) const;
@@ -160,7 +186,12 @@ class Turns {
   Line first_;
   std::unordered_map<const Operation*, Classes::iterator> class_of_;
   std::map<UserId, Classes::iterator> tenants_;
-  Classes classes_;            // The next in line first.
+  std::map<std::optional<GroupId>, Classes::iterator> groups_;
+  Classes classes_;
+  InOrder awake_;     // Only these get offers, so groups that wait for a late rank cost nothing.
+  InOrder aside_;     // See Crowd::stands_aside().
+  int refusals_ = 0;  // In the offer under way.
+  int64_t numbers_ = 0;
   Weight total_weight_ = 0;    // Of the groups.
   uint64_t virtual_time_ = 0;  // Of the latest packet.
 };

@@ -1,5 +1,7 @@
 #include "core/wire/messages.h"
 
+#include <bit>
+
 #include "core/base/lap.h"
 #include "core/wire/bytes.h"
 
@@ -51,6 +53,9 @@ constexpr int kWaitShift = 17;
 
 // No stream has this many slots, and sums below it cannot overflow.
 constexpr uint64_t kSlotBound = uint64_t{1} << 48;
+
+// A query has no bytes to repeat, so the header's four bits for that hold the width of its timeout.
+constexpr int kWidestTimeout = 15;
 
 ByteWriter start_body(Packet& packet, PacketKind kind, size_t size) {
   std::byte* bytes = nullptr;
@@ -340,12 +345,17 @@ Packet ProgressQuery::to_packet() const {
   put_progress(writer, group, sequence, sent_at);
   put_lap(writer, sequence);
   packet.stream_id = uint64_t{tag_of(sequence)} << kTagShift | high_rank_bits_of(sequence);
+  const auto width = static_cast<uint8_t>(std::bit_width(static_cast<uint64_t>(timeout / 1s)));
+  if (width <= kWidestTimeout) packet.attempt = width;
   return packet;
 }
 
 std::optional<ProgressQuery> ProgressQuery::from(const Packet& packet) {
   ByteReader reader(packet.body());
   auto query = get_progress<ProgressQuery>(packet, reader);
+  if (query && packet.attempt > 0 && packet.attempt <= kWidestTimeout) {
+    query->timeout = std::chrono::seconds(1 << (packet.attempt - 1));
+  }
   return query && get_end(reader, query->sequence) && !late_rank_in(packet) ? query : std::nullopt;
 }
 

@@ -142,6 +142,10 @@ struct ProgressQuery {
   Sequence sequence = 0;
   Instant sent_at;
 
+  // The shortest timeout that depends on the answer: the asker's, or that of a host which waits for
+  // the asker. In seconds, it is a power of two.
+  Duration timeout = Duration::max();
+
   Packet to_packet() const;
   static std::optional<ProgressQuery> from(const Packet& packet);
 };

@@ -117,6 +117,13 @@ std::optional<RankService::WaitForRoom> GroupTable::wait_for_room(const Operatio
   return entry != groups_.end() ? entry->second.group->wait_for_room(id, now) : std::nullopt;
 }
 
+std::optional<OperationId> GroupTable::dependency_of(const OperationId& id) const {
+  const auto entry = groups_.find(id.group);
+  if (entry == groups_.end()) return std::nullopt;
+  const auto awaited = entry->second.group->dependency_of(id.sequence);
+  return awaited ? std::optional(OperationId{id.group, awaited->sequence}) : std::nullopt;
+}
+
 void GroupTable::forget_idle_groups(UserState& own) {
   size_t idle = 0;
   for (auto each = own.vacant.begin(); each != own.vacant.end();) {

@@ -78,6 +78,7 @@ class GroupTable : public RankDirectory, private RankService {
   std::optional<int> late_rank_in(const OperationId& id) const override;
   void note_late_rank(const OperationId& id, int rank, Instant now) override;
   std::optional<WaitForRoom> wait_for_room(const OperationId& id, Instant now) override;
+  std::optional<OperationId> dependency_of(const OperationId& id) const override;
   std::optional<int> departed_rank_needed_by(const OperationId& id) const override {
     return memberships_.find_gone(id);
   }

@@ -24,6 +24,7 @@ constexpr Duration kCallPeriod = 1s;
 
 void LocalGroup::depart(int rank, Departure how, Instant now) {
   present_.erase(rank);
+  dependencies_.forget(rank);
   if (how == Departure::kLost) return fail(rank_lost(rank, daemon_.self), now);
   for (const auto& [sequence, entry] : operations_) {
     Status status = check_nobody_left(*entry.operation);
@@ -382,9 +383,11 @@ Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
     questions_renewed_at_ = now + kGatheringCheckPeriod;
     questions_left_ = kMostQuestionsInPeriod;
   }
-  if (questions_left_ > 0) {
-    --questions_left_;
-    ask_after(rank, asker, now);
+  // The oldest go first, or a caller who goes through many ranks would never get to the last.
+  unsent_questions_[rank] = asker;
+  for (; questions_left_ > 0 && unsent_questions_.size() > 0; --questions_left_) {
+    const int next = unsent_questions_.oldest();
+    ask_after(next, *unsent_questions_.take(next), now);
   }
   return false;
 }
@@ -592,6 +595,7 @@ Instant LocalGroup::expire(Instant now) {
       if (operation.is_running()) watch_waiting_calls(sequence, now);
       continue;
     }
+    if (is_first) next = std::min(next, follow_dependency(sequence, operation, now));
     const Instant deadline =
         is_first ? deadline_of_queue(sequence, now).at() : now + operation.timeout();
     if (is_first && deadline <= now) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/node/host.h"
+#include "daemon/clients/dependencies.h"
 #include "daemon/clients/local_operation.h"
 #include "daemon/clients/membership_table.h"
 #include "daemon/clients/sender_watch.h"
@@ -98,6 +99,14 @@ class LocalGroup {
   // If `id`, or the first of its queue, waits for room behind work that advances.
   std::optional<RankService::WaitForRoom> wait_for_room(const OperationId& id, Instant now);
 
+  // The operation of another queue that keeps this host's ranks from submitting `sequence`.
+  struct Awaited {
+    Sequence sequence = 0;
+    Instant advanced_at;
+  };
+  std::optional<Awaited> dependency_of(Sequence sequence) const;
+  Dependencies& dependencies() { return dependencies_; }
+
   // One that others of its host wait for: here, or as another host has said.
   std::optional<int> late_rank_in(Sequence sequence) const;
   void note_late_rank(Sequence sequence, int rank, Instant now);
@@ -118,6 +127,9 @@ class LocalGroup {
   };
   using Operations = std::map<Sequence, Entry>;
 
+  std::vector<int> ranks_missing_from(Sequence sequence) const;
+  std::optional<Awaited> direct_dependency_of(Sequence sequence) const;
+  Instant follow_dependency(Sequence sequence, LocalOperation& operation, Instant now) const;
   LastProgress progress_before(Sequence sequence) const;
   Instant start_from(Sequence sequence, Instant now);
   Result<Instant> try_to_start(Operations::iterator entry, Instant now);
@@ -152,11 +164,13 @@ class LocalGroup {
   std::set<int> present_;
   SenderWatch senders_{*roster_, daemon_.self, daemon_.host.liveness()};
   Operations operations_;
+  Dependencies dependencies_;
   // By queue, when the last ended of the operations that an earlier daemon had. After a restart
   // that can be before the next has been read again from its client.
   std::map<Sequence, Instant> resumed_ended_at_;
   int questions_left_ = 0;  // That has_left() may send until they are renewed.
   Instant questions_renewed_at_{};
+  LruMap<int, int> unsent_questions_;  // The asker, by the rank that it asks after.
   std::optional<Duration> first_timeout_;
   bool has_mixed_timeouts_ = false;  // Otherwise the first of a queue always times out first.
   std::optional<Error> failure_;

@@ -61,7 +61,6 @@ Status LocalOperation::add(Part part) {
   const std::string description = std::exchange(part.description, {});
   if (parts_.empty()) description_ = description;
   collective_.pair_counts.merge(part.pair_counts);
-  unreachable_timeout_ = std::min(unreachable_timeout_, part.reply.slot().unreachable_timeout());
   parts_.push_back(std::move(part));
   if (description != description_) {
     return Error{ErrorCode::kMismatch,
@@ -131,18 +130,24 @@ bool LocalOperation::puts_off_timeout(Instant now) {
   return is_held;
 }
 
-const std::optional<LocalOperation::CallBehind>& LocalOperation::find_call_behind(Instant now) {
-  Duration shortest = timeout_;
+Duration LocalOperation::unreachable_timeout() const {
+  Duration shortest = Duration::max();
   for (const Part& part : parts_) {
-    const Duration timeout = part.reply.slot().timeout_behind_ms.load() * 1ms;
-    if (timeout > 0s) shortest = std::min(shortest, timeout);
+    shortest = std::min(shortest, part.reply.slot().unreachable_timeout());
   }
-  if (shortest == timeout_) {
-    call_behind_.reset();
-  } else if (!call_behind_ || call_behind_->timeout != shortest) {
-    call_behind_ = {shortest, now};
+  return shortest;
+}
+
+std::optional<LocalOperation::CallBehind> LocalOperation::find_call_behind(Instant now) {
+  std::optional<CallBehind> shortest;
+  for (const Part& part : parts_) {
+    Slot& slot = part.reply.slot();
+    const Duration timeout = slot.timeout_behind_ms.load() * 1ms;
+    if (timeout == 0s || timeout >= timeout_) continue;
+    const CallBehind call{timeout, slot.note_timeout_behind(now)};
+    if (!shortest || call < *shortest) shortest = call;
   }
-  return call_behind_;
+  return shortest;
 }
 
 bool LocalOperation::has_run() const {
@@ -240,7 +245,7 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
       .schedule = std::move(*schedule),
       .storage = storage_.get(),
       .timeout = timeout_in_transport(timeout_),
-      .unreachable_timeout = unreachable_timeout_,
+      .unreachable_timeout = unreachable_timeout(),
       .weight = weight_,
       .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
       .advise_relief = advise_relief_,

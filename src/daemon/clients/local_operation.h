@@ -111,10 +111,10 @@ class LocalOperation final : public Requesters {
   Status check_waiting() const override;
   Status claim_success() override;
   bool puts_off_timeout(Instant now) override;
+  Duration unreachable_timeout() const override;
   void conclude(const Status& status);
 
   const std::string& description() const { return description_; }
-  Duration unreachable_timeout() const { return unreachable_timeout_; }
   Duration timeout() const { return timeout_; }  // The shortest of its parts'.
   void limit_timeout(Duration timeout) { timeout_ = std::min(timeout_, timeout); }
 
@@ -122,8 +122,9 @@ class LocalOperation final : public Requesters {
   struct CallBehind {
     Duration timeout;
     Instant first_seen_at;
+    auto operator<=>(const CallBehind&) const = default;
   };
-  const std::optional<CallBehind>& find_call_behind(Instant now);
+  std::optional<CallBehind> find_call_behind(Instant now);
 
  private:
   struct Role {
@@ -156,8 +157,6 @@ class LocalOperation final : public Requesters {
   const Roster& roster_;
   HostId self_;
   Duration timeout_;
-  Duration unreachable_timeout_ = Duration::max();
-  std::optional<CallBehind> call_behind_;
   Weight weight_;
   std::string description_;
   std::vector<Role> missing_;

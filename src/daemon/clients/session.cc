@@ -72,6 +72,8 @@ bool Session::handle(Received& received, Instant now) {
       return submit(message, now);
     case MessageKind::kReviewTimeouts:
       return review_timeouts(message, now);
+    case MessageKind::kDependency:
+      return note_dependency(message);
     case MessageKind::kAbort:
     case MessageKind::kWithdrawReceives:
       return abort(message, now);
@@ -327,6 +329,16 @@ bool Session::review_timeouts(std::string_view message, Instant now) {
   if (const auto member = members_.find(review->member); member != members_.end()) {
     const Instant due = member->second.group->review_timeouts(now);
     services_.next_expiry = std::min(services_.next_expiry, due);
+  }
+  return true;
+}
+
+bool Session::note_dependency(std::string_view message) {
+  const std::optional<Dependency> dependency = take<Dependency>(message);
+  if (!dependency) return false;
+  if (const auto member = members_.find(dependency->member); member != members_.end()) {
+    const auto [group, rank] = member->second;
+    group->dependencies().note(rank, *dependency, account_->budget);
   }
   return true;
 }

@@ -46,6 +46,40 @@ TEST(ALongJob, SurvivesALostLastAcknowledgementOnASideLane) {
   EXPECT_TRUE(hosts.has_succeeded(0, message(0))) << hosts.first_error();
 }
 
+TEST(ALongJob, KeepsNoWordOfASenderThatHasBeenServed) {
+  BareHosts hosts({1, 1, 2}, 1);
+  for (const uint64_t queue : {0, 1}) hosts.send(0, 1, message(0, queue), 10s);
+  hosts.run_for(2s);
+  const EarlyOpens& early = hosts.host(1).early_opens();
+  ASSERT_EQ(early.queried_operations(1).size(), 2);
+  hosts.receive(0, 1, message(0), 10s);
+  hosts.run_for(100ms);
+  EXPECT_FALSE(early.is_awaited(message(0)));
+
+  const OperationId past = message(0, 1);
+  EXPECT_TRUE(early.is_awaited(past));
+  hosts.host(1).restore_successes(1, RankMemory().own_incarnation(), past.sequence, past.sequence);
+  EXPECT_FALSE(early.is_awaited(past));
+}
+
+TEST(AChainOfPatientHosts, PassesNewsOnAsFastAsItsLastNeedsIt) {
+  constexpr HostId kLast = 31;
+  constexpr OperationId kCall{1, 0};
+  BareHosts hosts({1, 1, kLast + 1}, 1);
+  hosts.limit_link(0, 5'000);
+  hosts.send(0, 1, kCall, 1800s, 1, /*slots=*/100'000);
+  // In this order each host asks just before the one that it waits for.
+  for (HostId host = kLast; host > 0; --host) {
+    hosts.receive(host - 1, host, kCall, host == kLast ? 2s : 1800s, 1, /*slots=*/100'000);
+    hosts.run_for(10ms);
+  }
+  hosts.run_for(6s);
+  ASSERT_EQ(hosts.first_error(), "");
+  hosts.freeze(0);
+  hosts.run_for(2200ms);
+  EXPECT_NE(hosts.ending(kLast, kCall), nullptr);
+}
+
 // The parameter is the receiver's timeout, in milliseconds.
 class ASenderThatHasWaitedLong : public testing::TestWithParam<int> {};
 

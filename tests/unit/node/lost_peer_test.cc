@@ -13,6 +13,38 @@ constexpr OperationId kMessage{1, kFirstSendSequence};
 constexpr Duration kTimeout = 2s;
 constexpr int kSlots = 10'000;
 
+// As in a swamped daemon: what host 1 said before its rank came arrives after its acceptance.
+TEST(ADenialThatWasOvertaken, IsNoSignOfALostRank) {
+  BareHosts hosts({1, 1, 2}, 1);
+  const auto hand_in_as = [&](Packet packet, const Packet& body) {
+    packet.length = body.length;
+    packet.payload = body.payload;
+    hand_in(hosts.host(0), packet, hosts.now());
+  };
+  hosts.loses = [&](const Packet& packet) {
+    if (packet.source.index() != 1 || packet.destination.index() != 0) {
+      return packet.kind == PacketKind::kData;
+    }
+    if (packet.kind == PacketKind::kAck) {
+      std::array<Receipt, Ack::kMostReceipts> receipts;
+      const Ack denial{.standing = Ack::Standing::kNotSubmitted,
+                       .serial = Ack::from(packet, receipts).value().serial};
+      hand_in_as(packet, packet);
+      hand_in_as(packet, denial.to_packet());
+    } else if (packet.kind == PacketKind::kProgressReport) {
+      ProgressReport report = ProgressReport::from(packet).value();
+      report.standing = ProgressReport::Standing::kAbsent;
+      hand_in_as(packet, report.to_packet());
+    }
+    return packet.kind == PacketKind::kAck || packet.kind == PacketKind::kProgressReport;
+  };
+  hosts.receive(0, 1, kMessage, 100 * kTimeout);
+  hosts.send(0, 1, kMessage, kTimeout);
+  hosts.run_for(2 * kTimeout);
+  ASSERT_NE(hosts.ending(0, kMessage), nullptr);
+  EXPECT_EQ(hosts.ending(0, kMessage)->status.error().code, ErrorCode::kTimedOut);
+}
+
 // Host 0 sends to hosts 1 and 2, slowly. Host 1 restarts, which only host 0 can notice.
 class LostPeer : public testing::Test {
  protected:

@@ -165,6 +165,36 @@ TEST_P(ManyOperations, InManyQueuesAllGetTheirTurn) {
   }
 }
 
+// Each is in a group of its own, whose other rank is late.
+class ACrowd : public testing::Test {
+ protected:
+  static constexpr GroupId kGroups = 4000;
+
+  ACrowd() {
+    for (GroupId group = 1; group <= kGroups; ++group) hosts_.send(0, 1, {group}, 60s);
+    hosts_.run_for(2s);
+  }
+
+  BareHosts hosts_{{1, 1, 2}, 1};
+};
+
+TEST_F(ACrowd, RepeatsFewOpens) {
+  EXPECT_LT(hosts_.packets_sent(PacketKind::kOpen), 5 * kGroups);
+}
+
+TEST_F(ACrowd, DoesNotDelayTheRepairOfAnotherJobsOpen) {
+  const OperationId other{kGroups + 1};
+  bool is_lost = false;
+  hosts_.loses = [&](const Packet& packet) {
+    return packet.kind == PacketKind::kOpen && Open::from(packet).value().group == other.group &&
+           !std::exchange(is_lost, true);
+  };
+  hosts_.receive(0, 1, other, 60s);
+  hosts_.send(0, 1, other, 60s);
+  hosts_.run_for(100ms);
+  EXPECT_TRUE(is_lost && hosts_.has_succeeded(0, other));
+}
+
 INSTANTIATE_TEST_SUITE_P(OnAnyNumberOfLanes, ManyOperations, testing::Values(1, 4, 8));
 
 }  // namespace

@@ -116,6 +116,13 @@ TEST(Messages, LapsSurviveTheWire) {
   }
 }
 
+TEST(Messages, CarryTheTimeoutOfAQueryUnlessItIsHours) {
+  for (const Duration timeout : std::vector<Duration>{1s, 2s, 16384s, Duration::max()}) {
+    EXPECT_EQ(sent_and_read(ProgressQuery{.timeout = timeout}).timeout, timeout);
+  }
+  EXPECT_EQ(sent_and_read(ProgressQuery{.timeout = 32768s}).timeout, Duration::max());
+}
+
 TEST(Messages, NameAnyOfAMillionRanks) {
   const Relief relief = Relief::of({100, 75, 75, 0}).changed_at(0, 300, {50, 75, 60, 100});
   for (const HighRankBits bits : {0x00, 0x01, 0xf0, 0xff}) {

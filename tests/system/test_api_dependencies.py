@@ -1,0 +1,73 @@
+"""A rank is not late for a call that waits for the buffer of one that advances in another queue."""
+import numpy as np
+import pytest
+
+from c_api import TIMED_OUT, Library, Rank, Request, failure_of, wait_all
+from fabrics import PATIENCE, Fabric
+
+TIMEOUT = 5.0
+BYTES_PER_SECOND = 2_500_000
+
+
+@pytest.fixture
+def slow_fabric(make_fabric) -> Fabric:
+    return make_fabric("--link-rate", "20Mbps")
+
+
+def form(fabric: Fabric, library: Library, hosts: list[int], timeout: float = TIMEOUT) -> list[Rank]:
+    ranks = library.form(fabric, hosts)
+    wait_all([rank.barrier() for rank in ranks])
+    for rank in ranks:
+        library.call("group_set_timeout", rank.handle, timeout)
+    return ranks
+
+
+def relay(ranks: list[Rank], buffers: list[np.ndarray]) -> list[Request]:
+    return [request for at in range(1, len(ranks))
+            for request in (ranks[at - 1].send(buffers[at - 1], ranks[at].rank),
+                            ranks[at].receive(buffers[at], ranks[at - 1].rank))]
+
+
+def make_buffers(ranks: list[Rank], seconds: float) -> list[np.ndarray]:
+    return [np.full(int(seconds * BYTES_PER_SECOND), rank.rank == 0, np.uint8) for rank in ranks]
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["no fault", "a restart"])
+def test_calls_that_need_a_slow_message_outlast_their_timeout(slow_fabric: Fabric, library: Library,
+                                                              restarts: bool) -> None:
+    """The groups share the link of their first hop, which so takes twice the timeout."""
+    groups = [form(slow_fabric, library, hosts) for hosts in ([0, 1, 2, 3], [0, 1, 1, 1, 2])]
+    requests, sums = [], []
+    for ranks in groups:
+        buffers = make_buffers(ranks, TIMEOUT)
+        heads = [each[:8] for each in buffers]
+        requests += relay(ranks[:2], buffers) + relay(ranks[1:], heads[1:])
+        requests += [rank.allreduce(head, head) for rank, head in zip(ranks, heads)]
+        sums += [(head, len(ranks)) for head in heads]
+    if restarts:
+        slow_fabric.run("fault", "kill", "host1", "--for", "20ms")
+    wait_all(requests)
+    assert all((head == size).all() for head, size in sums)
+
+
+@pytest.mark.parametrize("hosts", [[0, 1, 2], [0, 1, 1]], ids=["elsewhere", "on its host"])
+def test_a_rank_that_relays_is_still_late_for_a_call_that_it_has_not_made(slow_fabric: Fabric, library: Library,
+                                                                          hosts: list[int]) -> None:
+    ranks = form(slow_fabric, library, hosts, 1800.0)
+    relay(ranks, make_buffers(ranks, 30))
+    library.call("group_set_timeout", ranks[2].handle, 1.0)
+    assert failure_of(lambda: ranks[2].send(np.ones(4), 1).wait(20)).status == TIMED_OUT
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("hosts", [[0, 1], [0, 0]], ids=["two hosts", "one host"])
+def test_ranks_that_wait_in_a_circle_time_out(fabric: Fabric, library: Library, hosts: list[int]) -> None:
+    ranks = form(fabric, library, hosts, 2.0)
+
+    def wait_for_each_other() -> None:
+        for rank in ranks:
+            rank.receive(buffer := np.ones(4), 1 - rank.rank)
+            request = rank.send(buffer, 1 - rank.rank)
+        request.wait(PATIENCE)
+
+    assert failure_of(wait_for_each_other).status == TIMED_OUT
