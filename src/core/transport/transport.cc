@@ -124,9 +124,11 @@ void Transport::start(Operation& operation, Instant now) {
   for_each_side_slice(operation, now, &Transport::start);
   operation.start(now);
   if (!request.schedule.outgoing.empty()) turns_.add(operation, request);
+  // Taken first, since one that was resumed may succeed at once, and these must still be answered.
+  const std::vector<Packet> opens = early_opens_.take(id);
   follow_up(operation, now);
   for (const Ticket::Name& name : context_.tickets_given.with_early_data(id)) redeem(name, now);
-  for (const Packet& packet : early_opens_.take(id)) receive_open(packet, now);
+  for (const Packet& packet : opens) receive_open(packet, now);
 }
 
 Error Transport::refusal_of(HostId stranger) const {
