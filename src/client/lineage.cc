@@ -38,9 +38,7 @@ int GroupPlace::former_rank(int rank) const {
 }
 
 Lineage::Lineage(Client& client, GroupPlace place)
-    : client_(client),
-      place_(std::move(place)),
-      latest_{place_.membership, {}, place_.most_ranks_before} {}
+    : client_(client), place_(std::move(place)), latest_{place_.membership} {}
 
 std::shared_ptr<Membership> Lineage::membership() const {
   const std::lock_guard lock(mutex_);
@@ -54,12 +52,16 @@ std::shared_ptr<Membership> Lineage::latest() const {
 
 int Lineage::former_rank(int rank) const {
   const std::lock_guard lock(mutex_);
-  return place_.former_rank(rank);
+  return is_place_new_ ? place_.former_rank(rank) : GroupPlace{place_.membership}.former_rank(rank);
 }
 
 bool Lineage::has_shrunk_below(int rank) const {
   const std::lock_guard lock(mutex_);
-  return rank >= place_.membership->roster.ranks() && rank < place_.most_ranks_before;
+  const Membership& group = *place_.membership;
+  if (rank < group.roster.ranks() || rank >= place_.ranks_before_shrink) return false;
+  const bool is_in_first_step =
+      group.record.standing_call->timeout_ms != 0 && group.steps == group.steps_before;
+  return is_in_first_step || !client_.has_started_a_collective(group);
 }
 
 Invitation Lineage::invitation() const {
@@ -113,10 +115,6 @@ Result<GroupPlace> Lineage::join_successor(const membership::Successor& decided)
     }
   }
   next.former_ranks.insert(next.former_ranks.end(), decided.newcomers.size(), -1);
-  // Newcomers know of no earlier rank, and all must refuse the same roots to stay in step.
-  if (decided.newcomers.empty()) {
-    next.most_ranks_before = std::max(latest_.most_ranks_before, parent->roster.ranks());
-  }
   lock.unlock();
   auto joined = client_.join_successor(*parent, decided);
   if (!joined) return joined.error();
@@ -139,9 +137,15 @@ Result<GroupPlace> Lineage::shrink(uint64_t held, std::optional<Duration> grace,
         change->vote({.held = own, .timeout = client_.timeout_of(*group), .grace = grace});
     if (!decided) return decided.error();
     if (!doubt_.is_admitting || decided->least_held != kHoldsAll) {
+      if (doubt_.is_admitting && decided->least_held > own) {
+        return Error{ErrorCode::kExcluded,
+                     "the others have shrunk the group while this rank was admitting newcomers, "
+                     "and hold more than it does: rejoin as a newcomer"};
+      }
       least_held = decided->least_held;
       Result<GroupPlace> next = join_successor(*decided);
       is_shrunk_ = next.ok();
+      if (next) next->ranks_before_shrink = membership()->roster.ranks();
       return next;
     }
     // That was the vote of an admission which has failed, and nobody gave a number in it.
@@ -203,7 +207,7 @@ std::optional<Error> Lineage::Change::own_abort() const {
 
 void Lineage::Change::forget_former_ranks() {
   const std::lock_guard lock(lineage_->mutex_);
-  lineage_->place_.former_ranks.clear();
+  lineage_->is_place_new_ = false;
 }
 
 Result<membership::Successor> Lineage::Change::vote(const membership::Call& call) {
@@ -250,8 +254,8 @@ void Lineage::Change::show_latest() {
   const std::shared_ptr<Membership> old = own.place_.membership;
   if (old == own.latest_.membership) return;
   own.client_.copy_settings(*old, *own.latest_.membership);
-  own.place_ = {own.latest_.membership, std::exchange(own.latest_.former_ranks, {}),
-                own.latest_.most_ranks_before};
+  own.place_ = {own.latest_.membership, std::exchange(own.latest_.former_ranks, {})};
+  own.is_place_new_ = true;
   lock.unlock();
   own.client_.leave(*old);
 }

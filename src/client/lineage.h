@@ -15,7 +15,7 @@ namespace weft::clients {
 struct GroupPlace {
   std::shared_ptr<Membership> membership;
   std::vector<int> former_ranks;  // -1 for a newcomer. Empty if none has changed.
-  int most_ranks_before = 0;      // Of any predecessor since the last admission.
+  int ranks_before_shrink = 0;    // If one has made this group.
 
   int former_rank(int rank) const;  // -1 too if there is no such rank.
 };
@@ -38,7 +38,10 @@ class Lineage {
   std::shared_ptr<Membership> membership() const;  // The one that the application sees.
   std::shared_ptr<Membership> latest() const;      // That, or a successor.
   int former_rank(int rank) const;
-  bool has_shrunk_below(int rank) const;  // Only a predecessor had a rank of this number.
+
+  // Whether only the group that was shrunk to this one had such a rank, and others may not yet
+  // know.
+  bool has_shrunk_below(int rank) const;
 
   Invitation invitation() const;
 
@@ -75,7 +78,8 @@ class Lineage {
 
   mutable std::mutex mutex_;  // For the rest.
   GroupPlace place_;
-  GroupPlace latest_;  // Its former ranks are those in `place_`.
+  bool is_place_new_ = true;  // It was made by the last call that could change it.
+  GroupPlace latest_;         // Its former ranks are those in `place_`.
   std::optional<Error> own_abort_;
 };
 

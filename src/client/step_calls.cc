@@ -23,10 +23,13 @@ Status StepCalls::keep_outputs_aside() {
   BufferIndex inputs;
   uint64_t place = 1;
   for (const Call& call : calls_) inputs.add(call.inputs, place++);
+  // Their inputs too must outlast a step that fails.
+  const bool has_earlier_calls = client_.has_requests(*first_);
   asides_.reserve(calls_.size());
   for (Call& call : calls_) {
     // What a rank has in a broadcast's buffer is its input, should it be the next root.
-    const bool is_needed = call.collective.kind == CollectiveKind::kBroadcast ||
+    const bool is_needed = has_earlier_calls ||
+                           call.collective.kind == CollectiveKind::kBroadcast ||
                            inputs.find_before(call.outputs, place) != 0;
     if (call.outputs.empty() || !is_needed) continue;
     if (!call.outputs.are_writable()) return invalid("an output of the step cannot be written");

@@ -77,6 +77,11 @@ bool Client::has_started_a_collective(const Membership& membership) {
   return membership.operations_started.of(0) > 0;
 }
 
+bool Client::has_requests(const Membership& membership) {
+  const std::lock_guard lock(mutex_);
+  return membership.requests > 0;
+}
+
 void Client::copy_settings(const Membership& from, Membership& to) {
   if (&from == &to) return;
   set_timeout(to, timeout_of(from));

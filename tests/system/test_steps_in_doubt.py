@@ -10,13 +10,13 @@ from fabrics import PATIENCE, Fabric
 from surviving import NEVER, Job, Player, find_no_majority, form_without_steps, job, weft
 
 
-def step_in_c(player: Player, *calls: tuple[np.ndarray, int | None]) -> None:
-    """Each call is in place: a sum, or a broadcast from the given root."""
+def step_in_c(player: Player, *calls: tuple[np.ndarray, int | None], source: np.ndarray | None = None) -> None:
+    """Each call is a sum, or a broadcast from the given root. Without a `source`, it is in place."""
     described = []
     for array, root in calls:
         kind = weft._calls.Kind.ALLREDUCE if root is None else weft._calls.Kind.BROADCAST
         described.append(weft._calls.Call(kind, player.group._type_of(array), rank=root or 0))
-        described[-1].set_inputs([array])
+        described[-1].set_inputs([array if source is None else source])
         described[-1].set_outputs([array])
     weft._library.call("weft_step", player.group._handle, (weft._calls.Call * len(calls))(*described), len(calls), None, None)
 
@@ -44,6 +44,18 @@ def test_a_failed_step_leaves_the_buffers_of_its_broadcasts_alone(fabric: Fabric
         return list(array)
 
     assert job.on_each(job.form(fabric, range(3)), differ) == [[0] * 3, [1] * 3, [2] * 3]
+
+
+def test_a_failed_step_leaves_the_input_of_an_earlier_send_alone(fabric: Fabric, job: Job) -> None:
+    sender, other = job.form(fabric, range(2), NEVER)
+    send = sender.group.send(kept := np.full(4, 7.0), 1)
+    step = job.pool.submit(step_in_c, sender, (kept, None), (np.zeros(4), 1), source=np.ones(4))
+    other.sum_as_in_a_step(np.ones(4)).wait()
+    other.group.close()
+    assert isinstance(step.exception(PATIENCE), weft.PeerLostError)
+    with pytest.raises(weft.Error):
+        send.wait()
+    assert set(kept) == {7}
 
 
 def test_a_repeated_step_keeps_its_root_and_tells_of_earlier_losses(fabric: Fabric, job: Job) -> None:
@@ -97,13 +109,25 @@ def test_a_step_that_has_counted_gives_its_results_to_no_other(fabric: Fabric, j
     assert list(array) == [3] * 4 and [each.result(PATIENCE)[1] for each in shrinks] == [1, 1]
 
 
-def test_a_shrink_after_a_failed_admission_gives_the_least_that_was_held(fabric: Fabric, job: Job) -> None:
+@pytest.mark.parametrize("admitting", [2, 3])
+def test_a_shrink_after_a_failed_admission_gives_the_least_that_was_held(fabric: Fabric, job: Job, admitting: int) -> None:
     players = form_without_steps(fabric, job)
     tickets = [job.connect(fabric.socket(3)).draw_ticket()]
-    for player in players:
+    for player in players[:admitting]:
         find_no_majority(player, lambda group: group.admit(tickets))
     shrunk = job.on_each(players, lambda each: each.group.shrink(7 + each.name))
     assert [(group.former_ranks, least) for group, least in shrunk] == [([0, 1, 2], 7)] * 3
+
+
+def test_a_root_that_all_know_to_be_gone_starts_nothing(fabric: Fabric, job: Job) -> None:
+    *players, lost = job.form(fabric, range(3), NEVER)
+    lost.group.close()
+    players = job.on_each(players, lambda each: Player(each.group.shrink(1)[0]))
+    job.on_each(players, lambda each: each.group.barrier().wait())
+    barrier = players[1].group.barrier()
+    assert isinstance(job.pool.submit(players[0].group.step, np.zeros(1), root=2).exception(PATIENCE), weft.InvalidError)
+    players[0].group.barrier().wait()
+    barrier.wait()
 
 
 def test_a_newcomer_knows_who_is_new(fabric: Fabric, job: Job) -> None:
@@ -113,6 +137,7 @@ def test_a_newcomer_knows_who_is_new(fabric: Fabric, job: Job) -> None:
     tickets = [newcomer.draw_ticket()]
     (invitation,) = set(job.on_each([first, last], lambda each: each.group.admit(tickets)))
     assert newcomer.accept(invitation).former_ranks == first.group.former_ranks == [0, 2, None]
+    assert first.group.admit([]) == invitation  # A later call has not changed the group.
 
 
 def test_a_step_whose_outputs_overlap_is_refused_on_every_rank(fabric: Fabric, job: Job) -> None:

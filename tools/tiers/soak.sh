@@ -29,6 +29,7 @@ soak 40 --planes
 soak 100 --clients
 soak 100 --clients --combined
 soak 100 --elastic
+build/weft soak --elastic --first 7101202 --seeds 1 # Proposers take turns beside late ranks.
 soak 200 --survivor
 soak 20 --combined
 soak 200 --lossy

@@ -131,6 +131,7 @@ bool ElasticRank::admit_applicants() {
   });
   if (is_first && list.empty() && job.admits_absentees && step_ % 4 == 2) {
     list.push_back({host(), random_.next() & ~kKnowsUs});
+    world_.history.note_absentee(list.back().incarnation | 1);
   }
   if (list.empty()) return true;
 

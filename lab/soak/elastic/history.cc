@@ -84,7 +84,7 @@ bool History::may_fail(const clients::Membership& group) {
   note_group(group);
   if (!groups_.contains(group.key)) return false;
   const auto& [ranks, hosts] = groups_.at(group.key);
-  std::set<RankName> lost;
+  std::set<RankName> lost = absentees_;  // Hosts go by the names of their first ranks.
   for (int rank = 0; rank < std::ssize(ranks); ++rank) {
     if (unsound_.contains(ranks[rank])) lost.insert(hosts[group.roster.member_of(rank)]);
   }

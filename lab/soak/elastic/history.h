@@ -40,6 +40,9 @@ class History {
   // It has died or left, or has had an outage for which it may be left out.
   void excuse(RankName rank) { unsound_.insert(rank); }
 
+  // It will never accept its invitation. So a host that has no older rank takes part in no vote.
+  void note_absentee(RankName rank) { absentees_.insert(rank); }
+
   void note_decision(const membership::Piece& decided, HostId sender);
   void note_group(const clients::Membership& group);
   void note_step(const clients::GroupKey& job, uint64_t step, RankName rank,
@@ -56,6 +59,7 @@ class History {
 
   std::optional<Violation> violation_;
   std::set<RankName> unsound_;
+  std::set<RankName> absentees_;
   std::map<GroupId, uint64_t> decisions_;
   std::map<clients::GroupKey, KnownGroup> groups_;
   std::map<clients::GroupKey, clients::GroupKey> parents_;

@@ -23,6 +23,19 @@ Terms idle_terms(const Roster& roster, Member self) {
   return {.members = roster.members(), .self = self, .period = 1s};
 }
 
+// Each new proposer waits anew for hosts that answer only "wait". Proposers that take turns so must
+// not keep a call open for long.
+constexpr int64_t kMostWaitsForLateRanks = 3;
+
+template <typename Ranks>
+bool has_recent_call(const Ranks& ranks, int64_t round) {
+  return std::ranges::any_of(ranks, [round](const auto& each) {
+    const auto& call = each.second.call;
+    return call && round - call->made_in <=
+                       kMostWaitsForLateRanks * (call->terms.late_rounds + kRoundsToTakeOver);
+  });
+}
+
 auto progress_of(const Vote& vote) {
   return std::tie(vote.decided, vote.promised, vote.accepted.ballot);
 }
@@ -155,7 +168,11 @@ void GroupVote::call(int rank, const Call& call, Terms terms, Instant now) {
   } else if (!caller.call) {
     if (roll_ == 0) roll_ = caller.roll;  // For its questions, should it be unable to vote.
     next_round_at_ = std::min(next_round_at_, now + terms.period);
-    caller.call = {record_of(caller).fix_held(call.held), std::move(terms), rounds_, call.on_round};
+    // An admission has no number, and must not hide that of a later call.
+    VoteRecord record = record_of(caller);
+    const uint64_t held =
+        call.newcomers.empty() ? record.fix_held(call.held) : record.held().value_or(call.held);
+    caller.call = {held, std::move(terms), rounds_, call.on_round};
     go_on_if_all_have_called(now);
   }
   settle();
@@ -195,7 +212,7 @@ std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Mess
   if (!knows_answer && !is_verdict) return message.reply(Kind::kWait);
   if (roll != roll_) return message.reply(Kind::kGone);
   is_outdated_ |= message.kind == Kind::kOutdated;
-  if (message.has_quorum) last_round_with_quorum_ = rounds_;
+  if (message.has_quorum && has_recent_call(ranks_, rounds_)) last_round_with_quorum_ = rounds_;
   std::optional<Message> answer = agreement_.receive(from, message, now);
   if (answer && answer->kind == Kind::kWait && message.ballot.number > 0)
     put_off_ = {from, message};
@@ -207,7 +224,9 @@ std::optional<Outgoing> GroupVote::transmit() {
   if (late_answer_) return std::exchange(late_answer_, std::nullopt);
   if (to_check_) return Outgoing{*std::exchange(to_check_, std::nullopt), SilenceWatch::question()};
   std::optional<Outgoing> next = agreement_.transmit();
-  if (next && next->message.has_quorum) last_round_with_quorum_ = rounds_;
+  if (next && next->message.has_quorum && has_recent_call(ranks_, rounds_)) {
+    last_round_with_quorum_ = rounds_;
+  }
   return next;
 }
 
@@ -259,6 +278,11 @@ void GroupVote::expire(Instant now) {
 void GroupVote::settle() {
   const auto is_voter = [&](int rank) { return has_read_roll(rank) && ranks_[rank].roll == roll_; };
   if (agreement_.vote() != saved_) {
+    // These change only while a majority is ready to go on.
+    if (agreement_.vote().absence.rounds > saved_.absence.rounds ||
+        agreement_.vote().accepted != saved_.accepted) {
+      last_round_with_quorum_ = rounds_;
+    }
     saved_ = agreement_.vote();
     for (const auto& [number, rank] : ranks_) {
       if (is_voter(number)) record_of(rank).save({heading(), saved_});

@@ -124,8 +124,12 @@ std::vector<uint64_t> VoteRecord::ancestors() const {
   return digests;
 }
 
+std::optional<uint64_t> VoteRecord::held() const {
+  return std::atomic_ref(words_[kHasHeld]) != 0 ? std::optional(words_[kHeld]) : std::nullopt;
+}
+
 uint64_t VoteRecord::fix_held(uint64_t held) {
-  if (std::atomic_ref(words_[kHasHeld]) != 0) return words_[kHeld];
+  if (const std::optional<uint64_t> fixed = this->held()) return *fixed;
   words_[kHeld] = held;
   std::atomic_ref(words_[kHasHeld]).store(1);
   return held;

@@ -40,6 +40,7 @@ class VoteRecord {
 
   // Returns the first number that it was ever given.
   uint64_t fix_held(uint64_t held);
+  std::optional<uint64_t> held() const;
 
   void note_joined_successor();
   bool has_joined_successor() const;
