@@ -196,8 +196,9 @@ std::optional<Error> Client::failure_of_send(const Operation& operation) const {
 void Client::note_failure_seen(const Operation& send) {
   if (!send.sends_file() || !slot_of(send).is_concluded() || requests_.outcome_of(send)) return;
   SendNotes& notes = notes_of(send);
-  if (notes.owner.exchange(SendNotes::Owner::kApplication) == SendNotes::Owner::kApplication)
+  if (notes.owner.exchange(SendNotes::Owner::kApplication) == SendNotes::Owner::kApplication) {
     return;
+  }
   const LeftSend left = left_send_of(send);
   if (notes.is_logged()) {
     send_log_.erase(link_.shared_abort_log(), {{notes.offset_in_log, left.transfer}});

@@ -257,8 +257,9 @@ bool FileService::advance_sender(OutgoingFile& file, Instant now) {
   for (const FileCompletion& lapse : file.take_lapses()) completions_.push(lapse);
   if (file.completion()) {
     completions_.push(*file.completion());
-    if (file.completion()->status)
+    if (file.completion()->status) {
       failures_.note_saved(file.completion()->id, file.receiver(), now);
+    }
     if (auto failure = file.failure()) failures_.add_in_place_of_journal(*failure, now);
     return true;
   }

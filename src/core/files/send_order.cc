@@ -39,8 +39,9 @@ Instant SendOrder::Position::moved_at() const {
 }
 
 bool SendOrder::Position::follows_no_stranger(const files::Turn& turn) const {
-  if (!turn.has_is_contested() || turn.is_contested() || queue_.last_call > called_at_)
+  if (!turn.has_is_contested() || turn.is_contested() || queue_.last_call > called_at_) {
     return false;
+  }
   if (turn.follows() == 0) return turn.found() == 0;
   return std::ranges::count(queue_.taken, turn.follows(), &TurnNote::turn_hash) > 0;
 }

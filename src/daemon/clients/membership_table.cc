@@ -89,8 +89,9 @@ void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
   while (vacant.groups.size() > kMostGone || (user != kOperator && vacant.ranks > kMostGoneRanks)) {
     const auto [oldest, ranks] = vacant.groups.pop();
     vacant.ranks -= ranks;
-    if (!has_ranks(oldest))
+    if (!has_ranks(oldest)) {
       members_.erase(members_.lower_bound({oldest, 0}), members_.upper_bound({oldest, INT_MAX}));
+    }
   }
 }
 

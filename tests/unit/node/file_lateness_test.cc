@@ -22,8 +22,9 @@ class LateFile : public FileTransfer {
       restart(kSender);
     }
     request_.is_awaited = stall == Stall::kSenderPaused || stall == Stall::kOnTheWayToTheDaemon;
-    if (stall == Stall::kOnTheWayToTheDaemon)
+    if (stall == Stall::kOnTheWayToTheDaemon) {
       request_.turn_deadline.emplace(now_, request_.timeout);
+    }
     begin(size);
     if (stall == Stall::kSenderPaused) now_ += 3 * request_.timeout;
     if (!request_.is_awaited) run_for(5 * request_.timeout / 2);
@@ -100,8 +101,9 @@ TEST_F(LateFile, DoesNotFollowASendOfItsOwnHostThatWasCalledLater) {
   run_for(2 * request_.timeout);
   const Contents newer = send_newer(kSender, 1000);
   begin(8 * kMegabyte);
-  for (const FileCompletion& each : {finish(), finish()})
+  for (const FileCompletion& each : {finish(), finish()}) {
     EXPECT_EQ(each.status.ok(), each.id != request_.id);
+  }
   EXPECT_TRUE(*received() == newer);
 }
 
