@@ -28,9 +28,11 @@ class LinkDriver {
     // Receiving comes first, so that no timer fires for want of an acknowledgement that has
     // arrived, and no packet takes a path that a waiting notice says has failed.
     const bool catches_up = began > polled_at_ + kStall && began >= may_catch_up_at_;
-    const Instant last_arrival = receive(catches_up ? kReadsAfterAStall : 1);
+    const std::optional<Instant> arrived_at = receive(catches_up ? kReadsAfterAStall : 1);
+    const Instant last_arrival = arrived_at.value_or(loop_.now());
     polled_at_ = began;
-    if (catches_up) {
+    // With nothing to read, the time that has passed was another stall, and no sign of a flood.
+    if (catches_up && arrived_at) {
       const Instant ended = loop_.refresh_now();
       may_catch_up_at_ = ended + std::min(kRestPerCatchUp * (ended - began), kLongestRest);
     }
@@ -105,8 +107,8 @@ class LinkDriver {
     return earliest;
   }
 
-  // Returns when the last packet arrived, or the present if none did.
-  Instant receive(int most_reads) {
+  // Returns when the last packet arrived, if any did.
+  std::optional<Instant> receive(int most_reads) {
     std::optional<Instant> last_arrival;
     bool may_have_more = true;
     for (int reads = 0; reads < most_reads && std::exchange(may_have_more, false); ++reads) {
@@ -119,7 +121,7 @@ class LinkDriver {
         });
       }
     }
-    return last_arrival.value_or(loop_.now());
+    return last_arrival;
   }
 
   // `woken_at` is the time of the latest event that may have given the machine something to send.

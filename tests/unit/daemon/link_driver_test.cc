@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 namespace weft {
 namespace {
 
@@ -65,6 +67,7 @@ int received_before_sending_after_a_stall(int waiting) {
   BackloggedNic& nic = add_nic(nics);
   CountingMachine machine;
   LinkDriver driver(loop, nics, machine);
+  std::this_thread::sleep_for(5ms);  // The loop's time stands, so the first poll seems stalled too.
   driver.poll(loop.now());
   nic.waiting = waiting;
   for (const Instant end = clock_now() + 10ms; loop.refresh_now() < end;) loop.run_once(end);
