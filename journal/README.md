@@ -380,3 +380,168 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 | [survivors-from-outside](survivors-from-outside.md) | Real clients of a job that loses hosts recorded every call: no wrong answer, but votes that wait too long. |
 | [the-outside-check](the-outside-check.md) | All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak |
 | [what-the-mends-cost](what-the-mends-cost.md) | The main job is as fast as it was, within the spread of three runs. Hooks of PyTorch lose their overlap. |
+
+## Bugs of 0.4.0
+
+- [A queue refused its 2^31st message](a-queue-ends-at-its-2-31st-message.md)
+- [A call could time out if its daemon died just as it asked for a slice](a-wanted-slice-is-never-copied.md)
+- [Newcomers that never accepted ended a job whose old ranks were all alive](absent-newcomer-ends-the-job.md)
+- [NCCL's `accept` never heard of a sender that had gone](accept-waits-for-ever.md)
+- [Accessors were ignored for addresses in shared memory, and the sum was wrong](accessors-are-bypassed.md)
+- [Raising `planes` from 1 made `weftd` exit on a real network](adding-a-plane-stops-the-daemons.md)
+- [`weft adopt` vouched for records that the nodes then set aside](adopt-vouches-for-records-that-are-then-set-aside.md)
+- [`apply` said that a cabling was not in force, and it then came into force](apply-exits-1-but-takes-effect.md)
+- [An unforced `apply` added a host whose only way to another was a drained port](apply-puts-data-on-a-drained-port.md)
+- [After a restore, an order can pass over a confirmed one whose holders are all out of reach](backups-erase-a-cabling.md)
+- [All-reduces of disjoint blocks of a Fortran-ordered array timed out](blocks-of-a-fortran-array-time-out.md)
+- [Ordinary memory was written after `weft_group_destroy` had returned](buffer-written-after-destroy.md)
+- [Cancelling one send erased the record of another's failure](cancel-erases-another-sends-failure.md)
+- [After Python's `close()`, a send gave up at its timeout if the script still had an array](closed-client-gives-its-send-up.md)
+- [On a disk that stamps whole seconds, an earlier send replaced a later, confirmed one](coarse-stamps-let-an-earlier-send-win.md)
+- [NCCL jumped to address 0 in an all-gather through CollNet](collnet-all-gather-crashes.md)
+- [A maximum through CollNet was NaN where NCCL's own is a number](collnet-max-differs-from-nccl.md)
+- [A sparse sum of complex numbers left each rank its own input](complex-sparse-sum-returns-its-input.md)
+- [Two sends, and two receives into their buffers in the other order, deadlocked](crossed-swap-deadlocks.md)
+- [new_group ignored Ctrl-C while the daemon was down or paused](ctrl-c-is-ignored-in-new-group.md)
+- [A leader that reached no host never gave way, if etcd granted long leases](cut-off-leader-keeps-its-lease.md)
+- [A daemon thread that was inside PyTorch at exit ended the process with SIGABRT](daemon-thread-aborts-the-exit.md)
+- [A sender's journal with one bad byte was erased without a word](damaged-sender-journal-is-dropped-in-silence.md)
+- [An `ElasticJob` never began if a founder died before the last one arrived](dead-founder-keeps-a-job-from-starting.md)
+- [Under TORCH_DISTRIBUTED_DEBUG=DETAIL, PowerSGD hung or gave a false mismatch](debug-detail-breaks-power-sgd.md)
+- [A controller whose database was deleted could save nothing more](deleted-store-fails-every-save.md)
+- [destroy_process_group hung in some signal handlers, and in an exit handler after an exception](destroying-in-a-handler-hangs.md)
+- [With device_id, new_group raised AttributeError on the ranks outside the group](device-id-breaks-subgroups.md)
+- [A receive succeeded with zeros after its sender had disconnected](disconnect-lets-a-peer-receive-zeros.md)
+- [A plane's drain was confirmed by a daemon that could use no other plane](drain-confirmed-by-a-host-without-the-new-plane.md)
+- [An `apply` moved a plane's drain to the other plane](drained-plane-is-swapped-by-apply.md)
+- [An exit handler that was registered before init_process_group found its group destroyed](early-exit-handler-finds-its-group-destroyed.md)
+- [After Ctrl-C in a blocking call's first 50 ms, destroy_process_group waited out the timeout](early-interrupt-makes-destroy-hang.md)
+- [Rank 0 of an `ElasticJob` whose store was silent never exited](elastic-job-never-ends-beside-a-silent-store.md)
+- [An `ElasticJob` admitted a host with a wrong MTU again and again](elastic-job-readmits-a-wrong-mtu.md)
+- [A waiting process that died beside a rank stalled an `ElasticJob` for its whole timeout](elastic-job-waits-for-a-dead-neighbour.md)
+- [Under `ElasticJob`, rank 0's weights parted from the others' once the state was shared](elastic-ranks-differ-after-sharing-state.md)
+- [Under `ElasticJob`, only some ranks applied a step whose `commit()` had found no majority](elastic-step-is-applied-by-some-ranks.md)
+- [`exit()` beside a frozen daemon named no send, and a restart then lost it](exit-beside-a-frozen-daemon-says-nothing.md)
+- [The end of a script cut off a sparse sum, or a callback that went on in a later group](exit-cuts-off-work-that-needs-a-later-group.md)
+- [A rank that exited without `ncclCommDestroy` failed a send that it had received](exit-fails-a-delivered-send.md)
+- [A premultiplied sum of large values was wrong beside a factor of 1](factor-of-one-spoils-large-values.md)
+- [A coalesced sum of two types that failed near its end overwrote its inputs](failed-coalesced-sum-overwrites-its-inputs.md)
+- [When one machine's compile failed, the other ranks waited ten minutes beyond their timeout](failed-compile-holds-other-ranks-ten-minutes.md)
+- [A call in place whose delivery failed left its input half overwritten](failed-delivery-restores-no-input.md)
+- [Killing a job with 24,000 waiting sends stalled another job's all-reduce](failed-sends-stall-the-daemon.md)
+- [A step that failed had overwritten the input of an earlier send](failed-step-destroys-a-failed-sends-input.md)
+- [A swap in place that failed left both inputs as mixtures](failed-swap-destroys-its-input.md)
+- [Sends that a restart failed were never logged](failures-found-at-start-are-not-logged.md)
+- [weft_find_sender named a rank seconds after it had aborted the group](find-sender-gives-an-old-answer.md)
+- [A search for a sender named a rank whose send had been received long before](find-sender-names-a-finished-send.md)
+- [A poll that had returned made a short pause of the daemon fail the whole client](finished-poll-fails-the-whole-client.md)
+- [Flushing or closing waited without a limit if the file system of the daemon's socket hung](flush-waits-for-a-hung-log.md)
+- [A flushed send left no record if its daemon and its client were killed just after it failed](flushed-send-vanishes-as-it-fails.md)
+- [A send that was left to a frozen daemon replaced a newer file if its connection stayed open](flushed-send-wakes-and-replaces-newer.md)
+- [Asking after more than 32 ranks in turn never found that the last had left](has-left-never-says-yes.md)
+- [Seed 6202002512 of `--planes` seemed to show equal hosts that plan differently](hosts-with-equal-settings-plan-differently.md)
+- [While a receiver's disk hung, a send to it was never journaled](hung-receiver-keeps-a-send-unjournaled.md)
+- [40,000 sends, and a receive into the buffer of the last, stopped all other receives](hurried-sends-take-every-slot.md)
+- [`weft init` wrote a loopback address for the machine that it ran on](init-writes-a-loopback-address-for-its-own-machine.md)
+- [With receives posted under two tags, one was never matched](irecv-starves-beside-another-tag.md)
+- [is_success() and exception() did not tell of a failure until somebody had waited](is-success-misses-a-failure.md)
+- [A host that was soon back, without its rank and its files, stalled a job for its whole timeout](job-waits-for-a-host-that-has-rebooted.md)
+- [A copy of 256 MiB was kept for as long as calls of 16 MiB went on](large-copy-is-never-given-back.md)
+- [In an exit handler, `weft_last_error` gave freed memory](last-error-is-freed-before-exit-handlers.md)
+- [An invitation that was read once the next step had begun called the newcomer an old rank](late-invitation-hides-the-newcomer.md)
+- [A timeout blamed a rank that was only waiting for a dead host](late-rank-hides-an-unreachable-host.md)
+- [An abandoned send replaced a newer, confirmed file that was still on its way when the receiver returned](late-send-replaces-a-file-on-its-way.md)
+- [Destroying a group dropped an irecv whose send was waiting](leaving-drops-a-matched-irecv.md)
+- [A rank that was left out got `WEFT_TIMED_OUT` for ever, and so never rejoined](left-out-rank-is-never-told.md)
+- [Under LL128 a GPU could read bytes of an older message](ll128-reads-stale-bytes.md)
+- [After a lost root and a split, every rank that repeated its step was excluded](lost-root-and-split-exclude-everyone.md)
+- [A broadcast step that failed left arrays half overwritten](lost-root-leaves-a-mixture.md)
+- [An empty step met a plain barrier, and ranks then summed different steps](lost-root-meets-a-plain-barrier.md)
+- [Once the other ranks had left, a rank's messages to itself failed](messages-to-itself-fail-once-others-have-left.md)
+- [A new fabric took over the drains of the last one, if its nodes were restarted one at a time](new-fabric-inherits-from-running-nodes.md)
+- [A new_group with a short timeout, beside a paused daemon, destroyed the default group](new-group-beside-a-paused-daemon-fails-the-default-group.md)
+- [After a rank had died, new_group waited out its timeout](new-group-misses-a-dead-rank.md)
+- [`apply` took a machine's daemon under a new name for the old host, still running](new-name-on-the-same-machine-cannot-be-applied.md)
+- [With etcd, a fabric that a new salt had made anew kept the old drains](new-salt-keeps-the-drains-in-etcd.md)
+- [On a newcomer, `former_rank` never gave -1](newcomer-is-not-told-that-it-is-one.md)
+- [The first newcomer ended an `ElasticJob` with sparse optimizer state](newcomer-kills-a-job-with-sparse-state.md)
+- [Two notifications ran at once during `weft_disconnect`](notifications-overlap-in-disconnect.md)
+- [One PyTorch job took all 256 of a daemon's clients](one-job-takes-all-of-a-daemons-clients.md)
+- [The NCCL plugin failed its 2,049th connection](only-2048-of-8192-connections.md)
+- [After an outage of the daemon, a receive succeeded with an earlier one's message](outage-shifts-messages-to-the-wrong-receive.md)
+- [A daemon whose folder had been emptied set its own confirmed files aside at its next start](own-files-set-aside-as-unmarked.md)
+- [NumPy records with padding were stale after a later collective had ended](padded-records-are-stale.md)
+- [An advancing collective timed out on a rank whose peers had longer timeouts](patient-peers-time-a-rank-out.md)
+- [A host that was paused as a whole woke, and its old checkpoint replaced a newer one](paused-host-wakes-and-replaces-newer.md)
+- [Some slips in a cabling plan were dropped without a word](plan-lines-are-dropped-in-silence.md)
+- [After its host had moved, a process could form no NCCL communicator](plugin-never-connects-again.md)
+- [Polling an uneven all-to-all crashed its process](polled-alltoall-uses-freed-memory.md)
+- [Python's `done()` hid a send's failure from `weft status`](polled-send-fails-unrecorded.md)
+- [Polling more than 64 tags with a limit of 0 never found a waiting send](polling-many-tags-finds-no-sender.md)
+- [With hundreds of tags posted, each message took a pass over all of them](posted-tags-take-quadratic-time.md)
+- [Posting 16,000 receives with a tag each ran out the timeout](posting-many-receives-times-out.md)
+- [A premultiplied sum used the old value of a factor that an unfinished call wrote](premul-factor-is-read-too-early.md)
+- [A call that ended after the profiler had stopped wrote to freed memory](profiler-stopped-before-a-call-ends-corrupts-memory.md)
+- [A vote with no majority held its ranks for over eight timeouts](proposers-in-turn-keep-a-vote-open.md)
+- [A call that waited in the library failed at once if its daemon had been away for as long as its timeout](queued-call-fails-before-its-timeout.md)
+- [Receives from any rank timed out while messages streamed in](queued-receives-from-any-rank-time-out.md)
+- [A host behind a leaf with a wrong MTU was neither named nor given up](rack-behind-a-wrong-mtu-is-never-given-up.md)
+- [An `ElasticJob` stopped when rank 0 died between admitting and inviting](rank-0-dies-with-the-invitation.md)
+- [A receiver with a read-only disk answered "cannot save the file" about a saved one](read-only-receiver-cannot-say-saved.md)
+- [Of two receives from any rank into one tensor, the earlier could land last](receive-from-any-rank-lands-out-of-order.md)
+- [A receive from any rank did not notice that every sender's host was lost](receive-from-any-rank-misses-a-lost-host.md)
+- [A receive succeeded after its rank had left, and releasing it wrote the buffer](receive-is-delivered-after-destroy.md)
+- [20,000 receives into the columns of one matrix timed their group out](receives-into-columns-lock-their-rank-out.md)
+- [The guide's recipe for one's own steps applied a step that was lost](recipe-for-own-steps-applies-a-lost-step.md)
+- [A group timed out while a rank waited to forward a message that was still arriving](relayed-message-times-out-while-advancing.md)
+- [A repeated `weft drain` called the last healthy path safe to work on](repeated-drain-calls-the-last-path-safe.md)
+- [A broadcast step that was repeated after a timeout took another rank's bytes](repeated-step-takes-another-root.md)
+- [A call used freed memory if the script gave its tensor other data meanwhile](replaced-tensor-data-is-freed-under-a-call.md)
+- [The timeout of a call that waited in the library began again with each restart of its daemon](restarts-put-off-a-queued-calls-timeout.md)
+- [A vote without a majority never timed out while its daemon kept restarting](restarts-put-off-a-votes-timeout.md)
+- [The unreachable timeout began again with each restart of the waiting host's daemon](restarts-put-off-the-unreachable-timeout.md)
+- [A rotation by the guide's `rsync -p` left a key that the service could not read](rotation-by-rsync-locks-the-daemons-out.md)
+- [A rotation that was resumed on another machine never finished](rotation-resumed-elsewhere-is-stuck.md)
+- [Mending a host's salt hid its confirmed files, and brought older ones back](saved-file-reverts-when-salt-is-mended.md)
+- [NCCL lost the plugin with its last communicator](second-communicator-loses-the-plugin.md)
+- [A send behind a held send timed its group out](send-behind-a-held-one-times-out.md)
+- [A send that had waited for its own hung disk replaced a newer file](send-held-by-a-hung-disk-replaces-newer.md)
+- [Sending a file released the application's POSIX locks on it](send-releases-the-applications-locks.md)
+- [A send succeeded although its receive was aborted](send-succeeds-and-its-receive-fails.md)
+- [A send that failed because its own daemon was frozen or down was never recorded](send-that-outlasts-a-daemon-is-never-recorded.md)
+- [A daemon that could open only 1,024 files failed sends, and did not let them wait](sends-fail-for-want-of-descriptors.md)
+- [DDP refused complex parameters when its buckets were in shared memory](shared-buckets-refuse-complex-parameters.md)
+- [After an admission that timed out on some ranks, `shrink` ignored their `held`](shrink-ignores-held-after-a-partial-admit.md)
+- [After an admission that timed out, `shrink` returned 2^64 - 1](shrink-reports-a-held-that-nobody-gave.md)
+- [After `shrink_group`, the job waited its whole timeout for a second rank that had died](shrunk-group-waits-for-a-dead-rank.md)
+- [On a slow disk, a daemon that should have refused to start ran on without its disk](slow-disk-swallows-the-refusal-to-start.md)
+- [No process could join an `ElasticJob` whose steps took a third of its timeout](slow-steps-keep-a-newcomer-out.md)
+- [The scripts for Slurm failed in a job that was requeued, or had several tasks on a node](slurm-scripts-fail-when-requeued-or-given-tasks.md)
+- [A PyTorch broadcast, gather, scatter or all-to-all could succeed on some ranks although two others differed](some-ranks-succeed-although-others-differ.md)
+- [An asynchronous sparse sum stood outside its group's order](sparse-sum-is-out-of-order.md)
+- [A spawned rank always ended as if by sys.exit()](spawned-rank-ends-as-if-by-sys-exit.md)
+- [A stall of an idle daemon kept it from catching up after the next](stall-while-idle-stops-catching-up.md)
+- [A healed link stayed out of use on a machine that stalls](stalls-keep-a-healed-link-out.md)
+- [`weft status` aborted while the controller was still of 0.3](status-aborts-before-the-controller-is-upgraded.md)
+- [The status gave the names and paths of users' failed sends to whoever reached the controller's port](status-gives-file-names-to-anybody.md)
+- [A step that summed a buffer and broadcast it left other bits on the root](step-leaves-the-root-other-bits.md)
+- [A step in place overwrote the buffer of an earlier send, so the message held the sum](step-overwrites-an-unfinished-send.md)
+- [A step returned the sum of the one that had failed before it](step-returns-the-last-steps-sum.md)
+- [One step told its survivors of different losses, sizes and ranks](survivors-hear-different-outcomes.md)
+- [Under umask 002, a tenant could overwrite the daemon's path set](tenant-can-write-the-daemons-path-set.md)
+- [One tenant's aborted groups swelled `memberships` to 128 MB, and slowed each restart](tenant-swells-memberships-and-delays-restarts.md)
+- [A tenant that joined and left large groups grew the daemon by gigabytes, which stayed](tenants-ranks-stay-in-memory.md)
+- [A host whose rack was cut off joined every round of an elastic torchrun](torchrun-keeps-a-host-of-a-cut-rack.md)
+- [A torchrun that started while its daemon was down stopped a running job](torchrun-takes-in-a-host-without-a-daemon.md)
+- [A daemon could die as it started, on a record that a power cut had torn](torn-failure-record-stops-the-daemon.md)
+- [`weft trace` showed a path in use to a port that the destination lacked](trace-shows-a-path-without-a-cable.md)
+- [Two hosts ran in one folder, and destroyed each other's files](two-hosts-share-a-reused-folder.md)
+- [A standby without the `id` led beside the leader, and lifted its drains](two-leaders-undo-a-confirmed-drain.md)
+- [A first plan that was never applied made `weft drain` take another spine](unapplied-plan-makes-drain-take-another-spine.md)
+- [A call ignored its unreachable timeout behind an earlier call that had none](unreachable-timeout-ignored-behind-a-call.md)
+- [An upgrade from 0.3 that reached a receiver long before its sender dropped a half-sent file](upgrade-drops-a-half-sent-file.md)
+- [Memory from `memfd_secret` was refused as unusable](usable-memory-is-refused.md)
+- [`admit` and `shrink` waited for an unreachable host without naming it](vote-names-no-unreachable-host.md)
+- [Waiting for a collective that had overtaken a small one took up to a second](wait-for-the-last-collective-oversleeps.md)
+- [Thousands of calls that only waited, each in its own queue, made another job time out](waiting-queues-swamp-the-daemon.md)
+- [In a group that had shrunk, a step with a root out of range passed the others' plain barrier](wrong-root-passes-a-barrier.md)

@@ -67,7 +67,6 @@ def start(fabric, folder, case, hosts):
     ("receive_that_is_never_matched", [0, 1, 2]),
     ("receives_that_nobody_asks_for", [0, 0, 2]),
     ("columns_from_any_rank", [0, 2]),
-    ("blocking_calls_wake_no_other_thread", [0, 2]),
     ("daemon_threads_that_call_during_the_exit", [0, 2]),
     ("others_go_on_after_a_rank_has_left", [0, 1, 2]),
 ], ids=lambda value: value if isinstance(value, str) else len(value))
@@ -137,3 +136,12 @@ def test_a_group_outlasts_a_freeze_that_another_does_not(fabric: Fabric, tmp_pat
     fabric.run("fault", "pause", "host2", "--for", "6s")
     (tmp_path / "frozen").touch()
     succeed(job)
+
+
+def test_blocking_calls_wake_no_other_thread(make_fabric, tmp_path: Path) -> None:
+    succeed(start(make_fabric("--unshaped"), tmp_path, "blocking_calls_wake_no_other_thread", [0, 2]))
+
+
+@pytest.mark.xfail(reason="PyTorch hands the backend a copy of such a tensor")
+def test_a_broadcast_into_a_lazy_conjugate_is_right_or_refused(fabric: Fabric, tmp_path: Path) -> None:
+    succeed(start(fabric, tmp_path, "broadcast_into_a_lazy_conjugate", [0, 2]))

@@ -5,7 +5,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SCRIPTS = tomllib.loads((ROOT / "tests/open_bugs/bugs.toml").read_text())
-PAGE = (ROOT / "docs/limits.md").read_text()
+PAGE = (ROOT / "README.md").read_text().partition("## Known issues")[2]
 
 
 def test_the_known_issues_name_the_open_bugs_and_no_others() -> None:

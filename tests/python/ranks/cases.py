@@ -747,12 +747,31 @@ def blocking_calls_wake_no_other_thread() -> None:
 
     torch.set_num_threads(1)
     calls, sent, received = 40, torch.full([1 << 18], RANK, dtype=torch.int32), torch.zeros(1 << 18, dtype=torch.int32)
-    dist.barrier()
-    sleeps, began = sleeps_of_others(), time.monotonic()
-    for _ in range(calls):
-        dist.all_to_all_single(received, sent)
-    assert sleeps_of_others() - sleeps < calls / 2 + 5 * (time.monotonic() - began)
+    # After 50 ms a caller looks for signals, and leaves its call to the other threads meanwhile. So such a call does not count, nor the next.
+    counted: list[tuple[int, float]] = []
+    fewest = torch.zeros(1)
+    while fewest < calls:
+        dist.barrier()
+        made = []
+        for _ in range(calls + 1):
+            sleeps, began = sleeps_of_others(), time.monotonic()
+            dist.all_to_all_single(received, sent)
+            made.append((sleeps_of_others() - sleeps, time.monotonic() - began))
+        counted += [call for before, call in zip(made, made[1:]) if max(before[1], call[1]) < 0.05]
+        dist.all_reduce(fewest.fill_(len(counted)), dist.ReduceOp.MIN)
+    sleeps, seconds = map(sum, zip(*counted))
+    assert sleeps < len(counted) / 2 + 5 * seconds
     assert all((part == rank).all() for rank, part in enumerate(received.chunk(SIZE)))
+
+
+def broadcast_into_a_lazy_conjugate() -> None:
+    tensor = torch.full([2], RANK + 1j).conj()
+    try:
+        dist.broadcast(tensor, 0)
+    except (RuntimeError, ValueError) as refusal:
+        assert "resolve_conj" in str(refusal)
+    else:
+        assert (tensor == -1j).all()
 
 
 def last_work(ending):
