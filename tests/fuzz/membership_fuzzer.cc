@@ -73,8 +73,9 @@ class FuzzedHost {
         vote_.detach(rank);
         break;
       case 2:
-        if (vote_.has(rank))
+        if (vote_.has(rank)) {
           vote_.call(rank, {.held = input.below(3)}, {kMembers, kSelf, 1ms}, now_);
+        }
         break;
       case 3: {
         const size_t at = input.below(sizeof(uint64_t) * votes.size());

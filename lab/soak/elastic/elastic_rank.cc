@@ -81,8 +81,9 @@ void ElasticRank::live(std::optional<int> first_rank) {
 Status ElasticRank::persist(const std::function<Status()>& call) {
   while (true) {
     Status status = timed(call);
-    if (status || status.error().code != ErrorCode::kTimedOut || !random_.chance(0.7))
+    if (status || status.error().code != ErrorCode::kTimedOut || !random_.chance(0.7)) {
       return status;
+    }
   }
 }
 

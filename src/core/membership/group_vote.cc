@@ -214,8 +214,9 @@ std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Mess
   is_outdated_ |= message.kind == Kind::kOutdated;
   if (message.has_quorum && has_recent_call(ranks_, rounds_)) last_round_with_quorum_ = rounds_;
   std::optional<Message> answer = agreement_.receive(from, message, now);
-  if (answer && answer->kind == Kind::kWait && message.ballot.number > 0)
+  if (answer && answer->kind == Kind::kWait && message.ballot.number > 0) {
     put_off_ = {from, message};
+  }
   settle();
   return answer;
 }

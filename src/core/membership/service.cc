@@ -39,8 +39,9 @@ bool are_alike(const Roster& one, const Roster& other) {
 
 // A packet that waits to leave is replaced only by one to the same host on the same topic.
 uint64_t topic_of(const Message& message) {
-  if (message.is_check())
+  if (message.is_check()) {
     return static_cast<uint64_t>(message.kind) << 32 | static_cast<uint32_t>(message.rank);
+  }
   const bool is_watching = message.ballot == SilenceWatch::question().ballot;
   return uint64_t{is_watching} << 1 | uint64_t{message.is_question()};
 }
