@@ -442,11 +442,11 @@ void CableMonitor::probe_returned(const Packet& probe, Instant arrived_at, Insta
   const std::optional<Loops::Kind> late = detector->probe_returned(probe.offset, now);
   if (!late || (*late == Loops::kCable && is_clearing_by_detours())) return;
   // Slowness is not loss. The count starts again, and probes are given longer.
-  lateness_ = std::clamp(Timestamp::of(now).since(probe.sent_at), lateness_,
+  lateness_ = std::clamp(probe.sent_at.age_at(now), lateness_,
                          std::max(2 * lateness_, 2 * timing_.probe_patience));
   // A detour that the cable's own loop has overtaken was held up elsewhere, and spoils only its
   // like.
-  const Instant sent_at = now - Timestamp::of(now).since(probe.sent_at);
+  const Instant sent_at = now - probe.sent_at.age_at(now);
   if (*late < Loops::kCable && detectors_[kSmall].own_loop_crossed_at() > sent_at) {
     for (LossDetector& each : detectors_) each.note_stall(*late);
   } else {

@@ -108,7 +108,8 @@ void ProbeBudget::probe_returned(const Packet& probe, Instant arrived_at) {
   away_.erase(std::next(sent).base());
   if (settings_.rate_is_nominal) return;
 
-  const Duration trip = Timestamp::of(arrived_at).since(probe.sent_at);
+  const Duration trip = probe.sent_at.age_at(arrived_at);
+  if (trip > Timestamp::kPeriod / 2) return;  // That was a pause, and no queue.
   const Duration nominal = settings_.link_rate.time_for(probe.link_bytes());
   // Not the measured round trip, which the very queue that is looked for would lengthen.
   if (trip <= timing_.configured_round_trip()) {

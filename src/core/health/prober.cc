@@ -121,7 +121,7 @@ void Prober::schedule_probation(Link up, Instant now) {
 void Prober::probe_returned(const Packet& probe, Instant arrived_at, Instant now) {
   for (auto& [up, monitor] : monitors_) monitor.probe_returned(probe, arrived_at, now);
   budget_.probe_returned(probe, arrived_at);
-  watch_for_stall(Timestamp::of(arrived_at).since(probe.sent_at), arrived_at, now);
+  watch_for_stall(probe.sent_at.age_at(arrived_at), arrived_at, now);
 }
 
 // A leaf that stalls looks like a dead cable to each of its hosts. When it wakes, probes that left

@@ -4,6 +4,18 @@
 
 namespace weft {
 
+bool is_of_wrapped_reference(const Receipt& receipt, const Ack& ack, Instant now) {
+  if (receipt.of != Receipt::Of::kReference || !ack.echo) return false;
+  // The echo dates the last reference. The others arrived at about the same time as that one.
+  Timestamp of_last = receipt.one_way_delay;
+  for (const Receipt& each : ack.receipts) {
+    if (each.of == Receipt::Of::kReference) of_last = each.one_way_delay;
+  }
+  const Timestamp sent_at = ack.echo->minus(receipt.one_way_delay.minus(of_last));
+  const Duration age = sent_at.age_at(now);
+  return age > Timestamp::kPeriod / 2;
+}
+
 Duration DelayMeter::add_reference(Timestamp one_way_delay, Duration extra_length) {
   const Duration error = queueing_delay(one_way_delay, extra_length);
 

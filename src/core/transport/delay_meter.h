@@ -4,9 +4,14 @@
 #include <utility>
 
 #include "core/settings/timing.h"
+#include "core/wire/messages.h"
 #include "core/wire/timestamp.h"
 
 namespace weft {
+
+// Whether this receipt of `ack` is for a reference that a pause has held for so long that it seems
+// to have come early. As a base, it would make every later packet seem to have queued for seconds.
+bool is_of_wrapped_reference(const Receipt& receipt, const Ack& ack, Instant now);
 
 // Turns the one-way delays of packets to one host into the time that they spent in queues.
 //

@@ -304,7 +304,10 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
   if (outcome.delivered > 0 && paths_ != nullptr) {
     context_.congestion.learn_delivered(destination_, outcome.delivered, context_.arrived_at);
   }
-  for (const Receipt& receipt : ack.receipts) learn_receipt(receipt, outcome.stalled_since, now);
+  for (const Receipt& receipt : ack.receipts) {
+    if (!is_of_wrapped_reference(receipt, ack, now))
+      learn_receipt(receipt, outcome.stalled_since, now);
+  }
   if (ack.echo) learn_round_trip(*ack.echo, now);
 }
 

@@ -11,6 +11,7 @@ namespace weft {
 // an offset that is unknown but nearly constant.
 struct Timestamp {
   static constexpr Duration kUnit = 16ns;
+  static constexpr Duration kPeriod = kUnit * (int64_t{1} << 32);
 
   uint32_t bits = 0;
 
@@ -20,6 +21,13 @@ struct Timestamp {
   constexpr Timestamp minus(Timestamp earlier) const { return {bits - earlier.bits}; }
   constexpr Duration since(Timestamp earlier) const {
     return static_cast<int32_t>(bits - earlier.bits) * kUnit;
+  }
+
+  // For a past reading of the same clock. One that seems to lie ahead, by more than a link's clock
+  // can, has waited out a pause of over half a period.
+  constexpr Duration age_at(Instant now) const {
+    const Duration age = of(now).since(*this);
+    return age < -100ms ? age + kPeriod : age;
   }
 
   bool operator==(const Timestamp&) const = default;

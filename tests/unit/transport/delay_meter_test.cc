@@ -59,6 +59,25 @@ TEST_F(Delays, RecoverFromAStepOfTheClockInEitherDirection) {
   }
 }
 
+TEST_F(Delays, AreNotSpoiltByAReferenceThatWaitedOutAPauseOfAnyLength) {
+  for (Duration pause = 1s; pause < 200s; pause += 1s) {
+    for (const size_t references : {1, 2}) {
+      send_references(20);
+      const std::array<Receipt, 2> receipts{
+          Receipt{.of = Receipt::Of::kReference, .one_way_delay = one_way(pause)},
+          Receipt{.of = Receipt::Of::kReference, .one_way_delay = one_way(0s)}};
+      const Ack ack{.echo = Timestamp::of(references == 1 ? now_ - pause : now_),
+                    .receipts = std::span(receipts).first(references)};
+      for (const Receipt& receipt : ack.receipts) {
+        const bool is_wrapped = is_of_wrapped_reference(receipt, ack, now_ + 20us);
+        EXPECT_FALSE(is_wrapped && &receipt != receipts.data());
+        if (!is_wrapped) meter_.add_reference(receipt.one_way_delay, 0s);
+      }
+      ASSERT_LT(error_in_microseconds(5us), 10) << pause / 1s;
+    }
+  }
+}
+
 TEST(RoundTrip, IsMeasuredWhateverWasConfigured) {
   for (const Duration real : {Duration(4us), Duration(300us)}) {
     Timing timing(example_fabric());
