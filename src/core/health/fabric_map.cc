@@ -36,6 +36,12 @@ void FabricMap::install(const PathSet& paths) {
   uplinks_ = paths.to_leaf.uplinks();
 }
 
+bool FabricMap::is_own_leaf_cut_off() const {
+  return !uplinks_.empty() && std::ranges::all_of(uplinks_, [this](Link up) {
+    return links_.has_failed(up) || links_.has_failed(up.reversed());
+  });
+}
+
 HostId FabricMap::prober_of(Link link, int turn) const {
   const auto [leaf, other] = link.from.is_leaf() ? link : link.reversed();
   if (other.is_host()) return other.index();

@@ -55,12 +55,14 @@ class FabricMap {
   Link own_cable() const { return cable_of(self_); }
   size_t leaves() const { return paths_ == nullptr ? 0 : paths_->to_leaf.size() / planes_; }
   LeafId leaf_at(size_t rack) const { return static_cast<LeafId>(plane() * leaves() + rack); }
+  bool has_other_planes() const { return planes_ > 1; }
   int plane() const { return paths_->plane; }
   std::span<const HostId> hosts_on(LeafId leaf) const {  // The members.
     const auto fewer = incomplete_leaves_.find(leaf);
     return fewer == incomplete_leaves_.end() ? paths_->hosts_on(leaf) : fewer->second;
   }
   std::span<const Link> uplinks() const { return uplinks_; }
+  bool is_own_leaf_cut_off() const;  // All its uplinks have failed, in either direction.
 
   // Empty for kNoLeaf: a new path set may drop a host to which a message is still owed.
   std::span<const Path> paths_to(LeafId leaf) const {

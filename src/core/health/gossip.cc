@@ -11,6 +11,9 @@ using Purpose = Notice::Purpose;
 // will compare tables when it is back.
 constexpr int kMostAttempts = 6;
 
+// After so many, of which the last took every path, another plane is tried as well.
+constexpr int kAttemptsInOnePlane = 2;
+
 // An announcement goes to each leaf by this many paths at once. Four links may fail together, and
 // the first verdict must get past the three that nobody knows of yet.
 constexpr size_t kMostCopies = 4;
@@ -104,12 +107,45 @@ void Gossip::send(Announcement& announcement, Instant now) {
       for (const Path& path : map_.paths_to(leaf)) paths.push_back(&path);
     }
     // Each attempt gives each path the next relay, so that one dead host cannot spoil them all.
-    uint64_t relay = (mix(about.bits(), leaf) >> 1) + announcement.attempts;
+    uint64_t relay =
+        (mix(about.bits(), leaf) >> 1) + announcement.first_relay + announcement.attempts;
     for (const Path* path : paths) {
       if (!hosts.empty()) map_.send_news(packet, hosts[relay++ % hosts.size()], path);
     }
   }
+  if (map_.has_other_planes() && announcement.notice.plane == map_.plane())
+    note_if_stranded(announcement);
   ++announcement.attempts;
+}
+
+void Gossip::note_if_stranded(const Announcement& announcement) {
+  const auto has_failed = [this](const Path& path) { return links_.has_failed(path); };
+  std::vector<size_t> racks;
+  for (const LeafId leaf : announcement.unconfirmed) {
+    if (map_.hosts_on(leaf).empty()) continue;
+    if (announcement.attempts >= kAttemptsInOnePlane ||
+        (leaf != map_.own_leaf() && std::ranges::all_of(map_.paths_to(leaf), has_failed))) {
+      racks.push_back(leaf - map_.leaf_at(0));
+    }
+  }
+  if (!racks.empty())
+    stranded_.push_back({announcement.notice, std::move(racks), announcement.attempts});
+}
+
+// Only once, since its own plane repeats it until the confirmation has come.
+void Gossip::carry(const Stranded& of_another_plane, Instant now) {
+  Announcement announcement{.notice = of_another_plane.notice,
+                            .first_relay = of_another_plane.attempt};
+  for (const size_t rack : of_another_plane.racks)
+    announcement.unconfirmed.insert(map_.leaf_at(rack));
+  send(announcement, now);
+}
+
+void Gossip::note_confirmation(uint32_t subject, HostId from) {
+  if (!map_.knows(from)) return;
+  for (Announcement& each : announcements_) {
+    if (each.notice.subject == subject) each.unconfirmed.erase(map_.leaf_of(from));
+  }
 }
 
 void Gossip::relay(const Notice& news, Instant now) {
@@ -193,10 +229,7 @@ void Gossip::receive(const Notice& notice, HostId from, Instant now) {
       return map_.send(Notice{Purpose::kConfirmation, notice.subject}.to_packet(), from);
     case Purpose::kConfirmation:
     case Purpose::kRefusal:
-      for (Announcement& each : announcements_) {
-        if (each.notice.subject == notice.subject) each.unconfirmed.erase(map_.leaf_of(from));
-      }
-      return;
+      return note_confirmation(notice.subject, from);
     case Purpose::kQuery:
       if (!agrees) return send_table(from, Purpose::kTable);
       return map_.send(Notice{Purpose::kTable, notice.subject, can_vouch()}.to_packet(), from);

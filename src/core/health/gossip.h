@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "core/health/fabric_map.h"
@@ -39,6 +40,16 @@ class Gossip {
   // first, since that whole plane may be out.
   void announce(std::span<const LinkState> verdicts, Instant now, std::optional<int> plane = {});
 
+  // An announcement that may have no way to these racks in its own plane.
+  struct Stranded {
+    Notice notice;
+    std::vector<size_t> racks;
+    int attempt = 0;
+  };
+  std::vector<Stranded> take_stranded() { return std::exchange(stranded_, {}); }
+  void carry(const Stranded& of_another_plane, Instant now);
+  void note_confirmation(uint32_t subject, HostId from);  // By whichever plane it came.
+
   // Keeps verdicts about that plane from the other leaves. Returns whether any were waiting.
   bool withdraw(int plane);
 
@@ -60,10 +71,12 @@ class Gossip {
     Notice notice;
     std::set<LeafId> unconfirmed;
     int attempts = 0;
+    int first_relay = 0;
     Instant due_at;
   };
 
   void send(Announcement& announcement, Instant now);
+  void note_if_stranded(const Announcement& announcement);
   void relay(const Notice& news, Instant now);
   Instant relays_at() const;
   void tell_neighbours(Instant now);
@@ -76,6 +89,7 @@ class Gossip {
   Random& random_;
 
   std::vector<Announcement> announcements_;
+  std::vector<Stranded> stranded_;
   std::map<uint8_t, std::map<Link, LinkState>> to_relay_;  // By plane.
   Instant relays_paid_until_;
   uint32_t last_relayed_ = 0;

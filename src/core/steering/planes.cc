@@ -6,11 +6,18 @@
 #include <bit>
 #include <utility>
 
+#include "core/base/rounding.h"
+
 namespace weft {
 namespace {
 
 // Labels can be wrong, so one repeated control packet in this many pays them no heed.
 constexpr uint64_t kRepeatsPerLongShot = 4;
+
+// An unanswered packet is forgotten after so many have gone without copies. Each that is not yet
+// forgotten doubles the number that are copied after the next.
+constexpr int kPacketsToForget = 8;
+constexpr int kMostDoublings = 6;
 
 }  // namespace
 
@@ -30,6 +37,7 @@ Planes::Ranking Planes::rank(HostId peer) {
       if (grade == best) known.best |= 1 << plane;
       known.cabled |= 1 << plane;
     }
+    known.seems_cut_off = best >= Grade::kSilent;
   }
   return {known.best, known.cabled};
 }
@@ -60,8 +68,31 @@ void Planes::address_control(Packet& packet, HostId peer) {
 }
 
 void Planes::report_unanswered(HostId peer, PathId path, Instant now) {
-  if (size() > 1) peers_[peer].unanswered = static_cast<uint8_t>(1 << plane_of(path));
+  if (size() > 1) {
+    Peer& known = peers_[peer];
+    known.unanswered = static_cast<uint8_t>(1 << plane_of(path));
+    const int earlier =
+        std::min(static_cast<int>(divide_up(known.trouble, kPacketsToForget)), kMostDoublings);
+    if (earlier > 0) known.left_to_copy = static_cast<uint8_t>(1 << earlier);
+    known.trouble = static_cast<uint8_t>((earlier + 1) * kPacketsToForget);
+  }
   along(path).report_unanswered(peer, path, now);
+}
+
+PlaneSet Planes::take_planes_for_copies(const Packet& packet) {
+  const HostId peer = packet.destination.index();
+  const Ranking ranking = rank(peer);
+  Peer& known = peers_[peer];
+  if (known.left_to_copy > 0) {
+    --known.left_to_copy;
+  } else if (!known.seems_cut_off) {
+    if (known.trouble > 0) --known.trouble;
+    return {};
+  }
+  // Draws soon try all that rank best. A peer that is only late, as when it reads slowly, would
+  // fall further behind with copies by those too.
+  PlaneSet planes = known.seems_cut_off ? ranking.cabled : ranking.cabled & ~ranking.best;
+  return planes.reset(plane_of(packet.path));
 }
 
 bool Planes::is_member(HostId host) const {

@@ -50,6 +50,11 @@ class Planes {
   // As in LaneSteering. The next control packet to that peer takes another plane.
   void report_unanswered(HostId peer, PathId path, Instant now);
 
+  // The planes that must carry copies of a control packet that is about to leave. Those are all
+  // the others, if none is believed to deliver or the peer has lately left several unanswered. The
+  // one way out and the one way back may lie in any two planes, which draws would seldom both hit.
+  PlaneSet take_planes_for_copies(const Packet& packet);
+
   // As in PathTable and LaneSteering, for the whole fabric.
   bool is_member(HostId host) const;
   bool may_predate(HostId host) const;
@@ -71,6 +76,9 @@ class Planes {
     uint8_t best = 0;
     uint8_t cabled = 0;
     uint8_t unanswered = 0;
+    bool seems_cut_off = false;
+    uint8_t trouble = 0;       // Rises with each unanswered packet, and falls with each single one.
+    uint8_t left_to_copy = 0;  // Control packets.
   };
 
   int choose_for_control(HostId peer);

@@ -141,6 +141,9 @@ void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
       return gossip_.refuse(notice, from);
     }
   }
+  if (notice.purpose == Notice::Purpose::kConfirmation) {
+    for (Steering& plane : planes_) plane.gossip_.note_confirmation(notice.subject, from);
+  }
   gossip_.receive(notice, from, now);
   if (notice.purpose >= Notice::Purpose::kUnderTest) {
     reporter_.receive_answer(Link::from_bits(notice.subject),
@@ -148,18 +151,22 @@ void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
   }
 }
 
-// Returns whether this host still has the plane.
+// Returns whether this host still has the plane, or a neighbour that would miss the news.
 bool Steering::learn_from_another_plane(const Notice& notice, Instant now) {
   if (!map_.knows(self()) || (!links_.is_shared(own_cable()) && !has_sound_cable())) return false;
   for (const LinkState& state : notice.states) {
     if (!map_.knows(state.link) || !state.supersedes(links_.state_of(state.link))) continue;
     links_.merge(state, now);
     // The whole leaf or plane may have died.
-    if (state.condition == Condition::kBlackholed) prober_.receive({.link = own_cable()}, now);
+    if (state.condition == Condition::kBlackholed && state.link.touches_host()) {
+      prober_.receive({.link = own_cable()}, now);
+    }
     wake(now);
   }
   follow_changes(now);
-  return !is_held_to_be_mute(self()) && !paths_.is_silent();
+  if (!is_held_to_be_mute(self())) return !paths_.is_silent();
+  return !std::ranges::all_of(map_.hosts_on(map_.own_leaf()),
+                              [this](HostId host) { return is_held_to_be_mute(host); });
 }
 
 // A dead plane would be a verdict from every host to every host, and so would its return. But a
@@ -199,27 +206,63 @@ void Steering::announce(std::vector<LinkState> verdicts, Instant now) {
   gossip_.announce(verdicts, now);
 }
 
-// No comparison of tables can fetch this news from here, and the plane that carries it may be dead
-// too. So it is repeated, ever more rarely, by each of the others in turn.
-void Steering::announce_own_cable_elsewhere(Instant now) {
-  reminder_at_ = kNever;
-  const std::vector states = {links_.state_of(own_cable()),
-                              links_.state_of(own_cable().reversed())};
-  if (std::ranges::none_of(states, &LinkState::failed)) return;
-  const bool has_sound_port = std::ranges::any_of(planes_, &Steering::has_sound_cable);
+// Null if there is no other plane.
+Steering* Steering::choose_carrier(int turn) {
+  const auto is_open = [](const Steering& plane) {
+    return plane.has_sound_cable() && !plane.map_.is_own_leaf_cut_off();
+  };
+  const bool has_open_plane = std::ranges::any_of(planes_, is_open);
   std::vector<Steering*> carriers;
   for (Steering& other : planes_) {
-    const bool may_carry = has_sound_port ? other.has_sound_cable() : other.map_.knows(self());
+    const bool may_carry = has_open_plane ? other.has_sound_cable() : other.map_.knows(self());
     if (may_carry && &other != this) carriers.push_back(&other);
   }
+  return carriers.empty() ? nullptr : carriers[(self() + turn) % carriers.size()];
+}
+
+void Steering::hand_over_stranded_news(Instant now) {
+  for (const Gossip::Stranded& news : gossip_.take_stranded()) {
+    Steering* carrier = choose_carrier(news.attempt);
+    if (carrier == nullptr) return;
+    carrier->gossip_.carry(news, now);
+    carrier->wake(now);
+  }
+}
+
+// Two of a leaf's hosts speak for each uplink, since one may be dead.
+std::vector<LinkState> Steering::news_of_being_cut_off() const {
+  std::vector<LinkState> states;
+  const auto add_if_failed = [&](Link up) {
+    if (!links_.has_failed(up) && !links_.has_failed(up.reversed())) return;
+    states.insert(states.end(), {links_.state_of(up), links_.state_of(up.reversed())});
+  };
+  add_if_failed(own_cable());
+  if (!map_.is_own_leaf_cut_off()) return states;
+  for (const Link up : map_.uplinks()) {
+    if (map_.prober_of(up, 0) == self() || map_.prober_of(up, 1) == self()) add_if_failed(up);
+  }
+  return states;
+}
+
+// No comparison of tables can fetch this news from here, and the plane that carries it may be dead
+// too. So it is repeated, ever more rarely, by each of the others in turn.
+void Steering::remind_by_another_plane(Instant now) {
+  reminder_at_ = kNever;
+  const std::vector<LinkState> states = news_of_being_cut_off();
+  if (states.empty()) return;
   lost_too_.clear();
   ++reminders_;
   reminder_at_ = now + std::min(timing_.probe_patience * (1 << 3 * std::min(reminders_, 6)),
                                 timing_.idle_check);
-  if (carriers.empty()) return;
-  Steering& carrier = *carriers[(self() + reminders_) % carriers.size()];
-  carrier.gossip_.announce(states, now, plane_);
-  carrier.wake(now);
+  // If no port is sound, any one may be the last way out.
+  std::set<Steering*> used;
+  for (int turn = reminders_;; ++turn) {
+    Steering* carrier = choose_carrier(turn);
+    if (carrier == nullptr || !used.insert(carrier).second) return;
+    carrier->gossip_.announce(states, now, plane_);
+    carrier->wake(now);
+    if (carrier->has_sound_cable()) return;
+  }
 }
 
 void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
@@ -271,7 +314,8 @@ void Steering::expire(Instant now) {
       return &other != this && other.has_sound_cable();
     }));
   }
-  if (now >= reminder_at_) announce_own_cable_elsewhere(now);
+  hand_over_stranded_news(now);
+  if (now >= reminder_at_) remind_by_another_plane(now);
   may_have_packet_ = true;
   deadline_ =
       std::min({idle_check_at_, gossip_.deadline(), path_checker_.deadline(), reporter_.deadline(),
@@ -291,12 +335,17 @@ void Steering::follow_changes(Instant now) {
   for (const LinkState& state : changes) {
     prober_.link_changed(state, now);
     own_cable_.link_changed(state, now);
-    has_news_of_host_cables_ |= state.link.touches_host();
+    has_news_of_host_cables_ |= state.link.touches_host() ||
+                                (planes_.size() > 1 && state.condition == Condition::kBlackholed);
     reporter_.link_changed(state);
     if (planes_.size() > 1 && state.failed() && state.link.host_end() == map_.self()) {
       reminder_at_ = now;
       reminders_ = 0;
     }
+  }
+  if (planes_.size() > 1 && reminder_at_ == kNever && map_.is_own_leaf_cut_off()) {
+    reminder_at_ = now + timing_.probe_patience;
+    reminders_ = 0;
   }
   gossip_.link_changed(now);
   path_checker_.link_changed(now);

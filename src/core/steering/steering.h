@@ -20,7 +20,7 @@ namespace weft {
 // A failure climbs three steps. The loss reporter asks a prober on each leaf of a troubled path to
 // test its half. A prober's verdict goes into its link table, and gossip takes it to every host.
 // There the path table takes the link's paths out of use. The news that a host's own cable has
-// failed cannot leave by that cable, so another plane's gossip carries it.
+// failed, or its leaf's last uplink, cannot leave that way, so another plane's gossip carries it.
 class Steering final : public LaneSteering {
  public:
   // It is to be appended to `planes`, the host's Steering for each.
@@ -103,7 +103,10 @@ class Steering final : public LaneSteering {
   HostId self() const { return map_.self().index(); }
   Link own_cable() const { return map_.own_cable(); }
   void announce(std::vector<LinkState> verdicts, Instant now);
-  void announce_own_cable_elsewhere(Instant now);
+  Steering* choose_carrier(int turn);
+  void hand_over_stranded_news(Instant now);
+  std::vector<LinkState> news_of_being_cut_off() const;
+  void remind_by_another_plane(Instant now);
   bool learn_from_another_plane(const Notice& notice, Instant now);
   void note_plane_lost_by(HostId host, Gossip& carrier, Instant now);
   void run_routine_checks(Instant now);
@@ -133,7 +136,7 @@ class Steering final : public LaneSteering {
 
   uint32_t packets_;
   Instant idle_check_at_ = kNever;
-  Instant reminder_at_ = kNever;  // For announcing that this host's cable has failed.
+  Instant reminder_at_ = kNever;  // For announcing that this host or its leaf is cut off.
   int reminders_ = 0;
   std::set<LeafId> lost_too_;  // Where the latest reminder has met hosts without this plane.
   Instant lease_ = kNever;

@@ -362,15 +362,30 @@ bool Transport::transmit(Port port, Instant now, Instant start, Burst& burst) {
   while (next_burst(port, now, burst)) {
     Packet& packet = burst.first();
     if (packet.segments.current().is_none()) continue;
-    Egress& egress = ports_[context_.steering.plane_of(packet.path)];
-    if (&egress == &own) return true;
-    if (egress.control.push(std::move(packet), context_.timing, now)) {
-      ++context_.counters.shed_messages;
-    }
-    if (egress.is_idle) egress.paced_until = now;
+    if (ports_.size() > 1 && !packet.is_for_a_receiver()) copy_to_other_planes(packet, now);
+    if (context_.steering.plane_of(packet.path) == port) return true;
+    queue_at_its_port(std::move(packet), now);
   }
   own.is_idle = !take_waiting();
   return !own.is_idle;
+}
+
+void Transport::copy_to_other_planes(const Packet& packet, Instant now) {
+  const PlaneSet planes = context_.steering.take_planes_for_copies(packet);
+  for (int plane = 0; plane < context_.steering.size(); ++plane) {
+    if (!planes[plane]) continue;
+    Packet copy = packet;
+    context_.steering.paths(plane).address_control(copy, packet.destination.index());
+    if (!copy.segments.current().is_none()) queue_at_its_port(std::move(copy), now);
+  }
+}
+
+void Transport::queue_at_its_port(Packet packet, Instant now) {
+  Egress& egress = ports_[context_.steering.plane_of(packet.path)];
+  if (egress.control.push(std::move(packet), context_.timing, now)) {
+    ++context_.counters.shed_messages;
+  }
+  if (egress.is_idle) egress.paced_until = now;
 }
 
 bool Transport::next_burst(Port port, Instant now, Burst& burst) {

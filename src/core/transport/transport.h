@@ -167,6 +167,8 @@ class Transport {
     int times_sent = 0;
   };
 
+  void copy_to_other_planes(const Packet& packet, Instant now);
+  void queue_at_its_port(Packet packet, Instant now);
   bool next_burst(Port port, Instant now, Burst& burst);
   bool transmit_progress(Port port, Instant now, Burst& burst);
   bool transmit_data(Port port, Instant now, Burst& burst);
