@@ -147,8 +147,8 @@ const Settings& Applications::settings_for(const Task& task) const {
 Relief Applications::advise(const Task& task, const Host& host, bool has_resumed,
                             const Relief* in_force, uint64_t bytes_reduced) {
   if (task.opinions.empty()) {
-    const ReliefChoice view{task.collective, *task.roster, settings_for(task), self_,
-                            host.link_states()};
+    const ReliefChoice view{task.collective, *task.roster,       settings_for(task),
+                            self_,           host.link_states(), host.plane_views()};
     return in_force != nullptr ? view.revised(*in_force, bytes_reduced) : view.at_start();
   }
   const uint64_t occasion = mix(submissions_, host.link_states().size());

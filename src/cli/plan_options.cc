@@ -212,6 +212,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   const Result<Cabling> cabling = choose_cabling(settings.shape, scenario.switches);
   if (!cabling) return cabling.error();
   settings.planned_spines = most_spines_in_a_plane(cabling->topology, settings.shape);
+  settings.planned_planes = settings.shape.planes;
 
   std::vector<Address> addresses;
   std::set<std::string> listed;

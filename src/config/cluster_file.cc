@@ -62,6 +62,7 @@ void read_fabric(TableReader& table, ClusterPlan& plan) {
   table.choice("switches", plan.switches, kSwitchKindNames);
   settings.polls_switches = !plan.is_native();
   table.integer("planned_spines", settings.planned_spines, 1, settings.shape.spines);
+  table.integer("planned_planes", settings.planned_planes, 1, Shape::kMostPlanes);
   table.integer("controllers", settings.controllers, 1, 16);
   table.parsed("hop_delay", settings.hop_delay, parse_duration);
   table.parsed("quiet_hop_delay", settings.quiet_hop_delay, parse_duration);
@@ -227,6 +228,10 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   if (settings.planned_spines > 0) {
     text += fmt::format("planned_spines = {}  # For choosing a collective's algorithm.\n",
                         settings.planned_spines);
+  }
+  if (settings.planned_planes > 0) {
+    text += fmt::format("planned_planes = {}  # Likewise. Change neither while jobs run.\n",
+                        settings.planned_planes);
   }
   if (!plan.tuning.empty()) text += "\n[tuning]\n";
   for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);

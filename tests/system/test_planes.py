@@ -3,6 +3,7 @@ import json
 import os
 import re
 import shutil
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
@@ -207,3 +208,17 @@ def test_the_page_shows_each_plane(make_fabric: MakeFabric, browser: Page) -> No
         expect(browser.locator("#up rect.failed")).to_have_count(4)
         browser.locator('[data-host="host3"]').dispatch_event("pointerdown")
         expect(browser.locator("#cable-name")).to_contain_text("host3>leaf3")
+
+
+def test_hosts_with_no_common_plane_stay_apart_when_all_daemons_restart(make_fabric: MakeFabric, library: Library) -> None:
+    fabric = make_fabric("--planes", 2, *RATE)
+    ranks = library.form(fabric, STRIPED)
+    for cable in "host0-leaf0", "host2-leaf3":
+        fabric.run("fault", "down", cable)
+    wait_for_failures(fabric, "host0>leaf0", "leaf0>host0", "host2>leaf3", "leaf3>host2")
+    check_sum(ranks, 500_000)  # Ends only once the news has spread.
+    before = {host: fabric.pid(f"host{host}") for host in STRIPED}
+    for pid in before.values():
+        os.kill(pid, signal.SIGKILL)
+    wait_for(lambda: all(fabric.pid(f"host{host}") not in (None, pid) for host, pid in before.items()), "new daemons")
+    check_sum(ranks, 10)

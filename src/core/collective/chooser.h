@@ -20,7 +20,7 @@ struct Costs {
   int planes = 1;
 
   static Costs of(const Settings& settings) {
-    const uint64_t ports = settings.shape.planes;
+    const uint64_t ports = settings.planes_to_reckon_with();
     return {
         .latency_bytes = ports * settings.latency_bytes(),
         .quiet = {.latency = ports * settings.quiet_latency_bytes(),
@@ -29,7 +29,7 @@ struct Costs {
                   .shared_cores = settings.shared_cores,
                   .slot_bytes = settings.slot_bytes()},
         .spines = settings.spines_to_reckon_with(),
-        .planes = settings.shape.planes,
+        .planes = settings.planes_to_reckon_with(),
     };
   }
 

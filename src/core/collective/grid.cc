@@ -392,18 +392,24 @@ Grid Grid::best(const Roster& roster, const HostRates& rates, Load load, const C
   const std::vector<Rack> racks = racks_of(roster, rates, costs.planes);
   const double time = least_time(rates);
   const int fewest = load.widening > 0 ? kFewestOwnersIfWide : 2;
+  // Rows fix the order of a sum, so lanes must not tip the choice. Beside slow hosts the order
+  // follows what is measured anyway.
+  const Load to_choose_by{load.bytes, load.widening, sound == roster.members() ? 1 : load.lanes};
+  const auto on_uplinks = [&](const std::vector<Outline>& rows) {
+    return roster.by_leaf().size() > 1 ? load_on_uplinks(racks, rows) / costs.spines : 0;
+  };
   std::optional<Candidate> best;
   for (const int slow_row : slow_rows_to_try(racks, rates)) {
     if (slow_row > 0 && (slow_row < fewest || sound < fewest)) continue;
     for (int least = std::min(fewest, sound); least <= sound; least += std::max(1, least / 4)) {
       std::vector<Outline> rows = outline(racks, {least, slow_row}, sound, time);
-      const double on_uplinks =
-          roster.by_leaf().size() > 1 ? load_on_uplinks(racks, rows) / costs.spines : 0;
-      Candidate next = assess(std::move(rows), on_uplinks, load, costs);
+      const double uplinks = on_uplinks(rows);
+      Candidate next = assess(std::move(rows), uplinks, to_choose_by, costs);
       if (!best || next.rank() < best->rank()) best = std::move(next);
     }
   }
-  Candidate& chosen = best.value();
+  const double uplinks = on_uplinks(best.value().rows);
+  Candidate chosen = assess(std::move(best.value().rows), uplinks, load, costs);
   for (const Outline& row : chosen.rows) chosen.grid.rows.push_back(seat(row));
   return std::move(chosen.grid);
 }

@@ -79,7 +79,7 @@ Costs costs_for(const Collective& collective, const Roster& roster, const Settin
   // A relief is chosen by the settings, and its grid must be the one that it was chosen for.
   if (relief.empty() && goes_by_measured_round_trip(collective, roster)) {
     costs.latency_bytes = costs.quiet.latency =
-        settings.shape.planes *
+        settings.planes_to_reckon_with() *
         static_cast<uint64_t>(settings.link_rate.bytes_in(roster.round_trip() / 2));
   }
   return costs;

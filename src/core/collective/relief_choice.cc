@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 
 #include "core/collective/chooser.h"
 #include "core/collective/grid.h"
@@ -123,18 +124,31 @@ Relief choose(const ReliefChoice& choice, const Relief& in_force, uint64_t bytes
               Occasion occasion) {
   const Roster& roster = choice.roster;
   const Shape& shape = choice.settings.shape;
-  std::optional<HostRates> found = find_host_rates(roster, shape, choice.self, choice.links);
+  const bool goes_by_rates = may_share_by_rates(choice.collective, roster, choice.settings);
+  std::vector<LinkState> links = choice.links;
+  if (!goes_by_rates) std::ranges::copy(choice.dead_before_restart, std::back_inserter(links));
+  GroupPorts ports(roster, shape, choice.self, links, choice.planes);
+  if (goes_by_rates) ports.note_drains();
+  std::optional<HostRates> found = find_host_rates(roster, ports);
   if (!found) return in_force;
 
   // Rates only fall within a call, so hosts that see things differently cannot take turns for ever.
   HostRates& rates = *found;
   const HostRates assumed = in_force.rates(roster.members());
   std::ranges::transform(rates, assumed, rates.begin(), std::ranges::min);
-  if (rates == assumed || std::ranges::count(rates, kFullRate) == 0) return in_force;
+  if (rates == assumed) return in_force;
 
   // Slices that two such hosts have begun together would never end.
   const bool has_parted = std::ranges::count(rates, kApart) > std::ranges::count(assumed, kApart);
-  if (!may_share_by_rates(choice.collective, roster, choice.settings)) {
+  if (std::ranges::count(rates, kFullRate) == 0) {
+    // The hosts that reach all others have been taken to be slow. One must count as sound, which
+    // takes less from the relief's weight than the parting of the last sound host adds.
+    uint8_t& fastest = *std::ranges::max_element(rates);
+    if (!has_parted || fastest == kApart) return in_force;
+    fastest = kFullRate;
+    if (goes_by_rates) return std::max(in_force, change_that_fits({}, 0, 0, rates));
+  }
+  if (!goes_by_rates) {
     if (!has_parted) return in_force;
     std::ranges::replace_if(
         rates, [](uint8_t rate) { return rate != kApart; }, kFullRate);
@@ -172,6 +186,7 @@ Relief ReliefChoice::at_start() const {
 }
 
 Relief ReliefChoice::revised(const Relief& in_force, uint64_t bytes_reduced) const {
+  if (!in_force.is_well_formed(roster.members())) return in_force;  // It may be a peer's.
   return choose(*this, in_force, bytes_reduced, Occasion::kRevision);
 }
 

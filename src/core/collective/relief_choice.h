@@ -4,6 +4,7 @@
 
 #include "core/collective/collective.h"
 #include "core/topology/link_state.h"
+#include "core/topology/plane_view.h"
 #include "core/wire/relief.h"
 
 namespace weft {
@@ -23,6 +24,10 @@ struct ReliefChoice {
   const Settings& settings;
   HostId self;
   std::vector<LinkState> links;
+  std::vector<PlaneView> planes{};  // Without them, every cable is taken to exist.
+
+  // Not proven again yet. Only a call too small to change its plan later goes by them.
+  std::vector<LinkState> dead_before_restart{};
 
   // Empty unless another plan is needed, or would end clearly sooner than the usual one.
   Relief at_start() const;

@@ -63,6 +63,7 @@ class LinkTable {
   // from gossip until share_own_port().
   void withhold_ports(Instant now);
   void share_own_port() { withholds_ = false; }
+  bool withholds_own_port() const { return withholds_; }
   bool is_shared(Link link) const { return !withholds_ || link.host_end() != self_; }
 
   // Of the link between switches that changed last. Its version is 0 if there is none.

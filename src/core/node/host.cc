@@ -171,7 +171,7 @@ Instant Host::deadline() const {
   Instant deadline =
       std::min({lanes_.deadline(), files_.deadline(), control_.deadline(), membership_.deadline()});
   for (const Steering& plane : steering_) deadline = std::min(deadline, plane.deadline());
-  return deadline;
+  return dead_links_ ? std::min(deadline, dead_links_->deadline()) : deadline;
 }
 
 void Host::expire(Instant now) {
@@ -186,6 +186,10 @@ void Host::expire(Instant now) {
     has_news |= plane.take_news_of_host_cables();
   }
   if (has_news) transport_.note_news_of_host_cables(now);
+  if (dead_links_) {
+    if (has_news) dead_links_->note_change(now);
+    if (now >= dead_links_->deadline()) dead_links_->expire(link_states(), now);
+  }
   transport_.start_waiting_operations(now);
   lanes_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
@@ -252,6 +256,28 @@ std::vector<LinkState> Host::link_states() const {
     std::ranges::copy(plane.links().states(), std::back_inserter(states));
   }
   return states;
+}
+
+void Host::keep_dead_links_in(RecordTable& table, Instant now) {
+  if (planes_.size() > 1) dead_links_.emplace(table, now);
+}
+
+std::vector<LinkState> Host::links_dead_before_restart() const {
+  if (!dead_links_ || !dead_links_->recalls_any()) return {};
+  std::vector<LinkState> states = dead_links_->recall(link_states());
+  // The last daemon may have had another shape.
+  std::erase_if(states,
+                [this](const LinkState& each) { return !settings_.shape.contains(each.link); });
+  return states;
+}
+
+std::vector<PlaneView> Host::plane_views() const {
+  std::vector<PlaneView> views;
+  views.reserve(steering_.size());
+  for (const Steering& plane : steering_) {
+    views.push_back({&plane.paths().path_set(), plane.links().withholds_own_port()});
+  }
+  return views;
 }
 
 void Host::install(std::vector<PathSet> by_plane, Instant now) {

@@ -11,6 +11,7 @@
 #include "core/control/rank_directory.h"
 #include "core/control/traffic.h"
 #include "core/files/file_service.h"
+#include "core/health/dead_link_log.h"
 #include "core/membership/service.h"
 #include "core/node/backlog_meter.h"
 #include "core/node/freshness.h"
@@ -21,6 +22,7 @@
 #include "core/steering/path_report.h"
 #include "core/steering/steering.h"
 #include "core/topology/path_set.h"
+#include "core/topology/plane_view.h"
 #include "core/transport/transport.h"
 #include "core/wire/control_message.h"
 #include "core/wire/discards.h"
@@ -128,6 +130,10 @@ class Host : private Reporter {
   // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
   void keep_successes_in(RecordTable& table) { transport_.keep_successes_in(table); }
 
+  // See DeadLinkLog.
+  void keep_dead_links_in(RecordTable& table, Instant now);
+  std::vector<LinkState> links_dead_before_restart() const;
+
   // For a group that has ranks here, which must not be forgotten however many others there are.
   void keep_outcomes(GroupId group, bool is_kept) { transport_.keep_outcomes(group, is_kept); }
   const Outcomes& outcomes() const { return transport_.outcomes(); }
@@ -176,6 +182,7 @@ class Host : private Reporter {
   std::vector<OperationReport> operations(Instant now) const { return transport_.operations(now); }
   std::vector<PathReport> paths_to(LeafId leaf) const;
   std::vector<LinkState> link_states() const;  // Of all planes.
+  std::vector<PlaneView> plane_views() const;  // They last until the next path set.
 
  private:
   std::deque<Steering>& make_steering(uint64_t seed, Calendar calendar);
@@ -199,6 +206,7 @@ class Host : private Reporter {
   membership::Service membership_{settings_, timing_, self_, transport_};
   DurableControlClient control_;
   int members_ = 0;
+  std::optional<DeadLinkLog> dead_links_;
 
   OperationLog log_;
   TrafficMeter traffic_{settings_};

@@ -109,6 +109,7 @@ struct Settings {
   // How many spines collectives reckon with when they choose an algorithm, or 0 for the shape's.
   // All hosts must choose alike, so this does not follow changes of cabling.
   int planned_spines = 0;
+  int planned_planes = 0;  // Likewise.
 
   // By host: whether this machine's copy of the cabling plan has it. These are the ones that a host
   // asks for its paths when it starts. Empty means all.
@@ -178,6 +179,7 @@ struct Settings {
 
   FabricIdentity identity() const { return {fabric_id, requires_fabric_id}; }
 
+  int planes_to_reckon_with() const { return planned_planes > 0 ? planned_planes : shape.planes; }
   int spines_to_reckon_with() const { return planned_spines > 0 ? planned_spines : shape.spines; }
   int paths() const { return paths_in_use > 0 ? paths_in_use : shape.spines; }
 

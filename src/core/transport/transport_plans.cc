@@ -67,7 +67,11 @@ void Transport::settle_dispute(const Request& request, const Open& open, const P
   if (!request.participants->recognize(sender, open.incarnation)) {
     return abort(request.id.group, request.hosts, rejoined_with_old_id(sender), now);
   }
-  supersede(*operations_.at(request.id), open.relief);
+  // Only this host may know whom it cannot reach, and as a guest it could never say so. It has
+  // given nothing to the new plan yet, so it is still free to choose a greater one.
+  const Relief amended =
+      context_.steering.size() > 1 ? request.advise_relief(open.relief, UINT64_MAX) : Relief();
+  supersede(*operations_.at(request.id), std::max(open.relief, amended));
 }
 
 void Transport::note_news_of_host_cables(Instant now) {

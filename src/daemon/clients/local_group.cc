@@ -278,7 +278,13 @@ Result<Relief> LocalGroup::settle_relief(LocalOperation& operation) const {
   const Collective& call = operation.collective();
   if (!may_relieve(call, *roster_, daemon_.settings)) return operation.settle_relief({}, {});
   const auto view = [this, call] {
-    return ReliefChoice{call, *roster_, daemon_.settings, daemon_.self, daemon_.host.link_states()};
+    return ReliefChoice{call,
+                        *roster_,
+                        daemon_.settings,
+                        daemon_.self,
+                        daemon_.host.link_states(),
+                        daemon_.host.plane_views(),
+                        daemon_.host.links_dead_before_restart()};
   };
   return operation.settle_relief([&] { return view().at_start(); },
                                  [view](const Relief& in_force, uint64_t bytes_reduced) {

@@ -335,5 +335,42 @@ TEST_F(ChooseRelief, KeepsHostsWithNoCommonPlaneApartInCallsOfAnySize) {
   }
 }
 
+TEST(GridOfSoundHosts, HasTheSameRowsOnAnyNumberOfLanes) {
+  Random random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    const Settings settings{
+        .shape = {4, 2, 16}, .link_rate = Rate::from_bits_per_second(100e6), .payload_bytes = 1024};
+    std::vector<HostId> hosts;
+    for (int rack = 0; rack < 4; ++rack) {
+      const auto size = static_cast<int>(1 + random.below(16));
+      for (int position = 0; position < size; ++position)
+        hosts.push_back(settings.shape.host_at(rack, position));
+    }
+    const Roster roster = roster_of(hosts, settings);
+    const uint64_t bytes = uint64_t{1} << (20 + random.below(8));
+    const auto rows_on = [&](int lanes) {
+      std::vector<std::vector<int>> rows;
+      const Grid grid = Grid::best(roster, HostRates(hosts.size(), kFullRate),
+                                   {.bytes = bytes, .lanes = lanes}, Costs::of(settings));
+      std::ranges::transform(grid.rows, std::back_inserter(rows), &Row::members);
+      return rows;
+    };
+    for (const int lanes : {2, 3, 8}) ASSERT_EQ(rows_on(lanes), rows_on(1)) << trial;
+  }
+}
+
+TEST(AutoAllReduce, KeepsItsPlansWhenRoomIsMadeForAnotherPlane) {
+  Settings before{.shape = {3, 2, 2, 2}, .link_rate = Rate::from_bits_per_second(100e6)};
+  before.planned_planes = 2;
+  Settings after = before;
+  after.shape.planes = 3;
+  for (uint64_t count = 1; count < 1'000'000; count += 1 + count / 4) {
+    const auto choices_by = [&](const Settings& settings) {
+      return plan({.count = count}, roster_of(first_hosts(6), settings), 0, settings)->choices;
+    };
+    EXPECT_EQ(choices_by(before), choices_by(after)) << count;
+  }
+}
+
 }  // namespace
 }  // namespace weft

@@ -28,5 +28,69 @@ TEST(HostsWithNoCommonPlane, AreInOneAllReduceOfAnySize) {
   }
 }
 
+std::string cables_down(const std::vector<std::string>& cables) {
+  std::string faults;
+  for (const std::string& cable : cables) {
+    faults += fmt::format("{{kind = 'down', link = '{}', at = '200us'}},", cable);
+  }
+  return faults;
+}
+
+// No host has all three planes, so none sees every pair that is apart.
+TEST(HostsWithNoCommonPlane, AreAllNamedThoughEachKnowsOnlySome) {
+  for (const char* size : {"8B", "2MiB"}) {
+    expect_every_step_ok(simulate(
+        fmt::format("fabric = {{planes = 3, leaves = 2, spines = 1, hosts_per_leaf = 3, link_rate "
+                    "= '25Gbps'}}\n"
+                    "job = [{{kind = 'allreduce', steps = 2, timeout = '50ms', start = '50ms', "
+                    "size = '{}'}}]\n"
+                    "fault = [{}]",
+                    size,
+                    cables_down({"host0-leaf0", "host1-leaf2", "host2-leaf0", "host3-leaf5",
+                                 "host4-leaf1", "host4-leaf5", "host5-leaf1", "host5-leaf3"})),
+        {.payloads = Payloads::kReal}));
+  }
+}
+
+TEST(ALeafWithoutUplinks, IsKnownToTheOtherRacks) {
+  const ScenarioResult result = simulate(fmt::format(
+      "fabric = {{planes = 2, leaves = 3, spines = 2, hosts_per_leaf = 2, link_rate = '25Gbps'}}\n"
+      "job = [{{name = 'a', kind = 'allreduce', size = '16MiB', timeout = '50ms'}},"
+      "       {{name = 'b', kind = 'allreduce', size = '8B', timeout = '50ms', start = '20ms'}}]\n"
+      "fault = [{}]",
+      cables_down({"leaf0-spine0", "leaf0-spine1", "host2-leaf4"})));
+  expect_every_step_ok(result);
+  for (const int uplink : {0, 1}) EXPECT_LT(result["faults"][uplink]["last_packet_s"], 0.005);
+}
+
+TEST(OneWayOutAndOneWayBack, SufficeInAnyTwoOfEightPlanes) {
+  for (const auto& [out, back] : {std::pair(0, 1), std::pair(7, 2), std::pair(3, 6)}) {
+    std::string faults;
+    for (int plane = 0; plane < 8; ++plane) {
+      constexpr char kFault[] = "{{kind = 'blackhole', link = '{}>{}', at = '200us'}},";
+      const std::string leaf = fmt::format("leaf{}", 2 * plane);
+      if (plane != out) faults += fmt::format(fmt::runtime(kFault), "host0", leaf);
+      if (plane != back) faults += fmt::format(fmt::runtime(kFault), leaf, "host0");
+    }
+    expect_every_step_ok(simulate(
+        fmt::format("fabric = {{planes = 8, leaves = 2, spines = 1, hosts_per_leaf = 1, link_rate "
+                    "= '25Gbps'}}\n"
+                    "job = [{{kind = 'allreduce', size = '1MiB', steps = 20, timeout = '10ms'}}]\n"
+                    "fault = [{}]",
+                    faults)));
+  }
+}
+
+// The news of a port reaches the other rack only through hosts that have lost that plane too.
+TEST(HostsWithNoCommonPlane, AreKnownBeyondARelayThatLacksThePlane) {
+  expect_every_step_ok(simulate(fmt::format(
+      "fabric = {{planes = 4, leaves = 2, spines = 2, hosts_per_leaf = 3, link_rate = '100Mbps'}}\n"
+      "job = [{{kind = 'allreduce', size = '8B', timeout = '3s', start = '6s'}}]\n"
+      "fault = [{}]",
+      cables_down({"host0-leaf2", "host0-leaf4", "host1-leaf4", "host1-leaf6", "host2-leaf0",
+                   "host2-leaf2", "host3-leaf1", "host3-leaf3", "host4-leaf3", "host4-leaf7",
+                   "host5-leaf5", "host5-leaf7"}))));
+}
+
 }  // namespace
 }  // namespace weft::sim
