@@ -393,6 +393,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [`apply` said that a cabling was not in force, and it then came into force](apply-exits-1-but-takes-effect.md)
 - [An unforced `apply` added a host whose only way to another was a drained port](apply-puts-data-on-a-drained-port.md)
 - [After a restore, an order can pass over a confirmed one whose holders are all out of reach](backups-erase-a-cabling.md)
+- [The bits of a sum by `auto-fixed` depended on the number of lanes](bits-depend-on-lanes.md)
 - [All-reduces of disjoint blocks of a Fortran-ordered array timed out](blocks-of-a-fortran-array-time-out.md)
 - [Ordinary memory was written after `weft_group_destroy` had returned](buffer-written-after-destroy.md)
 - [Cancelling one send erased the record of another's failure](cancel-erases-another-sends-failure.md)
@@ -403,10 +404,12 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A sparse sum of complex numbers left each rank its own input](complex-sparse-sum-returns-its-input.md)
 - [Two sends, and two receives into their buffers in the other order, deadlocked](crossed-swap-deadlocks.md)
 - [new_group ignored Ctrl-C while the daemon was down or paused](ctrl-c-is-ignored-in-new-group.md)
+- [Other racks never heard that a leaf had lost its uplinks](cut-leaf-is-never-announced.md)
 - [A leader that reached no host never gave way, if etcd granted long leases](cut-off-leader-keeps-its-lease.md)
 - [A daemon thread that was inside PyTorch at exit ended the process with SIGABRT](daemon-thread-aborts-the-exit.md)
 - [A sender's journal with one bad byte was erased without a word](damaged-sender-journal-is-dropped-in-silence.md)
 - [An `ElasticJob` never began if a founder died before the last one arrived](dead-founder-keeps-a-job-from-starting.md)
+- [While a plane was dead, every call was disputed, and an equal host ended as a guest](dead-plane-makes-a-sound-host-a-guest.md)
 - [Under TORCH_DISTRIBUTED_DEBUG=DETAIL, PowerSGD hung or gave a false mismatch](debug-detail-breaks-power-sgd.md)
 - [A controller whose database was deleted could save nothing more](deleted-store-fails-every-save.md)
 - [destroy_process_group hung in some signal handlers, and in an exit handler after an exception](destroying-in-a-handler-hangs.md)
@@ -439,6 +442,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A flushed send left no record if its daemon and its client were killed just after it failed](flushed-send-vanishes-as-it-fails.md)
 - [A send that was left to a frozen daemon replaced a newer file if its connection stayed open](flushed-send-wakes-and-replaces-newer.md)
 - [Asking after more than 32 ranks in turn never found that the last had left](has-left-never-says-yes.md)
+- [On three planes, all-reduces timed out although some hosts reached all others](hosts-apart-are-not-all-named.md)
 - [Seed 6202002512 of `--planes` seemed to show equal hosts that plan differently](hosts-with-equal-settings-plan-differently.md)
 - [While a receiver's disk hung, a send to it was never journaled](hung-receiver-keeps-a-send-unjournaled.md)
 - [40,000 sends, and a receive into the buffer of the last, stopped all other receives](hurried-sends-take-every-slot.md)
@@ -468,10 +472,12 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Two notifications ran at once during `weft_disconnect`](notifications-overlap-in-disconnect.md)
 - [One PyTorch job took all 256 of a daemon's clients](one-job-takes-all-of-a-daemons-clients.md)
 - [The NCCL plugin failed its 2,049th connection](only-2048-of-8192-connections.md)
+- [Transfers timed out although one way out and one way back survived among several planes](out-and-back-by-different-planes-times-out.md)
 - [After an outage of the daemon, a receive succeeded with an earlier one's message](outage-shifts-messages-to-the-wrong-receive.md)
 - [A daemon whose folder had been emptied set its own confirmed files aside at its next start](own-files-set-aside-as-unmarked.md)
 - [NumPy records with padding were stale after a later collective had ended](padded-records-are-stale.md)
 - [An advancing collective timed out on a rank whose peers had longer timeouts](patient-peers-time-a-rank-out.md)
+- [After a pause of 35 to 68 s, a step idled for up to 50 s more](pause-wraps-timestamps-and-stalls.md)
 - [A host that was paused as a whole woke, and its old checkpoint replaced a newer one](paused-host-wakes-and-replaces-newer.md)
 - [Some slips in a cabling plan were dropped without a word](plan-lines-are-dropped-in-silence.md)
 - [After its host had moved, a process could form no NCCL communicator](plugin-never-connects-again.md)
@@ -486,6 +492,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A call that waited in the library failed at once if its daemon had been away for as long as its timeout](queued-call-fails-before-its-timeout.md)
 - [Receives from any rank timed out while messages streamed in](queued-receives-from-any-rank-time-out.md)
 - [A host behind a leaf with a wrong MTU was neither named nor given up](rack-behind-a-wrong-mtu-is-never-given-up.md)
+- [Making room for another plane failed running jobs](raising-planes-fails-running-jobs.md)
 - [An `ElasticJob` stopped when rank 0 died between admitting and inviting](rank-0-dies-with-the-invitation.md)
 - [A receiver with a read-only disk answered "cannot save the file" about a saved one](read-only-receiver-cannot-say-saved.md)
 - [Of two receives from any rank into one tensor, the earlier could land last](receive-from-any-rank-lands-out-of-order.md)
@@ -497,6 +504,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A repeated `weft drain` called the last healthy path safe to work on](repeated-drain-calls-the-last-path-safe.md)
 - [A broadcast step that was repeated after a timeout took another rank's bytes](repeated-step-takes-another-root.md)
 - [A call used freed memory if the script gave its tensor other data meanwhile](replaced-tensor-data-is-freed-under-a-call.md)
+- [Small all-reduces timed out after all daemons had restarted, if two hosts had no plane in common](restart-forgets-that-hosts-are-apart.md)
 - [The timeout of a call that waited in the library began again with each restart of its daemon](restarts-put-off-a-queued-calls-timeout.md)
 - [A vote without a majority never timed out while its daemon kept restarting](restarts-put-off-a-votes-timeout.md)
 - [The unreachable timeout began again with each restart of the waiting host's daemon](restarts-put-off-the-unreachable-timeout.md)
@@ -504,6 +512,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A rotation that was resumed on another machine never finished](rotation-resumed-elsewhere-is-stuck.md)
 - [Mending a host's salt hid its confirmed files, and brought older ones back](saved-file-reverts-when-salt-is-mended.md)
 - [NCCL lost the plugin with its last communicator](second-communicator-loses-the-plugin.md)
+- [A second reading of the tests changed for 0.4.1](second-reading-for-0.4.1.md)
 - [A send behind a held send timed its group out](send-behind-a-held-one-times-out.md)
 - [A send that had waited for its own hung disk replaced a newer file](send-held-by-a-hung-disk-replaces-newer.md)
 - [Sending a file released the application's POSIX locks on it](send-releases-the-applications-locks.md)
@@ -538,6 +547,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Two hosts ran in one folder, and destroyed each other's files](two-hosts-share-a-reused-folder.md)
 - [A standby without the `id` led beside the leader, and lifted its drains](two-leaders-undo-a-confirmed-drain.md)
 - [A first plan that was never applied made `weft drain` take another spine](unapplied-plan-makes-drain-take-another-spine.md)
+- [All-reduces timed out between hosts that a missing cable or dead uplinks had parted](uncabled-port-counts-as-a-common-plane.md)
 - [A call ignored its unreachable timeout behind an earlier call that had none](unreachable-timeout-ignored-behind-a-call.md)
 - [An upgrade from 0.3 that reached a receiver long before its sender dropped a half-sent file](upgrade-drops-a-half-sent-file.md)
 - [Memory from `memfd_secret` was refused as unusable](usable-memory-is-refused.md)

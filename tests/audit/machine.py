@@ -95,8 +95,9 @@ class Machine:
             transfer.source.unlink()
 
     def run_rank(self, host):
-        while time.time() + GROUP_SECONDS < self.options.until:
-            generation = int(time.time() // GROUP_SECONDS) + 1
+        now = self.began  # Ranks that read the clock each by itself could begin in different groups.
+        while now + GROUP_SECONDS < self.options.until:
+            generation = int(now // GROUP_SECONDS) + 1
             time.sleep(max(0, generation * GROUP_SECONDS - time.time()))
             label = {"job": "all", "generation": generation, "rank": host}
             with self.client(host) as client:
@@ -106,6 +107,7 @@ class Machine:
                     self.record("join failed", **label, status=failure.status, error=str(failure))
                 else:
                     run_rounds(group, 0, label, self.record, lambda _: self.vote_to_go_on(group, label))
+            now = time.time()
 
     def vote_to_go_on(self, group, label):
         """Clocks differ, so the ranks agree with a tiny all-reduce on when their group's time is up."""
@@ -132,6 +134,7 @@ class Machine:
     def run(self):
         self.record.crashes_of_threads()
         watcher = Watcher(self, self.own_hosts, disk=self.disk)
+        self.began = time.time()
         threads = [threading.Thread(target=work, args=[host], daemon=True)
                    for host in self.own_hosts for work in (self.send_files, self.run_rank)]
         for thread in watcher, *threads:

@@ -31,6 +31,9 @@ def run_script(script, checkout):
         if isinstance(end.code, int) or end.code is None:
             return int(end.code or MENDED)
         print(end.code)
+    except (AssertionError, subprocess.TimeoutExpired):  # What the script asked of Weft has failed, or taken too long.
+        traceback.print_exc()
+        return NOT_SET_UP
     except BaseException:
         traceback.print_exc()
     return CRASHED

@@ -1,0 +1,58 @@
+# A second reading of the tests changed for 0.4.1
+
+A test's limits, timing, workload or seed may not be changed to make it pass, and a wrong test must be replaced by one as strict.
+A model that had written none of these tests read the changes from `6a44e3b6` to `a3aa92cd`. It built and ran nothing, so all of this is by reading.
+It skipped most new unit tests, which run in simulated time.
+
+## Looser than they were, or than they should be
+
+| test | was the old one wrong? | what is loose | what would close it |
+|---|---|---|---|
+| *a death costs no timeout*, in `soak --elastic` | No. | It is off for the whole life of one job in five: those that may admit newcomers who never come. Those jobs were checked before. | Excuse only a group that holds such a newcomer. |
+| `blocking_calls_wake_no_other_thread` | Yes. A caller hands over after 50 ms by design, and each call needed 42 ms on the wire alone. | The limit for each call is the same. But the links are now unshaped, a slow call and the next do not count, and a thread that falls asleep between two calls' samples is missed. So wake-ups in a long wait go unseen. | Take one sample between calls, and add a shaped case of about 10 ms. |
+| *what is sent is received*, new in `soak --clients` | There was none. | It leaves out a receive that its own accessor has failed. That excuses a real breach of P22, which the README lists but no expected failure shows. It also goes by the error's code, so any receive that ends with `WEFT_INVALID` is left out. Leaving out the receives of ranks that died is right. | Leave out only the receive whose write was made to fail, and add an expected failure. |
+| `--lossy`, new in the soak's tier | It was not run. | It skips seed 312, a listed bug. Seeds 472 and 1995 were also recorded as failing, and are not in `failing_seeds.txt`. No seed that the tier ran before is skipped. | List those two, if they still fail. |
+| `test_every_promise_has_a_guard_or_says_that_it_has_none` | No. | Any row may now say "not yet named". Only the 163 new ones do. | Allow it only from P201. |
+| the planted bug `a-successor-waits-for-a-dead-rank` | Out of date: two places now miss a dead rank. | It removes both, so it no longer shows that the soak would notice the loss of the first. | Nothing: it still tests the checker. |
+
+## As strict, or stricter
+
+| test | judgement |
+|---|---|
+| `choose_alike`, in *completion* | The old one was wrong: it tried only hosts at the least rate, and so took two settings for alike that plan differently with a host at 80%. The new one excuses more, but only where a host has other settings, and they give other choices under a relief that was planned for that operation. Equal settings are never excused. |
+| `test_a_receive_that_succeeds_after_its_rank_has_left_is_delivered_when_asked_for`, deleted | It was wrong, since it allowed a write after the rank had left. It took either of two outcomes, and `test_api_endings.py` asks for one. |
+| the plans of `--clients`, `--elastic` and `--inexact` | Their seeds now draw other runs, with more kinds of call, layout and fate. Memory is also checked after failures, and a step's broadcast and survivors are compared. `--clients` no longer has runs of plain calls alone. |
+| the reference for inexact sums | Stricter: no allowance for a float32 ring, a NaN, or an infinity whose total fits. |
+| *reaction*, and the simulator's rings | Stricter: a slow receiver's allowance ends at 5 ms, and each port's poll is charged. |
+| the tier of open bugs | Stricter: a script that crashes fails it. All earlier known seeds are kept. |
+| the test of torchrun's rendezvous | Stricter: it has the default store again, and two more faults. A host moved to the other rack, for the last of them. |
+| `survivor_rank.py`, `beyond_gloo.py`, the stored states, `link_driver_test.cc` and the membership fuzzer | Each checks or draws more. |
+| CollNet's minima and maxima of floats | The plugin no longer offers these eight, and the test now demands that it declines them. |
+| `interrupted_admission`, `Sum.OverflowsOnlyIfTheTotalDoes`, the other planted bugs, the words fuzzer, version numbers and shared fixtures | They follow moved code or formats, and demand the same. |
+
+## Likely to fail by chance on a starved machine
+
+The likeliest come first.
+
+| test | why |
+|---|---|
+| the tier of open bugs | A set-up that is merely slow raises an exception, which now fails the tier. `sitelib.py` waits 30 s for hosts, it and `operatorlib.py` give a command 60 s, and `many_lanes_delay_a_slow_host.py` asserts that 64 lanes on four cores keep a timeout of 10 s. `backups_erase_a_cabling.py` also copies the folders of running nodes. These should exit with 2. |
+| `blocking_calls_wake_no_other_thread` | It loops until each rank has 40 calls that took under 50 ms, as did the one before. After 120 s it fails. |
+| `test_a_rank_that_relays_is_still_late_for_a_call_that_it_has_not_made`, `test_ranks_that_wait_in_a_circle_time_out`, the new users of `find_no_majority`, and `lose_majority_in_commit` | They demand `WEFT_TIMED_OUT` under timeouts of 0.1 to 2 s. A daemon that stalls for a second or two gives `WEFT_UNAVAILABLE`. |
+| `test_a_step_that_has_counted_gives_its_results_to_no_other` | The same. It also sets its 0.1 s while another thread is in the step, so the step's barrier may or may not get that timeout. |
+| the test of torchrun's rendezvous | It now has five phases under the same 300 s and nine restarts, and gives up any host that is silent for 2 s. |
+
+## Earlier loosenings: does each excuse a bug?
+
+| what was loosened | a bug? | why |
+|---|---|---|
+| With several planes, *healing* excuses a plane in which a host's cable has a lasting fault. | None known. | A host that cannot hear a plane cannot follow it, and a loss of up to 10% no longer counts as that. But a link is also excused if every host cable of its leaf has any lasting fault, however mild. That is wider than it need be. |
+| For the guard bits, the aim of `sim-controller-lost` rose from 1.08 to 1.134, and the limit of `NoiseBetweenSwitchesIsNotTakenForCongestion` from 1.1 to 1.125. | No. | Each rose by just the added bytes, 5% and 2.3%, and the promise is 1.3. `scenarios/expect.json` still has the aim of 1.08, which CI does not check. |
+| *Shared names* lets a reused identity that was overtaken stay refused, and starts a send's limit again when another file takes the name. | No. | The first is an explicit refusal, and needs a later file to have appeared. The second is bounded, since each file is delivered once. It is generous: 2,000 round trips each time, where the seed needed 139 more. |
+| *Nothing hangs* counts a stream's finish as progress. A power cut may undo a rename that was not confirmed. A storm's averages got inputs that never round. | No. | A finish counts once in each plan. A name must still never fall behind a confirmed send. Averages that round are held to the wide reference. |
+| `gather_that_one_rank_never_calls` lets a rank other than the root succeed. | **Yes.** | It passes a gather that succeeds on some ranks only, which 0.3.2 had mended. The README says that in PyTorch only an all-to-all in place can do so when calls differ, and `one_rank_differs` checks that. Nothing does for a rank that never calls, so this test should demand the error again. |
+| `different_shapes` expects a refusal only under `DETAIL`. | No. | The guide says so, and Gloo and NCCL do the same. |
+| Five promises were weakened: a job that can go on gives a host up after 30 s, unmatched receives abort no group, waiting spins for 200 µs, a lost port changes `auto`'s bits, and copies stay for up to a minute. | No. | Each is by design, and in the changelog. `docs/collectives.md` still leaves out the lost port. |
+| A sixth, P72, now promises upgrades under running jobs only "from release 0.4 on". | **Yes.** | Even that is untrue of 0.4.1. Its daemon refuses 0.4.0's library, and the changelog says to restart each host's jobs. The test upgrades one build to itself, so it cannot see this. The operators' guide warns of such releases, but P72 has no such exception. |
+| `CostAutoNothing` allows 0.2%. `test_slow_cables.py` reads a change of plan from the log. The planted bug `blaming-without-controls` makes two mistakes. The core may call `__assert_fail`. | No. | The 0.2% is for one token. Every sum is still checked. The product applies that rule twice. A failed assertion ends the process. |
+| `sends_time_out_however_they_are_asked` no longer forces its race. | None known. | But it waits for one send of 200, so it would catch that bug's return only by luck. |
