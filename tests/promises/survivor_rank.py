@@ -44,7 +44,7 @@ def gradients_of(seed: int, phase: int, members: tuple[int, ...]) -> Gradients:
     size = rng.randint(1 << 19, 1 << 20) if phase % 6 == 0 else rng.choice([8, 400, 5000, 60_000])
     algorithm = rng.choice([AUTO, AUTO, AUTO, FIXED, RING])
     count, is_auto = size // np.dtype(name).itemsize, algorithm in (AUTO, FIXED)
-    return Gradients(seed + phase, name, len(members), count, phase % 2 == 1, is_auto, False, algorithm, members)
+    return Gradients(seed + phase, name, len(members), count, phase % 2 == 1, is_auto, algorithm, members)
 
 
 @functools.cache
