@@ -81,7 +81,9 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
     context.background_jobs.push(record.erase(now));
     return nullptr;
   }
-  failures.forget(id, journal.receiver(), now);  // The last incarnation may have left both.
+  // The last incarnation may have left both the journal and its failure. A mismatch stays, as when
+  // the file is saved, since it may be that of another send which this one kept out.
+  failures.note_saved(id, journal.receiver(), now);
   if (const char* obstacle = obstacle_to_resuming(journal, context)) {
     const std::string message = fmt::format("{} cannot send {}: {}; send it again",
                                             host_name(context.self), journal.source(), obstacle);

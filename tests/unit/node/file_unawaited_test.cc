@@ -46,6 +46,16 @@ TEST_F(UnawaitedFile, OutlastsItsTimeoutAndARestartOfItsSender) {
   EXPECT_EQ(recorded(), "");
 }
 
+TEST_F(UnawaitedFile, IsResumedWithoutErasingTheRefusalOfAnotherUnderItsIdentity) {
+  begin_and_leave(kMegabyte);
+  sender().failures().add(failure_of(request_, {ErrorCode::kMismatch, "in use"}), now_);
+  lose_the_receiver_for_long();
+  restart(kSender);
+  start(kReceiver);
+  expect_delivery();
+  EXPECT_EQ(recorded(), "in use");
+}
+
 TEST_F(UnawaitedFile, TakesAFreeNameHoweverLateTheReceiverFirstAnswers) {
   begin_and_leave(0);
   lose_the_receiver_for_long();
