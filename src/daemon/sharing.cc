@@ -1,9 +1,12 @@
 #include "daemon/sharing.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 
 #include "config/disk_claim.h"
 #include "config/node_directory.h"
+#include "core/base/text.h"
 #include "core/control/durable_control_client.h"
 #include "core/files/receiver_layout.h"
 #include "daemon/clients/closer_process.h"
@@ -27,15 +30,28 @@ Status make_folder(const fs::path& folder, fs::perms mode) {
                       error.value());
 }
 
+// Only its owner can change a file's mode. Another user's may stay, unless tenants could write it.
+Status make_file_private(const fs::path& file, fs::perms mode) {
+  std::error_code error;
+  if (mode != (mode & kPrivate)) fs::permissions(file, mode & kPrivate, error);
+  if (!error || error == std::errc::no_such_file_or_directory) return {};
+  if (error == std::errc::operation_not_permitted &&
+      (mode & (fs::perms::group_write | fs::perms::others_write)) == fs::perms::none) {
+    spdlog::warn(R"(event=file_of_another_user path="{}")", as_one_line(file.string()));
+    return {};
+  }
+  return system_error("cannot keep tenants from " + file.string(), ErrorCode::kStorage,
+                      error.value());
+}
+
 // Earlier releases, and the operator, have made files under whatever umask they had.
 Status make_files_private(const fs::path& folder) {
   std::error_code error;
   if (!fs::exists(folder, error)) return {};
   for (fs::directory_iterator entry(folder, error); !error && entry != fs::end(entry);) {
     const fs::file_status status = entry->symlink_status(error);
-    const fs::perms own = status.permissions() & kPrivate;
-    if (fs::is_regular_file(status) && status.permissions() != own) {
-      fs::permissions(*entry, own, error);
+    if (fs::is_regular_file(status)) {
+      if (Status made = make_file_private(*entry, status.permissions()); !made) return made;
     }
     if (!error || error == std::errc::no_such_file_or_directory) entry.increment(error);
   }

@@ -521,3 +521,23 @@ def test_no_tenant_can_open_the_daemons_own_files_whatever_made_them(fabric: Fab
     saved.chmod(0o666)
     fabric.run("fault", "heal")
     wait_for(lambda: not succeeds_as(MALLORY, "cat", saved), "the next daemon to mend its mode")
+
+
+def test_a_file_of_another_user_stops_no_daemon(program, folder):
+    """Without CAP_FOWNER, root too may change the modes of its own files only."""
+    shared = Fabric(program, folder / "fabric")
+    try:
+        shared.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2)
+        send = ("send", __file__, "--from", "host0", "--to", "host2")
+        shared.run(*send)
+        old = shared.pid("host2")
+        shared.run("fault", "kill", "host2")
+        wait_for(lambda: shared.pid("host2") != old, "the daemon to end")
+        file_of(ALICE, shared.directory / "host2/state", b"a note").chmod(0o644)
+        daemon = shared.spawn("setpriv", "--bounding-set=-fowner", "--inh-caps=-fowner", program.with_name("weftd"), "host2",
+                              "--fabric", shared.directory)
+        send = ("send", protocol.__file__, *send[2:])
+        wait_for(lambda: daemon.poll() is not None or shared.run(*send, status=None).returncode == 0, "the daemon")
+        assert daemon.poll() is None
+    finally:
+        shared.close()
