@@ -55,11 +55,13 @@ Status OutgoingFile::take_turn(files::Turn turn, Instant now) {
   // The receiver decides at the rename. To give up here keeps no newer send out, and leaves the
   // identity free to be used again.
   if (turn.is_late() && !position_.follows_no_stranger(turn)) {
+    const char* const doubt = turn.has_is_contested()
+                                  ? "has been sent a file of this name which may be newer"
+                                  : "runs a release too old to rule out a newer file of this name";
     return local_trouble(
-        {ErrorCode::kTimedOut,
-         fmt::format("it first reached {} after its timeout, and that has been sent a file of this "
-                     "name which may be newer; send it again if it is still wanted",
-                     host_name(receiver()))});
+        {ErrorCode::kTimedOut, fmt::format("it first reached {} after its timeout, and that {}; "
+                                           "send it again if it is still wanted",
+                                           host_name(receiver()), doubt)});
   }
   position_.complete(turn);
   keep_turn(turn, now);
