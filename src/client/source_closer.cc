@@ -1,11 +1,17 @@
 #include "client/source_closer.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
+#include <charconv>
+#include <cstdint>
+#include <cstring>
 #include <list>
 #include <mutex>
 #include <utility>
@@ -16,19 +22,52 @@ namespace weft::clients {
 namespace {
 
 // More than one, so that they dwindle once their locks are gone.
-constexpr int kRetriesPerClosing = 2;
+constexpr size_t kRetriesPerClosing = 2;
+
+// It asks no file's server, since any may hang.
+bool may_be_same_file(int first, int second) {
+  constexpr int kFlags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
+  struct statx one {};
+  struct statx other {};
+  if (statx(first, "", kFlags, STATX_INO, &one) != 0) return true;
+  if (statx(second, "", kFlags, STATX_INO, &other) != 0) return errno != EBADF;
+  return one.stx_ino == other.stx_ino && one.stx_dev_major == other.stx_dev_major &&
+         one.stx_dev_minor == other.stx_dev_minor;
+}
+
+// Whether this process may have another descriptor of the file. A side process must not allocate,
+// as readdir() would.
+bool may_be_open_twice(int number) {
+  const Descriptor table(open("/proc/thread-self/fd", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  std::array<dirent64, 16> entries{};
+  char* const bytes = reinterpret_cast<char*>(entries.data());
+  ssize_t length = 0;
+  // The last entry is spare, so that a whole one lies behind each record's start.
+  while ((length = getdents64(table.get(), bytes, sizeof(entries) - sizeof(dirent64))) > 0) {
+    for (ssize_t at = 0; at < length;) {
+      const auto* const entry = reinterpret_cast<const dirent64*>(bytes + at);
+      at += entry->d_reclen;
+      int other = number;
+      std::from_chars(entry->d_name, entry->d_name + std::strlen(entry->d_name), other);
+      if (other != number && may_be_same_file(number, other)) return true;
+    }
+  }
+  return length < 0;
+}
 
 struct OpenSource {
   int number = -1;
   FileIdentity file;
 
-  // The kernel names only one holder of a shared lock, so anybody's counts.
+  // The kernel names only one holder of a shared lock, so it cannot say whether we are another.
+  // But a process's locks last only while the descriptors by which it took them are open.
   void close_unless_locked() {
     struct stat facts {};
     if (fstat(number, &facts) == 0) file = {facts.st_dev, facts.st_ino};
     struct flock lock {};
     lock.l_type = F_WRLCK;
-    if (fcntl(number, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
+    if (fcntl(number, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
+        !may_be_open_twice(number)) {
       close(std::exchange(number, -1));
     }
   }
@@ -43,7 +82,12 @@ struct KeptSources {
 KeptSources* const kept = [] {
   const auto unlock = [] { kept->mutex.unlock(); };
   auto* const made = new KeptSources;
-  pthread_atfork([] { kept->mutex.lock(); }, unlock, unlock);
+  // A child may close what it has inherited, and use the numbers again.
+  const auto forget = [] {
+    kept->sources.clear();
+    kept->mutex.unlock();
+  };
+  pthread_atfork([] { kept->mutex.lock(); }, unlock, forget);
   return made;
 }();
 
@@ -57,15 +101,21 @@ struct Closing {
     kept->sources.splice(kept->sources.end(), sources);
   }
 
-  void add_kept() {
+  void add_kept(size_t most) {
     const std::lock_guard lock(kept->mutex);
-    for (int count = 0; count < kRetriesPerClosing && !kept->sources.empty(); ++count) {
+    for (size_t count = 0; count < most && !kept->sources.empty(); ++count) {
       sources.splice(sources.end(), kept->sources, kept->sources.begin());
     }
   }
 
   std::list<OpenSource> sources;
 };
+
+void start_closing(const std::shared_ptr<Closing>& closing) {
+  leave_to_side_process([closing] {
+    for (OpenSource& each : closing->sources) each.close_unless_locked();
+  });
+}
 
 void close_aside(Descriptor* descriptor) {
   OpenSource source{std::unique_ptr<Descriptor>(descriptor)->release()};
@@ -74,10 +124,8 @@ void close_aside(Descriptor* descriptor) {
   try {
     closing = std::make_shared<Closing>();
     closing->sources.push_back(source);
-    closing->add_kept();
-    leave_to_side_process([closing] {
-      for (OpenSource& each : closing->sources) each.close_unless_locked();
-    });
+    closing->add_kept(kRetriesPerClosing);
+    start_closing(closing);
   } catch (const std::exception&) {  // No memory, or no thread.
     const bool is_listed = closing != nullptr && !closing->sources.empty();
     (is_listed ? closing->sources.front() : source).close_unless_locked();
@@ -88,6 +136,17 @@ void close_aside(Descriptor* descriptor) {
 
 std::shared_ptr<Descriptor> make_source_descriptor() {
   return {new Descriptor, close_aside};
+}
+
+void close_unlocked_sources() {
+  if (const std::lock_guard lock(kept->mutex); kept->sources.empty()) return;
+  try {
+    const auto closing = std::make_shared<Closing>();
+    closing->add_kept(SIZE_MAX);
+    start_closing(closing);
+  } catch (const std::exception&) {
+    return;  // No memory, or no thread. They are still kept.
+  }
 }
 
 Descriptor take_kept_source(FileIdentity file) {

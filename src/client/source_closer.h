@@ -22,6 +22,9 @@ struct FileIdentity {
 // An empty descriptor. Whatever it holds in the end is closed by a side process, or kept.
 std::shared_ptr<Descriptor> make_source_descriptor();
 
+// Tries all those that were kept again, for when no later closing may come.
+void close_unlocked_sources();
+
 // One that was kept, so that sending a locked file again and again takes no more. It may be empty.
 Descriptor take_kept_source(FileIdentity file);
 

@@ -1,4 +1,5 @@
 """Whatever its file system does, a source is saved as it was at the call, or its send fails in time."""
+import contextlib
 import fcntl
 import os
 import subprocess
@@ -171,3 +172,36 @@ def test_sending_a_file_leaves_the_applications_lock_on_it(fabric: Fabric, libra
     for number in map(str, range(5, 10)):
         send(number, Path(__file__))
     assert descriptors() == 0
+
+
+def is_open(file: Path) -> bool:
+    for link in list(Path("/proc/self/fd").iterdir()):
+        with contextlib.suppress(FileNotFoundError):
+            if link.readlink() == file:
+                return True
+    return False
+
+
+def test_a_lock_of_another_process_keeps_no_source_open(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+    (source := tmp_path.resolve() / "database").write_text("rows")
+    script = "import fcntl, sys; fcntl.lockf(file := open(sys.argv[1]), fcntl.LOCK_SH); print(flush=True); input()"
+    reader = fabric.spawn(sys.executable, "-c", script, source, stdin=subprocess.PIPE)
+    assert reader.stdout.readline() == "\n"
+    library.connect(fabric.socket(0)).send_file("rows", 3, source, "rows").wait()
+    wait_for(lambda: not is_open(source), "the source to be closed")
+
+
+def test_disconnecting_closes_sources_that_are_locked_no_more(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+    def is_closed_after_a_disconnection() -> bool:
+        library.connect(fabric.socket(0)).close()  # The last may have come while the source was being put away.
+        return not is_open(source)
+
+    (source := tmp_path.resolve() / "database").write_text("rows")
+    client = library.connect(fabric.socket(0))
+    threads = set(os.listdir("/proc/self/task"))
+    with source.open("r+b") as database:
+        fcntl.lockf(database, fcntl.LOCK_EX)
+        client.send_file("rows", 3, source, "rows").wait()
+        wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
+    client.close()
+    wait_for(is_closed_after_a_disconnection, "the source to be closed")

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "client/api/handles.h"
+#include "client/source_closer.h"
 #include "core/topology/labels.h"
 
 using namespace weft;
@@ -69,12 +70,15 @@ int weft_is_broken(weft_client* client) {
 }
 
 void weft_disconnect(weft_client* client) {
-  if (client != nullptr && !client->client->is_inherited()) delete client;
+  if (client == nullptr || client->client->is_inherited()) return;
+  delete client;
+  close_unlocked_sources();
 }
 
 weft_status weft_prepare_exit(weft_client* owner) {
   return with_client(client_of(owner), [](Client& client) {
     client.prepare_exit();
+    close_unlocked_sources();
     return Status();
   });
 }
