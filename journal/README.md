@@ -483,6 +483,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [After its host had moved, a process could form no NCCL communicator](plugin-never-connects-again.md)
 - [Polling an uneven all-to-all crashed its process](polled-alltoall-uses-freed-memory.md)
 - [Python's `done()` hid a send's failure from `weft status`](polled-send-fails-unrecorded.md)
+- [A restart of the sender erased the record of a send that was refused as a mismatch](restart-forgets-a-refused-send.md)
+- [A shared daemon refused to start if another user had left a file in its state directory](roots-note-stops-a-shared-daemon.md)
+- [Sources that were locked while they were sent stayed open](sent-sources-stay-open-after-their-locks.md)
 - [Polling more than 64 tags with a limit of 0 never found a waiting send](polling-many-tags-finds-no-sender.md)
 - [With hundreds of tags posted, each message took a pass over all of them](posted-tags-take-quadratic-time.md)
 - [Posting 16,000 receives with a tag each ran out the timeout](posting-many-receives-times-out.md)
