@@ -6,6 +6,7 @@
 
 #include "cabling/dot_syntax.h"
 #include "core/base/invalid.h"
+#include "core/topology/switches_in_use.h"
 #include "io/address.h"
 
 namespace weft::cabling {
@@ -123,18 +124,21 @@ class Numberer {
   }
 
   // A plane keeps the number that most of its switches had, so that one which has moved to it from
-  // another renumbers none of the rest.
+  // another renumbers none of the rest. Switches that were not in use only break ties.
   void claim_earlier_planes() {
-    std::map<std::pair<int, int>, int> switches;  // By their plane now, and its number before.
+    using Votes = std::pair<int, int>;  // Of switches that were in use, and of the others.
+    const std::set<NodeId> in_use = switches_in_use(before_);
+    std::map<std::pair<int, int>, Votes> switches;  // By their plane now, and its number before.
     for (const Drawing::Node& node : nodes_) {
       const auto found = earlier_.find(node.name);
       if (node.role == Role::kHost || node.plane >= planes_with_hosts_ || found == earlier_.end() ||
           found->second.is_host()) {
         continue;
       }
-      ++switches[{node.plane, room_.plane_of(found->second)}];
+      Votes& votes = switches[{node.plane, room_.plane_of(found->second)}];
+      ++(in_use.contains(found->second) ? votes.first : votes.second);
     }
-    std::multimap<int, std::pair<int, int>, std::greater<>> by_count;
+    std::multimap<Votes, std::pair<int, int>, std::greater<>> by_count;
     for (const auto& [pairing, count] : switches) by_count.emplace(count, pairing);
     for (const auto& [count, pairing] : by_count) {
       const auto [plane, number] = pairing;

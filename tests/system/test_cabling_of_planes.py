@@ -5,7 +5,7 @@ import pytest
 
 from halls import SMALL_ROOM, Hall, without
 from namespaces import Namespace, needs_root
-from operating import Job
+from operating import Job, status_of
 from test_cabling import hall  # noqa: F401
 from test_external_switches import machine  # noqa: F401
 
@@ -85,6 +85,20 @@ def test_a_spine_that_moves_to_another_plane_renumbers_no_other_switch(hall: Hal
     before = numbers(hall)
     hall.update(spare_in("red") + CABLES, ADDRESSES)
     assert numbers(hall) == before | {"spare-spine": 1}
+
+
+def test_a_larger_plane_that_gets_its_hosts_later_takes_no_number_or_drain(hall: Hall) -> None:
+    hall.up("--cabling", hall.write_plan(CABLES), "--planes", 3, "--leaves", 4, "--spines", 3, "--hosts-per-leaf", 2,
+            "--link-rate", "40Mbps")
+    before = numbers(hall)
+    green = plane("green") + [f"green-spine2:{rack} green-leaf-{rack}:spare" for rack in RACKS]
+    hall.update(CABLES + [cable for cable in green if "gpu" not in cable])
+    hall.apply()
+    hall.run("drain", "plane0", "--force", "--timeout", "100s")
+    hall.update(green + CABLES)
+    hall.apply()
+    assert before.items() <= numbers(hall).items()
+    assert status_of(hall)["drains"] == ["plane0"]
 
 
 def test_trace_and_drain_go_by_a_hosts_own_cables(hall: Hall) -> None:

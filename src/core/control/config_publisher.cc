@@ -10,6 +10,7 @@
 #include "core/control/encoding.h"
 #include "core/control/plan_encoding.h"
 #include "core/topology/planner.h"
+#include "core/topology/switches_in_use.h"
 
 namespace weft {
 namespace {
@@ -33,12 +34,17 @@ NodeId same_node(NodeId node, const Topology& before, const Topology& next) {
 
 // The plane of `next` that has most of this one's switches, unless they have joined more from
 // elsewhere. A plane without switches keeps its number: this node may not have been given it yet.
+// If it has switches in use, only such count.
 NodeId same_plane(NodeId plane, const Topology& before, const Topology& next, const Shape& shape) {
   std::array<int, Shape::kMostPlanes> own{};
   std::array<int, Shape::kMostPlanes> others{};
   bool had_switches = false;
+  const auto is_in_plane = [&](NodeId node) { return shape.plane_of(node) == plane.index(); };
+  const std::set<NodeId> in_use = switches_in_use(before);
+  const bool is_plane_in_use = std::ranges::any_of(in_use, is_in_plane);
   for (const NodeId node : before.switches()) {
-    const bool is_own = shape.plane_of(node) == plane.index();
+    if (is_plane_in_use && !in_use.contains(node)) continue;
+    const bool is_own = is_in_plane(node);
     had_switches |= is_own;
     const NodeId same = same_node(node, before, next);
     if (next.contains(same)) ++(is_own ? own : others)[shape.plane_of(same)];
