@@ -224,8 +224,8 @@ class Claim {
   }
 
   bool names_another_fabric(const ReadOwner& read_owner) const {
-    const uint64_t owner = find_owner(read_owner).value_or(0);
-    return owner != 0 && cluster_.settings().identity().excludes(owner);
+    const std::optional<uint64_t> owner = find_owner(read_owner);
+    return owner && cluster_.settings().identity().excludes(*owner);
   }
 
   // Notes concern only jobs that are running, and none outlives an upgrade or a new key.

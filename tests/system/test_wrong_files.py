@@ -70,6 +70,27 @@ def test_a_host_with_neither_id_nor_salt_is_shut_out_of_a_fabric_that_has_an_id(
     assert status_of(machines.fabric)["controller"]["members"] == 3
 
 
+def test_such_a_host_is_sent_no_file_and_can_adopt_what_it_had_received(machines: Machines) -> None:
+    fabric = machines.fabric
+    right = (machines.files("host1") / "cluster.toml").read_text()
+    for node in NODES:
+        take_out_the_id(machines.files(node))
+    machines.start_all()
+    send(fabric, "first")
+    for node in NODES:
+        (machines.files(node) / "cluster.toml").write_text(right)
+        shutil.copy2(fabric.directory / "salt", machines.files(node))
+    assert "host1/state" in fabric.run("adopt", "--marked").stdout
+    for node in "controller", "host0", "host2":
+        machines.start(node)
+    machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 2)
+    send(fabric, "elsewhere", to="host2")
+    send(fabric, "second", "1s", status=1, name="other")
+    machines.start("host1")
+    send(fabric, "third", name="another")
+    assert fabric.received(1, "weights").read_text() == "first"
+
+
 def test_a_new_fabric_learns_nothing_from_nodes_that_still_run_as_the_last(machines: Machines) -> None:
     machines.start_all()
     machines.fabric.run("drain", "spine1", "--timeout", "100s")
@@ -77,10 +98,42 @@ def test_a_new_fabric_learns_nothing_from_nodes_that_still_run_as_the_last(machi
         give_another_salt(machines.files(node))
     for node in NODES[:2]:
         machines.start(node)
-    machines.wait_for_problem("mismatch", "host3", "another `salt`")
+    wait_for(lambda: "while 3 of its hosts run with another `salt`" in machines.log("controller"), "it to hear the last fabric")
     for node in NODES[2:]:
         machines.start(node)
     assert machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4)["drains"] == []
+
+
+def test_a_controller_and_hosts_with_one_wrong_salt_start_no_fabric_of_their_own(machines: Machines) -> None:
+    fabric = machines.fabric
+    for node in NODES:
+        shutil.copy2(fabric.directory / "salt", machines.files(node))
+    machines.start_all()
+    send(fabric, "first")
+    for node in NODES[:3]:
+        give_another_salt(machines.files(node))
+    machines.start("controller")
+    machines.wait_for(lambda status: "does not serve" in str(status["problems"]) and status["fabric"]["hosts_answering"] == 4)
+    for node in NODES[1:3]:
+        machines.start(node)
+    wait_for(lambda: "starts no new fabric while 2 of" in machines.log("controller"), "its refusal")
+    send(fabric, "second", "500ms", status=1)
+    assert fabric.received(1, "weights").read_text() == "first"
+
+
+def test_a_standby_with_a_wrong_salt_gives_way_though_a_host_answers_it(etcd: subprocess.Popen, make_fabric: Callable[..., Fabric],
+                                                                        tmp_path: Path) -> None:
+    fabric = make_fabric("--etcd", etcd.url, "--controllers", 2)
+    for name in "controller", "controller1", "host0":
+        fabric.run("fault", "kill", name)
+    useless = start_controller_with(give_another_salt, fabric, tmp_path / "files")
+    assert any("state=catching_up" in line for line in useless.stderr)
+    wait_for(lambda: status_of(fabric).get("fabric", {}).get("hosts_answering") == 3, "the other hosts to answer")
+    wait_for(lambda: fabric.pid("host0") is None, "its port")
+    fabric.spawn(fabric.program.with_name("weftd"), "host0", "--fabric", tmp_path / "files")
+    assert "state=serving" not in next(line for line in useless.stderr if re.search("state=serving|no new fabric", line))
+    fabric.run("fault", "heal", "controller", status=None)
+    wait_for(lambda: status_of(fabric).get("controller", {}).get("hosts_in_sync") == 3, "the other to lead")
 
 
 def test_what_a_host_received_under_a_wrong_salt_can_be_adopted(fabric: Fabric) -> None:
@@ -198,6 +251,8 @@ def test_a_daemon_whose_folder_is_refused_late_exits_and_says_why(machines: Mach
         give_another_salt(machines.files(node))
     machines.start("host1")
     machines.wait_for_problem("mismatch", "host1", "another `salt`")
+    for node in "host0", "host2", "host3":  # No new fabric starts beside them.
+        stop(machines.processes[node])
     (state / "fabric-0123456789abcdef").touch()
     machines.start("controller")
     assert machines.processes["host1"].wait(PATIENCE) == 2

@@ -45,6 +45,23 @@ Status check_hosts_keep_a_cable(const Topology& topology, const std::vector<Link
   return {};
 }
 
+// A controller that has found no trace of its fabric may have a wrong `salt` or `id`, like the
+// hosts on its machine. If it served, they would set their files aside, and accept others. A fabric
+// that is known to be new needs only to have more hosts than the other.
+Status check_is_only_fabric(const LeaderTerm& term, bool is_new_fabric, Instant now) {
+  const int64_t others = std::ranges::count_if(term.poller().hosts(), [&](NodeId host) {
+    const Liveness& liveness = term.liveness(host);
+    return liveness.is_mismatched(now) && liveness.mismatch == kOfOtherFabric;
+  });
+  if (others == 0 || (is_new_fabric && others < term.poller().hosts_heard())) return {};
+  return Error{
+      ErrorCode::kRefused,
+      fmt::format("this controller starts no new fabric while {} of its hosts run with "
+                  "another `salt` or `id`. If its own are wrong, copy the right files to "
+                  "its machine, and restart the nodes there. Otherwise mend or stop those hosts",
+                  others)};
+}
+
 }  // namespace
 
 LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeId self,
@@ -185,7 +202,11 @@ Instant LeaderTerm::publish_at() const {
 void LeaderTerm::publish(Instant now) {
   if (!is_serving()) publisher_.set_members_in_doubt(!are_members_checked());
   publisher_.set_heard_everyone(has_heard_everyone());
-  last_save_ = publisher_.publish();
+  // As of when this try was due, since a controller that has stalled has heard no host since.
+  last_save_ = publisher_.is_only_planned()
+                   ? check_is_only_fabric(*this, is_new_fabric_, next_publication_)
+                   : Status();
+  if (last_save_) last_save_ = publisher_.publish();
   const Duration batch =
       std::max(timing_.first_retry / 2, 3 * poller_.hosts_heard() * timing_.poll_spacing);
   next_publication_ = now + (last_save_ ? batch : ControlTiming::kLongestRetry);

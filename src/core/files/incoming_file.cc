@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/files/answering_fabric.h"
 #include "core/files/offer_exchange.h"
 
 namespace weft {
@@ -53,7 +54,7 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
   answer.set_id(offer.id());
   answer.set_cookie(context.cookie);
   if (context.key != context.self) answer.set_receiver(context.key);
-  answer.set_fabric_id(context.settings.fabric_id);
+  name_fabric(answer, context.settings);
   const Duration gap = offer_gap_among(context.incoming_files, context.settings);
   if (gap > longest_offer_gap(context.settings)) answer.set_offer_gap_ticks(gap.count());
   *answer.mutable_nonce() = offer.nonce();

@@ -16,7 +16,7 @@ constexpr Duration kLongestSilence = 5s;
 constexpr Duration kHandover = 4s;
 
 bool is_of_no_use(const LeaderTerm& term, Instant now) {
-  const bool speaks_another_protocol =
+  const bool may_not_publish =
       !term.last_save() && term.last_save().error().code == ErrorCode::kRefused;
   return std::ranges::all_of(term.poller().hosts(),
                              [&](NodeId host) {
@@ -24,7 +24,7 @@ bool is_of_no_use(const LeaderTerm& term, Instant now) {
                                return liveness.is_silent(now) &&
                                       liveness.unanswered_since < now - kLongestSilence;
                              }) ||
-         (speaks_another_protocol && now > term.began() + kLongestSilence);
+         (may_not_publish && now > term.began() + kLongestSilence);
 }
 
 }  // namespace
