@@ -442,6 +442,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A flushed send left no record if its daemon and its client were killed just after it failed](flushed-send-vanishes-as-it-fails.md)
 - [A send that was left to a frozen daemon replaced a newer file if its connection stayed open](flushed-send-wakes-and-replaces-newer.md)
 - [Asking after more than 32 ranks in turn never found that the last had left](has-left-never-says-yes.md)
+- [A host with neither `id` nor salt saved files that no adoption could keep](host-without-id-or-salt-saves-files-that-then-vanish.md)
 - [On three planes, all-reduces timed out although some hosts reached all others](hosts-apart-are-not-all-named.md)
 - [Seed 6202002512 of `--planes` seemed to show equal hosts that plan differently](hosts-with-equal-settings-plan-differently.md)
 - [While a receiver's disk hung, a send to it was never journaled](hung-receiver-keeps-a-send-unjournaled.md)
@@ -480,6 +481,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [After a pause of 35 to 68 s, a step idled for up to 50 s more](pause-wraps-timestamps-and-stalls.md)
 - [A host that was paused as a whole woke, and its old checkpoint replaced a newer one](paused-host-wakes-and-replaces-newer.md)
 - [Some slips in a cabling plan were dropped without a word](plan-lines-are-dropped-in-silence.md)
+- [A plane's drain passed to a larger plane that was added in two steps](planes-drain-jumps-to-a-new-plane.md)
 - [After its host had moved, a process could form no NCCL communicator](plugin-never-connects-again.md)
 - [Polling an uneven all-to-all crashed its process](polled-alltoall-uses-freed-memory.md)
 - [Python's `done()` hid a send's failure from `weft status`](polled-send-fails-unrecorded.md)
@@ -532,8 +534,10 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A PyTorch broadcast, gather, scatter or all-to-all could succeed on some ranks although two others differed](some-ranks-succeed-although-others-differ.md)
 - [An asynchronous sparse sum stood outside its group's order](sparse-sum-is-out-of-order.md)
 - [A spawned rank always ended as if by sys.exit()](spawned-rank-ends-as-if-by-sys-exit.md)
+- [Cabling hosts to a new, larger plane renumbered the live one](staged-plane-renumbers-the-live-one.md)
 - [A stall of an idle daemon kept it from catching up after the next](stall-while-idle-stops-catching-up.md)
 - [A healed link stayed out of use on a machine that stalls](stalls-keep-a-healed-link-out.md)
+- [A standby with a wrong salt took the lead, and kept it](standby-with-a-wrong-salt-keeps-the-lead.md)
 - [`weft status` aborted while the controller was still of 0.3](status-aborts-before-the-controller-is-upgraded.md)
 - [The status gave the names and paths of users' failed sends to whoever reached the controller's port](status-gives-file-names-to-anybody.md)
 - [A step that summed a buffer and broadcast it left other bits on the root](step-leaves-the-root-other-bits.md)
@@ -558,3 +562,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Waiting for a collective that had overtaken a small one took up to a second](wait-for-the-last-collective-oversleeps.md)
 - [Thousands of calls that only waited, each in its own queue, made another job time out](waiting-queues-swamp-the-daemon.md)
 - [In a group that had shrunk, a step with a root out of range passed the others' plain barrier](wrong-root-passes-a-barrier.md)
+- [A wrong salt on the controller's machine hid a confirmed file, and brought an older one back](wrong-salt-beside-the-controller-brings-an-older-file-back.md)
