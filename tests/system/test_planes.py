@@ -215,7 +215,8 @@ def test_hosts_with_no_common_plane_stay_apart_when_all_daemons_restart(make_fab
     ranks = library.form(fabric, STRIPED)
     for cable in "host0-leaf0", "host2-leaf3":
         fabric.run("fault", "down", cable)
-    wait_for_failures(fabric, "host0>leaf0", "leaf0>host0", "host2>leaf3", "leaf3>host2")
+    wait_for_status(fabric, lambda status: {"host0>leaf0", "host2>leaf3"} <= {each["subject"] for each in status["problems"]},
+                    "both verdicts")
     check_sum(ranks, 500_000)  # Ends only once the news has spread.
     before = {host: fabric.pid(f"host{host}") for host in STRIPED}
     for pid in before.values():
