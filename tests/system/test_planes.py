@@ -213,9 +213,10 @@ def test_the_page_shows_each_plane(make_fabric: MakeFabric, browser: Page) -> No
 def test_hosts_with_no_common_plane_stay_apart_when_all_daemons_restart(make_fabric: MakeFabric, library: Library) -> None:
     fabric = make_fabric("--planes", 2, *RATE)
     ranks = library.form(fabric, STRIPED)
+    check_sum(ranks, 10)  # Opens the group. A call so small cannot change its plan if it begins before the news.
     for cable in "host0-leaf0", "host2-leaf3":
         fabric.run("fault", "down", cable)
-    wait_for_status(fabric, lambda status: {"host0>leaf0", "host2>leaf3"} <= {each["subject"] for each in status["problems"]},
+    wait_for_status(fabric, lambda status: {"host0>leaf0", "host2>leaf3"} <= {each["link"] for each in status["failed_links"]},
                     "both verdicts")
     check_sum(ranks, 500_000)  # Ends only once the news has spread.
     before = {host: fabric.pid(f"host{host}") for host in STRIPED}
