@@ -10,10 +10,12 @@
 #include <array>
 #include <cerrno>
 #include <charconv>
+#include <climits>
 #include <cstdint>
 #include <cstring>
 #include <list>
 #include <mutex>
+#include <string_view>
 #include <utility>
 
 #include "client/side_process.h"
@@ -149,9 +151,20 @@ void close_unlocked_sources() {
   }
 }
 
-Descriptor take_kept_source(FileIdentity file) {
+size_t hash_path_of(int descriptor) {
+  std::array<char, 40> link{"/proc/thread-self/fd/"};
+  std::to_chars(link.data() + std::strlen(link.data()), &link.back(), descriptor);
+  std::array<char, PATH_MAX> path{};
+  const ssize_t length = readlink(link.data(), path.data(), path.size());
+  if (length < 0) return 0;
+  return std::hash<std::string_view>()({path.data(), static_cast<size_t>(length)});
+}
+
+Descriptor take_kept_source(FileIdentity file, size_t path_hash) {
   const std::lock_guard lock(kept->mutex);
-  const auto found = std::ranges::find(kept->sources, file, &OpenSource::file);
+  const auto found = std::ranges::find_if(kept->sources, [&](const OpenSource& each) {
+    return each.file == file && hash_path_of(each.number) == path_hash;
+  });
   if (found == kept->sources.end()) return {};
   Descriptor source(found->number);
   kept->sources.erase(found);

@@ -25,7 +25,11 @@ std::shared_ptr<Descriptor> make_source_descriptor();
 // Tries all those that were kept again, for when no later closing may come.
 void close_unlocked_sources();
 
+// A hash of the path that a descriptor has now. It neither allocates nor asks the file's server.
+size_t hash_path_of(int descriptor);
+
 // One that was kept, so that sending a locked file again and again takes no more. It may be empty.
-Descriptor take_kept_source(FileIdentity file);
+// It must have the same path too, since a daemon that restarts opens the file by that.
+Descriptor take_kept_source(FileIdentity file, size_t path_hash);
 
 }  // namespace weft::clients

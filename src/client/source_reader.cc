@@ -49,6 +49,7 @@ struct SourceReader::Reading {
         send_message(link.get(), "file", opened.get()) != Transfer::kDone) {
       return Outcome::kNotPassed;
     }
+    path_hash = hash_path_of(opened.get());
     return take_stamp(opened.get());
   }
 
@@ -104,6 +105,7 @@ struct SourceReader::Reading {
   pid_t process = 0;
   SourceStamp stamp;
   FileIdentity identity;
+  size_t path_hash = 0;
   std::shared_ptr<Descriptor> file = make_source_descriptor();
 };
 
@@ -183,7 +185,8 @@ Result<Source> SourceReader::take() {
 
 // Fails only for want of descriptors. Any process can connect, so only ours is heard.
 Descriptor SourceReader::receive_file() {
-  if (Descriptor kept = take_kept_source(reading_->identity); kept.is_open()) return kept;
+  Descriptor kept = take_kept_source(reading_->identity, reading_->path_hash);
+  if (kept.is_open()) return kept;
   for (;;) {
     const Descriptor link(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     ucred peer{};

@@ -174,6 +174,31 @@ def test_sending_a_file_leaves_the_applications_lock_on_it(fabric: Fabric, libra
     assert descriptors() == 0
 
 
+def test_a_locked_source_is_journaled_under_the_path_that_it_has_now(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+    def journals() -> list[bytes]:
+        found = []
+        for file in fabric.directory.glob("host0/state/transfers/**/*.[01]"):
+            with contextlib.suppress(FileNotFoundError):
+                found.append(file.read_bytes())
+        return [journal for journal in found if b"second-name" in journal]
+
+    (draft := tmp_path.resolve() / "draft").write_text("rows")
+    client = library.connect(fabric.socket(0))
+    threads = set(os.listdir("/proc/self/task"))
+    with draft.open("r+b") as database:
+        fcntl.lockf(database, fcntl.LOCK_EX)
+        client.send_file("first", 2, draft, "first-name").wait()
+        wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
+        (final := draft.with_name("final")).hardlink_to(draft)
+        draft.unlink()
+        fabric.run("fault", "kill", "host3")
+        second = client.send_file("second", 3, final, "second-name", 4 * PATIENCE)
+        wait_for(journals, "the send to be journaled")
+        assert bytes(final) in journals()[0]
+        fabric.run("fault", "heal")
+        second.wait()
+
+
 def is_open(file: Path) -> bool:
     for link in list(Path("/proc/self/fd").iterdir()):
         with contextlib.suppress(FileNotFoundError):
