@@ -451,6 +451,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [With receives posted under two tags, one was never matched](irecv-starves-beside-another-tag.md)
 - [is_success() and exception() did not tell of a failure until somebody had waited](is-success-misses-a-failure.md)
 - [A host that was soon back, without its rank and its files, stalled a job for its whole timeout](job-waits-for-a-host-that-has-rebooted.md)
+- [A locked source that was sent again by another path could not resume](kept-source-is-journaled-under-an-old-path.md)
 - [A copy of 256 MiB was kept for as long as calls of 16 MiB went on](large-copy-is-never-given-back.md)
 - [In an exit handler, `weft_last_error` gave freed memory](last-error-is-freed-before-exit-handlers.md)
 - [An invitation that was read once the next step had begun called the newcomer an old rank](late-invitation-hides-the-newcomer.md)
@@ -471,6 +472,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [On a newcomer, `former_rank` never gave -1](newcomer-is-not-told-that-it-is-one.md)
 - [The first newcomer ended an `ElasticJob` with sparse optimizer state](newcomer-kills-a-job-with-sparse-state.md)
 - [Two notifications ran at once during `weft_disconnect`](notifications-overlap-in-disconnect.md)
+- [After its disk was full for a moment, a sender reported a saved file as failed](once-full-disk-makes-saved-sends-failures.md)
 - [One PyTorch job took all 256 of a daemon's clients](one-job-takes-all-of-a-daemons-clients.md)
 - [The NCCL plugin failed its 2,049th connection](only-2048-of-8192-connections.md)
 - [Transfers timed out although one way out and one way back survived among several planes](out-and-back-by-different-planes-times-out.md)
@@ -518,6 +520,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Mending a host's salt hid its confirmed files, and brought older ones back](saved-file-reverts-when-salt-is-mended.md)
 - [NCCL lost the plugin with its last communicator](second-communicator-loses-the-plugin.md)
 - [A second reading of the tests changed for 0.4.1](second-reading-for-0.4.1.md)
+- [Failed sends that their application went on to see pushed an unseen one off the list](seen-failures-push-out-an-unseen-one.md)
 - [A send behind a held send timed its group out](send-behind-a-held-one-times-out.md)
 - [A send that had waited for its own hung disk replaced a newer file](send-held-by-a-hung-disk-replaces-newer.md)
 - [Sending a file released the application's POSIX locks on it](send-releases-the-applications-locks.md)

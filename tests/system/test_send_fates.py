@@ -1,4 +1,5 @@
 """Wherever a send is held up, and however its application goes on, it is saved or reported, and replaces no newer file."""
+import ctypes
 import os
 import resource
 import signal
@@ -141,6 +142,38 @@ def test_a_failure_outlasts_other_sends_in_its_slot_and_under_its_identity(fabri
     fabric.run("send", "--ask", "--id", "first", "--from", "host0", "--to", "host2")
     client.cancel_file("first", 3)
     assert client.find_file_failure("first") == OK
+
+
+def fail_unseen(library: Library, client: Client, name: str, receiver: int = 0) -> None:
+    """By default the send is to the client's own host, which its daemon refuses."""
+    library.raw.weft_reap(client.send_file(name, receiver, Path(__file__), name).handle, ctypes.c_double(-1))
+
+
+def test_failures_push_out_older_ones_only_once_their_client_has_gone(fabric: Fabric, library: Library) -> None:
+    (fabric.received(3, "taken") / "inside").mkdir(parents=True)
+    for names in ["first"], map(str, range(4096)):
+        gone = library.connect(fabric.socket(0))
+        for name in names:
+            fail_unseen(library, gone, name)
+        gone.close()
+    client = library.connect(fabric.socket(0))
+    wait_for(lambda: client.find_file_failure("first") == OK, "the list to be full")
+    for name, receiver in ("refused", 0), ("taken", 3):
+        failure_of(client.send_file(name, receiver, Path(__file__), name).wait)
+        assert client.find_file_failure("0") != OK, name
+
+
+def test_a_failure_is_stored_once_the_disk_takes_it_again(fabric: Fabric, library: Library) -> None:
+    client = reconnect(fabric, library)
+    tables = [fabric.directory / f"host0/state/transfers/failed.{number}" for number in (0, 1)]
+    for table in tables:
+        table.unlink(missing_ok=True)
+        table.mkdir()
+    fail_unseen(library, client, "refused")
+    client.send_file("later", 3, Path(__file__), "later").wait()  # Its syncs come after the attempts to store the failure.
+    for table in tables:
+        table.rmdir()
+    wait_for(lambda: all(table.exists() and b"refused" in table.read_bytes() for table in tables), "the failure to be stored")
 
 
 def test_sends_wait_for_a_daemon_that_may_have_few_descriptors(fabric: Fabric, library: Library) -> None:

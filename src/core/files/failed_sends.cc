@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::chrono::days kRecent{7};
 constexpr size_t kLongestMessage = 900;
+constexpr Duration kPauseAfterFailedStore = 1s;
 
 void write(const FailedSend& failure, files::FailedSends::Send& send) {
   send.set_id(failure.id);
@@ -52,7 +53,7 @@ FailedSend failure_to_read(HostId self, TransferId id, const std::string& path,
 void FailedSends::set_listener(Listener listener) {
   listener_ = std::move(listener);
   for (const auto& [number, failure] : failures_) {
-    if (number >= kMost) listener_(failure);
+    if (number >= kFirstOwn) listener_(failure);
   }
 }
 
@@ -65,7 +66,7 @@ void FailedSends::load(const DurableValue::Found& found, Instant now) {
   }
   Number number = 0;
   for (const files::FailedSends::Send& send : stored.sends()) {
-    if (number < kMost && !by_transfer_.contains({send.id(), send.receiver()})) {
+    if (number < kFirstOwn && !by_transfer_.contains({send.id(), send.receiver()})) {
       insert(number++, read(send));
     }
   }
@@ -75,6 +76,7 @@ void FailedSends::add(FailedSend failure, Instant now) {
   failure.time = context_.disk.calendar_time(now);
   failure.name = failure.name.substr(0, kLongestFileName);
   failure.error.message = failure.error.message.substr(0, kLongestMessage);
+  if (failure.client == nullptr && client_of_) failure.client = client_of_(failure.id);
   if (listener_) listener_(failure);
   const auto earlier = by_transfer_.find({failure.id, failure.receiver});
   if (earlier != by_transfer_.end()) erase(earlier->second);
@@ -89,20 +91,40 @@ void FailedSends::add_in_place_of_journal(FailedSend failure, Instant now) {
 
 void FailedSends::insert(Number number, FailedSend failure) {
   by_transfer_[{failure.id, failure.receiver}] = number;
-  by_user_[failure.user].insert(number);
+  Allowance& allowance = allowance_of(failure);
+  allowance.by_user[failure.user].insert(number);
   failures_[number] = std::move(failure);
-  if (failures_.size() <= kMost) return;
-  const auto most =
-      std::ranges::max_element(by_user_, {}, [](const auto& each) { return each.second.size(); });
+  if (++allowance.used <= kMost) return;
+  const auto most = std::ranges::max_element(allowance.by_user, {},
+                                             [](const auto& each) { return each.second.size(); });
   erase(*most->second.begin());
 }
 
-void FailedSends::erase(Number number) {
-  const FailedSend failure = std::move(failures_.extract(number).mapped());
+FailedSend FailedSends::erase(Number number) {
+  FailedSend failure = std::move(failures_.extract(number).mapped());
   by_transfer_.erase({failure.id, failure.receiver});
-  std::set<Number>& own = by_user_.at(failure.user);
+  Allowance& allowance = allowance_of(failure);
+  std::set<Number>& own = allowance.by_user.at(failure.user);
   own.erase(number);
-  if (own.empty()) by_user_.erase(failure.user);
+  if (own.empty()) allowance.by_user.erase(failure.user);
+  --allowance.used;
+  return failure;
+}
+
+void FailedSends::note_gone(ClientTag client) {
+  std::vector<Number> left;
+  for (const auto& [user, numbers] : of_connected_.by_user) {
+    for (const Number number : numbers) {
+      if (failures_.at(number).client == client) left.push_back(number);
+    }
+  }
+  const size_t before = failures_.size();
+  for (const Number number : left) {
+    FailedSend failure = erase(number);
+    failure.client = nullptr;
+    insert(number, std::move(failure));
+  }
+  if (failures_.size() != before) note_change();
 }
 
 std::vector<FailedSends::Number> FailedSends::numbers_of(TransferId id) const {
@@ -172,7 +194,11 @@ std::vector<std::pair<const FailedSend*, Duration>> FailedSends::recent(Instant 
 
 // If the disk fails, the journals stay, and the next incarnation takes those sends up again.
 void FailedSends::advance(Instant now) {
-  std::ignore = record_.advance(now);
+  if (!record_.advance(now)) retry_at_ = now + kPauseAfterFailedStore;
+  if (now >= retry_at_) {
+    retry_at_ = kNever;
+    note_change();
+  }
   if (!is_loaded_ || record_.deadline() != kNever) return;
   if (record_.is_saved()) saved_up_to_ = stored_up_to_;
   std::erase_if(journals_, [&](const auto& journal) {

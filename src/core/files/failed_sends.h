@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -15,6 +16,9 @@ namespace weft {
 
 inline constexpr char kFailedSendsName[] = "transfers/failed";  // Of a DurableValue.
 
+// Tells connected clients apart. Null stands for none.
+using ClientTag = const void*;
+
 struct FailedSend {
   static constexpr HostId kUnknownReceiver = 0xffff;  // The record that said so is damaged.
 
@@ -25,6 +29,7 @@ struct FailedSend {
   Error error;
   std::optional<HostKey> receiver_key;
   CalendarTime time{};
+  ClientTag client = nullptr;  // That sent it, and may yet look at it. It is not stored.
 };
 
 inline FailedSend failure_of(const FileRequest& request, Error error) {
@@ -45,6 +50,7 @@ inline std::string name_of_receiver(HostId receiver) {
 class FailedSends {
  public:
   // Beyond this the user with the most loses its oldest, so that nobody pushes out another's.
+  // Failures of connected clients are counted apart, since most of those are about to be seen.
   static constexpr size_t kMost = 4096;
 
   using Listener = std::function<void(const FailedSend&)>;
@@ -54,6 +60,12 @@ class FailedSends {
 
   // It also hears of those that this incarnation has added already.
   void set_listener(Listener listener);
+
+  // Says which connected client, if any, has sent a transfer that is failing.
+  void set_client_finder(std::function<ClientTag(TransferId)> find) {
+    client_of_ = std::move(find);
+  }
+  void note_gone(ClientTag client);
 
   // Takes over those of earlier incarnations. Nothing is written before this.
   void load(const DurableValue::Found& found, Instant now);
@@ -81,13 +93,22 @@ class FailedSends {
   std::vector<std::pair<const FailedSend*, Duration>> recent(Instant now) const;
 
   void advance(Instant now);
-  Instant deadline() const { return record_.deadline(); }
+  Instant deadline() const { return std::min(record_.deadline(), retry_at_); }
 
  private:
-  using Number = uint64_t;  // Grows with each failure. Those below kMost are inherited.
+  using Number = uint64_t;  // Grows with each failure. Those below kFirstOwn are inherited.
+  static constexpr Number kFirstOwn = 2 * kMost;
 
+  struct Allowance {
+    std::map<UserId, std::set<Number>> by_user;
+    size_t used = 0;
+  };
+
+  Allowance& allowance_of(const FailedSend& failure) {
+    return failure.client != nullptr ? of_connected_ : of_gone_;
+  }
   void insert(Number number, FailedSend failure);
-  void erase(Number number);
+  FailedSend erase(Number number);
   std::vector<Number> numbers_of(TransferId id) const;
   bool is_to(const FailedSend& failure, HostId receiver) const;
   void settle(Number number, Instant now);
@@ -97,14 +118,17 @@ class FailedSends {
   FileContext& context_;
   DurableValue record_;
   Listener listener_;
+  std::function<ClientTag(TransferId)> client_of_;
   std::map<Number, FailedSend> failures_;
   std::map<std::pair<TransferId, HostId>, Number> by_transfer_;
-  std::map<UserId, std::set<Number>> by_user_;
+  Allowance of_connected_;
+  Allowance of_gone_;
   std::map<TransferId, Number> journals_;  // That are yet to be removed, with their failures.
-  Number next_number_ = kMost;
-  Number stored_up_to_ = kMost;
-  Number saved_up_to_ = kMost;
+  Number next_number_ = kFirstOwn;
+  Number stored_up_to_ = kFirstOwn;
+  Number saved_up_to_ = kFirstOwn;
   int stores_due_ = 0;
+  Instant retry_at_ = kNever;  // Of a store that has failed.
   bool is_loaded_ = false;
 };
 

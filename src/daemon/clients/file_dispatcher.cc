@@ -135,7 +135,19 @@ FileDispatcher::FileDispatcher(EventLoop& loop, const Daemon& daemon, AbortLogs&
       places_(count_places()),
       records_(loop, daemon, logs),
       proof_timer_(loop, [this, &loop] { follow_proofs(loop.now()); }),
-      line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {}
+      line_timer_(loop, [this, &loop] { follow_line(loop.now()); }) {
+  daemon_.host.files().failures().set_client_finder([weak = std::weak_ptr(self_)](TransferId id) {
+    const auto self = weak.lock();
+    return self ? (*self)->client_of(id) : nullptr;
+  });
+}
+
+ClientTag FileDispatcher::client_of(TransferId id) const {
+  for (auto [each, end] = waiters_.equal_range(id); each != end; ++each) {
+    if (each->second.action == FileAction::kSend) return &each->second.reply.account();
+  }
+  return nullptr;
+}
 
 // They must not use up the daemon's descriptors, since the kernel drops one that arrives when there
 // is none left. A tenant could mark all its orders so, and must not stop others' for good.
@@ -473,6 +485,7 @@ void FileDispatcher::forget(const User& user, const Account& account, Instant no
     daemon_.host.files().leave(id, waiter.action, waiter.caller);
     return true;
   });
+  daemon_.host.files().failures().note_gone(&account);
 }
 
 }  // namespace weft::clients

@@ -22,6 +22,7 @@ namespace weft::clients {
 class FileDispatcher {
  public:
   FileDispatcher(EventLoop& loop, const Daemon& daemon, AbortLogs& logs);
+  FileDispatcher(const FileDispatcher&) = delete;
 
   // Without a `source`, it is a question. If the file is to be sent, the descriptor is taken.
   void order(const User& user, const FileOrder& order, std::string_view name, Descriptor& source,
@@ -82,10 +83,14 @@ class FileDispatcher {
   void take_place(Order order, Instant now);
   void follow_proofs(Instant now);
   Status follow_proof(Order& order, const Order* earlier, Instant now) const;
+  ClientTag client_of(TransferId id) const;
   void cancel_unbegun(const FileCompletion& cancellation);
   void submit(FileRequest request, Reply reply, Instant now);
   void complete(const FileCompletion& completion);
 
+  // The file service asks through this, since either of the two may end first.
+  const std::shared_ptr<const FileDispatcher*> self_ =
+      std::make_shared<const FileDispatcher*>(this);
   const Daemon& daemon_;
   const size_t places_;
   SendRecords records_;

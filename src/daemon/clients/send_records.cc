@@ -50,7 +50,9 @@ void SendRecords::fail(const FileRequest& request, const Reply& reply, const Err
                        Instant now) {
   SendNotes& notes = reply.send_notes();
   if (error.code != ErrorCode::kAborted && notes.owner != SendNotes::Owner::kApplication) {
-    failures().add(failure_of(request, error), now);
+    FailedSend failure = failure_of(request, error);
+    if (request.is_awaited) failure.client = &reply.account();
+    failures().add(std::move(failure), now);
   }
   logs_.settle(request.user, notes);
   if (!request.is_awaited) logs_.take_back(request.user);
@@ -84,11 +86,14 @@ void SendRecords::record_loss(const User& user, const LeftSend& send, Instant no
   record(user, send, loss(send.name, "its daemon ended before it had journaled the send"), now);
 }
 
-void SendRecords::record(const User& user, const LeftSend& send, Error error, Instant now) {
+void SendRecords::record(const User& user, const LeftSend& send, Error error, Instant now,
+                         ClientTag client) {
   look_again(now);
   const TransferId id = user.transfer_id(send.transfer);
   if (daemon_.host.files().progress(id)) return;  // It was journaled just in time, or sent again.
-  failures().add({id, send.receiver, user.id(), send.name, std::move(error)}, now);
+  FailedSend failure{id, send.receiver, user.id(), send.name, std::move(error)};
+  failure.client = client;
+  failures().add(std::move(failure), now);
 }
 
 void SendRecords::take_notice(const User& user, const Account& account, const FailureNotice& notice,
@@ -103,7 +108,8 @@ void SendRecords::take_notice(const User& user, const Account& account, const Fa
     table.sends[notice.slot].pass_to_daemon();
   }
   name = name.substr(0, kLongestFileName);
-  record(user, {notice.transfer, receiver, std::string(name)}, loss(name, kWasTakenBack), now);
+  record(user, {notice.transfer, receiver, std::string(name)}, loss(name, kWasTakenBack), now,
+         &account);
   logs_.settle(user.id(), {notice.offset_in_log, notice.transfer});
 }
 

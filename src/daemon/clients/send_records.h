@@ -58,7 +58,8 @@ class SendRecords {
 
   FailedSends& failures() const { return daemon_.host.files().failures(); }
   Error loss(std::string_view name, std::string_view reason) const;
-  void record(const User& user, const LeftSend& send, Error error, Instant now);
+  void record(const User& user, const LeftSend& send, Error error, Instant now,
+              ClientTag client = nullptr);
   void follow_disk(Instant now);
   void look_again(Instant now);
 
