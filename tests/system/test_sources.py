@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from c_api import STORAGE, TIMED_OUT, Library, failure_of
+from c_api import STORAGE, TIMED_OUT, Client, Library, failure_of
 from fabrics import PATIENCE, Fabric, wait_for
 
 SIZE = 300_001
@@ -174,6 +174,16 @@ def test_sending_a_file_leaves_the_applications_lock_on_it(fabric: Fabric, libra
     assert descriptors() == 0
 
 
+@contextlib.contextmanager
+def locked_and_sent(client: Client, source: Path) -> Iterator[None]:
+    threads = set(os.listdir("/proc/self/task"))
+    with source.open("r+b") as database:
+        fcntl.lockf(database, fcntl.LOCK_EX)
+        client.send_file("rows", 3, source, "rows").wait()
+        wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
+        yield
+
+
 def test_a_locked_source_is_journaled_under_the_path_that_it_has_now(fabric: Fabric, library: Library, tmp_path: Path) -> None:
     def journals() -> list[bytes]:
         found = []
@@ -184,11 +194,7 @@ def test_a_locked_source_is_journaled_under_the_path_that_it_has_now(fabric: Fab
 
     (draft := tmp_path.resolve() / "draft").write_text("rows")
     client = library.connect(fabric.socket(0))
-    threads = set(os.listdir("/proc/self/task"))
-    with draft.open("r+b") as database:
-        fcntl.lockf(database, fcntl.LOCK_EX)
-        client.send_file("first", 2, draft, "first-name").wait()
-        wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
+    with locked_and_sent(client, draft):
         (final := draft.with_name("final")).hardlink_to(draft)
         draft.unlink()
         fabric.run("fault", "kill", "host3")
@@ -223,10 +229,7 @@ def test_disconnecting_closes_sources_that_are_locked_no_more(fabric: Fabric, li
 
     (source := tmp_path.resolve() / "database").write_text("rows")
     client = library.connect(fabric.socket(0))
-    threads = set(os.listdir("/proc/self/task"))
-    with source.open("r+b") as database:
-        fcntl.lockf(database, fcntl.LOCK_EX)
-        client.send_file("rows", 3, source, "rows").wait()
-        wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
+    with locked_and_sent(client, source):
+        pass
     client.close()
     wait_for(is_closed_after_a_disconnection, "the source to be closed")
