@@ -1,7 +1,7 @@
 """How processes wait at a store to be admitted to an ElasticJob."""
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import timedelta
 from typing import Iterator
 
@@ -45,6 +45,17 @@ def test_a_host_with_a_wrong_mtu_makes_no_offer(fabric: Fabric, lobbies: tuple[d
     with pytest.raises(weft.TimedOutError):
         ThreadPoolExecutor(1).submit(newcomer.await_invitation, OFFER.ticket, 2).result(PATIENCE)
     assert not store.check(["offers/0"])
+
+
+def test_a_newcomer_waits_on_while_its_daemon_is_down(fabric: Fabric, lobbies: tuple[dist.Store, Lobby, Lobby]) -> None:
+    _, leader, newcomer = lobbies
+    fabric.run("fault", "kill", "host2")
+    wait_for(lambda: fabric.pid("host2") is None)
+    waiting = ThreadPoolExecutor(1).submit(newcomer.await_invitation, OFFER.ticket, PATIENCE)
+    assert not wait([waiting], timeout=2).done, waiting.exception()
+    fabric.run("fault", "heal")
+    leader.invite(wait_for(leader.take_offers), b"invitation")
+    assert waiting.result(PATIENCE) == b"invitation"
 
 
 def test_a_founder_that_has_died_is_replaced() -> None:

@@ -53,6 +53,18 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     assert_success(job, [0, 1, 2])
 
 
+@pytest.mark.parametrize("case, hosts, survivors", [
+    ("failed_attempt", [0, 1, 2], [0, 1]),
+    ("newcomer", [0, 1, 2], [0, 1, 2]),
+    ("death_on_every_host", [0, 0], [0]),
+    ("death_on_every_host", [0, 1, 0, 1], [0, 1]),
+])
+def test_an_elastic_job_with_lasting_gradients(
+        fabric: Fabric, tmp_path: Path, case: str, hosts: list[int], survivors: list[int]) -> None:
+    job = Job(fabric, tmp_path / "job").start_ranks(hosts, HERE / "ranks/elastic_gradients.py", case, tmp_path)
+    assert_success(job, survivors)
+
+
 def test_only_a_job_that_can_go_on_gives_an_unreachable_host_up(fabric: Fabric, tmp_path: Path) -> None:
     def start(name: str, **variables: str) -> Job:
         with pytest.MonkeyPatch.context() as environment:

@@ -13,6 +13,7 @@
 import contextlib
 import functools
 import logging
+import secrets
 from datetime import timedelta
 from typing import Any, Callable, Iterator, Sequence
 
@@ -25,7 +26,7 @@ from .. import (AbortedError, Error, ExcludedError, InvalidError, MismatchError,
 from .._reach import spread
 from .groups import unreachable_timeout
 from .lobby import Lobby, Offer, choose_founders
-from .states import Stateful, from_rank, load_exactly, send_state
+from .states import Stateful, copy_gradients, from_rank, load_exactly, send_state, set_gradients
 
 _log = logging.getLogger("weft")
 
@@ -76,7 +77,7 @@ class ElasticJob:
         self._has_state = False
         self._is_vote_open = False  # It has found no majority, and only the first word in it counts.
         self._kept_gradients: list[torch.Tensor | None] | None = None  # Of a step that such a vote has let stand.
-        self._cleared: list[torch.nn.Parameter] = []  # They had no gradients when the attempt began.
+        self._earlier_gradients: list[torch.Tensor | None] = []  # As they were when the attempt began.
         self._fruitless_votes = 0
 
         dist.init_process_group(
@@ -87,6 +88,7 @@ class ElasticJob:
         self._is_founder = handle in founders
         if self._is_founder:
             dist._reconfigure(0, founders).wait()
+            self._note_group(0)
         self._is_excluded = not self._is_founder
         self._settle()
 
@@ -94,7 +96,7 @@ class ElasticJob:
     def attempt(self) -> Iterator[DistributedDataParallel]:
         """For all of a step's collectives. If a host is lost meanwhile, the block just ends early."""
         parallel = self._settle()
-        self._cleared = [each for each in self._model.parameters() if each.grad is None]
+        self._earlier_gradients = copy_gradients(self._model)
         try:
             yield parallel
             self._has_gradients = True
@@ -112,9 +114,8 @@ class ElasticJob:
             self.step += 1
             self._lobby.note_step()
             self._fruitless_votes = 0
-            for parameter, gradient in zip(self._model.parameters(), self._kept_gradients or []):
-                parameter.grad = gradient
-            self._kept_gradients, self._cleared = None, []
+            set_gradients(self._model, self._kept_gradients or [])
+            self._kept_gradients, self._earlier_gradients = None, []
         return stands
 
     def close(self) -> None:
@@ -180,8 +181,8 @@ class ElasticJob:
 
     def _drop_gradients(self) -> None:
         """A script that clears them only after a step would add the next attempt's to these."""
-        while self._cleared:
-            self._cleared.pop().grad = None
+        set_gradients(self._model, self._earlier_gradients)
+        self._earlier_gradients = []
 
     def _finish_vote(self) -> None:
         """For a script that makes a new attempt after an error. The step that it gave up may stand.
@@ -190,7 +191,7 @@ class ElasticJob:
         back these gradients, which a rank that is lost may have applied.
         """
         if self._vote(self.step + self._has_gradients) > self.step and self._kept_gradients is None:
-            self._kept_gradients = [None if each.grad is None else each.grad.clone() for each in self._model.parameters()]
+            self._kept_gradients = copy_gradients(self._model)
         self._has_gradients = False
         self._drop_gradients()
 
@@ -244,12 +245,16 @@ class ElasticJob:
                 self._lobby.invite(offers, invitation)
         return True
 
+    def _note_group(self, name: int) -> None:
+        self._lobby.note_group(name, self._backend.hosts, dist.get_rank())
+
     def _share_state(self) -> None:
         """The first rank that has come furthest gives its state to those behind it."""
         rank, size = dist.get_rank(), dist.get_world_size()
         own = self.step if self._has_state else _FOUNDER if self._is_founder else _NEWCOMER
-        dist.all_reduce(extremes := torch.tensor([rank - own * size, own]), op=dist.ReduceOp.MIN)
-        first, least = extremes.tolist()
+        dist.all_reduce(extremes := torch.tensor([rank - own * size, own, secrets.randbits(63)]), op=dist.ReduceOp.MIN)
+        first, least, group_name = extremes.tolist()
+        self._note_group(group_name)
         furthest, source = -(first // size), first % size
         if least == furthest > _FOUNDER:
             return
@@ -258,13 +263,16 @@ class ElasticJob:
         is_behind = rank != source and (own < furthest or not self._has_state)
         state: Any = None
         if rank == source:
-            state = self.step, self._kept_gradients, [each.state_dict() for each in self._stateful]
+            # An optimizer skips a parameter that has no gradient, but not one whose gradient is zero.
+            gradients = [each.grad for each in self._model.parameters()]
+            state = self.step, gradients, self._kept_gradients, [each.state_dict() for each in self._stateful]
         state = send_state(state, source, is_behind)
         if is_behind:
-            step, gradients, states = state
+            step, gradients, kept_gradients, states = state
             for each, its_state in zip(self._stateful, states, strict=True):
                 load_exactly(each, its_state)
-            self.step, self._kept_gradients = step, gradients
+            set_gradients(self._model, gradients)
+            self.step, self._kept_gradients = step, kept_gradients
         self._has_state = True
 
 

@@ -14,7 +14,7 @@ from typing import NamedTuple, Sequence
 
 from torch.distributed import Store
 
-from .. import Client, ExcludedError, TimedOutError, connect
+from .. import ExcludedError, PeerLostError, TimedOutError, UnavailableError, connect
 from .._reach import out_of_reach, spread
 
 _NEWCOMERS_PAUSE_SECONDS = 0.02
@@ -59,6 +59,8 @@ class Lobby:
         self._invited: set[Offer] = set()
         self._invited_at: float | None = None  # This process, if it has made no step since.
         self._absence = 0.0
+        self._membership: tuple[int, int, set[int]] | None = None  # The last group's name, this host, and all.
+        self._outage: str | None = None  # Of this host's daemon, when it was last asked.
         # Python would wait at its exit for any other kind of thread, even beside a store that is silent.
         self._thread = threading.Thread(target=self._serve, name="weft lobby", daemon=True)
         self._thread.start()
@@ -78,6 +80,9 @@ class Lobby:
         for offer in offers:
             self._writes.put((f"invitation/{offer.ticket.hex()}", invitation.hex()))
 
+    def note_group(self, name: int, hosts: Sequence[int], rank: int) -> None:
+        self._membership = name, hosts[rank], set(hosts)
+
     def note_step(self) -> None:
         self._invited_at, self._absence = None, 0.0
 
@@ -92,24 +97,34 @@ class Lobby:
     def await_invitation(self, ticket: bytes, seconds: float) -> bytes:
         """`seconds` count from when the job last took note of this process."""
         self._is_looking = False
+        self._report_exclusion()
         store, key = self._store, f"invitation/{ticket.hex()}"
         noted_at = returns_at = time.monotonic() + self._lengthen_absence()
         offered_in = None
-        with connect() as client:
-            while time.monotonic() < noted_at + seconds:
-                round_now = int(store.get("round"))
-                if store.check([key]):
-                    self._invited_at = time.monotonic()
-                    return bytes.fromhex(store.get(key).decode())
-                if store.check(["closed"]):
-                    raise ExcludedError("the job of this store has ended: a new job needs a new store")
-                if offered_in not in (None, round_now):
-                    offered_in, noted_at = None, time.monotonic()
-                if offered_in is None and time.monotonic() >= returns_at and self._reaches_job(client):
-                    store.append(f"offers/{round_now}", f"{client.host} {ticket.hex()}\n")  # type: ignore[attr-defined]
-                    offered_in = round_now
-                time.sleep(_NEWCOMERS_PAUSE_SECONDS)
-        raise TimedOutError(f"no job has admitted this process in {seconds:g} s: a new job needs a new store")
+        while time.monotonic() < noted_at + seconds:
+            round_now = int(store.get("round"))
+            if store.check([key]):
+                self._invited_at = time.monotonic()
+                return bytes.fromhex(store.get(key).decode())
+            if store.check(["closed"]):
+                raise ExcludedError("the job of this store has ended: a new job needs a new store")
+            if store.check(["lost"]):
+                raise PeerLostError("the job is gone, since each of its hosts has lost a process: a new job needs a new store")
+            if offered_in not in (None, round_now):
+                offered_in, noted_at = None, time.monotonic()
+            if offered_in is None and time.monotonic() >= returns_at and self._offer(ticket, round_now):
+                offered_in = round_now
+            time.sleep(_NEWCOMERS_PAUSE_SECONDS)
+        cause = self._outage or "a new job needs a new store"
+        raise TimedOutError(f"no job has admitted this process in {seconds:g} s: {cause}")
+
+    def _report_exclusion(self) -> None:
+        """If every host of a group is left out, nobody has gone on who could admit them."""
+        if self._membership is not None:
+            (name, own, hosts), self._membership = self._membership, None
+            self._store.set(f"excluded/{name}/{own}", "")
+            if self._store.check([f"excluded/{name}/{host}" for host in hosts]):
+                self._store.set("lost", "")
 
     def _lengthen_absence(self) -> float:
         """One that is left out before its first step may have a fault that no check here finds."""
@@ -118,11 +133,22 @@ class Lobby:
             self._absence = min(max(stall, 4 * self._absence), _LONGEST_ABSENCE_SECONDS)
         return self._absence
 
-    def _reaches_job(self, client: Client) -> bool:
+    def _offer(self, ticket: bytes, round_now: int) -> bool:
+        """False, with no offer made, while this host cannot reach the job."""
         if not self._store.check(["hosts"]):
             return False
         hosts = [int(host) for host in self._store.get("hosts").split()]
-        return not out_of_reach(client, hosts)
+        self._outage = None
+        try:
+            with connect() as client:  # Anew, since one that has given its daemon up stays failed.
+                if out_of_reach(client, hosts):
+                    return False
+                line = f"{client.host} {ticket.hex()}\n"
+        except (TimedOutError, UnavailableError) as error:
+            self._outage = str(error)
+            return False
+        self._store.append(f"offers/{round_now}", line)  # type: ignore[attr-defined]
+        return True
 
     def _serve(self) -> None:
         while True:

@@ -2,7 +2,7 @@
 
 import io
 import pickle
-from typing import Any, Iterator, Mapping, Protocol
+from typing import Any, Iterator, Mapping, Protocol, Sequence
 
 import torch
 import torch.distributed as dist
@@ -14,6 +14,15 @@ class Stateful(Protocol):
     def state_dict(self) -> Any: ...
 
     def load_state_dict(self, state: Any, /) -> Any: ...
+
+
+def copy_gradients(model: torch.nn.Module) -> list[torch.Tensor | None]:
+    return [None if each.grad is None else each.grad.detach().clone() for each in model.parameters()]
+
+
+def set_gradients(model: torch.nn.Module, gradients: Sequence[torch.Tensor | None]) -> None:
+    for parameter, gradient in zip(model.parameters(), gradients):
+        parameter.grad = None if gradient is None else gradient.to(parameter.device)
 
 
 def from_rank(source: int, value: Any) -> Any:

@@ -1,0 +1,76 @@
+"""Elastic jobs whose gradients last from step to step. The arguments are as for new_ranks.py."""
+import functools
+import os
+import sys
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
+
+import weft
+from new_ranks import ME, SIZE, STORE, meet
+from weft.torch_backend.elastic import ElasticJob
+
+
+class Sum(torch.nn.Module):
+    """Of its first terms, each of which so gets a gradient of one."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.terms = torch.nn.ParameterList(torch.zeros(()) for _ in range(3))
+
+    def forward(self, count: int) -> torch.Tensor:
+        # With sum(), all gradients would be views of one number.
+        return torch.stack(list(self.terms)[:count]).dot(torch.ones(count))
+
+
+def step_with_a_death(job: ElasticJob, *victims: int) -> bool:
+    with job.attempt() as parallel:
+        loss = parallel(3)
+        if job.step == 2 and ME in victims:
+            meet("dying", victims)
+            os._exit(0)
+        loss.backward()
+    return job.commit()
+
+
+def failed_attempt() -> None:
+    job = ElasticJob(STORE, SIZE, model := Sum())
+    dropped, zeroed, accumulated = model.terms
+    while job.step < 4:
+        if step_with_a_death(job, SIZE - 1):
+            assert [each.grad.item() for each in (dropped, zeroed, accumulated)] == pytest.approx([1, 1, job.step])
+            dropped.grad = None
+            zeroed.grad.zero_()
+    job.close()
+
+
+def newcomer() -> None:
+    meet("started", range(SIZE))
+    if ME == SIZE - 1:
+        STORE.wait(["trained"])
+    wrap = functools.partial(DistributedDataParallel, init_sync=False, find_unused_parameters=True)
+    job, is_whole = ElasticJob(STORE, SIZE - 1, model := Sum(), wrap=wrap), False
+    while not is_whole:
+        with job.attempt() as parallel:
+            model.zero_grad(set_to_none=False)
+            parallel(1 if job.step else 2).backward()
+        if job.commit():
+            is_whole = dist.get_world_size() == SIZE
+            if job.step == 1:
+                STORE.set("trained", "")
+    assert [each.grad for each in model.terms] == [pytest.approx(1), 0, None]
+    job.close()
+
+
+def death_on_every_host() -> None:
+    job = ElasticJob(STORE, SIZE, Sum())
+    with pytest.raises(weft.PeerLostError, match="the job is gone"):
+        while True:
+            step_with_a_death(job, *range(SIZE // 2, SIZE))
+    job.close()
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]]()
