@@ -62,7 +62,7 @@ def form_backend(store: dist.Store, rank: int, size: int, timeout: timedelta, ca
     """A job that `can_go_on` without a host does not wait out its timeout for one that is unreachable."""
     client = _connect(store, timeout, can_go_on)
     group_id, hosts = meet(client, store, rank, size, timeout.total_seconds(),
-                           LossWatch(ranks_in_default_group).find_loss)
+                           LossWatch(ranks_in_default_group).find_losses)
     if not dist.is_initialized():
         tell_agent_of_hosts(hosts)
     return client.join(group_id, rank, hosts)

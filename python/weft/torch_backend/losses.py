@@ -27,24 +27,26 @@ class LossWatch:
         self._ranks = ranks
         self._turns = itertools.cycle(ranks)
         self._due_at = time.monotonic() + _PERIOD_SECONDS
-        self._loss: Error | None = None
+        self._losses: dict[int, Error] = {}
 
-    def find_loss(self) -> Error | None:
-        """Never waits. The daemon might not answer, so a thread asks it, and a later call tells."""
+    def find_losses(self) -> dict[int, Error]:
+        """By rank in the new group. Never waits: the daemon might not answer, so a thread asks it, and a later call tells."""
         if self._backend is not None and time.monotonic() >= self._due_at:
             self._due_at = float("inf")
             threading.Thread(target=self._ask, name="weft losses", daemon=True).start()
-        return self._loss
+        return self._losses.copy()
 
     def _ask(self) -> None:
         assert self._backend is not None
         try:
             for rank in itertools.islice(self._turns, min(len(self._ranks), _RANKS_IN_PERIOD)):
                 if self._backend.has_left(rank):
-                    self._loss = PeerLostError(f"the group cannot be formed: rank {rank} has left, or ended")
-                    return
+                    self._note(rank, PeerLostError(f"rank {rank} has left, or ended"))
             self._due_at = time.monotonic() + _PERIOD_SECONDS
         except Error as failure:
             # Otherwise the survivors of a failure may be forming a group of their own.
             if (lost := _LOST_RANK.match(str(failure))) and int(lost[1]) in self._ranks:
-                self._loss = type(failure)(f"the group cannot be formed: {failure}")
+                self._note(int(lost[1]), failure)
+
+    def _note(self, rank: int, loss: Error) -> None:
+        self._losses.setdefault(self._ranks.index(rank), type(loss)(f"the group cannot be formed: {loss}"))

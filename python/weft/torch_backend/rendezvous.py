@@ -36,21 +36,23 @@ def ask_for_patience(store: Store) -> None:
 class _Waiter:
     """It polls, since the store's own wait heeds neither signals nor lost ranks."""
 
-    def __init__(self, store: Store, timeout: float, find_loss: Callable[[], Error | None]) -> None:
+    def __init__(self, store: Store, timeout: float, find_losses: Callable[[], dict[int, Error]]) -> None:
         self._store = store
-        self._find_loss = find_loss
+        self._find_losses = find_losses
         self._deadline = time.monotonic() + timeout
         self._requests_for_patience = 0
 
-    def until(self, has_happened: Callable[[], bool], slack: float = 0) -> None:
+    def until(self, has_happened: Callable[[], bool], slack: float = 0,
+              needs: Callable[[int], bool] = lambda rank: True) -> None:
         pause = _FIRST_PAUSE_SECONDS
         while True:
             # Both come first: a rank may do its part and leave, and this process may be stopped.
-            loss, now = self._find_loss(), time.monotonic()
+            losses, now = self._find_losses(), time.monotonic()
             if has_happened():
                 return
-            if loss is not None:
-                raise loss
+            for rank, loss in losses.items():
+                if needs(rank):
+                    raise loss
             if now >= self._deadline + slack and not self._extend():
                 raise TimeoutError
             time.sleep(pause)
@@ -63,9 +65,9 @@ class _Waiter:
 
 
 def meet(client: Client, store: Store, rank: int, size: int, timeout: float,
-         find_loss: Callable[[], Error | None] = lambda: None) -> tuple[bytes, list[int]]:
+         find_losses: Callable[[], dict[int, Error]] = dict) -> tuple[bytes, list[int]]:
     """Returns a fresh group id and the host of each rank, the same on all."""
-    waiter, deadline = _Waiter(store, timeout, find_loss), time.monotonic() + timeout
+    waiter, deadline = _Waiter(store, timeout, find_losses), time.monotonic() + timeout
     try:
         with contextlib.suppress(TimeoutError):
             if rank == 0:
@@ -94,7 +96,8 @@ def _make_offer(client: Client, store: Store, size: int, waiter: _Waiter) -> tup
     packed = zlib.compress(numpy.array(hosts, "<i4").tobytes())
     store.set(f"{offer}/hosts", packed)  # type: ignore[arg-type]  # It takes bytes too.
     # The store may live in this process, which must not end while others still read from it.
-    waiter.until(lambda: store.check([f"{key}/done" for key in keys]), slack=2 * _LONGEST_PAUSE_SECONDS)
+    waiter.until(lambda: store.check([f"{key}/done" for key in keys]), slack=2 * _LONGEST_PAUSE_SECONDS,
+                 needs=lambda rank: not store.check([f"{offer}/{rank}/done"]))
     return offer, hosts
 
 

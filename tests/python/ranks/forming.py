@@ -4,7 +4,9 @@ import os
 import signal
 import threading
 import time
+import zlib
 from datetime import timedelta
+from types import SimpleNamespace
 from typing import Callable
 
 import pytest
@@ -13,6 +15,7 @@ import torch.distributed as dist
 from this_rank import CASE, RANK, SHORT, SIZE, hear, ones, tell
 
 import weft
+from weft.torch_backend import rendezvous
 
 dist.init_process_group("weft", device_id=torch.device("cpu", 0) if CASE == "with_a_bound_device" else None)
 dist.barrier()
@@ -41,6 +44,22 @@ def after_a_death() -> None:
 
 def after_a_departure() -> None:
     without_a_rank(dist.destroy_process_group)
+
+
+def beside_a_rank_that_has_done_its_part() -> None:
+    """Rank 1 forms the group and leaves, and only then does rank 2 confirm it."""
+    def unpack_late(packed: bytes) -> bytes:
+        hear("left")
+        time.sleep(2)  # Long enough for rank 0 to look for losses.
+        return zlib.decompress(packed)
+
+    if RANK == 2:
+        rendezvous.zlib = SimpleNamespace(decompress=unpack_late)
+    group = dist.new_group()
+    if RANK == 1:
+        dist.destroy_process_group()
+        return tell("left")
+    dist.send(ones(), 0, group) if RANK == 2 else dist.recv(ones(), 2, group)
 
 
 def interrupted_without_a_daemon() -> None:
