@@ -4,7 +4,7 @@
 
 **The cause.** A broadcast's host needs only its neighbours, and in the others only the two ends of a part compare its size.
 
-**The mend.** A gather and a scatter have the size in their label. Among more than two hosts, a labelled barrier goes before a broadcast, and a sum of digests of the sizes before an all-to-all. An all-to-all in place is left as it was, since it cannot fail once it has overwritten its input. So is the C API's broadcast.
+**The mend.** A gather and a scatter have the size in their label. Among more than two hosts, a labelled barrier goes before a broadcast, and a sum of digests of the sizes before an all-to-all. An all-to-all in place ignores that sum, since it cannot fail once it has overwritten its input. The C API's broadcast is left as it was.
 
 **The cost.** Those two calls each make one more small collective, beside their own. A broadcast's root waits until all ranks have called. All ranks of a job need the same release of the package.
 

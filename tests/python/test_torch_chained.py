@@ -24,3 +24,7 @@ def test_case(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, c
 
 def test_no_rank_succeeds_in_a_call_in_which_two_others_differ(fabric: Fabric, tmp_path: Path) -> None:
     succeed(start_case(fabric, tmp_path, "chained", "one_rank_differs", [0, 1, 2, 3]))
+
+
+def test_an_all_to_all_may_be_in_place_on_some_ranks_only(fabric: Fabric, tmp_path: Path) -> None:
+    succeed(start_case(fabric, tmp_path, "chained", "in_place_on_some_ranks", [0, 1, 2]))

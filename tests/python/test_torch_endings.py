@@ -11,6 +11,8 @@ from jobs import start_case
     "plain sparse returns",
     "plain callback returns",
     "plain callback destroys",
+    "plain dense destroys_by_calling_its_handler",
+    "plain dense destroys_after_trying_receives",
     "plain late returns",
     "plain dense returns_beside_a_computing_thread",
     "plain dense raises",

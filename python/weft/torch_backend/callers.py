@@ -1,5 +1,6 @@
 """What the backend asks about the Python that has called it."""
 
+import dis
 import functools
 import inspect
 import itertools
@@ -64,9 +65,20 @@ def _is_unwinding() -> bool:
 
 
 def _is_in_signal_handler(frames: list[FrameType]) -> bool:
-    """A handler may have replaced itself, or deleted its arguments, so either sign counts."""
+    """A handler may have replaced itself, or deleted its arguments, so either sign counts.
+
+    But the script may also call an installed handler itself, which its arguments show if it keeps them.
+    """
     handlers = {_code_of(signal.getsignal(each)) for each in signal.valid_signals()}
-    return any(frame.f_code in handlers or _was_given_a_signal(frame) for frame in frames)
+    return any(_was_given_a_signal(frame) or (frame.f_code in handlers and _changes_its_arguments(frame.f_code))
+               for frame in frames)
+
+
+def _changes_its_arguments(code: CodeType) -> bool:
+    names, rest, _ = inspect.getargs(code)
+    targets = (each.argval if isinstance(each.argval, tuple) else [each.argval] for each in dis.get_instructions(code)
+               if each.opname.startswith(("STORE_FAST", "DELETE_FAST", "STORE_DEREF", "DELETE_DEREF")))
+    return not {*names, rest}.isdisjoint(itertools.chain.from_iterable(targets))
 
 
 def _code_of(handler: object) -> CodeType | None:

@@ -96,6 +96,17 @@ def one_rank_differs() -> None:
             dist.destroy_process_group(group)
 
 
+def in_place_on_some_ranks() -> None:
+    inputs = [torch.tensor([10 * RANK + peer]) for peer in range(SIZE)]
+    outputs = inputs if RANK == 1 else [torch.tensor([-1]) for _ in range(SIZE)]
+    dist.all_to_all(outputs, inputs)
+    assert [part.item() for part in outputs] == [10 * peer + RANK for peer in range(SIZE)]
+
+    splits = [0, 0, 0] if RANK == 2 else [2, 2, 0]
+    dist.all_to_all_single(tensor := torch.full([sum(splits)], RANK), tensor, splits, splits)
+    assert tensor.tolist() == [0, 0, 1, 1][:sum(splits)]
+
+
 def calls_that_outlast_the_profiler() -> None:
     for _ in range(10):
         if RANK == 0:

@@ -5,6 +5,7 @@ import signal
 import sys
 import threading
 import time
+from datetime import timedelta
 from typing import Callable
 
 last_words: list[Callable[[], object]] = []
@@ -34,6 +35,21 @@ def returns() -> None:
 
 def destroys() -> None:
     dist.destroy_process_group()
+
+
+def destroys_by_calling_its_handler() -> None:
+    def clean_up(*_: object) -> None:
+        destroys()
+
+    signal.signal(signal.SIGUSR1, clean_up)
+    clean_up()
+
+
+def destroys_after_trying_receives() -> None:
+    for tag, source in enumerate([None, 0]):
+        with pytest.raises(RuntimeError, match="goes on"):
+            dist.irecv(ones(), source, tag=tag).wait(timedelta(milliseconds=10))
+    destroys()
 
 
 def raises() -> None:

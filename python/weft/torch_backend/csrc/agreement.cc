@@ -45,8 +45,7 @@ std::optional<Call> require_agreement(Call& call, const Group& group) {
                                   call.label, " from ", call.rank),
                 .timeout = call.timeout};
   }
-  // Once a call has overwritten its input, it must not be said to have failed.
-  if (call.kind != WEFT_ALLTOALL || overlap(call.inputs, call.outputs)) return std::nullopt;
+  if (call.kind != WEFT_ALLTOALL) return std::nullopt;
   call.imbalance = std::make_shared<uint64_t>(balance_of(call, group.rank()));
   const Buffers sum{.list = {{call.imbalance.get(), 1}}};
   return Call{.name = call.name,

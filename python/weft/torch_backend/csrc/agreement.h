@@ -9,7 +9,7 @@
 namespace weft::pytorch {
 
 // May return a small call, to be started just before `call`. Collectives end in their order, so
-// that one's failure is this one's.
+// that one's failure is this one's. Whether it does depends only on what all ranks have in common.
 std::optional<Call> require_agreement(Call& call, const Group& group);
 
 }  // namespace weft::pytorch

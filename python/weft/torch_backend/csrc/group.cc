@@ -243,10 +243,13 @@ bool Group::drain(Instant began, Instant deadline) {
   Instant callbacks_until = now() + timeout();
   const Instant messages_until = began + kLongestWaitForMessages;
   const auto is_needed = [&](const std::shared_ptr<Task>& task) {
-    return !task->is_message() || (task->is_launched() && now() < messages_until);
+    return !task->is_message() ||
+           (task->is_launched() && !task->has_outlasted_wait() && now() < messages_until);
   };
   const auto is_given_up = [](const std::shared_ptr<Task>& task) {
-    return task->is_abandoned() && !task->advance({});
+    // To stop waiting for one message says nothing of the other work.
+    const bool was_only_tried = task->is_message() && task->has_outlasted_wait();
+    return task->is_abandoned() && !task->advance({}) && !was_only_tried;
   };
   while (now() < deadline) {
     std::unique_lock lock(mutex_);

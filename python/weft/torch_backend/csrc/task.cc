@@ -15,7 +15,8 @@ Task::Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial,
       timeout_(call.timeout),
       outputs_(call.outputs),
       shape_(call.shape),
-      imbalance_(call.imbalance),
+      // Once a call has overwritten its input, it must not be said to have failed.
+      imbalance_(call.imbalance && !overlap(call.inputs, call.outputs) ? call.imbalance : nullptr),
       earlier_(earlier),
       timed_from_(call.is_message() ? kNever : Instant()) {}
 
@@ -82,12 +83,14 @@ void Task::await(Seconds limit) {
   const bool lengthens = is_limited && !has_had_limit_.exchange(true);
   const Instant held_until = lengthens ? deadline - timeout_ : Instant();
   is_abandoned_ = false;
+  has_outlasted_wait_ = false;
   try {
     for (;;) {
       hold_timeout(now() < held_until);
       group_->match_receives_before(*this);
       if (advance(slice_until(deadline))) break;
       if (now() >= deadline) {
+        has_outlasted_wait_ = true;
         throw error(WEFT_PENDING, name_, " has not ended after ", limit.count(), " s, and goes on");
       }
       interpreter::run_signal_handlers();

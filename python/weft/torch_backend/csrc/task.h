@@ -56,6 +56,8 @@ class Task : public std::enable_shared_from_this<Task> {
   // So it has if the thread that is to wait next does something else, as after an interrupt.
   void expect_wait() { due_waiter_ = std::this_thread::get_id(); }
   bool is_abandoned() const { return is_abandoned_ || due_waiter_ == std::this_thread::get_id(); }
+  // The script's last wait ended at its own limit, and not by an interrupt.
+  bool has_outlasted_wait() const { return has_outlasted_wait_; }
 
   bool has_ended() const { return has_ended_; }
   std::exception_ptr failure() const { return has_ended_ ? failure_ : nullptr; }
@@ -89,6 +91,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::atomic<int> peer_ = kAnyRank;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_abandoned_ = false;
+  std::atomic<bool> has_outlasted_wait_ = false;
   std::atomic<std::thread::id> due_waiter_;
   std::atomic<bool> has_had_limit_ = false;
 
