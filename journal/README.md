@@ -390,6 +390,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Accessors were ignored for addresses in shared memory, and the sum was wrong](accessors-are-bypassed.md)
 - [Raising `planes` from 1 made `weftd` exit on a real network](adding-a-plane-stops-the-daemons.md)
 - [`weft adopt` vouched for records that the nodes then set aside](adopt-vouches-for-records-that-are-then-set-aside.md)
+- [A correct PyTorch all-to-all failed if it was in place on only some ranks](all-to-all-in-place-on-some-ranks-fails.md)
 - [`apply` said that a cabling was not in force, and it then came into force](apply-exits-1-but-takes-effect.md)
 - [An unforced `apply` added a host whose only way to another was a drained port](apply-puts-data-on-a-drained-port.md)
 - [After a restore, an order can pass over a confirmed one whose holders are all out of reach](backups-erase-a-cabling.md)
@@ -412,6 +413,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [While a plane was dead, every call was disputed, and an equal host ended as a guest](dead-plane-makes-a-sound-host-a-guest.md)
 - [Under TORCH_DISTRIBUTED_DEBUG=DETAIL, PowerSGD hung or gave a false mismatch](debug-detail-breaks-power-sgd.md)
 - [A controller whose database was deleted could save nothing more](deleted-store-fails-every-save.md)
+- [destroy_process_group aborted a collective although there was no exception, interrupt or signal](destroy-drops-work-without-cause.md)
 - [destroy_process_group hung in some signal handlers, and in an exit handler after an exception](destroying-in-a-handler-hangs.md)
 - [With device_id, new_group raised AttributeError on the ranks outside the group](device-id-breaks-subgroups.md)
 - [A receive succeeded with zeros after its sender had disconnected](disconnect-lets-a-peer-receive-zeros.md)
@@ -422,7 +424,10 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Rank 0 of an `ElasticJob` whose store was silent never exited](elastic-job-never-ends-beside-a-silent-store.md)
 - [An `ElasticJob` admitted a host with a wrong MTU again and again](elastic-job-readmits-a-wrong-mtu.md)
 - [A waiting process that died beside a rank stalled an `ElasticJob` for its whole timeout](elastic-job-waits-for-a-dead-neighbour.md)
+- [If every host of an ElasticJob lost a process, the rest waited to be admitted to a job that was gone](elastic-job-waits-in-its-own-lobby.md)
+- [A newcomer's weights parted from the others' in an ElasticJob with unused parameters](elastic-newcomer-skips-unused-parameters.md)
 - [Under `ElasticJob`, rank 0's weights parted from the others' once the state was shared](elastic-ranks-differ-after-sharing-state.md)
+- [An ElasticJob added a failed attempt's gradients to the next](elastic-step-counts-failed-gradients-too.md)
 - [Under `ElasticJob`, only some ranks applied a step whose `commit()` had found no majority](elastic-step-is-applied-by-some-ranks.md)
 - [`exit()` beside a frozen daemon named no send, and a restart then lost it](exit-beside-a-frozen-daemon-says-nothing.md)
 - [The end of a script cut off a sparse sum, or a callback that went on in a later group](exit-cuts-off-work-that-needs-a-later-group.md)
@@ -466,6 +471,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Once the other ranks had left, a rank's messages to itself failed](messages-to-itself-fail-once-others-have-left.md)
 - [A new fabric took over the drains of the last one, if its nodes were restarted one at a time](new-fabric-inherits-from-running-nodes.md)
 - [A new_group with a short timeout, beside a paused daemon, destroyed the default group](new-group-beside-a-paused-daemon-fails-the-default-group.md)
+- [new_group failed on rank 0 if one rank formed the group and left before another had confirmed it](new-group-blames-a-rank-that-did-its-part.md)
 - [After a rank had died, new_group waited out its timeout](new-group-misses-a-dead-rank.md)
 - [`apply` took a machine's daemon under a new name for the old host, still running](new-name-on-the-same-machine-cannot-be-applied.md)
 - [With etcd, a fabric that a new salt had made anew kept the old drains](new-salt-keeps-the-drains-in-etcd.md)
@@ -481,15 +487,13 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [NumPy records with padding were stale after a later collective had ended](padded-records-are-stale.md)
 - [An advancing collective timed out on a rank whose peers had longer timeouts](patient-peers-time-a-rank-out.md)
 - [After a pause of 35 to 68 s, a step idled for up to 50 s more](pause-wraps-timestamps-and-stalls.md)
+- [A process that waited to join an ElasticJob failed if its daemon was away for 10 s](paused-daemon-ends-a-waiting-newcomer.md)
 - [A host that was paused as a whole woke, and its old checkpoint replaced a newer one](paused-host-wakes-and-replaces-newer.md)
 - [Some slips in a cabling plan were dropped without a word](plan-lines-are-dropped-in-silence.md)
 - [A plane's drain passed to a larger plane that was added in two steps](planes-drain-jumps-to-a-new-plane.md)
 - [After its host had moved, a process could form no NCCL communicator](plugin-never-connects-again.md)
 - [Polling an uneven all-to-all crashed its process](polled-alltoall-uses-freed-memory.md)
 - [Python's `done()` hid a send's failure from `weft status`](polled-send-fails-unrecorded.md)
-- [A restart of the sender erased the record of a send that was refused as a mismatch](restart-forgets-a-refused-send.md)
-- [A shared daemon refused to start if another user had left a file in its state directory](roots-note-stops-a-shared-daemon.md)
-- [Sources that were locked while they were sent stayed open](sent-sources-stay-open-after-their-locks.md)
 - [Polling more than 64 tags with a limit of 0 never found a waiting send](polling-many-tags-finds-no-sender.md)
 - [With hundreds of tags posted, each message took a pass over all of them](posted-tags-take-quadratic-time.md)
 - [Posting 16,000 receives with a tag each ran out the timeout](posting-many-receives-times-out.md)
@@ -511,10 +515,12 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A repeated `weft drain` called the last healthy path safe to work on](repeated-drain-calls-the-last-path-safe.md)
 - [A broadcast step that was repeated after a timeout took another rank's bytes](repeated-step-takes-another-root.md)
 - [A call used freed memory if the script gave its tensor other data meanwhile](replaced-tensor-data-is-freed-under-a-call.md)
+- [A restart of the sender erased the record of a send that was refused as a mismatch](restart-forgets-a-refused-send.md)
 - [Small all-reduces timed out after all daemons had restarted, if two hosts had no plane in common](restart-forgets-that-hosts-are-apart.md)
 - [The timeout of a call that waited in the library began again with each restart of its daemon](restarts-put-off-a-queued-calls-timeout.md)
 - [A vote without a majority never timed out while its daemon kept restarting](restarts-put-off-a-votes-timeout.md)
 - [The unreachable timeout began again with each restart of the waiting host's daemon](restarts-put-off-the-unreachable-timeout.md)
+- [A shared daemon refused to start if another user had left a file in its state directory](roots-note-stops-a-shared-daemon.md)
 - [A rotation by the guide's `rsync -p` left a key that the service could not read](rotation-by-rsync-locks-the-daemons-out.md)
 - [A rotation that was resumed on another machine never finished](rotation-resumed-elsewhere-is-stuck.md)
 - [Mending a host's salt hid its confirmed files, and brought older ones back](saved-file-reverts-when-salt-is-mended.md)
@@ -527,6 +533,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A send succeeded although its receive was aborted](send-succeeds-and-its-receive-fails.md)
 - [A send that failed because its own daemon was frozen or down was never recorded](send-that-outlasts-a-daemon-is-never-recorded.md)
 - [A daemon that could open only 1,024 files failed sends, and did not let them wait](sends-fail-for-want-of-descriptors.md)
+- [Sources that were locked while they were sent stayed open](sent-sources-stay-open-after-their-locks.md)
 - [DDP refused complex parameters when its buckets were in shared memory](shared-buckets-refuse-complex-parameters.md)
 - [After an admission that timed out on some ranks, `shrink` ignored their `held`](shrink-ignores-held-after-a-partial-admit.md)
 - [After an admission that timed out, `shrink` returned 2^64 - 1](shrink-reports-a-held-that-nobody-gave.md)

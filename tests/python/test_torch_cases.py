@@ -143,5 +143,5 @@ def test_blocking_calls_wake_no_other_thread(make_fabric, tmp_path: Path) -> Non
 
 
 @pytest.mark.xfail(reason="PyTorch hands the backend a copy of such a tensor")
-def test_a_broadcast_into_a_lazy_conjugate_is_right_or_refused(fabric: Fabric, tmp_path: Path) -> None:
-    succeed(start(fabric, tmp_path, "broadcast_into_a_lazy_conjugate", [0, 2]))
+def test_a_reduce_into_a_lazy_conjugate_is_right_or_refused(fabric: Fabric, tmp_path: Path) -> None:
+    succeed(start(fabric, tmp_path, "reduce_into_a_lazy_conjugate", [0, 2]))

@@ -764,14 +764,14 @@ def blocking_calls_wake_no_other_thread() -> None:
     assert all((part == rank).all() for rank, part in enumerate(received.chunk(SIZE)))
 
 
-def broadcast_into_a_lazy_conjugate() -> None:
+def reduce_into_a_lazy_conjugate() -> None:
     tensor = torch.full([2], RANK + 1j).conj()
     try:
-        dist.broadcast(tensor, 0)
+        dist.reduce(tensor, 0)
     except (RuntimeError, ValueError) as refusal:
         assert "resolve_conj" in str(refusal)
     else:
-        assert (tensor == -1j).all()
+        assert RANK != 0 or (tensor == 1 - 2j).all()
 
 
 def last_work(ending):
