@@ -7,7 +7,7 @@ Promise (P49, P52): a host sends and receives 1,024 files at once; one that adva
 
 The control has a timeout of 60 s.
 """
-import collections, os, re, time
+import collections, re, time
 import fileslib
 from fileslib import Fabric
 
