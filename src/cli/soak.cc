@@ -180,8 +180,9 @@ void refuse_mixed_modes(CLI::App& command) {
   });
   for (auto one = modes.begin(); one != modes.end(); ++one) {
     for (auto other = one + 1; other != modes.end(); ++other) {
-      if (!(*one)->check_lname("clients") || !(*other)->check_lname("combined"))
+      if (!(*one)->check_lname("clients") || !(*other)->check_lname("combined")) {
         (*one)->excludes(*other);
+      }
     }
   }
 }

@@ -27,8 +27,9 @@ std::vector<LinkState> DeadLinkLog::recall(std::span<const LinkState> known) con
   for (const LinkState& state : known) links.erase(state.link);
   std::vector<LinkState> states;
   states.reserve(links.size());
-  for (const Link link : links)
+  for (const Link link : links) {
     states.push_back({.link = link, .condition = Condition::kBlackholed});
+  }
   return states;
 }
 

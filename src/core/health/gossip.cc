@@ -113,8 +113,9 @@ void Gossip::send(Announcement& announcement, Instant now) {
       if (!hosts.empty()) map_.send_news(packet, hosts[relay++ % hosts.size()], path);
     }
   }
-  if (map_.has_other_planes() && announcement.notice.plane == map_.plane())
+  if (map_.has_other_planes() && announcement.notice.plane == map_.plane()) {
     note_if_stranded(announcement);
+  }
   ++announcement.attempts;
 }
 
@@ -128,16 +129,18 @@ void Gossip::note_if_stranded(const Announcement& announcement) {
       racks.push_back(leaf - map_.leaf_at(0));
     }
   }
-  if (!racks.empty())
+  if (!racks.empty()) {
     stranded_.push_back({announcement.notice, std::move(racks), announcement.attempts});
+  }
 }
 
 // Only once, since its own plane repeats it until the confirmation has come.
 void Gossip::carry(const Stranded& of_another_plane, Instant now) {
   Announcement announcement{.notice = of_another_plane.notice,
                             .first_relay = of_another_plane.attempt};
-  for (const size_t rack : of_another_plane.racks)
+  for (const size_t rack : of_another_plane.racks) {
     announcement.unconfirmed.insert(map_.leaf_at(rack));
+  }
   send(announcement, now);
 }
 

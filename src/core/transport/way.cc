@@ -305,8 +305,9 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
     context_.congestion.learn_delivered(destination_, outcome.delivered, context_.arrived_at);
   }
   for (const Receipt& receipt : ack.receipts) {
-    if (!is_of_wrapped_reference(receipt, ack, now))
+    if (!is_of_wrapped_reference(receipt, ack, now)) {
       learn_receipt(receipt, outcome.stalled_since, now);
+    }
   }
   if (ack.echo) learn_round_trip(*ack.echo, now);
 }

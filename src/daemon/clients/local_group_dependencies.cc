@@ -28,8 +28,9 @@ std::optional<LocalGroup::Awaited> LocalGroup::direct_dependency_of(Sequence seq
     const std::optional<Sequence> queue = dependencies_.awaited_by(rank, sequence);
     if (!queue) return std::nullopt;
     const auto first = operations_.lower_bound(*queue);
-    if (first == operations_.end() || queue_of(first->first) != queue_of(*queue))
+    if (first == operations_.end() || queue_of(first->first) != queue_of(*queue)) {
       return std::nullopt;
+    }
     const Instant advanced_at = daemon_.host.last_progress_of({id_, first->first})
                                     .value_or(first->second.operation->last_progress().at);
     if (!latest || advanced_at > latest->advanced_at) latest = {first->first, advanced_at};
