@@ -16,3 +16,5 @@ If this leaves no host at the full rate, the fastest that reaches all counts as 
 
 **Still open.** If no host reaches all the others, there is no plan, even where each pair has a third host between them.
 And news changes planes only at its source. Two racks that are left with different spines in their only common plane may never learn it, and a call then times out.
+
+**Still open.** After this mend the reproducer fired once more, on a crowded machine, in its all-reduce of no elements. That was not traced.
