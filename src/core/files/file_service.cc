@@ -305,7 +305,7 @@ void FileService::receive_offer(HostId from, const files::Offer& offer, Instant 
   }
   if (!offer.turn_wanted_for().empty()) return turns_.receive(from, offer, now);
   if (offer.has_manifest()) turns_.note_offer(from, offer);
-  const TransferKey key{offer.has_sender() ? offer.sender() : from, offer.id()};
+  const TransferKey key{key_of_sender(from, offer), offer.id()};
   // The sender has moved, so this end is rebuilt from its journal, with a stream to the new number.
   if (const auto known = incoming_.find(key);
       known != incoming_.end() && known->second->sender() != from) {

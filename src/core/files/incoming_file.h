@@ -8,6 +8,10 @@
 
 namespace weft {
 
+inline HostKey key_of_sender(HostId sender, const files::Offer& offer) {
+  return offer.has_sender() ? offer.sender() : sender;
+}
+
 // Sends `answer`, completed with what ties it to `offer`.
 void answer_offer(FileContext& context, HostId sender, const files::Offer& offer,
                   files::Answer answer, Instant now);

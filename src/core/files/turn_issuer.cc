@@ -8,12 +8,6 @@
 #include "core/files/turns.h"
 
 namespace weft {
-namespace {
-
-// To forget a sender can only cost it a refusal, if a late send is quicker.
-constexpr size_t kMostSendersKept = 16384;
-
-}  // namespace
 
 void TurnIssuer::receive(HostId sender, const files::Offer& offer, Instant now) {
   const std::pair key{sender, offer.id()};
@@ -29,12 +23,15 @@ void TurnIssuer::receive(HostId sender, const files::Offer& offer, Instant now) 
   }
   waiting.offer = offer;
   const std::string& name = offer.turn_wanted_for();
-  const bool is_contested = last_sender_to(name).value_or(sender) != sender;
-  if (!offer.turn().is_late()) note_sender(sender, name);
-  const auto issue = [name, is_contested, incarnation = context_.cookie,
-                      count = ++turns_issued_](Directory& directory) -> Result<files::Turn> {
+  const uint64_t name_hash = hash_of(name, context_.cookie);
+  const HostKey host = key_of_sender(sender, offer);
+  const uint64_t count = ++turns_issued_;
+  const bool has_rival = rivals_.has_any(name_hash, host);
+  if (!offer.turn().is_late()) rivals_.note_issued(name_hash, host, count);
+  const auto issue = [name, host, count, has_rival, inherited = inherited_rivals_,
+                      incarnation = context_.cookie](Directory& directory) -> Result<files::Turn> {
     files::Turn turn = issue_turn(directory, name, incarnation, count);
-    turn.set_is_contested(is_contested);
+    turn.set_is_contested(has_rival || inherited->has_any(directory, name, host, incarnation));
     return turn;
   };
   waiting.turn = context_.disk.run(now, issue);
@@ -42,21 +39,11 @@ void TurnIssuer::receive(HostId sender, const files::Offer& offer, Instant now) 
 }
 
 void TurnIssuer::note_offer(HostId sender, const files::Offer& offer) {
-  if (offer.turn().incarnation() == context_.cookie || offer.turn().is_late()) return;
-  if (!last_sender_to(offer.manifest().name())) note_sender(sender, offer.manifest().name());
-}
-
-std::optional<HostId> TurnIssuer::last_sender_to(const std::string& name) const {
-  for (const auto* senders : {&senders_, &older_senders_}) {
-    const auto found = senders->find(hash_of(name, context_.cookie));
-    if (found != senders->end()) return found->second;
-  }
-  return std::nullopt;
-}
-
-void TurnIssuer::note_sender(HostId sender, const std::string& name) {
-  if (senders_.size() >= kMostSendersKept) older_senders_ = std::exchange(senders_, {});
-  senders_[hash_of(name, context_.cookie)] = sender;
+  const files::Turn& turn = offer.turn();
+  if (turn.is_late()) return;
+  rivals_.note_used(hash_of(offer.manifest().name(), context_.cookie), key_of_sender(sender, offer),
+                    turn.incarnation() == context_.cookie ? turn.serial() / (kSeriesMask + 1)
+                                                          : RecentRivals::kInheritedTurn);
 }
 
 void TurnIssuer::put_off(HostId sender, const files::Offer& offer, Instant disk_worked_at,

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <utility>
 
 #include "core/files/file_context.h"
 #include "core/files/file_request.h"
 #include "core/files/messages.pb.h"
+#include "core/files/rivals.h"
 
 namespace weft {
 
@@ -24,8 +26,6 @@ class TurnIssuer {
   Instant deadline() const { return deadline_; }
 
  private:
-  std::optional<HostId> last_sender_to(const std::string& name) const;
-  void note_sender(HostId sender, const std::string& name);
   void put_off(HostId sender, const files::Offer& offer, Instant disk_worked_at, Instant now);
 
   struct Waiting {
@@ -38,10 +38,8 @@ class TurnIssuer {
   uint64_t turns_issued_ = 0;
   std::map<std::pair<HostId, TransferId>, Waiting> waiting_;
 
-  // By the hash of a name: the host that last got a turn for it that was not late. Its file may
-  // still be on its way. The older half is dropped when the newer is full.
-  std::map<uint64_t, HostId> senders_;
-  std::map<uint64_t, HostId> older_senders_;
+  RecentRivals rivals_;
+  std::shared_ptr<InheritedRivals> inherited_rivals_ = std::make_shared<InheritedRivals>();
 
   Instant disk_worked_at_ = kNoProgress;  // For any that waits.
   Instant deadline_ = kNever;

@@ -39,6 +39,8 @@ class LateFile : public FileTransfer {
     return newer;
   }
 
+  FileProgress newer_progress() { return *host(kSuccessor).files().progress(request_.id + 1000); }
+
   Status outcome_at(HostId sender) {
     std::optional<FileCompletion> completion;
     run_until([&] { return (completion = host(sender).files().take_completion()).has_value(); });
@@ -78,6 +80,42 @@ TEST_P(StalledFile, LeavesTheNameToANewerOneHoweverFarThatHasCome) {
 INSTANTIATE_TEST_SUITE_P(, StalledFile,
                          testing::Values(Stall::kReceiverDown, Stall::kSenderPaused,
                                          Stall::kOwnDiskHung, Stall::kOnTheWayToTheDaemon));
+
+// The newer send is silent all the while, so only the receiver can tell of it.
+TEST_P(StalledFile, KeepsOutNoNewerOneThatTheReceiverHadBegunBeforeItRestarted) {
+  for (int round = 0; round < 4; ++round) {
+    SCOPED_TRACE(round);
+    ++request_.id;
+    request_.name = std::to_string(round);
+    const Contents newer = send_newer(kSuccessor, 40 * kMegabyte);
+    run_until([&] { return newer_progress().bytes_saved > 0; });
+    mute(kSuccessor);
+    if (round % 2 == 0) cut_power(kReceiver);
+    if (round >= 2) restart(kReceiver);
+    stall_a_send(GetParam(), 1000);
+    EXPECT_FALSE(outcome_at(kSender));
+    mute({});
+    EXPECT_TRUE(outcome_at(kSuccessor));
+    EXPECT_TRUE(*disk(kReceiver).find("received/" + request_.name) == newer);
+  }
+}
+
+TEST_F(LateFile, KeepsOutNoNewerOneThoughItsHostHasSinceAskedForATurnInTime) {
+  const Contents newer = send_newer(kSuccessor, 40 * kMegabyte);
+  run_until([&] { return newer_progress().bytes_saved > 0; });
+  mute(kSuccessor);
+  request_.was_given_up = [] { return true; };  // So it asks for a turn, and leaves it unused.
+  begin(1000);
+  ASSERT_FALSE(outcome_at(kSender));
+  ++request_.id;
+  request_.was_given_up = nullptr;
+  request_.turn_deadline.emplace(now_, request_.timeout);
+  begin(1000);
+  EXPECT_FALSE(outcome_at(kSender));
+  mute({});
+  EXPECT_TRUE(outcome_at(kSuccessor));
+  EXPECT_TRUE(*received() == newer);
+}
 
 TEST_F(LateFile, IsRefusedAtTheRenameIfAFileThatNobodyKnewOfHasComeFirst) {
   const Contents newer = send_newer(kSuccessor, 1000);
