@@ -573,3 +573,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Thousands of calls that only waited, each in its own queue, made another job time out](waiting-queues-swamp-the-daemon.md)
 - [In a group that had shrunk, a step with a root out of range passed the others' plain barrier](wrong-root-passes-a-barrier.md)
 - [A wrong salt on the controller's machine hid a confirmed file, and brought an older one back](wrong-salt-beside-the-controller-brings-an-older-file-back.md)
+- [A full list of failed sends dropped its oldest in silence, and more at a restart](full-list-of-failures-drops-in-silence.md)
+- [A daemon whose state directory hung had to be killed](hung-disk-keeps-a-daemon-from-stopping.md)
+- [A send on a host that had been suspended replaced a newer file](suspended-hosts-send-replaces-a-newer-file.md)
+- [A send that was not flushed left no record if its host went down](unflushed-send-vanishes-in-a-power-cut.md)

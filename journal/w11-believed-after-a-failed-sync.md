@@ -14,4 +14,13 @@ The rest was read and left alone: a partial file is rewritten beyond its journal
 
 **Cost.** One more small write whenever a journal is loaded; not measured. A question about a transfer now puts off the collection of its record. No format changed.
 
-**Left.** A folder's entries cannot be written again, so after a failed sync of a folder Weft relies on the file system to refuse further syncs.
+## Folders
+
+A reading of the code found the same for a folder: after a restart, a file whose rename had failed to sync was found under its name, and called saved.
+A folder's entries cannot be written again. Renaming a file onto a link to itself does nothing, and renaming it away and back hides it for a moment.
+
+So a failed sync of a folder now leaves an empty file, `sync-failed-BOOT_ID`, and every daemon refuses all syncs while that exists and the machine has not rebooted. If even that file cannot be made, it is tried again at each later sync.
+
+**Cost.** Such a failure takes a reboot, or a fresh mount and the removal of that file, where a restart used to do.
+
+**Test.** `test_a_name_whose_sync_has_failed_is_not_called_saved_after_a_restart`, which fails without the mend.

@@ -34,7 +34,7 @@ as a rule, and half a second if the receiver is away. Syncing the log would not 
 **A frozen daemon** writes no journal, and a tenant has no durable place that the next one reads. So the application is told after all: the flush returns `WEFT_UNAVAILABLE`, and disconnecting prints it.
 Taking the send back would be simpler to explain, but would lose a checkpoint at every freeze, and not only at a power cut.
 
-**Left.** Beyond 4,096 records, only the daemon's log has the oldest.
+Since then, [the call records its send](unflushed-send-vanishes-in-a-power-cut.md), and [a full list says what it has lost](full-list-of-failures-drops-in-silence.md).
 
 ## The other caveats on files
 

@@ -566,7 +566,8 @@ WEFT_API int weft_group_former_rank(const weft_group* group, int rank);
  * that is sending 1,024 files already: the send then waits its turn, while those advance. Once the
  * receiver has answered, they also carry on across their own restarts. Before then, a restart of
  * this host's daemon fails the send unless this client is still connected. Without a client, a send
- * keeps trying for a day; weft_find_file_failure tells if it has failed.
+ * keeps trying for a day; weft_find_file_failure tells if it has failed. For that, this call syncs
+ * a record in the daemon's state directory, which it waits for up to 5 s, or half the timeout.
  *
  * What is saved is the file as it was at this call: a later change gives an error, never other
  * bytes. For that, this call reads the whole file for its digest before it returns. It fails with

@@ -12,6 +12,7 @@
 
 #include "client/at_exit.h"
 #include "client/call_engine.h"
+#include "client/intent_writer.h"
 #include "client/invitation.h"
 #include "client/named_types.h"
 #include "client/notifier.h"
@@ -182,6 +183,7 @@ class Client final : private CallEngine::Driver {
     std::thread::id caller = std::this_thread::get_id();
     std::optional<Result<Operation*>> ordered;
   };
+  bool write_intent(SendCall& send);
   void order_once_read(SendCall& send);
   std::optional<uint64_t> await_reading(const SendCall& send);
   void report_lost_sends_at_exit();
@@ -275,6 +277,7 @@ class Client final : private CallEngine::Driver {
   std::list<SendCall> send_calls_;         // In the order of their calls.
   std::vector<Error> discarded_failures_;  // Of sends of files, until they are reported.
   SendLog send_log_;
+  IntentWriter intents_;
   std::map<std::pair<uint64_t, uint32_t>, std::string> unsent_notices_;  // For the next daemon.
 
   // The groups last left. A peer may yet ask a restarted daemon how their operations ended, or

@@ -94,7 +94,8 @@ void DaemonLink::show_presence() {
   std::error_code error;
   const std::filesystem::path socket = std::filesystem::canonical(path_, error);
   if (error) return;
-  Descriptor file(::open((socket.parent_path() / kPresenceFile).c_str(),
+  folder_ = socket.parent_path();
+  Descriptor file(::open((folder_ / kPresenceFile).c_str(),
                          O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY));
   if (!file.is_open() || identity_of(file) == presence_.file) return;
   const std::optional<Presence> presence = lock_a_byte(file);

@@ -35,6 +35,7 @@ class DaemonLink {
   ~DaemonLink() { close_for_good(); }
 
   const std::filesystem::path& path() const { return path_; }
+  const std::filesystem::path& folder() const { return folder_; }  // That the socket really is in.
 
   // Connects and says hello, which may have to wait in the backlog like any message. The link is
   // up once read() has returned the daemon's welcome.
@@ -83,6 +84,7 @@ class DaemonLink {
   void flush_ring();
 
   std::filesystem::path path_;
+  std::filesystem::path folder_;
   std::shared_ptr<const Descriptor> memory_;
   MessageRing& ring_;
   Descriptor socket_;

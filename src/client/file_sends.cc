@@ -22,6 +22,10 @@ constexpr Duration kShortestHang = 1s;
 // A longer gap between two glances means that this process was stopped, perhaps with its reader.
 constexpr Duration kLongestGlance = 250ms;
 
+Duration patience_of(const FileOrder& order) {
+  return std::max<Duration>(order.timeout_ms * 1ms, kShortestHang);
+}
+
 // Whether `later` cancels `send`, or sends another file in its place.
 bool overrides(const FileOrder& later, std::string_view later_name, const Operation& send) {
   std::string_view name = send.message.bytes;
@@ -36,8 +40,9 @@ bool overrides(const FileOrder& later, std::string_view later_name, const Operat
 // No stamp shows every change of a file, so its digest is taken before the application goes on.
 Result<Operation*> Client::send_file(const FileOrder& order, const std::string& path,
                                      std::string_view name, const std::function<bool()>& go_on) {
-  const Duration timeout = std::max<Duration>(order.timeout_ms * 1ms, kShortestHang);
-  const TurnDeadline turn_deadline(clock_now() + timeout, timeout);
+  const Duration timeout = patience_of(order);
+  const TurnDeadline turn_deadline(clock_now() + time_suspended() + timeout, timeout,
+                                   time_suspended);
   SourceReader reader(path);
   std::unique_lock lock(mutex_);
   const auto place = send_calls_.insert(send_calls_.end(), {order, name, &reader, turn_deadline});
@@ -71,11 +76,23 @@ Result<Operation*> Client::send_file(const FileOrder& order, const std::string& 
   return *send->ordered;
 }
 
+// A slow disk may take half of the send's timeout, which leaves the send time to get its turn.
+bool Client::write_intent(SendCall& send) {
+  std::unique_lock lock(mutex_);
+  const uint64_t user = arena_.table().intents_user;
+  intents_.keep_beside(link_.folder(), user == 0 ? std::nullopt : std::optional<UserId>(user - 1));
+  lock.unlock();
+  return intents_.write(left_send_of(send.order, send.name), patience_of(send.order) / 2);
+}
+
 void Client::order_once_read(SendCall& send) {
   Result<Source> source = send.reader->take();
+  send.turn_deadline.note_progress(clock_now());
+  const bool is_intent_new = source && write_intent(send);
   const bool is_late = send.turn_deadline.has_passed(clock_now());
   const Result<Operation*> ordered =
       source ? order_file(send.order, send.name, std::move(*source), is_late) : source.error();
+  if (!ordered && is_intent_new) intents_.erase(left_send_of(send.order, send.name));
   const std::lock_guard lock(mutex_);
   send.ordered = ordered;
 }
@@ -121,7 +138,7 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, So
   notes_of(operation).clear();
   notes_of(operation).ordered_at = operation.started;
   notes_of(operation).turn_deadline =
-      operation.started + (is_late ? Duration() : operation.timeout);
+      operation.started + (is_late ? Duration() : time_suspended() + operation.timeout);
   operation.message = {encode(order, name), std::move(source.file)};
   take_charge_of(std::array{&operation});
   launch(operation, operation.message);

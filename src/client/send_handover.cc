@@ -27,7 +27,7 @@ constexpr size_t kMostUnsentNotices = 4096;
 LeftSend left_send_of(const Operation& send) {
   std::string_view name = send.message.bytes;
   const FileOrder order = *take<FileOrder>(name);
-  return {order.transfer, static_cast<HostId>(order.receiver), std::string(name)};
+  return clients::left_send_of(order, name);
 }
 
 std::string name_of(const Operation& send) {
@@ -203,6 +203,7 @@ void Client::note_failure_seen(const Operation& send) {
   if (notes.is_logged()) {
     send_log_.erase(link_.shared_abort_log(), {{notes.offset_in_log, left.transfer}});
   }
+  if (notes.offset_in_log != SendNotes::kSettled) intents_.erase(left);
   notify_daemon({.transfer = left.transfer, .receiver = left.receiver});
 }
 

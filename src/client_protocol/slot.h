@@ -271,6 +271,10 @@ struct SlotTable {
 
   std::atomic<uint32_t> file_slots_used;  // By the library. No later slot has ever held a send.
 
+  // By the daemon, before its welcome: one more than the user whose folder takes this client's
+  // intents. 0 if it keeps none.
+  std::atomic<uint64_t> intents_user;
+
   alignas(4096) std::array<Slot, kSlots> slots;
   MessageRing messages;
 };

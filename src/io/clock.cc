@@ -2,6 +2,8 @@
 
 #include <sys/random.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cerrno>
 
 #include "core/base/check.h"
@@ -12,6 +14,18 @@ Instant clock_now() {
   timespec time;
   clock_gettime(CLOCK_MONOTONIC, &time);
   return Instant(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
+// A delay between the two readings can only make their difference too small.
+Duration time_suspended() {
+  static std::atomic<Duration> longest{};
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  const Duration reading = Instant(time.tv_sec * 1s + time.tv_nsec * 1ns) - clock_now();
+  Duration known = longest;
+  while (reading > known && !longest.compare_exchange_weak(known, reading)) {
+  }
+  return std::max(known, reading);
 }
 
 Calendar read_calendar() {

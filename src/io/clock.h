@@ -12,6 +12,9 @@ namespace weft {
 // The time since this machine started, which all its processes agree on.
 Instant clock_now();
 
+// What that leaves out: the time for which the machine has been suspended.
+Duration time_suspended();
+
 // Turns that time into the date, by the machine's wall clock as it is set now.
 Calendar read_calendar();
 

@@ -1,5 +1,7 @@
 """A disk that hangs holds up only the transfers that need it. See hanging_disk.c for the means."""
+import os
 import random
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -172,3 +174,12 @@ def test_a_daemon_restarts_and_serves_although_its_disk_hangs(fabric, library, d
     assert "its disk does not respond" in hasty.stderr.read()
     disks.mend()
     assert patient.wait(PATIENCE) == 0, patient.stderr.read()
+
+
+def test_a_daemon_stops_although_its_disk_hangs(fabric, disks, tmp_path):
+    daemon = fabric.pid("host3")
+    disks.hang(fabric.directory / "host3/state")
+    send(fabric, make_source(tmp_path / "source", 1000))
+    disks.wait_until_stuck()
+    os.kill(daemon, signal.SIGTERM)
+    wait_for(lambda: not Path(f"/proc/{daemon}/fd/0").exists(), "the daemon to end")

@@ -22,6 +22,7 @@ void write(const FailedSend& failure, files::FailedSends::Send& send) {
   send.set_error_code(static_cast<uint32_t>(failure.error.code));
   send.set_error_message(failure.error.message);
   if (failure.receiver_key) send.set_receiver_key(*failure.receiver_key);
+  send.set_had_client(failure.client != nullptr);
   send.set_unix_nanoseconds(failure.time.time_since_epoch().count());
 }
 
@@ -64,10 +65,13 @@ void FailedSends::load(const DurableValue::Found& found, Instant now) {
   if (!stored.ParseFromString(found.value.value_or(""))) {
     return add(failure_to_read(context_.self, 0, kFailedSendsName, "it is damaged"), now);
   }
+  note_dropped(stored.dropped(), CalendarTime(stored.dropped_unix_nanoseconds() * 1ns));
   Number number = 0;
   for (const files::FailedSends::Send& send : stored.sends()) {
     if (number < kFirstOwn && !by_transfer_.contains({send.id(), send.receiver()})) {
-      insert(number++, read(send));
+      FailedSend failure = read(send);
+      if (send.had_client()) failure.client = this;  // It may come back, as another.
+      insert(number++, std::move(failure));
     }
   }
 }
@@ -97,7 +101,18 @@ void FailedSends::insert(Number number, FailedSend failure) {
   if (++allowance.used <= kMost) return;
   const auto most = std::ranges::max_element(allowance.by_user, {},
                                              [](const auto& each) { return each.second.size(); });
-  erase(*most->second.begin());
+  note_dropped(1, erase(*most->second.begin()).time);
+}
+
+void FailedSends::note_dropped(uint64_t count, CalendarTime time) {
+  if (time - in_place_of_dropped_.time >= kRecent) dropped_ = 0;
+  dropped_ += count;
+  in_place_of_dropped_ = {
+      .receiver = FailedSend::kUnknownReceiver,
+      .name = fmt::format("({} more)", dropped_),
+      .error = {ErrorCode::kUnavailable,
+                "the list had no room for these; look for event=send_failed in the daemon's log"},
+      .time = std::max(time, in_place_of_dropped_.time)};
 }
 
 FailedSend FailedSends::erase(Number number) {
@@ -152,6 +167,7 @@ void FailedSends::forget(TransferId id, HostId receiver, Instant now) {
 void FailedSends::note_sent_again(TransferId id, HostId receiver, Instant now) {
   if (journals_.erase(id) > 0) remove_journal(id, now);
   forget(id, receiver, now);
+  retry_store();
 }
 
 void FailedSends::note_saved(TransferId id, HostId receiver, Instant now) {
@@ -159,6 +175,7 @@ void FailedSends::note_saved(TransferId id, HostId receiver, Instant now) {
     const FailedSend& failure = failures_.at(number);
     if (is_to(failure, receiver) && failure.error.code != ErrorCode::kMismatch) settle(number, now);
   }
+  retry_store();
 }
 
 void FailedSends::settle(Number number, Instant now) {
@@ -176,6 +193,15 @@ void FailedSends::note_change() {
   context_.needs_advancing = true;
 }
 
+// The stored list may name a send that is about to be saved, so it does not wait for its pause.
+void FailedSends::retry_store() {
+  if (std::exchange(retry_at_, kNever) != kNever) note_change();
+}
+
+bool FailedSends::is_saved(TransferId id) const {
+  return std::ranges::all_of(numbers_of(id), [this](Number each) { return each < saved_up_to_; });
+}
+
 const FailedSend* FailedSends::find(TransferId id) const {
   const std::vector<Number> numbers = numbers_of(id);
   return numbers.empty() ? nullptr : &failures_.at(std::ranges::max(numbers));
@@ -184,10 +210,12 @@ const FailedSend* FailedSends::find(TransferId id) const {
 std::vector<std::pair<const FailedSend*, Duration>> FailedSends::recent(Instant now) const {
   std::vector<std::pair<const FailedSend*, Duration>> recent;
   const CalendarTime today = context_.disk.calendar_time(now);
-  for (const auto& [number, failure] : failures_) {
+  const auto list = [&](const FailedSend& failure) {
     const std::chrono::nanoseconds age = std::max(today, failure.time) - failure.time;
     if (age < kRecent) recent.emplace_back(&failure, age);
-  }
+  };
+  for (const auto& [number, failure] : failures_) list(failure);
+  if (dropped_ > 0) list(in_place_of_dropped_);
   std::ranges::reverse(recent);
   return recent;
 }
@@ -195,10 +223,7 @@ std::vector<std::pair<const FailedSend*, Duration>> FailedSends::recent(Instant 
 // If the disk fails, the journals stay, and the next incarnation takes those sends up again.
 void FailedSends::advance(Instant now) {
   if (!record_.advance(now)) retry_at_ = now + kPauseAfterFailedStore;
-  if (now >= retry_at_) {
-    retry_at_ = kNever;
-    note_change();
-  }
+  if (now >= retry_at_) retry_store();
   if (!is_loaded_ || record_.deadline() != kNever) return;
   if (record_.is_saved()) saved_up_to_ = stored_up_to_;
   std::erase_if(journals_, [&](const auto& journal) {
@@ -209,6 +234,10 @@ void FailedSends::advance(Instant now) {
   --stores_due_;
   files::FailedSends stored;
   for (const auto& [number, failure] : failures_) write(failure, *stored.add_sends());
+  if (dropped_ > 0) {
+    stored.set_dropped(dropped_);
+    stored.set_dropped_unix_nanoseconds(in_place_of_dropped_.time.time_since_epoch().count());
+  }
   record_.store(stored.SerializeAsString());
   stored_up_to_ = next_number_;
   std::ignore = record_.advance(now);

@@ -50,7 +50,8 @@ inline std::string name_of_receiver(HostId receiver) {
 class FailedSends {
  public:
   // Beyond this the user with the most loses its oldest, so that nobody pushes out another's.
-  // Failures of connected clients are counted apart, since most of those are about to be seen.
+  // The list then says how many it has lost. Failures of connected clients are counted apart, since
+  // most of those are about to be seen.
   static constexpr size_t kMost = 4096;
 
   using Listener = std::function<void(const FailedSend&)>;
@@ -71,8 +72,9 @@ class FailedSends {
   void load(const DurableValue::Found& found, Instant now);
   bool is_loaded() const { return is_loaded_; }
 
-  // Whether a power cut would leave all that have been added.
-  bool is_saved() const { return saved_up_to_ == next_number_; }
+  // Whether a power cut would leave all that are still listed, or those of one transfer.
+  bool is_saved() const { return failures_.lower_bound(saved_up_to_) == failures_.end(); }
+  bool is_saved(TransferId id) const;
 
   void add(FailedSend failure, Instant now);
 
@@ -109,10 +111,12 @@ class FailedSends {
   }
   void insert(Number number, FailedSend failure);
   FailedSend erase(Number number);
+  void note_dropped(uint64_t count, CalendarTime time);
   std::vector<Number> numbers_of(TransferId id) const;
   bool is_to(const FailedSend& failure, HostId receiver) const;
   void settle(Number number, Instant now);
   void note_change();
+  void retry_store();
   void remove_journal(TransferId id, Instant now);
 
   FileContext& context_;
@@ -123,6 +127,8 @@ class FailedSends {
   std::map<std::pair<TransferId, HostId>, Number> by_transfer_;
   Allowance of_connected_;
   Allowance of_gone_;
+  uint64_t dropped_ = 0;
+  FailedSend in_place_of_dropped_;
   std::map<TransferId, Number> journals_;  // That are yet to be removed, with their failures.
   Number next_number_ = kFirstOwn;
   Number stored_up_to_ = kFirstOwn;

@@ -95,6 +95,9 @@ struct FileRequest {
   std::optional<Instant> called_at;
   std::optional<TurnDeadline> turn_deadline;
 
+  // Called once the journal holds its turn, before the file is offered.
+  std::function<void(Instant now)> note_journaled;
+
   bool has_waiter() const { return is_awaited && !(is_let_go && is_let_go()); }
 };
 

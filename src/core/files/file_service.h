@@ -38,6 +38,7 @@ class FileService {
               Disk& disk, Instant now);
   ~FileService();
 
+  Disk& disk() const { return context_.disk; }
   void set_shares(ShareOf share_of) { context_.share_of = std::move(share_of); }
 
   // Unless it is refused here, a request leads to a completion. If the transfer is under way

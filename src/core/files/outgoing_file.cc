@@ -105,6 +105,7 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
   if (!is_same || !exchange_.join(request)) return false;
   take_source(request, now);
   callers_.add(request, now);
+  note_journaled_ = request.note_journaled;
   position_.note_call(*request.called_at);
   if (request.turn_deadline->at() > turn_deadline_.at()) turn_deadline_ = *request.turn_deadline;
   follow_callers();
@@ -443,6 +444,7 @@ void OutgoingFile::report_headway(Instant now) {
   if (!is_journaled_ && journal_.has_turn() && journal_.is_hashed() && record_.is_saved()) {
     is_journaled_ = has_made_headway_ = true;
   }
+  if (is_journaled_ && note_journaled_) std::exchange(note_journaled_, nullptr)(now);
   callers_.tell({std::max(progress_.bytes_saved, progress_.bytes_delivered),
                  std::exchange(has_made_headway_, false), turn_deadline_.at()},
                 now);

@@ -125,7 +125,8 @@ class OutgoingFile final : private Storage {
   bool is_journaled_without_turn_ = false;
   bool is_unwanted_ = false;  // It was cancelled or replaced, so kAborted is no failure.
   std::vector<FileCompletion> lapses_;
-  std::vector<TurnWatcher> turn_watchers_;  // One for each request, until there is a turn.
+  std::vector<TurnWatcher> turn_watchers_;       // One for each request, until there is a turn.
+  std::function<void(Instant)> note_journaled_;  // The latest request's.
   SendOrder::Position position_;
   bool waits_for_earlier_sends_ = !position_.is_next();
   std::shared_ptr<File> opened_;    // FileRequest::opened. None in a later incarnation, at first.

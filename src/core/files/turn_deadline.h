@@ -14,19 +14,27 @@ namespace weft {
 // is paused, and whether or not an application is connected.
 class TurnDeadline {
  public:
-  TurnDeadline(Instant at, Duration timeout) : at_(at), timeout_(timeout) {}
+  // For how long the machine has been suspended since it started. Its clock leaves that time out.
+  using TimeSuspended = Duration (*)();
+
+  // `at` is by a clock that includes it. All other times are by the ordinary one.
+  TurnDeadline(
+      Instant at, Duration timeout, TimeSuspended suspended = [] { return Duration(); })
+      : at_(at), timeout_(timeout), suspended_(suspended) {}
 
   Instant at() const { return at_; }
-  bool has_passed(Instant now) const { return now >= at_; }
+  bool has_passed(Instant now) const { return now + suspended_() >= at_; }
 
   // Of the send itself, or of those that it waits behind. A late send stays late.
   void note_progress(Instant when) {
-    if (!has_passed(when)) at_ = std::max(at_, when + timeout_);
+    when += suspended_();
+    if (when < at_) at_ = std::max(at_, when + timeout_);
   }
 
  private:
   Instant at_;
   Duration timeout_;
+  TimeSuspended suspended_;
 };
 
 }  // namespace weft

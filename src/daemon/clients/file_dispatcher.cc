@@ -101,11 +101,11 @@ FileRequest request_of(const User& user, const FileOrder& order, std::string_vie
     notes.set_turn(turn);
   };
   request.is_let_go = [memory = reply.account().memory, &notes] { return notes.is_let_go != 0; };
-  const Instant latest = now + request.timeout;
+  const Instant latest = now + time_suspended() + request.timeout;
   const bool has_times = notes.ordered_at.load() > Instant();
   request.called_at = has_times ? std::min(notes.ordered_at.load(), now) : now;
   request.turn_deadline.emplace(has_times ? std::min(notes.turn_deadline.load(), latest) : latest,
-                                request.timeout);
+                                request.timeout, time_suspended);
   return request;
 }
 
@@ -165,7 +165,10 @@ void FileDispatcher::order(const User& user, const FileOrder& order, std::string
   FileRequest request = request_of(user, order, name, reply, now);
   const auto offer = offered_.extract(&reply.slot());
   const bool is_send = request.action != FileAction::kCancel && source.is_open();
-  if (is_send) reply.send_notes().pass_to_daemon();
+  if (is_send) {
+    reply.send_notes().pass_to_daemon();
+    records_.intents().hold(user.id(), reply.slot().send());
+  }
   if (is_send && reply.slot().is_taken_back()) {
     return records_.fail(request, reply, records_.loss_of(reply.slot(), name), now);
   }
@@ -414,6 +417,12 @@ void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
   hand_out_completions();
   request.caller = ++last_caller_;
   const bool is_send = request.action == FileAction::kSend;
+  if (is_send) {
+    request.note_journaled = [weak = std::weak_ptr(self_), user = request.user,
+                              send = reply.slot().send()](Instant then) {
+      if (const auto self = weak.lock()) (*self)->records_.note_journaled(user, send, then);
+    };
+  }
   if (Status taken = daemon_.host.files().send(request, now); !taken) {
     return is_send ? records_.fail(request, reply, taken.error(), now) : reply.conclude(taken);
   }

@@ -89,8 +89,7 @@ class FileDispatcher {
   void complete(const FileCompletion& completion);
 
   // The file service asks through this, since either of the two may end first.
-  const std::shared_ptr<const FileDispatcher*> self_ =
-      std::make_shared<const FileDispatcher*>(this);
+  const std::shared_ptr<FileDispatcher*> self_ = std::make_shared<FileDispatcher*>(this);
   const Daemon& daemon_;
   const size_t places_;
   SendRecords records_;

@@ -24,6 +24,7 @@ SendRecords::SendRecords(EventLoop& loop, const Daemon& daemon, AbortLogs& logs)
     : daemon_(daemon), logs_(logs), timer_(loop, [this, &loop] {
         is_timer_set_ = false;
         follow_disk(loop.now());
+        follow_intents(loop.now());
       }) {
   failures().set_listener([](const FailedSend& send) {
     spdlog::warn(R"(event=send_failed name="{}" receiver={} user={} error="{}")",
@@ -32,9 +33,25 @@ SendRecords::SendRecords(EventLoop& loop, const Daemon& daemon, AbortLogs& logs)
   });
 }
 
+void SendRecords::take_over_intents(const std::filesystem::path& state, UserFinder user_with,
+                                    Instant now) {
+  user_with_ = std::move(user_with);
+  intents_.keep_in(state, now);
+  follow_intents(now);
+}
+
+// The intent must be gone before the journal is, or a restart would list a saved file as lost.
+void SendRecords::note_journaled(UserId user, const LeftSend& send, Instant now) {
+  intents_.remove(user, send, now);
+  look_again(now);
+}
+
 void SendRecords::note_taken(const FileRequest& request, const Reply& reply, Instant now) {
   if (request.is_awaited) logs_.hold(request.user);
-  unjournaled_.push_back({request.id, request.user, {reply.account().memory, &reply.send_notes()}});
+  unjournaled_.push_back({request.id,
+                          request.user,
+                          {reply.account().memory, &reply.send_notes()},
+                          reply.slot().send()});
   look_again(now);
 }
 
@@ -55,6 +72,7 @@ void SendRecords::fail(const FileRequest& request, const Reply& reply, const Err
     failures().add(std::move(failure), now);
   }
   logs_.settle(request.user, notes);
+  intents_.release(request.user, reply.slot().send(), request.id);
   if (!request.is_awaited) logs_.take_back(request.user);
   look_again(now);
   reply.conclude(error);
@@ -90,6 +108,7 @@ void SendRecords::record(const User& user, const LeftSend& send, Error error, In
                          ClientTag client) {
   look_again(now);
   const TransferId id = user.transfer_id(send.transfer);
+  intents_.release(user.id(), send, id);
   if (daemon_.host.files().progress(id)) return;  // It was journaled just in time, or sent again.
   FailedSend failure{id, send.receiver, user.id(), send.name, std::move(error)};
   failure.client = client;
@@ -117,7 +136,7 @@ void SendRecords::find_failure(const User& user, const FileOrder& order, const R
   const FailedSend* const failure = failures().find(user.transfer_id(order.transfer));
   reply.slot().found = failure != nullptr ? 1 : 0;
   if (failure != nullptr) return reply.conclude(failure->error);
-  if (failures().is_loaded()) return reply.conclude({});
+  if (failures().is_loaded() && !intents_.is_loading()) return reply.conclude({});
   reply.conclude(Error{ErrorCode::kUnavailable,
                        fmt::format("{} has yet to read its disk; ask again", daemon_.name())});
 }
@@ -131,10 +150,27 @@ void SendRecords::follow_disk(Instant now) {
       logs_.erase(order.user, *order.notes);
     }
     logs_.take_back(order.user);
+    intents_.release(order.user, order.send, order.id);
     return true;
   });
   if (failures().is_saved()) logs_.erase_settled();
   if (!unjournaled_.empty() || logs_.has_settled()) look_again(now);
+}
+
+void SendRecords::follow_intents(Instant now) {
+  if (!failures().is_loaded()) return look_again(now);
+  for (const auto& [owner, send] : intents_.take_inherited(now)) {
+    const User* const user = user_with_(owner);
+    if (user == nullptr) continue;
+    const TransferId id = user->transfer_id(send.transfer);
+    const FailedSend* const known = failures().find(id);
+    if (known == nullptr || known->receiver != send.receiver) record_loss(*user, send, now);
+    intents_.release(owner, send, id);
+  }
+  const auto is_settled = [this](TransferId id) {
+    return !daemon_.host.files().is_only_in_memory(id) && failures().is_saved(id);
+  };
+  if (intents_.advance(is_settled, now)) look_again(now);
 }
 
 void SendRecords::look_again(Instant now) {

@@ -6,6 +6,7 @@
 
 #include "core/files/failed_sends.h"
 #include "daemon/clients/abort_logs.h"
+#include "daemon/clients/intents.h"
 #include "daemon/clients/local_group.h"
 #include "daemon/clients/user.h"
 #include "io/event_loop.h"
@@ -16,10 +17,20 @@ namespace weft::clients {
 //
 // Until then, a send is in its client's memory, which outlives the client, and if that lasts also
 // in its user's log, which outlives the daemon. It leaves the log only once its journal or its
-// failure is saved.
+// failure is saved. The same goes for its intent, which outlives a power cut too, but which a
+// client can write only while it reaches the state directory.
 class SendRecords {
  public:
   SendRecords(EventLoop& loop, const Daemon& daemon, AbortLogs& logs);
+
+  // Records the sends whose intents earlier daemons have left. `user_with` gives null for a user
+  // whom this daemon does not serve.
+  using UserFinder = std::function<const User*(UserId)>;
+  void take_over_intents(const std::filesystem::path& state, UserFinder user_with, Instant now);
+  Intents& intents() { return intents_; }
+
+  // See FileRequest::note_journaled.
+  void note_journaled(UserId user, const LeftSend& send, Instant now);
 
   // The file service has taken this order.
   void note_taken(const FileRequest& request, const Reply& reply, Instant now);
@@ -54,6 +65,7 @@ class SendRecords {
     TransferId id = 0;
     UserId user = kOperator;  // It holds this user's log, as an order does whose client has gone.
     std::shared_ptr<SendNotes> notes;
+    LeftSend send;
   };
 
   FailedSends& failures() const { return daemon_.host.files().failures(); }
@@ -61,10 +73,13 @@ class SendRecords {
   void record(const User& user, const LeftSend& send, Error error, Instant now,
               ClientTag client = nullptr);
   void follow_disk(Instant now);
+  void follow_intents(Instant now);
   void look_again(Instant now);
 
   const Daemon& daemon_;
   AbortLogs& logs_;
+  Intents intents_{daemon_.host.files().disk()};
+  UserFinder user_with_;
   std::list<Unjournaled> unjournaled_;
   Timer timer_;
   bool is_timer_set_ = false;

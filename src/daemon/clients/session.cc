@@ -54,7 +54,7 @@ Received Session::receive(std::span<char> buffer) {
 
 bool Session::handle(Received& received, Instant now) {
   const std::string_view message = received.message;
-  if (account_ == nullptr) return greet(received);
+  if (account_ == nullptr) return greet(received, now);
   ++account_->memory->table().messages_read;
   account_->has_just_detached = false;
   std::string_view front = message;
@@ -151,7 +151,7 @@ Result<std::shared_ptr<ClientMemory>> Session::map_memory(const Received& receiv
   return adopted->memory;
 }
 
-bool Session::greet(const Received& received) {
+bool Session::greet(const Received& received, Instant now) {
   std::string_view message = received.message;
   const std::optional<Hello> hello = take<Hello>(message);
   if (!hello || hello->kind != MessageKind::kHello) return false;
@@ -176,6 +176,9 @@ bool Session::greet(const Received& received) {
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
   account_->memory->table().must_allocate_loans = user_.is_tenant() ? 1 : 0;
   account_->memory->table().is_crowded = services_.is_crowded ? 1 : 0;
+  if (services_.files.records().intents().prepare_for(user_.id(), now)) {
+    account_->memory->table().intents_user = uint64_t{user_.id()} + 1;
+  }
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   const std::shared_ptr<const Descriptor> log = services_.aborts.lend(user_.id());
   const bool may_pass = user_.unread_welcomes() < kMostUnreadWelcomes;

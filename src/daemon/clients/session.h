@@ -69,7 +69,7 @@ class Session {
   };
 
   MessageRing& ring() const { return account_->memory->table().messages; }
-  bool greet(const Received& received);
+  bool greet(const Received& received, Instant now);
   bool name_job(std::string_view name);
   bool join(std::string_view message, Instant now);
   bool restore(std::string_view message, Instant now);

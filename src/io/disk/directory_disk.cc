@@ -17,6 +17,7 @@
 #include "io/disk/whole_io.h"
 #include "io/disk/worker_task.h"
 #include "io/file_version.h"
+#include "io/thread.h"
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -345,7 +346,9 @@ class RealDirectory final : public Directory {
           return disk_error("make the folder", entry.folder_name + part);
         }
       }
-      Descriptor inner = enter_folder(entry.at(), part, entry.folder_name.starts_with("users/"));
+      const bool is_tenants =
+          entry.folder_name.starts_with("users/") || entry.folder_name == "intents/";
+      Descriptor inner = enter_folder(entry.at(), part, is_tenants);
       if (!inner.is_open() && errno == ENOENT && intent == Intent::kLook) return Entry{};
       if (!inner.is_open()) {
         return disk_error("enter (links are not followed)", entry.folder_name + part);
@@ -368,7 +371,24 @@ class RealDirectory final : public Directory {
 // One thread has the directory to itself, and passes syncs on to another so that writes go on.
 class DirectoryDisk final : public Disk {
  public:
-  explicit DirectoryDisk(const fs::path& directory) : directory_(directory) {}
+  explicit DirectoryDisk(const fs::path& directory)
+      : threads_(new Threads{RealDirectory(directory), Worker()}) {}
+  DirectoryDisk(const DirectoryDisk&) = delete;
+
+  // A thread that is stuck in a call is left behind, so that its process can end.
+  ~DirectoryDisk() override {
+    std::promise<void> ended;
+    const std::future<void> ending = ended.get_future();
+    try {
+      start_without_signals([threads = std::move(threads_), ended = std::move(ended)]() mutable {
+        threads.reset();
+        ended.set_value();
+      }).detach();
+    } catch (const std::system_error&) {
+      return;  // They have been waited for on this thread.
+    }
+    ending.wait_for(kPatienceAtEnd);
+  }
 
   SyncTask sync(Instant now) override {
     auto outcome = std::make_shared<std::promise<Status>>();
@@ -380,9 +400,9 @@ class DirectoryDisk final : public Disk {
     };
     auto task = std::make_unique<WorkerTask<std::monostate>>(outcome->get_future().share(), now,
                                                              outcome, progress);
-    worker_.run_once([this, wanted = std::weak_ptr(outcome), jobs_ahead] {
-      *jobs_ahead = directory_.steps()->of_jobs.load();
-      if (auto held = wanted.lock()) directory_.start_sync(std::move(held));
+    worker_.run_once([&directory = directory_, wanted = std::weak_ptr(outcome), jobs_ahead] {
+      *jobs_ahead = directory.steps()->of_jobs.load();
+      if (auto held = wanted.lock()) directory.start_sync(std::move(held));
     });
     return task;
   }
@@ -390,17 +410,16 @@ class DirectoryDisk final : public Disk {
   CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
 
   Status open(std::function<Status()> prepare) {
-    opening_ = run_at_start(Instant(), [this, prepare = std::move(prepare)](Directory&) {
-      return directory_.open_root(prepare);
-    });
+    opening_ = run_at_start(Instant(), [&directory = directory_, prepare = std::move(prepare)](
+                                           Directory&) { return directory.open_root(prepare); });
     return take_outcome(opening_, Instant()).value_or(Status());
   }
 
  private:
   SyncTask start(std::function<void(Directory&)> job, uint64_t, Instant now) override {
-    const auto work = [this, job = std::move(job)] {
-      job(directory_);
-      ++directory_.steps()->of_jobs;
+    const auto work = [&directory = directory_, job = std::move(job)] {
+      job(directory);
+      ++directory.steps()->of_jobs;
       return Status();
     };
     // Syncs count too, since a write may be waiting for them.
@@ -428,11 +447,18 @@ class DirectoryDisk final : public Disk {
   }
 
   static constexpr auto kPatienceAtStart = 1s;
+  static constexpr auto kPatienceAtEnd = 3s;
 
-  RealDirectory directory_;
+  struct Threads {
+    RealDirectory directory;
+    Worker worker;  // Last, so that it stops first.
+  };
+
+  std::unique_ptr<Threads> threads_;
+  RealDirectory& directory_ = threads_->directory;
+  Worker& worker_ = threads_->worker;
   SyncTask opening_;
   bool was_late_ = false;
-  Worker worker_;  // Last, so that it stops first.
 };
 
 }  // namespace

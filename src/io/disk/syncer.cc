@@ -1,9 +1,11 @@
 #include "io/disk/syncer.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 #include <utility>
 
 #include "io/disk/whole_io.h"
@@ -89,6 +91,10 @@ void Syncer::run_next() {
   last_step_ = Clock::now();
   longest_step_ = {};
   if (health_) health_ = sync(*batch);
+  if (owes_mark_) {
+    constexpr int kFlags = O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC;
+    owes_mark_ = !Descriptor(::open(mark_of_doubt().c_str(), kFlags, 0600)).is_open();
+  }
   note_step();
   // Left to other threads, these would still be open while further files took their places.
   for (const auto& [number, file] : batch->files) {
@@ -122,19 +128,32 @@ void Syncer::fit_window(const Batch& batch) {
 }
 
 Status Syncer::sync(const Batch& batch) {
+  if (is_first_ && ::access(mark_of_doubt().c_str(), F_OK) == 0) {
+    return doubt_folders(
+        {ErrorCode::kStorage, "a sync of a folder failed before this node restarted"});
+  }
   // Only a hint, which lets the device work on all the files at once.
   for (const auto& [number, owner] : batch.files) {
     ::sync_file_range(number, 0, 0, SYNC_FILE_RANGE_WRITE);
     note_step();
   }
   for (const auto& [number, owner] : batch.files) {
-    if (::fdatasync(number) != 0) return failure();
+    if (::fdatasync(number) != 0) {
+      Error error = disk_error("sync", directory_);
+      error.message += "; mend the disk, then restart this node";
+      return error;
+    }
     note_step();
   }
+  const Status synced = sync_folders(batch.folders);
+  return synced ? Status() : doubt_folders(synced.error());
+}
+
+Status Syncer::sync_folders(const Folders& folders) {
   const bool is_first = std::exchange(is_first_, false);
-  if (batch.folders.are_too_many) return sync_file_system();
-  for (const auto& [inode, folder] : batch.folders.open) {
-    if (::fdatasync(folder->get()) != 0) return failure();
+  if (folders.are_too_many) return sync_file_system();
+  for (const auto& [inode, folder] : folders.open) {
+    if (::fdatasync(folder->get()) != 0) return disk_error("sync", directory_);
     note_step();
   }
   return is_first ? sync_all_folders() : Status();
@@ -160,7 +179,9 @@ Status Syncer::sync_all_folders() {
   if (error) return sync_file_system();
   for (const fs::path& path : folders) {
     const Descriptor folder = open_folder(path);
-    if (folder.is_open() && ::fsync(folder.get()) != 0 && errno != EINVAL) return failure();
+    if (folder.is_open() && ::fsync(folder.get()) != 0 && errno != EINVAL) {
+      return disk_error("sync", directory_);
+    }
     note_step();
   }
   return {};
@@ -172,13 +193,24 @@ Status Syncer::sync_file_system() const {
     ::sync();  // This needs no descriptor.
     return {};
   }
-  return ::syncfs(root.get()) == 0 ? Status() : failure();
+  return ::syncfs(root.get()) == 0 ? Status() : disk_error("sync", directory_);
 }
 
-Error Syncer::failure() const {
-  Error error = disk_error("sync", directory_);
-  error.message += "; mend the disk, then restart this node";
-  return error;
+// Entries that a folder has failed to save still read back, and cannot be written again as a file's
+// bytes can. So no sync is believed for as long as the kernel may have them in memory. An empty
+// file tells later incarnations. It needs no sync, since it means nothing after a reboot.
+fs::path Syncer::mark_of_doubt() const {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return directory_ / ("sync-failed-" + boot);
+}
+
+Error Syncer::doubt_folders(const Error& cause) {
+  owes_mark_ = true;
+  return {cause.code,
+          fmt::format("{}; mend the disk and reboot, or else mount it afresh, remove {} "
+                      "and restart this node",
+                      cause.message, mark_of_doubt().string())};
 }
 
 }  // namespace weft

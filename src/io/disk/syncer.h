@@ -69,9 +69,11 @@ class Syncer {
   Status sync(const Batch& batch);
   void note_step();
   void fit_window(const Batch& batch);
+  Status sync_folders(const Folders& folders);
   Status sync_all_folders();
   Status sync_file_system() const;
-  Error failure() const;
+  std::filesystem::path mark_of_doubt() const;
+  Error doubt_folders(const Error& cause);
 
   static constexpr uint64_t kLeastWindow = 2 << 20;
   static constexpr uint64_t kMostWindow = 128 << 20;
@@ -94,6 +96,7 @@ class Syncer {
 
   // The worker's alone.
   bool is_first_ = true;
+  bool owes_mark_ = false;
   Status health_;
   Clock::time_point last_step_;
   std::chrono::duration<double> longest_step_{};  // Of the batch in hand.

@@ -198,6 +198,43 @@ TEST_F(UnawaitedFile, MakesWayOnlyOnceItIsOverdue) {
   EXPECT_THAT(recorded(), HasSubstr("needed its place"));
 }
 
+TEST_F(UnawaitedFile, ARestartDropsNoRecordAndAFullListSaysHowManyItHasLost) {
+  const auto add = [&](TransferId id, ClientTag client) {
+    sender().failures().add({.id = id, .client = client}, now_);
+  };
+  const auto store_and_restart = [&] {
+    run_until([&] { return sender().failures().is_saved(); });
+    restart(kSender);
+  };
+  TransferId id = 0;
+  while (id < FailedSends::kMost) add(id++, nullptr);
+  while (id < FailedSends::kMost + 5) add(id++, this);
+  store_and_restart();
+  EXPECT_NE(sender().failures().find(0), nullptr);
+  EXPECT_EQ(sender().failures().recent(now_).size(), id);
+
+  for (int count = 0; count < 3; ++count) add(id++, nullptr);
+  store_and_restart();
+  EXPECT_EQ(sender().failures().recent(now_).front().first->name, "(3 more)");
+}
+
+TEST_F(UnawaitedFile, IsNotListedOnceSavedThoughTheDiskWasFullWhenItsFailureWasSeen) {
+  FailedSends& failures = sender().failures();
+  failures.add(failure_of(request_, {ErrorCode::kTimedOut, "lost"}), now_);
+  run_for(2ms);
+  disk(kSender).set_capacity(0);
+  failures.add({.id = 1, .name = std::string(200, 'x')}, now_);
+  failures.forget(request_.id, kReceiver, now_);
+  run_for(2ms);
+  ASSERT_FALSE(failures.is_saved());
+  disk(kSender).set_capacity(kMegabyte);
+  begin(1000);
+  expect_delivery();
+  run_for(2ms);
+  restart(kSender);
+  EXPECT_EQ(recorded(), "");
+}
+
 TEST_F(UnawaitedFile, NoUserPushesOutAnothersRecordOrStallsTheHost) {
   FailedSends& failures = sender().failures();
   for (TransferId id = 0; id <= FailedSends::kMost; ++id) {

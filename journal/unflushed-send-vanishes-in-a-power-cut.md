@@ -1,0 +1,16 @@
+# A send that was not flushed left no record if its host went down
+
+A reading of the code found it. Until the daemon had journaled a send, it was only in memory and in a log that is never synced: for 10 ms and a sync as a rule, and for as long as the daemon was frozen or down, or had no place.
+
+**Mend.** `weft_send_file` syncs an *intent*, a small file in `state/intents/UID/`, before it orders the send. The daemon removes that once the send's journal or its failure is on disk. A daemon that starts lists the sends whose intents are left.
+
+| question | choice | not chosen |
+|---|---|---|
+| who writes | the library, in a side process | waiting for the daemon's journal, which covers no frozen or absent daemon |
+| where | a folder that it opens by its path | a descriptor from the daemon, on which every client would hang with that disk as it exits |
+| when a journaled send's intent goes | before the file is offered | at the next poll, after which a crash could list a saved file as lost |
+| the disk is full, hung or out of reach | the send goes on, and only a flush vouches for it | failing the call, which would end all sends from a container that has only the socket |
+
+**Cost.** Two syncs in each call. For 300 small files on a busy machine's ext4, a call went from 1.2 and 2.5 ms to 3.6 and 5.8, and an awaited send from 27 and 31 ms to 29 and 33. A hung state directory delays one call by up to 5 s. Each tenant has one more folder that it can write to.
+
+**Tests.** `test_a_send_is_listed_though_its_host_goes_down_as_the_call_returns` has a daemon that runs, is frozen, is then stopped as systemd does it, or is down. All four fail without the mend. `test_no_intent_outlasts_its_send` guards against false reports.

@@ -1,0 +1,75 @@
+#include "client/intent_writer.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "io/descriptor.h"
+
+namespace weft::clients {
+namespace {
+
+constexpr Duration kLongestWrite = 5s;
+constexpr Duration kLongestErasure = 1s;
+
+// A side process that has not begun by then is stuck on another file: see Descriptors.
+constexpr Duration kLongestStart = 250ms;
+
+}  // namespace
+
+void IntentWriter::keep_beside(const std::filesystem::path& sockets_folder,
+                               std::optional<UserId> user) {
+  const std::lock_guard lock(mutex_);
+  state_ = sockets_folder / kStateBesideSocket;
+  user_ = sockets_folder.empty() ? std::nullopt : user;
+}
+
+bool IntentWriter::write(const LeftSend& send, Duration at_most) {
+  const std::filesystem::path path = path_of(send);
+  if (path.empty()) return false;
+  // By the job once the file is there, or else by this call as it goes on.
+  const auto is_decided = std::make_shared<std::atomic<bool>>(false);
+  const auto job = [is_decided, path, folder = path.parent_path(), name = send.name] {
+    constexpr int kFlags = O_CLOEXEC | O_NOFOLLOW;
+    const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | kFlags, 0644));
+    if (!file.is_open()) return;
+    // The daemon may be done with the send by now, and the next would take it for lost.
+    if (is_decided->exchange(true)) {
+      unlink(path.c_str());
+      return;
+    }
+    fchmod(file.get(), 0644);  // For the daemon, whatever the umask. The folder keeps others out.
+    std::ignore = ::write(file.get(), name.data(), name.size());
+    fsync(file.get());
+    fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | kFlags)).get());
+  };
+  run(job, std::min(at_most, kLongestWrite));
+  return is_decided->exchange(true);
+}
+
+void IntentWriter::erase(const LeftSend& send) {
+  const std::filesystem::path path = path_of(send);
+  if (!path.empty()) run([path] { unlink(path.c_str()); }, kLongestErasure);
+}
+
+std::filesystem::path IntentWriter::path_of(const LeftSend& send) {
+  const std::lock_guard lock(mutex_);
+  if (!user_ || (slow_job_ != nullptr && !slow_job_->wait({}))) return {};
+  return state_ / path_of_intent(*user_, send);
+}
+
+void IntentWriter::run(std::function<void()> job, Duration at_most) {
+  const auto is_claimed = std::make_shared<std::atomic<bool>>(false);
+  std::shared_ptr<ProcessEnd> end = run_in_side_process(Descriptors::kNone, [is_claimed, job] {
+    if (!is_claimed->exchange(true)) job();
+  });
+  if (end == nullptr || end->wait(kLongestStart)) return;
+  if (!is_claimed->exchange(true)) end = run_in_side_process(Descriptors::kShared, std::move(job));
+  if (end == nullptr || end->wait(at_most - kLongestStart)) return;
+  const std::lock_guard lock(mutex_);
+  slow_job_ = end;
+}
+
+}  // namespace weft::clients

@@ -1,0 +1,34 @@
+#include "client_protocol/send_intent.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+namespace weft::clients {
+namespace {
+
+std::string file_name_of(const LeftSend& send) {
+  return fmt::format("{:016x}-{}", send.transfer, send.receiver);
+}
+
+}  // namespace
+
+std::string folder_of_intents(UserId user) {
+  return fmt::format("{}/{}", kIntentsFolder, user);
+}
+
+std::string path_of_intent(UserId user, const LeftSend& send) {
+  return folder_of_intents(user) + '/' + file_name_of(send);
+}
+
+std::optional<LeftSend> send_of_intent(const std::string& file_name) {
+  const size_t dash = file_name.find('-');
+  if (dash == std::string::npos) return std::nullopt;
+  LeftSend send;
+  const char* const text = file_name.data();
+  std::from_chars(text, text + dash, send.transfer, 16);
+  std::from_chars(text + dash + 1, text + file_name.size(), send.receiver);
+  return file_name_of(send) == file_name ? std::optional(send) : std::nullopt;
+}
+
+}  // namespace weft::clients
