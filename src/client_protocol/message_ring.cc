@@ -21,7 +21,8 @@ void MessageRing::clear() {
   stop_watching();
 }
 
-std::optional<std::string_view> MessageRing::pop(std::span<char> buffer) {
+std::optional<std::string_view> MessageRing::pop(std::span<char> buffer,
+                                                 std::span<const char>* touched) {
   const uint64_t read = read_;
   if (read == written_) return std::nullopt;
   Length length = 0;
@@ -29,7 +30,9 @@ std::optional<std::string_view> MessageRing::pop(std::span<char> buffer) {
   if (at > bytes_.size() - sizeof length) return "";
   std::memcpy(&length, bytes_.data() + at, sizeof length);
   std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler must not read it again.
-  if (length > buffer.size() || length > bytes_.size() - sizeof length - at) return "";
+  const bool fits = length <= buffer.size() && length <= bytes_.size() - sizeof length - at;
+  if (touched != nullptr) *touched = {bytes_.data() + at, sizeof length + (fits ? length : 0)};
+  if (!fits) return "";
   std::memcpy(buffer.data(), bytes_.data() + at + sizeof length, length);
   read_ = read + sizeof length + length;
   return std::string_view(buffer.data(), length);

@@ -26,8 +26,10 @@ class MessageRing {
   bool take_duty_to_wake() { return is_watched_ == 0 && is_watched_.exchange(1) == 0; }
 
   // By the daemon, which believes nothing here. It copies the message, since the client could
-  // change it after it was checked. One that cannot be a message comes out empty.
-  std::optional<std::string_view> pop(std::span<char> buffer);
+  // change it after it was checked. One that cannot be a message comes out empty. `touched` gets
+  // the part of the ring that was read.
+  std::optional<std::string_view> pop(std::span<char> buffer,
+                                      std::span<const char>* touched = nullptr);
   bool is_empty() const { return read_ == written_; }
 
   // The daemon must look once more after this.

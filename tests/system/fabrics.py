@@ -74,8 +74,8 @@ class Fabric:
     def json(self, *arguments):
         return json.loads(self.run(*arguments, "--json").stdout)
 
-    def up(self, *options):
-        self.launcher = self.start("up", "--foreground", *options, stderr=None)
+    def up(self, *options, under=()):
+        self.launcher = self.spawn(*under, self.program, "up", "--foreground", *options, stderr=None)
         assert " is up" in self.launcher.stdout.readline(), "the fabric did not come up"
 
     def send_file(self, path, sender, receiver):

@@ -5,6 +5,7 @@ import mmap
 import os
 import socket
 import struct
+from typing import BinaryIO
 
 from fabrics import PATIENCE, wait_for
 
@@ -12,6 +13,7 @@ FINISH_ALONE = 0
 WELCOME, HELLO, REFUSAL, PING, JOIN, PAST_SUCCESSES, SUBMIT, ABORT, LEAVE, FILE, FIND_CALLER = range(
     0x77656674 - 1, 0x77656674 + 10)
 VERSION = 6
+BROADCAST = 3
 SLOTS, NO_SLOT = 34 * 1024, 0xffffffff
 INCARNATION, WEIGHT = 0x1234567890, 16
 MEMORY_BYTES = 64 << 30
@@ -84,6 +86,10 @@ def make_memory(size=MEMORY_BYTES, seals=fcntl.F_SEAL_SHRINK):
     os.ftruncate(descriptor, size)
     fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, seals)
     return os.fdopen(descriptor, "rb")
+
+
+def fallocate(file: BinaryIO, mode: int, offset: int, size: int) -> None:
+    assert ctypes.CDLL(None).fallocate(file.fileno(), mode, ctypes.c_long(offset), ctypes.c_long(size)) == 0
 
 
 def welcome() -> bytes:

@@ -15,7 +15,7 @@ import pytest
 
 import local_protocol as protocol
 from c_api import OK
-from fabrics import wait_for
+from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED, RawClient
 from test_api_faults import restart
 from test_tenants import ALICE, MALLORY, acting_as, check_alice_is_served, connect, fabric, folder, pytestmark, raw_client  # Fixtures, and marks.
@@ -48,7 +48,7 @@ class Lender:
         return self.client.request(protocol.submit(size // 8, self.count, number=self.count - 1, extents=extents), self.count) == SUCCEEDED
 
     def fallocate(self, mode, offset, size):
-        assert ctypes.CDLL(None).fallocate(self.client.file.fileno(), mode, ctypes.c_long(offset), ctypes.c_long(size)) == 0
+        protocol.fallocate(self.client.file, mode, offset, size)
 
     def size(self):
         return os.fstat(self.client.file.fileno()).st_blocks * 512
@@ -119,6 +119,23 @@ def test_memory_that_is_lent_again_after_a_restart_counts_once_and_only_until_it
     wait_for(lambda: not raw_client(fabric, host=1).refusal, "the share to come back")
     restart_host1(fabric)
     assert Lender(fabric, host=1).copy(FIRST, SHARE // 2)
+
+
+def test_a_tenant_has_a_share_of_the_daemons_page_tables(fabric: Fabric) -> None:
+    """One page in every 2 MiB, which the tenant may free again at once, costs the daemon a table."""
+    def lends_all_addresses(client: RawClient) -> bool:
+        assert client.request(protocol.join(os.urandom(16), 0, [1]), 0) == SUCCEEDED
+        extents = (protocol.INPUT, 4, protocol.OUTPUT, 4, protocol.WORKSPACE, protocol.MEMORY_BYTES - protocol.WORKSPACE)
+        return client.request(protocol.submit(1, extents=extents), 1) == SUCCEEDED
+
+    if "libtsan" in Path(f"/proc/{fabric.pid('host1')}/maps").read_text():
+        pytest.skip("clients have few addresses under ThreadSanitizer")
+    clients = [raw_client(fabric, host=1)]
+    while lends_all_addresses(clients[-1]):
+        assert len(clients) * protocol.MEMORY_BYTES <= 4 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        clients.append(raw_client(fabric, host=1))
+    assert "share of page tables" in clients[-1].memory.message(1)
+    assert Lender(fabric, ALICE, host=1).copy(FIRST, SHARE // 8)
 
 
 def untouched_buffer(client, count):

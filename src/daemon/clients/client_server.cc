@@ -115,12 +115,11 @@ void ClientServer::prepare_for_tenants() {
     if (user != kOperator) ids->refresh(loop.now());
     return ids->share_of(user);
   });
-  if (auto holes = HoleFiller::start(loop_, [this] { stop_overdrawn_clients(); })) {
-    holes_ = std::move(*holes);
-    holes_->keep_count_in(path_.parent_path() / "fills");
-  } else {
-    spdlog::warn("tenants can have any amount of memory charged to this daemon: {}",
-                 holes.error().message);
+  holes_ = std::make_unique<HoleFiller>(loop_, [this] { stop_overdrawn_clients(); });
+  holes_->keep_count_in(path_.parent_path() / "fills");
+  if (!holes_->sees_holes()) {
+    spdlog::warn(
+        "userfaultfd is forbidden, so all memory that a tenant lends counts against its share");
   }
 }
 

@@ -85,7 +85,7 @@ class ClientServer {
   Timer end_of_reservations_;
   SocketAccess access_;
   Closer sockets_;                     // For connections that are no tenant's.
-  std::unique_ptr<HoleFiller> holes_;  // Null if no tenant is served, or the system forbids it.
+  std::unique_ptr<HoleFiller> holes_;  // Null if no tenant is served.
   Reclaimer reclaimer_;
   AbortLogs aborts_;
   GroupTable groups_;

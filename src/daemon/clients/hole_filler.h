@@ -1,13 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <span>
 #include <thread>
 
-#include "client_protocol/client_memory.h"
+#include "daemon/clients/loans.h"
 #include "io/event_loop.h"
 
 namespace weft::clients {
@@ -27,18 +25,13 @@ namespace weft::clients {
 // again, so any other counts until the machine restarts.
 class HoleFiller {
  public:
-  // Of one client's memory.
-  struct Standing {
-    std::atomic<bool> is_overdrawn = false;
-  };
   struct Adopted {
     std::shared_ptr<ClientMemory> memory;
-    std::shared_ptr<const Standing> standing;
+    std::shared_ptr<Loans> loans;  // Of no use once the memory is gone.
   };
 
   // The loop calls `on_overdraft` when some memory has become overdrawn.
-  static Result<std::unique_ptr<HoleFiller>> start(EventLoop& loop,
-                                                   std::function<void()> on_overdraft);
+  HoleFiller(EventLoop& loop, std::function<void()> on_overdraft);
   ~HoleFiller();
 
   // Takes over an earlier daemon's count from this file, and keeps its own there. Before any
@@ -50,20 +43,17 @@ class HoleFiller {
   // gone.
   Result<Adopted> adopt(std::shared_ptr<ClientMemory> memory, int descriptor, UserId share);
 
-  static Error overdraft(UserId user);
+  // If not, the system forbids userfaultfd, and MemoryLedger presumes the worst.
+  bool sees_holes() const { return ledger_->faults() >= 0; }
 
  private:
-  class Ledger;
-
-  HoleFiller(EventLoop& loop, Descriptor faults, std::function<void()> on_overdraft);
   void run();
   void fill(uint64_t address);
 
-  Descriptor faults_;
+  // Adopted memory has it too, and may be unmapped later.
+  std::shared_ptr<MemoryLedger> ledger_ = std::make_shared<MemoryLedger>();
   Descriptor stop_;
-  Descriptor alarm_;
-  Watch alarm_watch_;
-  std::shared_ptr<Ledger> ledger_;  // Adopted memory has it too, and may be unmapped later.
+  Watch overdraft_watch_;
   std::thread thread_;
 };
 

@@ -43,13 +43,30 @@ void turn_away(int socket, std::string_view reason) {
 
 Received Session::receive(std::span<char> buffer) {
   if (account_ == nullptr) return receive_message(socket(), buffer);
-  if (const auto message = ring().pop(buffer)) return {Transfer::kDone, *message};
+  if (const auto message = pop_from_ring(buffer)) return {Transfer::kDone, *message};
   Received received = receive_message(socket(), buffer);
   if (received.transfer == Transfer::kClosed && !ring().is_empty()) {
     received.transfer = Transfer::kDone;
-    received.message = ring().pop(buffer).value_or("");
+    received.message = pop_from_ring(buffer).value_or("");
   }
   return received;
+}
+
+std::optional<std::string_view> Session::pop_from_ring(std::span<char> buffer) {
+  std::span<const char> touched;
+  const std::optional<std::string_view> message = ring().pop(buffer, &touched);
+  if (loans_ != nullptr) loans_->note_use(std::as_bytes(touched));
+  return message;
+}
+
+std::optional<Reply> Session::open_reply(uint32_t slot) {
+  std::optional<Reply> reply = Reply::open(account_, slot);
+  if (reply && loans_ != nullptr) loans_->note_use(std::as_bytes(std::span(&reply->slot(), 1)));
+  return reply;
+}
+
+Status Session::borrow(std::initializer_list<Loans::Bytes> parts) {
+  return loans_ != nullptr ? loans_->take(parts) : Status();
 }
 
 bool Session::handle(Received& received, Instant now) {
@@ -132,10 +149,9 @@ void Session::release(const Member& member, Departure how, Instant now) {
 }
 
 void Session::stop_if_overdrawn(Instant now) {
-  if (!is_overdrawn()) return;
-  for (const auto& [number, member] : members_) {
-    member.group->fail(HoleFiller::overdraft(user_.id()), now);
-  }
+  const Status within_share = standing();
+  if (within_share) return;
+  for (const auto& [number, member] : members_) member.group->fail(within_share.error(), now);
 }
 
 Result<std::shared_ptr<ClientMemory>> Session::map_memory(const Received& received) {
@@ -147,7 +163,7 @@ Result<std::shared_ptr<ClientMemory>> Session::map_memory(const Received& receiv
   const Result<HoleFiller::Adopted> adopted =
       services_.holes->adopt(std::move(memory), received.attachment.get(), user_.share_id());
   if (!adopted) return adopted.error();
-  standing_ = adopted->standing;
+  loans_ = adopted->loans;
   return adopted->memory;
 }
 
@@ -210,14 +226,17 @@ bool Session::join(std::string_view message, Instant now) {
     static_cast<void>(admit(*join, hosts, now));
     return true;
   }
-  const std::optional<Reply> reply = Reply::open(account_, join->slot);
+  const std::optional<Reply> reply = open_reply(join->slot);
   // A client that has given up on a frozen daemon has been told that its id is still unused.
   if (reply && !reply->slot().is_concluded()) reply->conclude(admit(*join, hosts, now));
   return reply.has_value();
 }
 
 Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant now) {
-  if (is_overdrawn()) return HoleFiller::overdraft(user_.id());
+  if (Status within_share = standing(); !within_share) return within_share;
+  if (const auto record = account_->memory->find(join.record)) {
+    if (Status lent = borrow({*record}); !lent) return lent;
+  }
   Budget& budget = *account_->budget;
   if (budget.members == 0 || budget.roster_ranks < std::ssize(hosts)) {
     return Error{ErrorCode::kUnavailable,
@@ -268,13 +287,15 @@ bool Session::restore(std::string_view message, Instant now) {
 bool Session::submit(std::string_view message, Instant now) {
   std::optional<Submit> submit = take<Submit>(message);
   if (!submit) return false;
-  std::optional<Reply> reply = Reply::open(account_, submit->slot);
+  std::optional<Reply> reply = open_reply(submit->slot);
   const auto input = account_->memory->find(submit->input);
   const auto output = account_->memory->find(submit->output);
   const auto workspace = account_->memory->find(submit->workspace);
   const auto peers = account_->memory->find(submit->peers);
   const auto counts = account_->memory->find(submit->counts);
-  if (!reply || !input || !output || !workspace || !peers || !counts) return false;
+  const auto board = account_->memory->find(
+      submit->staging.bytes > 0 ? Extent{submit->staging.offset, sizeof(StagingBoard)} : Extent{});
+  if (!reply || !input || !output || !workspace || !peers || !counts || !board) return false;
   if (submit->timeout_ms == 0 || submit->weight < 1 || submit->weight > kGreatestWeight) {
     return false;
   }
@@ -286,6 +307,11 @@ bool Session::submit(std::string_view message, Instant now) {
   }
   LocalGroup* const group = member->second.group;
   const int rank = member->second.rank;
+  if (const Status lent = borrow({*input, *output, *workspace, *peers, *counts, *board}); !lent) {
+    group->fail(lent.error(), now);
+    reply->conclude(lent);
+    return true;
+  }
   if (!unpack_counts(*counts, group->roster(), rank, submit->collective) ||
       !validate(submit->collective, group->roster()) ||
       submit->number >= most_operations(submit->collective)) {
@@ -305,8 +331,7 @@ bool Session::submit(std::string_view message, Instant now) {
   }
   RankMemory buffers{*input, *output, submit->factor};
   if (submit->staging.bytes > 0) {
-    const auto board = account_->memory->find({submit->staging.offset, sizeof(StagingBoard)});
-    if (!board || submit->staging.offset % alignof(StagingBoard) != 0) return false;
+    if (submit->staging.offset % alignof(StagingBoard) != 0) return false;
     const auto wake = [&table = account_->memory->table(), slot = submit->slot] {
       table.announce(slot);
     };
@@ -389,7 +414,7 @@ bool Session::ask_for_vote(std::string_view message, Instant now) {
   while (const std::optional<Ticket> ticket = take<Ticket>(message)) {
     call.newcomers.push_back({static_cast<HostId>(ticket->host), ticket->incarnation});
   }
-  std::optional<Reply> reply = Reply::open(account_, asked->slot);
+  std::optional<Reply> reply = open_reply(asked->slot);
   if (!reply || asked->timeout_ms == 0) return false;
   if (member == members_.end()) {
     reply->conclude(unknown_rank(services_.daemon));
@@ -402,7 +427,7 @@ bool Session::ask_for_vote(std::string_view message, Instant now) {
 template <typename Question>
 bool Session::answer(std::string_view message, Instant now) {
   const std::optional<Question> question = take<Question>(message);
-  const std::optional<Reply> reply = Reply::open(account_, question ? question->slot : kNoSlot);
+  const std::optional<Reply> reply = open_reply(question ? question->slot : kNoSlot);
   if (!reply) return false;
   bool is_known = true;
   if constexpr (requires { question->member; }) is_known = members_.contains(question->member);
@@ -485,7 +510,7 @@ bool Session::order_file(Received& received, Instant now) {
   std::string_view message = received.message;
   const std::optional<FileOrder> order = take<FileOrder>(message);
   if (!order || order->slot >= kFileSlots) return false;
-  std::optional<Reply> reply = Reply::open(account_, order->slot);
+  std::optional<Reply> reply = open_reply(order->slot);
   if (!reply) return false;
   if (order->kind == MessageKind::kFindFileFailure) {
     services_.files.records().find_failure(user_, *order, *reply);

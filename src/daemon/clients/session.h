@@ -102,7 +102,10 @@ class Session {
   Answer answer_to(const Asked<SendEcho>& asked) const;
 
   Result<std::shared_ptr<ClientMemory>> map_memory(const Received& received);
-  bool is_overdrawn() const { return standing_ != nullptr && standing_->is_overdrawn; }
+  Status standing() const { return loans_ != nullptr ? loans_->standing() : Status(); }
+  Status borrow(std::initializer_list<Loans::Bytes> parts);
+  std::optional<std::string_view> pop_from_ring(std::span<char> buffer);
+  std::optional<Reply> open_reply(uint32_t slot);
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
   void attach_record(LocalGroup& group, const Join& join, Instant now);
   void release(const Member& member, Departure how, Instant now);
@@ -111,8 +114,8 @@ class Session {
   User& user_;
   ClientPlace place_;
   Services services_;
-  std::shared_ptr<Account> account_;                      // None before the greeting.
-  std::shared_ptr<const HoleFiller::Standing> standing_;  // Only a tenant's has one.
+  std::shared_ptr<Account> account_;  // None before the greeting.
+  std::shared_ptr<Loans> loans_;      // Only a tenant's has them.
   Owner owner_;
   std::map<MemberNumber, Member> members_;
   std::string job_;

@@ -21,10 +21,10 @@ Descriptor make_memory() {
 
 TEST(HoleFiller, APacketIsSentThoughItsBodyHasBecomeAHole) {
   EventLoop loop;
-  const Result<std::unique_ptr<HoleFiller>> holes = HoleFiller::start(loop, [] {});
-  if (!holes) GTEST_SKIP() << holes.error().message;
+  HoleFiller holes(loop, [] {});
+  if (!holes.sees_holes()) GTEST_SKIP() << "userfaultfd is forbidden";
   const Descriptor file = make_memory();
-  const auto adopted = (*holes)->adopt(*ClientMemory::map(file.get()), file.get(), 2002);
+  const auto adopted = holes.adopt(*ClientMemory::map(file.get()), file.get(), 2002);
   ASSERT_TRUE(adopted.ok());
 
   const Address loopback = *Address::resolve("127.0.0.1");
@@ -43,10 +43,10 @@ TEST(HoleFiller, APacketIsSentThoughItsBodyHasBecomeAHole) {
 // A tenant that punches in a loop would win nearly every race with the thread that fills.
 TEST(HoleFiller, AHoleThatIsPunchedAgainIsLeftToTheKernelForAWhile) {
   EventLoop loop;
-  const Result<std::unique_ptr<HoleFiller>> holes = HoleFiller::start(loop, [] {});
-  if (!holes) GTEST_SKIP() << holes.error().message;
+  HoleFiller holes(loop, [] {});
+  if (!holes.sees_holes()) GTEST_SKIP() << "userfaultfd is forbidden";
   const Descriptor file = make_memory();
-  const auto adopted = (*holes)->adopt(*ClientMemory::map(file.get()), file.get(), 2002);
+  const auto adopted = holes.adopt(*ClientMemory::map(file.get()), file.get(), 2002);
   ASSERT_TRUE(adopted.ok());
   std::byte* const base = adopted->memory->base();
   constexpr uint64_t kStep = 256 << 10;

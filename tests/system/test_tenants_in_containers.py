@@ -1,0 +1,85 @@
+"""A daemon that may not use userfaultfd, as in Docker, cannot tell which of a tenant's pages it has filled."""
+import os
+import resource
+import struct
+from pathlib import Path
+from typing import Callable, Iterator
+
+import pytest
+
+import local_protocol as protocol
+from c_api import Client
+from fabrics import Fabric, wait_for
+from local_protocol import SUCCEEDED
+from seccomp import forbidding
+from test_tenants import ALICE, PING, check_alice_is_served, connect, folder, raw_client  # Fixtures too.
+from test_tenants_memory import FIRST, KEEP_SIZE, MB, PUNCH_HOLE, Lender
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+
+SHARE = 64 * MB
+REFUSAL = "may not use userfaultfd"
+
+
+@pytest.fixture
+def fabric(program: Path, folder: Path) -> Iterator[Fabric]:
+    shared = Fabric(program, folder / "fabric")
+    try:
+        shared.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2, under=forbidding("userfaultfd"))
+        resource.prlimit(shared.pid("host1"), resource.RLIMIT_RSS, (4 * SHARE, 4 * SHARE))
+        yield shared
+    finally:
+        shared.close()
+
+
+def test_a_loan_beyond_the_share_is_refused_untouched_until_other_memory_is_gone(fabric: Fabric, connect: Callable[[int, int], Client], folder: Path) -> None:
+    first, second = Lender(fabric, host=1), Lender(fabric, host=1)
+    assert first.copy(FIRST, SHARE // 2)
+    first.client.socket.close()
+    assert not second.copy(FIRST, SHARE // 2)
+    assert REFUSAL in second.client.memory.message(1)
+    assert second.size() < SHARE // 8
+    assert Lender(fabric, ALICE, host=1).copy(FIRST, SHARE // 8)
+    check_alice_is_served(fabric, connect, folder)
+    del first, second
+    wait_for(lambda: Lender(fabric, host=1).copy(FIRST, SHARE // 2), "the share to come back")
+
+
+def punch_while_the_call_waits(fabric: Fabric, client: protocol.RawClient) -> None:
+    """No look at the pages in advance would find these holes."""
+    size, key, sender = SHARE // 2, os.urandom(16), raw_client(fabric, host=0)
+    broadcast = protocol.submit(size // 4, kind=protocol.BROADCAST, extents=(FIRST, size, FIRST, size, protocol.WORKSPACE, 4 * MB))
+    protocol.fallocate(client.file, 0, FIRST, size)
+    client.request(protocol.join(key, 1, [0, 1]), 0)
+    client.socket.send(broadcast)
+    wait_for(lambda: client.memory.has_started(1) or client.memory.outcome(1), "the call to start")
+    protocol.fallocate(client.file, PUNCH_HOLE | KEEP_SIZE, FIRST, size)
+    sender.request(protocol.join(key, 0, [0, 1]), 0)
+    sender.request(broadcast, 1)
+
+
+def name_every_slot(fabric: Fabric, client: protocol.RawClient) -> None:
+    for slot in range(0, protocol.SLOTS, 4):
+        client.socket.send(protocol.submit(1, slot))
+    client.request(protocol.submit(1, 1), 1)
+
+
+def point_all_over_the_ring(fabric: Fabric, client: protocol.RawClient) -> None:
+    ring, step = client.memory.ring, 64 << 10
+    for at in range(0, 15 * MB, step):
+        ring[32 + at:40 + at] = struct.pack("I", step - 4) + PING
+    ring[8:16] = struct.pack("Q", 15 * MB)
+    client.request(protocol.submit(1, 1), 1)
+
+
+@pytest.mark.parametrize("have_filled", [punch_while_the_call_waits, name_every_slot, point_all_over_the_ring])
+def test_no_number_of_clients_has_much_more_than_a_share_filled(fabric: Fabric, have_filled: Callable[[Fabric, protocol.RawClient], None]) -> None:
+    files, filled = [], 0
+    while not (client := raw_client(fabric, host=1)).refusal:
+        have_filled(fabric, client)
+        client.socket.close()
+        files.append(client.file)
+        filled += os.fstat(client.file.fileno()).st_blocks * 512
+        assert filled < 2 * SHARE
+    assert REFUSAL in client.refusal and filled > SHARE // 2
+    assert raw_client(fabric, ALICE, host=1).request(protocol.join(os.urandom(16), 0, [1]), 0) == SUCCEEDED
