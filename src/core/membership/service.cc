@@ -101,7 +101,7 @@ void Service::attach(const Group& group, const LocalRank& rank) {
 }
 
 void Service::detach(const Group& group, int rank, Instant now) {
-  note_departure(group, rank, now);
+  follow_up(note_departure(group, rank), now);
   auto& [by_age, ranks] = deserted_[group.user];
   while (by_age.size() > kMostDesertedGroups ||
          (by_age.size() > 1 && ranks > kMostRanksOfDeserted)) {
@@ -111,7 +111,7 @@ void Service::detach(const Group& group, int rank, Instant now) {
   }
 }
 
-void Service::note_departure(const Group& group, int rank, Instant now) {
+Service::Entry& Service::note_departure(const Group& group, int rank) {
   Entry& entry = entry_for(group);
   entry.vote.detach(rank);
   if (!entry.vote.has_ranks()) {
@@ -119,7 +119,7 @@ void Service::note_departure(const Group& group, int rank, Instant now) {
     deserted.by_age.push_back(group.id);
     deserted.ranks += entry.vote.group().roster->ranks();
   }
-  follow_up(entry, now);
+  return entry;
 }
 
 Status Service::call(GroupId group, int rank, const Call& call, Instant now) {
@@ -277,15 +277,31 @@ void Service::send(const Heading& heading, const Message& message, HostId to, Us
   }
 }
 
+// A departure passes down a chain of successors, which can be far too long to recurse along.
 void Service::follow_up(Entry& entry, Instant now) {
+  std::vector<Entry*> chain;
+  for (Entry* next = &entry; next != nullptr; next = fail_useless_groups(*next, now)) {
+    chain.push_back(next);
+  }
+  for (; !chain.empty(); chain.pop_back()) schedule(*chain.back());
+}
+
+// Returns the successor, if that has now lost a rank too.
+Service::Entry* Service::fail_useless_groups(Entry& entry, Instant now) {
   const Group& group = entry.vote.group();
   if (entry.vote.is_excluded()) {
     const std::string reason = fmt::format("the group has gone on without {}", host_name(self_));
     transport_.abort(group.id, {}, {ErrorCode::kAborted, reason, self_}, now, group.user);
   }
+  Entry* heir = nullptr;
   while (const std::optional<int> rank = entry.vote.take_deserter()) {
-    fail_successor(entry.vote, *rank, now);
+    if (Entry* failed = fail_successor(entry.vote, *rank, now)) heir = failed;
   }
+  return heir;
+}
+
+void Service::schedule(Entry& entry) {
+  const Group& group = entry.vote.group();
   if (!std::exchange(entry.is_asking, true)) asking_.push_back(group.id);
   if (const Instant at = entry.vote.deadline(); at != entry.timer_at) {
     timers_.erase({std::exchange(entry.timer_at, at), group.id});
@@ -294,20 +310,19 @@ void Service::follow_up(Entry& entry, Instant now) {
 }
 
 // No daemon would miss a rank that never joins, so the others would wait out their timeout.
-void Service::fail_successor(const GroupVote& parent, int departed_rank, Instant now) {
+Service::Entry* Service::fail_successor(const GroupVote& parent, int departed_rank, Instant now) {
   const Group& old = parent.group();
   Result<Roster> roster = Roster::make(hosts_in(*parent.successor(), *old.roster), settings_.shape);
   const std::optional<int> rank = rank_in(*parent.successor(), *old.roster, departed_rank);
-  if (!roster || !rank) return;
+  if (!roster || !rank) return nullptr;
   const std::string reason =
       fmt::format("rank {} on {} was lost before it joined the group; shrink the group again",
                   *rank, host_name(self_));
   transport_.abort(old.successor, roster->hosts(), {ErrorCode::kPeerLost, reason, self_}, now,
                    old.user);
   groups_.at(old.id).missing_in_successor.push_back(*rank);
-  if (const auto heir = groups_.find(old.successor); heir != groups_.end()) {
-    note_departure(heir->second.vote.group(), *rank, now);
-  }
+  const auto heir = groups_.find(old.successor);
+  return heir != groups_.end() ? &note_departure(heir->second.vote.group(), *rank) : nullptr;
 }
 
 void Service::expire(Instant now) {

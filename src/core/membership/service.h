@@ -80,7 +80,7 @@ class Service {
 
   Entry& entry_for(const Group& group);
   void forget(GroupId group);
-  void note_departure(const Group& group, int rank, Instant now);
+  Entry& note_departure(const Group& group, int rank);
   Terms terms_for(const Group& group, const Call& call) const;
   bool answer_for_parent(const Piece& piece, HostId from, Instant now);
   bool answer_for_ancestor(const Piece& piece, HostId from, Instant now);
@@ -90,7 +90,9 @@ class Service {
   void send(const Heading& heading, const Message& message, HostId to, UserId user,
             bool checks_path, Instant now);
   void follow_up(Entry& entry, Instant now);
-  void fail_successor(const GroupVote& parent, int departed_rank, Instant now);
+  Entry* fail_useless_groups(Entry& entry, Instant now);
+  void schedule(Entry& entry);
+  Entry* fail_successor(const GroupVote& parent, int departed_rank, Instant now);
 
   // In peer_checks.cc.
   void send_searches(Instant now);

@@ -291,6 +291,17 @@ TEST_F(Votes, ARankThatDiesAfterItsPromiseCostsNoTimeout) {
   }
 }
 
+// Each group is formed before its parent, so that its rank never counts as having moved on.
+TEST_F(Votes, ADeparturePassesDownAChainThatNoStackCouldHold) {
+  std::deque<Ranks> chain;
+  for (GroupId id = 20'000; id > 0; --id)
+    chain.emplace_front(fabric, id, std::vector<HostId>{0}).form();
+  for (Ranks& each : chain) each.call_all({0});
+  fabric.run_for(kAtOnce);
+  chain.front().detach(0);
+  EXPECT_FALSE(chain.back().call(0));
+}
+
 TEST_F(Votes, ToLeaveTheParentDoesNotHarmTheSuccessor) {
   Ranks ranks = form({0, 1});
   ranks.call_all({0, 1});
