@@ -30,18 +30,31 @@ struct NeighbourAnswer {
   std::array<rtattr, 128> attributes;
 };
 
+sockaddr_in6 address_of_leaf(NodeId host, int interface) {
+  sockaddr_in6 leaf{.sin6_family = AF_INET6,
+                    .sin6_port = htons(kDiscardPort),
+                    .sin6_scope_id = static_cast<uint32_t>(interface)};
+  inet_pton(AF_INET6, gateway_of(host).c_str(), &leaf.sin6_addr);
+  return leaf;
+}
+
+void send_nothing_to(const sockaddr_in6& leaf) {
+  const Descriptor prompter(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  sendto(prompter.get(), "", 0, 0, reinterpret_cast<const sockaddr*>(&leaf), sizeof(leaf));
+}
+
 }  // namespace
+
+void prompt_discovery(NodeId host, int interface) {
+  send_nothing_to(address_of_leaf(host, interface));
+}
 
 Gateway::Gateway(EventLoop& loop, NodeId host, int interface)
     : loop_(loop),
-      leaf_{.sin6_family = AF_INET6,
-            .sin6_port = htons(kDiscardPort),
-            .sin6_scope_id = static_cast<uint32_t>(interface)},
+      leaf_(address_of_leaf(host, interface)),
       netlink_(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE)),
-      prompter_(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
       timer_(loop, [this] { look_up(); }),
       retry_(kFirstRetry) {
-  inet_pton(AF_INET6, gateway_of(host).c_str(), &leaf_.sin6_addr);
   look_up();
 }
 
@@ -50,7 +63,7 @@ void Gateway::look_up() {
     retry_ = kFirstRetry;
     return timer_.set(loop_.now() + kBetweenLooks);
   }
-  sendto(prompter_.get(), "", 0, 0, reinterpret_cast<const sockaddr*>(&leaf_), sizeof(leaf_));
+  send_nothing_to(leaf_);
   timer_.set(loop_.now() + retry_);
   retry_ = std::min(4 * retry_, kBetweenLooks);
 }

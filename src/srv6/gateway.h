@@ -12,6 +12,9 @@ namespace weft::srv6 {
 
 using EthernetAddress = std::array<uint8_t, 6>;
 
+// Has the kernel look for the Ethernet address of the host's leaf on this interface.
+void prompt_discovery(NodeId host, int interface);
+
 // Follows the Ethernet address of a port's leaf, for a daemon that writes its own frames. Neighbour
 // discovery stays with the kernel, which sees none of those frames, and so must be prompted.
 class Gateway {
@@ -35,7 +38,6 @@ class Gateway {
   EventLoop& loop_;
   sockaddr_in6 leaf_;
   Descriptor netlink_;
-  Descriptor prompter_;
   Timer timer_;
   Duration retry_;
   std::atomic<Word> address_{Word{{}}};

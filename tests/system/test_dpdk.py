@@ -174,8 +174,8 @@ def test_the_daemon_says_why_it_cannot_drive_an_interface(unstarted: Fabric, lin
     assert daemon.returncode == 1
 
 
-@needs_root
-def test_hosts_move_from_adapters_to_sockets_one_by_one(unstarted: Fabric, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.fixture
+def on_adapters(unstarted: Fabric, monkeypatch: pytest.MonkeyPatch) -> Fabric:
     """The code for real adapters, on a mock of one, with its frames forwarded and received by Linux."""
     fabric = unstarted
     fabric.run("init", "--switches", "kernel", "--nic", "dpdk", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1,
@@ -185,7 +185,27 @@ def test_hosts_move_from_adapters_to_sockets_one_by_one(unstarted: Fabric, monke
         patch.setenv("LD_PRELOAD", str(fabric.program.parent / "tests/libmock_connectx.so"))
         fabric.up()
     assert (fabric.directory / "host0/log").read_text().count("event=dpdk_port") == 2
+    return fabric
 
+
+@needs_root
+def test_a_port_that_is_not_ready_at_the_start_is_used_once_it_is(on_adapters: Fabric) -> None:
+    fabric, host0, log = on_adapters, namespace_of(on_adapters, "host0"), on_adapters.directory / "host0/log"
+    mtu = re.search(r"mtu \d+", host0.run("ip link show leaf0"))[0]
+    with Job(fabric, [0, 1]) as job:
+        host0.run("ip link set leaf0 mtu 1280")
+        restart(fabric, 0)
+        wait_for(lambda: "event=port_not_ready port=0" in log.read_text(), "the complaint")
+        job.advance()
+        host0.run(f"ip link set leaf0 {mtu}")
+        wait_for(lambda: log.read_text().count("event=dpdk_port port=0") == 2, "the port to be opened")
+        fabric.run("fault", "kill", "plane1")
+        job.advance()
+
+
+@needs_root
+def test_hosts_move_from_adapters_to_sockets_one_by_one(on_adapters: Fabric) -> None:
+    fabric = on_adapters
     with Job(fabric, [0, 1]) as job:
         # The leaf is replaced, and the other plane cannot hide a host that has not noticed.
         fabric.run("fault", "kill", "plane1")

@@ -20,6 +20,20 @@ constexpr Duration kRetryFullQueue = 10us;
 // A large transfer has gaps as long as a turn of its sender, which PollBudget would not wait out.
 constexpr Duration kLongestGapInStream = 1ms;
 
+constexpr Duration kBetweenLooksForAdapter = 50ms;
+
+// Stands in for a port that is not open yet, so that the host carries on with its others.
+class DarkQueues final : public FrameQueues {
+  std::span<const ReceivedFrame> receive() override { return {}; }
+  void release() override {}
+  std::byte* add(TrafficClass, int) override { return nullptr; }
+  bool send() override { return true; }
+  void drop_unsent(TrafficClass) override {}
+  void set_interrupt(bool) override {}
+  bool has_carrier() const override { return false; }
+  uint64_t missed() const override { return 0; }
+};
+
 }  // namespace
 
 // Each has its own Codec, for the reasons that NativeNic has.
@@ -46,11 +60,20 @@ BypassNic::BypassNic(EventLoop& loop, NodeId self, SharedPorts ports, SharedPort
       lane_(lane),
       ports_(std::move(ports)),
       port_(port),
-      queues_(port.adapter->open_queues(loop, lane)),
+      queues_(std::make_unique<DarkQueues>()),
       keys_(std::move(keys)),
       codec_(keys_.keys(), self, fresh_seed()),
-      pacer_(port.pacer.for_another_lane()),
-      ethernet_{.source = port.adapter->address()} {}
+      pacer_(port.pacer.for_another_lane()) {
+  take_adapter_if_open();
+}
+
+void BypassNic::take_adapter_if_open() {
+  if (has_adapter_ || !port_.is_open) return;
+  has_adapter_ = true;
+  queues_ = port_.adapter->open_queues(loop_, lane_);
+  ethernet_.source = port_.adapter->address();
+  awaits_interrupt_ = false;
+}
 
 Nic::LaneOpener BypassNic::lane_opener(const Cluster& cluster) const {
   return [this, &cluster](EventLoop& loop, int lane) {
@@ -59,6 +82,7 @@ Nic::LaneOpener BypassNic::lane_opener(const Cluster& cluster) const {
 }
 
 void BypassNic::receive(const Receiver& receiver) {
+  take_adapter_if_open();
   keys_.refresh(codec_);
   for (int reads = 0; reads < kMostReadsAtOnce; ++reads) {
     const std::span frames = queues_->receive();
@@ -88,7 +112,7 @@ void BypassNic::receive(const Receiver& receiver) {
 // The priority class has a queue of its own, and does not wait.
 void BypassNic::send(const Burst& burst, Instant start) {
   has_worked_ = true;
-  if (port_.gateway) ethernet_.destination = port_.gateway->address();
+  if (has_adapter_ && port_.gateway) ethernet_.destination = port_.gateway->address();
   const std::optional<Rate> rate = pacer_.rate();
   const Duration each = rate ? rate->time_for(burst.first().link_bytes()) : Duration();
   const auto now = [this] { return std::max(loop_.now(), handed_over_at_); };
@@ -149,6 +173,7 @@ bool BypassNic::is_streaming(Instant now) {
 
 Instant BypassNic::next_poll() {
   const Instant now = loop_.now();
+  if (!has_adapter_) return now + kBetweenLooksForAdapter;
   const bool streams = is_streaming(now);
   const bool has_worked = std::exchange(has_worked_, false);
   if (!has_worked && awaits_interrupt_) return kNever;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <deque>
+
 #include "config/key_watch.h"
 #include "core/settings/driver_state.h"
 #include "daemon/arrival_batch.h"
@@ -12,12 +15,15 @@ namespace weft::bypass {
 
 // What all lanes share of one port.
 struct SharedPort {
+  explicit SharedPort(const LinkPacer& of_link) : pacer(of_link) {}
+
+  LinkPacer pacer;
+  std::atomic<bool> is_open = false;  // No lane reads the rest before, and it never changes after.
   std::unique_ptr<Adapter> adapter;
   std::unique_ptr<srv6::Gateway> gateway;  // Null where no switch reads Ethernet addresses.
-  LinkPacer pacer;
-  std::string device;  // As Nic::device().
+  std::string device;                      // As Nic::device().
 };
-using SharedPorts = std::shared_ptr<std::vector<SharedPort>>;
+using SharedPorts = std::shared_ptr<std::deque<SharedPort>>;
 
 // A NIC that bypasses the kernel. It copies each packet into one of the adapter's buffers while it
 // tags it, so no application's memory is pinned or borrowed. Each packet has a path of its own.
@@ -37,7 +43,7 @@ class BypassNic final : public Nic {
   Instant flush() override;
   bool is_backed_up() const override { return pacer_.is_blocked() && queues_->waits_for_link(); }
   bool is_dark() const override { return is_dark_; }
-  std::string device() const override { return port_.device; }
+  std::string device() const override { return has_adapter_ ? port_.device : ""; }
   int fixed_run_length() const override { return 1; }
   int least_burst_length() const override { return is_fast_ ? kLongestBurst : 1; }
   // Frames that wait in a longer queue leave the cache before they are read.
@@ -50,6 +56,7 @@ class BypassNic final : public Nic {
   BypassNic(EventLoop& loop, NodeId self, SharedPorts ports, SharedPort& port, int lane,
             KeyWatch keys);
 
+  void take_adapter_if_open();
   void add(const Packet& packet);
   bool hand_over();
   Instant next_poll();
@@ -61,6 +68,7 @@ class BypassNic final : public Nic {
   SharedPorts ports_;
   const SharedPort& port_;
   std::unique_ptr<FrameQueues> queues_;
+  bool has_adapter_ = false;
   KeyWatch keys_;
   Codec codec_;
   Codec* decoder_ = &codec_;  // The first port's, so that no packet can be replayed at another.

@@ -4,10 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <future>
+#include <map>
 
 #include "config/version.h"
 #include "daemon/bypass/bypass_nic.h"
 #include "daemon/bypass/memory_link.h"
+#include "io/worker.h"
 #include "srv6/addresses.h"
 #include "srv6/host_setup.h"
 
@@ -19,22 +22,8 @@ constexpr const char* kModule = "libweft-dpdk.so";
 // A lane that polls is late only by the time that it spends on what has arrived.
 constexpr Duration kLateTurn = 50us;
 
-// Stands in for a port that could not be opened, so that the host carries on with its others.
-class DarkAdapter final : public Adapter, public FrameQueues {
-  srv6::EthernetAddress address() const override { return {}; }
-  std::unique_ptr<FrameQueues> open_queues(EventLoop&, int) override {
-    return std::make_unique<DarkAdapter>();
-  }
-
-  std::span<const ReceivedFrame> receive() override { return {}; }
-  void release() override {}
-  std::byte* add(TrafficClass, int) override { return nullptr; }
-  bool send() override { return true; }
-  void drop_unsent(TrafficClass) override {}
-  void set_interrupt(bool) override {}
-  bool has_carrier() const override { return false; }
-  uint64_t missed() const override { return 0; }
-};
+constexpr Duration kFirstRetry = 250ms;
+constexpr Duration kSlowestRetry = 8s;  // DPDK logs each failure.
 
 Result<const DpdkModule*> load_module() {
   const auto refuse = [](const std::string& why) {
@@ -59,41 +48,113 @@ std::vector<std::string> eal_arguments(const ClusterPlan& plan) {
   return arguments;
 }
 
-Status open_device(SharedPort& shared, const DpdkModule& module, EventLoop& loop,
-                   const Cluster& cluster, NodeId self, Port port) {
-  const Result<srv6::Interface> interface = srv6::find_port(cluster, self, port);
-  if (!interface) return interface.error();
+struct Opened {
+  std::unique_ptr<Adapter> adapter;
+  std::optional<srv6::Interface> interface;  // None for shared memory.
+  std::string device;
+};
+
+Result<Opened> open_device(const DpdkModule& module, const Cluster& cluster,
+                           const srv6::Interface& interface) {
   std::string device = cluster.plan().network.dpdk_device;
-  if (interface->bus_address.empty() && device.find("{pci}") != std::string::npos) {
+  if (interface.bus_address.empty() && device.find("{pci}") != std::string::npos) {
     return Error{ErrorCode::kUnavailable,
-                 interface->name + " is no PCI adapter, so DPDK cannot drive it; write nic = " +
+                 interface.name + " is no PCI adapter, so DPDK cannot drive it; write nic = " +
                      "\"sockets\" in cluster.toml"};
   }
-  boost::replace_all(device, "{pci}", interface->bus_address);
-  boost::replace_all(device, "{interface}", interface->name);
-  auto gateway = std::make_unique<srv6::Gateway>(loop, self, interface->index);
-  auto adapter = module.open_device(device, {cluster.settings().lanes, interface->mtu});
+  boost::replace_all(device, "{pci}", interface.bus_address);
+  boost::replace_all(device, "{interface}", interface.name);
+  auto adapter = module.open_device(device, {cluster.settings().lanes, interface.mtu});
   if (!adapter) return adapter.error();
-  gateway->look_up();  // The leaf has had time to answer by now.
-  shared.adapter = std::move(*adapter);
-  shared.gateway = std::move(gateway);
-  std::error_code is_virtual;
-  shared.device =
-      std::filesystem::canonical("/sys/class/net/" + interface->name + "/device", is_virtual);
-  spdlog::info("event=dpdk_port port={} interface={} device={}", port, interface->name, device);
-  return {};
+  return Opened{std::move(*adapter), interface, device};
 }
 
-Status open_memory(SharedPort& shared, const DpdkModule& module, EventLoop& /*loop*/,
-                   const Cluster& cluster, NodeId self, Port port) {
+Result<Opened> open_port(const DpdkModule& module, const Cluster& cluster, NodeId self, Port port) {
+  if (cluster.plan().switches != SwitchKind::kMemory) {
+    const Result<srv6::Interface> interface = srv6::find_port(cluster, self, port);
+    if (!interface) return interface.error();
+    srv6::prompt_discovery(self, interface->index);  // The leaf answers while the device is opened.
+    return open_device(module, cluster, *interface);
+  }
   const Settings& settings = cluster.settings();
   auto adapter =
       module.open_memory({socket_of_plane(cluster, port), settings.shape.hosts(), self.index()},
                          {settings.lanes, srv6::least_mtu(settings)});
   if (!adapter) return adapter.error();
-  shared.adapter = std::move(*adapter);
-  return {};
+  return Opened{std::move(*adapter)};
 }
+
+// A host's ports. Those that cannot be opened are tried again and again, on a thread of their own,
+// since a driver can take a second over it.
+class DpdkPorts {
+ public:
+  DpdkPorts(const DpdkModule& module, EventLoop& loop, const Cluster& cluster, NodeId self)
+      : module_(module), loop_(loop), cluster_(cluster), self_(self), timer_(loop, [this] {
+          retry();
+        }) {}
+
+  std::deque<SharedPort>& all() { return ports_; }
+
+  // Fails if none can be opened.
+  Status open() {
+    std::vector<Error> errors;
+    for (Port port = 0; port < cluster_.settings().shape.planes; ++port) {
+      ports_.emplace_back(LinkPacer(cluster_.plan(), kLateTurn));
+      const Status opened = install(port, open_port(module_, cluster_, self_, port));
+      if (opened) continue;
+      errors.push_back(opened.error());
+      attempts_.try_emplace(port);
+      spdlog::warn("event=port_not_ready port={} error=\"{}\"", port, opened.error().message);
+    }
+    if (errors.size() == ports_.size()) return errors.front();
+    if (!errors.empty()) timer_.set(loop_.now() + pause_);
+    return {};
+  }
+
+ private:
+  Status install(Port port, Result<Opened> opened) {
+    if (!opened) return opened.error();
+    SharedPort& shared = ports_[port];
+    shared.adapter = std::move(opened->adapter);
+    if (const std::optional<srv6::Interface>& interface = opened->interface) {
+      shared.gateway = std::make_unique<srv6::Gateway>(loop_, self_, interface->index);
+      std::error_code is_virtual;
+      shared.device =
+          std::filesystem::canonical("/sys/class/net/" + interface->name + "/device", is_virtual);
+      spdlog::info("event=dpdk_port port={} interface={} device={}", port, interface->name,
+                   opened->device);
+    }
+    shared.is_open = true;
+    return {};
+  }
+
+  void retry() {
+    for (auto& [port, attempt] : attempts_) {
+      if (attempt.valid() &&
+          (attempt.wait_for(0s) != std::future_status::ready || install(port, attempt.get()))) {
+        continue;
+      }
+      const auto result = std::make_shared<std::promise<Result<Opened>>>();
+      attempt = result->get_future();
+      worker_.run_once([this, result, port = port] {
+        result->set_value(open_port(module_, cluster_, self_, port));
+      });
+    }
+    std::erase_if(attempts_, [](const auto& each) { return !each.second.valid(); });
+    pause_ = std::min(2 * pause_, kSlowestRetry);
+    if (!attempts_.empty()) timer_.set(loop_.now() + pause_);
+  }
+
+  const DpdkModule& module_;
+  EventLoop& loop_;
+  const Cluster& cluster_;
+  NodeId self_;
+  std::deque<SharedPort> ports_;
+  std::map<Port, std::future<Result<Opened>>> attempts_;  // For each that is not open.
+  Timer timer_;
+  Duration pause_ = kFirstRetry;
+  Worker worker_{/*ends_when_idle=*/true};  // Last, so that it stops first.
+};
 
 }  // namespace
 
@@ -103,19 +164,9 @@ Result<Nics> open_dpdk_nics(EventLoop& loop, const Cluster& cluster, NodeId self
   if (!module) return module.error();
   if (Status started = (*module)->start(eal_arguments(plan)); !started) return started.error();
 
-  const auto open_port = plan.switches == SwitchKind::kMemory ? open_memory : open_device;
-  const auto ports = std::make_shared<std::vector<SharedPort>>();
-  std::vector<Error> errors;
-  for (Port port = 0; port < plan.settings.shape.planes; ++port) {
-    ports->push_back({std::make_unique<DarkAdapter>(), nullptr, LinkPacer(plan, kLateTurn)});
-    const Status opened = open_port(ports->back(), **module, loop, cluster, self, port);
-    if (opened) continue;
-    errors.push_back(opened.error());
-    spdlog::warn("event=port_not_ready port={} error=\"{}\" advice=\"then restart weftd\"", port,
-                 opened.error().message);
-  }
-  if (errors.size() == ports->size()) return errors.front();
-  return BypassNic::open(loop, cluster, self, ports, 0);
+  const auto ports = std::make_shared<DpdkPorts>(**module, loop, cluster, self);
+  if (Status opened = ports->open(); !opened) return opened.error();
+  return BypassNic::open(loop, cluster, self, {ports, &ports->all()}, 0);
 }
 
 }  // namespace weft::bypass
