@@ -14,6 +14,7 @@ from local_protocol import SUCCEEDED
 from seccomp import forbidding
 from test_tenants import ALICE, PING, check_alice_is_served, connect, folder, raw_client  # Fixtures too.
 from test_tenants_memory import FIRST, KEEP_SIZE, MB, PUNCH_HOLE, Lender
+from test_tenants_places import test_the_closer_process_lets_go_of_nothing_until_the_daemon_has_ended  # Runs here too.
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
@@ -25,7 +26,7 @@ REFUSAL = "may not use userfaultfd"
 def fabric(program: Path, folder: Path) -> Iterator[Fabric]:
     shared = Fabric(program, folder / "fabric")
     try:
-        shared.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2, under=forbidding("userfaultfd"))
+        shared.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2, under=forbidding("userfaultfd", "pidfd_open"))
         resource.prlimit(shared.pid("host1"), resource.RLIMIT_RSS, (4 * SHARE, 4 * SHARE))
         yield shared
     finally:

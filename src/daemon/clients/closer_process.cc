@@ -43,8 +43,14 @@ class DaemonsEnd {
       : daemon_(daemon), process_(static_cast<int>(syscall(SYS_pidfd_open, daemon, 0))) {}
 
   void await() const {
+    // Where pidfd_open is forbidden this only sleeps. A child gets a new parent once the last
+    // thread of the old one has closed its files.
+    constexpr int kPauseMilliseconds = 5;
     pollfd end{.fd = process_.get(), .events = POLLIN};
-    while (process_.is_open() && poll(&end, 1, -1) < 0 && errno == EINTR) continue;
+    while (getppid() == daemon_ &&
+           poll(&end, 1, process_.is_open() ? -1 : kPauseMilliseconds) <= 0) {
+      continue;
+    }
   }
 
   bool has_begun() const {
