@@ -4,17 +4,18 @@ import resource
 import socket
 import struct
 import time
+from pathlib import Path
 
 import pytest
 
 import local_protocol as protocol
-from fabrics import wait_for
-from test_tenants import ALICE, fabric, file_of, folder, raw_client, received  # Fixtures too.
+from fabrics import Fabric, wait_for
+from test_tenants import ALICE, MALLORY, fabric, file_of, folder, raw_client, received  # Fixtures too.
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
 
-def detach(clients, orders, source):
+def detach(clients, orders, source, receiver_of=lambda slot: 3):
     # The kernel counts descriptors in flight against this limit.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with open(source, "rb") as file:
@@ -26,7 +27,7 @@ def detach(clients, orders, source):
                 client.memory.describe_source(slot, content)
                 client.memory.detach(slot)
                 transfer = number * len(orders) + slot
-                order = struct.pack("IIQII", protocol.FILE, slot, transfer, 3, 1_800_000)
+                order = struct.pack("IIQII", protocol.FILE, slot, transfer, receiver_of(slot), 1_800_000)
                 socket.send_fds(client.socket, [order + b"%d" % transfer], [file.fileno()])
             client.socket.close()
 
@@ -67,3 +68,14 @@ def test_nor_do_several_tenants_together_use_up_the_daemons_descriptors(fabric, 
     assert not any(client.memory.outcome(slot) for client in clients for slot in orders)
     # Those that find one of the host's places are never held back.
     assert count_read(clients, orders) <= 1100 + 1024 + len(clients)
+
+
+def test_a_tenants_sends_do_not_wait_for_its_slowest_while_another_has_half_of_the_descriptors(fabric: Fabric, folder: Path) -> None:
+    greedy, alice, orders = [raw_client(fabric, MALLORY) for _ in range(5)], raw_client(fabric, ALICE), range(250)
+    resource.prlimit(fabric.pid("host0"), resource.RLIMIT_NOFILE, (4400, 4400))
+    fabric.run("fault", "pause", "host3")
+    detach(greedy, orders, file_of(MALLORY, folder, b"x"))
+    wait_for(lambda: count_read(greedy, orders) >= 1100, "the orders to be read")
+    detach([alice], orders, file_of(ALICE, folder, b"x"), lambda slot: 3 if slot < 50 else 2)
+    arrivals = received(fabric, ALICE, "")
+    wait_for(lambda: arrivals.exists() and len(os.listdir(arrivals)) == 200, "the files for the sound host")

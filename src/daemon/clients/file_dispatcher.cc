@@ -151,13 +151,21 @@ ClientTag FileDispatcher::client_of(TransferId id) const {
 
 // They must not use up the daemon's descriptors, since the kernel drops one that arrives when there
 // is none left. A tenant could mark all its orders so, and must not stop others' for good.
+//
+// Half of the descriptors go to whoever comes first. A user whose socket is not read waits for its
+// slowest send, so there is a reserve, of which each may take no more than it leaves.
 bool FileDispatcher::has_room_for_detached(const User& user) {
+  constexpr size_t kFirstFiles = 4;
+  constexpr size_t kDescriptorsPerFile = 2;
   const size_t own = user.closer().shared();
-  if (own == 0) return true;
+  if (own < kFirstFiles) return true;
   if (user.is_tenant() && own >= 2 * FileService::kMostTransfers) return false;
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
-  return Closer::descriptors_shared_by_all() < descriptors.rlim_cur / 2;
+  const size_t common = descriptors.rlim_cur / 2;
+  const size_t reserve = descriptors.rlim_cur / 8;
+  const size_t taken = Closer::descriptors_shared_by_all();
+  return taken < common || taken + kDescriptorsPerFile * own < common + reserve;
 }
 
 void FileDispatcher::order(const User& user, const FileOrder& order, std::string_view name,
