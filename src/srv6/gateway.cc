@@ -30,29 +30,25 @@ struct NeighbourAnswer {
   std::array<rtattr, 128> attributes;
 };
 
-sockaddr_in6 address_of_leaf(NodeId host, int interface) {
-  sockaddr_in6 leaf{.sin6_family = AF_INET6,
-                    .sin6_port = htons(kDiscardPort),
-                    .sin6_scope_id = static_cast<uint32_t>(interface)};
+}  // namespace
+
+Gateway::Sockets::Sockets(NodeId host, int interface)
+    : leaf{.sin6_family = AF_INET6,
+           .sin6_port = htons(kDiscardPort),
+           .sin6_scope_id = static_cast<uint32_t>(interface)},
+      netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE)),
+      prompter(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   inet_pton(AF_INET6, gateway_of(host).c_str(), &leaf.sin6_addr);
-  return leaf;
+  prompt();
 }
 
-void send_nothing_to(const sockaddr_in6& leaf) {
-  const Descriptor prompter(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+void Gateway::Sockets::prompt() const {
   sendto(prompter.get(), "", 0, 0, reinterpret_cast<const sockaddr*>(&leaf), sizeof(leaf));
 }
 
-}  // namespace
-
-void prompt_discovery(NodeId host, int interface) {
-  send_nothing_to(address_of_leaf(host, interface));
-}
-
-Gateway::Gateway(EventLoop& loop, NodeId host, int interface)
+Gateway::Gateway(EventLoop& loop, Sockets sockets)
     : loop_(loop),
-      leaf_(address_of_leaf(host, interface)),
-      netlink_(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE)),
+      sockets_(std::move(sockets)),
       timer_(loop, [this] { look_up(); }),
       retry_(kFirstRetry) {
   look_up();
@@ -63,7 +59,7 @@ void Gateway::look_up() {
     retry_ = kFirstRetry;
     return timer_.set(loop_.now() + kBetweenLooks);
   }
-  send_nothing_to(leaf_);
+  sockets_.prompt();
   timer_.set(loop_.now() + retry_);
   retry_ = std::min(4 * retry_, kBetweenLooks);
 }
@@ -71,11 +67,12 @@ void Gateway::look_up() {
 // Returns the state of the kernel's entry. The kernel has answered by the time that send() returns.
 uint16_t Gateway::read_neighbour() {
   const NeighbourRequest request{
-      .neighbour = {.ndm_family = AF_INET6, .ndm_ifindex = static_cast<int>(leaf_.sin6_scope_id)},
-      .address = leaf_.sin6_addr};
-  send(netlink_.get(), &request, sizeof(request), 0);
+      .neighbour = {.ndm_family = AF_INET6,
+                    .ndm_ifindex = static_cast<int>(sockets_.leaf.sin6_scope_id)},
+      .address = sockets_.leaf.sin6_addr};
+  send(sockets_.netlink.get(), &request, sizeof(request), 0);
   NeighbourAnswer answer{};
-  ssize_t left = recv(netlink_.get(), &answer, sizeof(answer), 0);
+  ssize_t left = recv(sockets_.netlink.get(), &answer, sizeof(answer), 0);
   if (answer.header.nlmsg_type != RTM_NEWNEIGH) return NUD_NONE;
   left -= ssize_t{offsetof(NeighbourAnswer, attributes)};
   for (rtattr* each = answer.attributes.data(); RTA_OK(each, left); each = RTA_NEXT(each, left)) {

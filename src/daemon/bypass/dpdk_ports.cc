@@ -51,10 +51,11 @@ std::vector<std::string> eal_arguments(const ClusterPlan& plan) {
 struct Opened {
   std::unique_ptr<Adapter> adapter;
   std::optional<srv6::Interface> interface;  // None for shared memory.
+  std::optional<srv6::Gateway::Sockets> gateway;
   std::string device;
 };
 
-Result<Opened> open_device(const DpdkModule& module, const Cluster& cluster,
+Result<Opened> open_device(const DpdkModule& module, const Cluster& cluster, NodeId self,
                            const srv6::Interface& interface) {
   std::string device = cluster.plan().network.dpdk_device;
   if (interface.bus_address.empty() && device.find("{pci}") != std::string::npos) {
@@ -64,17 +65,17 @@ Result<Opened> open_device(const DpdkModule& module, const Cluster& cluster,
   }
   boost::replace_all(device, "{pci}", interface.bus_address);
   boost::replace_all(device, "{interface}", interface.name);
+  srv6::Gateway::Sockets gateway(self, interface.index);  // The leaf answers meanwhile.
   auto adapter = module.open_device(device, {cluster.settings().lanes, interface.mtu});
   if (!adapter) return adapter.error();
-  return Opened{std::move(*adapter), interface, device};
+  return Opened{std::move(*adapter), interface, std::move(gateway), device};
 }
 
 Result<Opened> open_port(const DpdkModule& module, const Cluster& cluster, NodeId self, Port port) {
   if (cluster.plan().switches != SwitchKind::kMemory) {
     const Result<srv6::Interface> interface = srv6::find_port(cluster, self, port);
     if (!interface) return interface.error();
-    srv6::prompt_discovery(self, interface->index);  // The leaf answers while the device is opened.
-    return open_device(module, cluster, *interface);
+    return open_device(module, cluster, self, *interface);
   }
   const Settings& settings = cluster.settings();
   auto adapter =
@@ -107,7 +108,7 @@ class DpdkPorts {
       spdlog::warn("event=port_not_ready port={} error=\"{}\"", port, opened.error().message);
     }
     if (errors.size() == ports_.size()) return errors.front();
-    if (!errors.empty()) timer_.set(loop_.now() + pause_);
+    retry();  // At once, so that the worker inherits this thread's present network namespace.
     return {};
   }
 
@@ -117,7 +118,7 @@ class DpdkPorts {
     SharedPort& shared = ports_[port];
     shared.adapter = std::move(opened->adapter);
     if (const std::optional<srv6::Interface>& interface = opened->interface) {
-      shared.gateway = std::make_unique<srv6::Gateway>(loop_, self_, interface->index);
+      shared.gateway = std::make_unique<srv6::Gateway>(loop_, std::move(*opened->gateway));
       std::error_code is_virtual;
       shared.device =
           std::filesystem::canonical("/sys/class/net/" + interface->name + "/device", is_virtual);
@@ -153,7 +154,7 @@ class DpdkPorts {
   std::map<Port, std::future<Result<Opened>>> attempts_;  // For each that is not open.
   Timer timer_;
   Duration pause_ = kFirstRetry;
-  Worker worker_{/*ends_when_idle=*/true};  // Last, so that it stops first.
+  Worker worker_;  // Last, so that it stops first.
 };
 
 }  // namespace
