@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <fstream>
 
 #include "io/descriptor.h"
 
@@ -28,6 +29,12 @@ bool has_process_ended(pid_t process) {
   if (!handle.is_open()) return errno == ESRCH;
   pollfd ending{handle.get(), POLLIN, 0};
   return poll(&ending, 1, 0) == 1;
+}
+
+uint64_t read_boot_id() {
+  uint64_t id = 0;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> std::hex >> id;
+  return id;
 }
 
 }  // namespace weft

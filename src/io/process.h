@@ -15,4 +15,7 @@ uint64_t own_pid_namespace();
 // True only when that is certain. A process that its parent has yet to reap has ended.
 bool has_process_ended(pid_t process);
 
+// The kernel draws a new one each time that the machine starts.
+uint64_t read_boot_id();
+
 }  // namespace weft

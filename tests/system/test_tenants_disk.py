@@ -4,10 +4,11 @@ import itertools
 import os
 import shutil
 from pathlib import Path
+from typing import Iterator
 
 import pytest
 
-from c_api import OK, Failure
+from c_api import OK, Failure, Library
 from fabrics import Fabric, wait_for
 from test_tenants import ALICE, MALLORY, acting_as, file_of, folder, pytestmark  # A fixture, and marks.
 
@@ -62,6 +63,17 @@ def disk(program, library, folder):
         yield made
 
 
+@contextlib.contextmanager
+def removed_but_held(files: list[Path]) -> Iterator[list[int]]:
+    with contextlib.ExitStack() as held:
+        places = [os.open(file, os.O_PATH) for file in files]
+        for file, place in zip(files, places):
+            held.callback(os.close, place)
+            file.unlink()
+        wait_for(lambda: not any(os.fstat(place).st_nlink for place in places), "the daemon to let go")
+        yield places
+
+
 @pytest.mark.parametrize("hiding", ["moved", "open"])
 def test_a_file_counts_for_as_long_as_it_takes_up_the_disk(disk, hiding):
     with contextlib.ExitStack() as hidden:
@@ -88,17 +100,32 @@ def test_a_removed_file_counts_while_it_is_held_without_being_open(program, libr
     """As by a mount."""
     with contextlib.closing(SmallDisk(program, library, folder)) as disk:
         disk.begin("prlimit", f"--nofile={descriptors}")
-        with contextlib.ExitStack() as held:
-            files = [disk.state / f"users/{MALLORY}/file{number}" for number in range(count)]
-            for file in files:
-                wait_for(lambda: disk.takes(MALLORY, file.name, size), "room for a file within the share")
-            places = [os.open(file, os.O_PATH) for file in files]
-            for file, place in zip(files, places):
-                held.callback(os.close, place)
-                file.unlink()
-            wait_for(lambda: not any(os.fstat(place).st_nlink for place in places), "the daemon to let go")
+        files = [disk.state / f"users/{MALLORY}/file{number}" for number in range(count)]
+        for file in files:
+            wait_for(lambda: disk.takes(MALLORY, file.name, size), "room for a file within the share")
+        with removed_but_held(files) as places:
             assert not disk.takes(MALLORY, "more", DISK // 5)
             assert all(Path(f"/proc/self/fd/{place}").read_bytes() == bytes(size) for place in places)
+        wait_for(lambda: disk.takes(MALLORY, "more", DISK * 2 // 5), "room for Mallory")
+
+
+@pytest.mark.parametrize("descriptors, size, count", [(1024, DISK // 10, 4), (128, DISK // 64, 24)],
+                         ids=["few files", "more files than the daemon can pin"])
+@pytest.mark.parametrize("restarts", ["before", "after", "before and after"])
+def test_so_it_does_if_the_daemon_restarts_around_its_removal(program: Path, library: Library, folder: Path, descriptors: int, size: int, count: int, restarts: str) -> None:
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin("prlimit", f"--nofile={descriptors}")
+        files = [disk.state / f"users/{MALLORY}/file{number}" for number in range(count)]
+        for file in files:
+            wait_for(lambda: disk.takes(MALLORY, file.name, size), "room for a file within the share")
+        if "before" in restarts:
+            disk.restart_receiver()
+            assert disk.takes(ALICE, "hers", 1)
+        with removed_but_held(files):
+            assert not disk.takes(MALLORY, "more", DISK // 5)
+            if "after" in restarts:
+                disk.restart_receiver()
+                assert not disk.takes(MALLORY, "more", DISK // 5)
         wait_for(lambda: disk.takes(MALLORY, "more", DISK * 2 // 5), "room for Mallory")
 
 

@@ -6,8 +6,8 @@
 #include <sys/ioctl.h>
 
 #include <array>
-#include <fstream>
 
+#include "io/process.h"
 #include "io/record_file.h"
 #include "io/thread.h"
 
@@ -29,11 +29,9 @@ HoleFiller::~HoleFiller() {
   ledger_->leave_holes_to_kernel();
 }
 
-// The kernel draws a new boot id each time that the machine starts, which frees all memory.
+// A restart of the machine frees all memory.
 void HoleFiller::keep_count_in(const std::filesystem::path& path) {
-  uint64_t boot_id = 0;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> std::hex >> boot_id;
-  ledger_->keep_count_in(open_record_file(path, boot_id));
+  ledger_->keep_count_in(open_record_file(path, read_boot_id()));
 }
 
 Result<HoleFiller::Adopted> HoleFiller::adopt(std::shared_ptr<ClientMemory> memory, int descriptor,

@@ -9,6 +9,7 @@
 
 #include "core/base/time.h"
 #include "io/descriptor.h"
+#include "io/disk/tenant_access.h"
 #include "io/disk/whole_io.h"
 #include "io/thread.h"
 
@@ -46,6 +47,10 @@ std::string link_name(uint64_t inode, uint64_t size) {
   return fmt::format("{}-{}", size, inode);
 }
 
+UserId tenant_named_by(const fs::path& links) {
+  return static_cast<UserId>(std::strtoul(links.filename().c_str(), nullptr, 10));
+}
+
 uint64_t size_named_by(const fs::path& link) {
   return std::strtoull(link.filename().c_str(), nullptr, 10);
 }
@@ -60,7 +65,10 @@ bool remove_if_superseded(const fs::path& link, uint64_t inode) {
 
 }  // namespace
 
-HeldFiles::HeldFiles(fs::path folder) : folder_(std::move(folder)) {
+HeldFiles::HeldFiles(fs::path folder, fs::path delivered)
+    : folder_(std::move(folder)),
+      delivered_(std::move(delivered)),
+      inodes_(folder_.parent_path() / "unlinked") {
   if (access(folder_.c_str(), F_OK) == 0) start_sweeping();
 }
 
@@ -71,6 +79,7 @@ HeldFiles::~HeldFiles() {
   lock.unlock();
   changed_.notify_one();
   sweeper_.join();
+  inodes_.read_events();
 }
 
 fs::path HeldFiles::link_of(UserId tenant, uint64_t inode, uint64_t size) const {
@@ -79,6 +88,7 @@ fs::path HeldFiles::link_of(UserId tenant, uint64_t inode, uint64_t size) const 
 
 bool HeldFiles::has(UserId tenant, uint64_t inode, uint64_t size) {
   const std::lock_guard lock(freeing_);
+  inodes_.note_found(inode);
   if (inodes_.is_watched(inode)) return true;
   // In a copy of the state directory, the names no longer match the inodes.
   struct stat facts {};
@@ -115,9 +125,7 @@ void HeldFiles::resume(UserId tenant, UserId share, uint64_t inode, uint64_t siz
 
 std::vector<UserId> HeldFiles::tenants() const {
   std::vector<UserId> ids;
-  for_each_in(folder_, [&](const fs::path& links) {
-    ids.push_back(static_cast<UserId>(std::strtoul(links.filename().c_str(), nullptr, 10)));
-  });
+  for_each_in(folder_, [&](const fs::path& links) { ids.push_back(tenant_named_by(links)); });
   return ids;
 }
 
@@ -153,7 +161,28 @@ bool HeldFiles::free_if_unused(const fs::path& link) {
   if (is_in_use(link)) return false;
   struct stat facts {};
   if (lstat(link.c_str(), &facts) != 0) return errno == ENOENT;
-  return facts.st_nlink == 1 && inodes_.unlink_and_watch(link, facts.st_ino);
+  return facts.st_nlink == 1 &&
+         inodes_.unlink_and_watch(tenant_named_by(link.parent_path()), link, facts.st_ino);
+}
+
+// A file is examined again through its descriptor, since the tenant can put another in its place.
+void HeldFiles::find_missing() {
+  std::unique_lock lock(freeing_);
+  const auto missing = inodes_.list_missing();
+  lock.unlock();
+  struct stat own {};
+  stat(folder_.c_str(), &own);
+  for (const auto& [tenant, inodes] : missing) {
+    walk_tenants_folder(delivered_ / std::to_string(tenant),
+                        [&, &inodes = inodes](const fs::path& path, struct stat facts) {
+                          if (!inodes.contains(facts.st_ino)) return;
+                          Descriptor place(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+                          if (fstat(place.get(), &facts) != 0 || facts.st_dev != own.st_dev) return;
+                          if (!S_ISREG(facts.st_mode) || facts.st_uid != geteuid()) place = {};
+                          const std::lock_guard freeing(freeing_);
+                          inodes_.note_found(facts.st_ino, std::move(place));
+                        });
+  }
 }
 
 // If the system has no thread to give, the next file makes another attempt.
@@ -167,6 +196,7 @@ void HeldFiles::start_sweeping() {
 }
 
 void HeldFiles::sweep_until_stopped() {
+  find_missing();
   Clock::time_point rested;
   std::unique_lock lock(mutex_);
   while (!changed_.wait_until(lock, rested, [this] { return is_stopping_; })) {
@@ -179,6 +209,7 @@ void HeldFiles::sweep_until_stopped() {
     {
       const std::lock_guard freeing(freeing_);
       inodes_.unpin_nameless();
+      inodes_.read_events();
     }
     rested = std::max(rested, start - kMostRestSaved) +
              std::min(kRestAfterSweeping * (Clock::now() - start), kLongestRest);

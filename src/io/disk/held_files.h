@@ -20,7 +20,8 @@ namespace weft {
 // LiveInodes sees its end.
 class HeldFiles {
  public:
-  explicit HeldFiles(std::filesystem::path folder);
+  // `delivered` has a folder for each tenant, to which its files are moved when they have arrived.
+  HeldFiles(std::filesystem::path folder, std::filesystem::path delivered);
   ~HeldFiles();
 
   // These block, and are for one thread. `size` is what the file is to grow to.
@@ -45,10 +46,12 @@ class HeldFiles {
   std::filesystem::path link_of(UserId tenant, uint64_t inode, uint64_t size) const;
   uint64_t sweep(const std::filesystem::path& links);
   bool free_if_unused(const std::filesystem::path& link);
+  void find_missing();
   void start_sweeping();
   void sweep_until_stopped();
 
   std::filesystem::path folder_;
+  std::filesystem::path delivered_;
   std::mutex freeing_;  // Two threads that had one file open would each take it to be in use.
   LiveInodes inodes_;   // Under that lock too.
   std::mutex mutex_;

@@ -12,6 +12,7 @@
 #include <array>
 #include <fstream>
 #include <string>
+#include <utility>
 
 namespace weft {
 namespace {
@@ -35,7 +36,8 @@ size_t count_most_pins() {
 
 }  // namespace
 
-LiveInodes::LiveInodes() : most_watches_(read_most_watches()), most_pins_(count_most_pins()) {}
+LiveInodes::LiveInodes(fs::path notes)
+    : most_watches_(read_most_watches()), most_pins_(count_most_pins()), notes_(std::move(notes)) {}
 
 bool LiveInodes::has_room_for(UserId share) {
   read_events();
@@ -47,10 +49,9 @@ bool LiveInodes::has_room_for(UserId share) {
 void LiveInodes::pin(File file) {
   const uint64_t inode = file.inode;
   if (pinned_.contains(inode) || is_watched(inode)) return;
-  if (!inotify_.is_open()) inotify_ = Descriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   Descriptor place(open(file.first_name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   // Its second name still counts it until it is removed.
-  if (!inotify_.is_open() || !place.is_open()) return;
+  if (!open_inotify() || !place.is_open()) return;
 
   Share& share = shares_[file.share];
   const bool keeps_pin = may_stay_pinned(file, place);
@@ -73,9 +74,13 @@ bool LiveInodes::may_stay_pinned(const File& file, const Descriptor& place) cons
                          most_pins_ - std::min(most_pins_, pinned_.size()));
 }
 
-bool LiveInodes::unlink_and_watch(const fs::path& second_name, uint64_t inode) {
+// An earlier daemon's file has no pin. Its second name serves instead, though some kernels then
+// report its end at once.
+bool LiveInodes::unlink_and_watch(UserId tenant, const fs::path& second_name, uint64_t inode) {
+  const bool is_pinned = pinned_.contains(inode);
+  Descriptor place(is_pinned ? -1 : open(second_name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   if (unlink(second_name.c_str()) != 0) return false;
-  if (pinned_.contains(inode)) watch(inode);
+  is_pinned ? watch(inode) : start_watch({tenant, tenant, inode}, std::move(place));
   return true;
 }
 
@@ -87,26 +92,53 @@ void LiveInodes::unpin_nameless() {
   }
 }
 
-// If the pin was the last reference, closing it frees the file, and the watch reports that at once.
+bool LiveInodes::open_inotify() {
+  if (!inotify_.is_open()) inotify_ = Descriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  return inotify_.is_open();
+}
+
 void LiveInodes::watch(uint64_t inode) {
   const auto entry = pinned_.extract(inode);
-  const auto& [file, place] = entry.mapped();
+  auto& [file, place] = entry.mapped();
   Share& share = shares_.at(file.share);
   --share.pins;
+  --share.files;
+  start_watch({file.tenant, file.share, inode, file.size}, std::move(place));
+}
+
+void LiveInodes::start_watch(Watched file, Descriptor place) {
   struct stat facts {};
+  if (!open_inotify() || fstat(place.get(), &facts) != 0) return;
   const int number = inotify_add_watch(
       inotify_.get(), fmt::format("/proc/self/fd/{}", place.get()).c_str(), IN_DELETE_SELF);
   // An administrator may have given the file away. No tenant can do that.
-  if (number < 0 || fstat(place.get(), &facts) != 0) {
-    --share.files;
-    return;
-  }
-  watches_[number] = {file.tenant, file.share, inode};
-  watched_inodes_.insert(inode);
+  if (number < 0 || watches_.contains(number)) return;
+  read_events();  // Its number may be that of a file whose end has not been read yet.
   // A file that has been removed grows no further.
-  const uint64_t size = facts.st_nlink > 0 ? file.size : 0;
-  watched_bytes_[file.tenant][inode] =
-      std::max<uint64_t>(size, facts.st_blocks * 512) + kBytesBesideFile;
+  file.bytes = std::max<uint64_t>(facts.st_nlink > 0 ? file.bytes : 0, facts.st_blocks * 512);
+  ++shares_[file.share].files;
+  watches_[number] = file;
+  watched_inodes_.insert(file.inode);
+  watched_bytes_[file.tenant][file.inode] = file.bytes + kBytesBesideFile;
+  // If that was the last reference, closing it frees the file, and the watch reports that at once.
+  place = {};
+  read_events();
+  if (watches_.contains(number)) notes_.add(file);
+}
+
+std::map<UserId, std::unordered_set<uint64_t>> LiveInodes::list_missing() {
+  read_events();
+  std::map<UserId, std::unordered_set<uint64_t>> inodes;
+  for (const auto& [inode, file] : missing_) inodes[file.tenant].insert(inode);
+  return inodes;
+}
+
+void LiveInodes::note_found(uint64_t inode, Descriptor place) {
+  read_events();
+  const auto found = missing_.extract(inode);
+  if (!found) return;
+  notes_.remove(found.mapped());
+  if (place.is_open()) start_watch(found.mapped(), std::move(place));
 }
 
 bool LiveInodes::is_watched(uint64_t inode) {
@@ -117,16 +149,27 @@ bool LiveInodes::is_watched(uint64_t inode) {
 uint64_t LiveInodes::bytes_watched(UserId tenant) {
   read_events();
   uint64_t sum = 0;
+  for (const auto& [inode, file] : missing_) {
+    if (file.tenant == tenant) sum += file.bytes + kBytesBesideFile;
+  }
+  if (sum > 0) least_bytes_used_ = std::min(least_bytes_used_, notes_.bytes_used());
+  sum = std::min(sum, least_bytes_used_);
   for (const auto& [inode, bytes] : watched_bytes_[tenant]) sum += bytes;
   return sum;
 }
 
 void LiveInodes::list_watched(UserId tenant, std::unordered_set<uint64_t>& inodes) {
   for (const auto& [inode, bytes] : watched_bytes_[tenant]) inodes.insert(inode);
+  for (const auto& [inode, file] : missing_) {
+    if (file.tenant == tenant) inodes.insert(inode);
+  }
 }
 
 // Any event ends its watch. None carries a name, so all have one size.
 void LiveInodes::read_events() {
+  if (!std::exchange(has_read_notes_, true)) {
+    for (const Watched& file : notes_.read()) missing_[file.inode] = file;
+  }
   if (!inotify_.is_open()) return;
   alignas(inotify_event) std::array<char, 256 * sizeof(inotify_event)> events;
   bool has_lost_some = false;

@@ -6,6 +6,7 @@
 
 #include "core/base/users.h"
 #include "io/descriptor.h"
+#include "io/disk/inode_notes.h"
 
 namespace weft {
 
@@ -20,6 +21,9 @@ inline constexpr uint64_t kBytesBesideFile = 16 << 10;
 // So a file can be watched only once its second name in HeldFiles is gone. Until then it is pinned:
 // a descriptor keeps a way to it, by the one name that its tenant can move, remove and hold.
 //
+// Watches end with the daemon. The next one goes on counting their files, and watches those that it
+// finds again. The others count until the machine restarts, but never for more than the disk holds.
+//
 // It blocks, and is for one thread at a time.
 class LiveInodes {
  public:
@@ -32,7 +36,7 @@ class LiveInodes {
     std::filesystem::path second_name;
   };
 
-  LiveInodes();
+  explicit LiveInodes(std::filesystem::path notes);
 
   // Each file will need one of the watches that the system allows this user.
   bool has_room_for(UserId share);
@@ -41,8 +45,8 @@ class LiveInodes {
   // not happen once it has arrived: its ctime would move, and a reader would take it for changed.
   void pin(File file);
 
-  // Removes a second name, and watches its file if that was pinned. Returns whether it is gone.
-  bool unlink_and_watch(const std::filesystem::path& second_name, uint64_t inode);
+  // Removes a second name, and watches its file. Returns whether that name is gone.
+  bool unlink_and_watch(UserId tenant, const std::filesystem::path& second_name, uint64_t inode);
 
   // Lets go of files whose second names somebody else has removed.
   void unpin_nameless();
@@ -51,6 +55,16 @@ class LiveInodes {
   bool is_watched(uint64_t inode);
   uint64_t bytes_watched(UserId tenant);
   void list_watched(UserId tenant, std::unordered_set<uint64_t>& inodes);
+
+  // The files that an earlier daemon watched, and that have not been found again, by tenant.
+  std::map<UserId, std::unordered_set<uint64_t>> list_missing();
+
+  // A file has this number now. If that was a missing file's, it is that one, or that one is gone.
+  // With a descriptor it is watched from now on.
+  void note_found(uint64_t inode, Descriptor place = {});
+
+  // Also forgets the notes of files that have ended, which the next daemon would go on counting.
+  void read_events();
 
  private:
   struct Share {
@@ -61,16 +75,13 @@ class LiveInodes {
     File file;
     Descriptor place;
   };
-  struct Watched {
-    UserId tenant = kOperator;
-    UserId share = kOperator;
-    uint64_t inode = 0;
-  };
+  using Watched = InodeNotes::Note;
   using Watches = std::map<int, Watched>;
 
   bool may_stay_pinned(const File& file, const Descriptor& place) const;
+  bool open_inotify();
   void watch(uint64_t inode);
-  void read_events();
+  void start_watch(Watched file, Descriptor place);
   void forget_lost_watches();
   Watches::iterator forget(Watches::iterator watch);
 
@@ -82,6 +93,10 @@ class LiveInodes {
   Watches watches_;
   std::map<UserId, std::map<uint64_t, uint64_t>> watched_bytes_;  // By tenant and inode.
   std::unordered_set<uint64_t> watched_inodes_;
+  InodeNotes notes_;
+  bool has_read_notes_ = false;
+  std::map<uint64_t, Watched> missing_;
+  uint64_t least_bytes_used_ = UINT64_MAX;  // Of the whole disk, while files were missing.
 };
 
 }  // namespace weft

@@ -79,6 +79,17 @@ Result<bool> restore_subfolders(const fs::path& folder, const fs::path& shown, U
 
 }  // namespace
 
+void walk_tenants_folder(const fs::path& folder, const VisitEntry& visit) {
+  std::error_code error;
+  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
+                                         error);
+  for (; !error && entry != fs::end(entry); entry.increment(error)) {
+    if (entry.depth() >= kDeepestFolder) entry.disable_recursion_pending();
+    struct stat facts {};
+    if (lstat(entry->path().c_str(), &facts) == 0) visit(entry->path(), facts);
+  }
+}
+
 Status let_tenant_read(const fs::path& file, UserId tenant) {
   return set_access_list(file, fmt::format("u::rw-,u:{}:r--,g::---,m::r--,o::---", tenant));
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
+#include <functional>
 
 #include "core/base/result.h"
 #include "core/base/users.h"
@@ -15,5 +18,9 @@ Status let_tenant_read(const std::filesystem::path& file, UserId tenant);
 // the tenant's HeldFiles. Fails if a subfolder cannot be shown to be the tenant's.
 Status give_folder_to_tenant(const std::filesystem::path& folder,
                              const std::filesystem::path& links, UserId tenant);
+
+// The tenant decides how long this takes.
+using VisitEntry = std::function<void(const std::filesystem::path&, const struct stat&)>;
+void walk_tenants_folder(const std::filesystem::path& folder, const VisitEntry& visit);
 
 }  // namespace weft

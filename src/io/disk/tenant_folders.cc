@@ -24,7 +24,6 @@ constexpr uint64_t kLargestReserve = uint64_t{1} << 30;
 constexpr int kRestAfterCounting = 20;  // Times as long as the count took.
 constexpr std::chrono::seconds kMostRestSaved(5);
 constexpr std::chrono::milliseconds kLongestWaitForWalk(50);
-constexpr int kDeepestCounted = 128;  // No name goes deeper, and each level takes a descriptor.
 
 // The ledger is counted again at this length, to forget the files that have arrived.
 constexpr size_t kUsualMostArriving = 4096;
@@ -35,18 +34,11 @@ uint64_t bytes_missing(const struct stat& facts, uint64_t size) {
 
 // What the tenant wrote itself, and the files that an older release saved without a second name.
 uint64_t bytes_not_held_in(const fs::path& folder, const std::unordered_set<uint64_t>& held) {
-  std::error_code error;
   uint64_t bytes = 0;
-  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
-                                         error);
-  for (; !error && entry != fs::end(entry); entry.increment(error)) {
-    if (entry.depth() >= kDeepestCounted) entry.disable_recursion_pending();
-    struct stat facts {};
-    if (lstat(entry->path().c_str(), &facts) != 0) continue;
-    if (S_ISREG(facts.st_mode) && facts.st_nlink > 1 && facts.st_uid == geteuid()) continue;
-    if (held.contains(facts.st_ino)) continue;
-    bytes += facts.st_blocks * 512 + kBytesBesideFile;
-  }
+  walk_tenants_folder(folder, [&](const fs::path&, const struct stat& facts) {
+    if (S_ISREG(facts.st_mode) && facts.st_nlink > 1 && facts.st_uid == geteuid()) return;
+    if (!held.contains(facts.st_ino)) bytes += facts.st_blocks * 512 + kBytesBesideFile;
+  });
   return bytes;
 }
 

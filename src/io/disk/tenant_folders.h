@@ -10,6 +10,7 @@
 
 #include "core/base/result.h"
 #include "core/base/users.h"
+#include "core/files/file_request.h"
 #include "io/disk/held_files.h"
 #include "io/disk/thread_pool.h"
 #include "io/subordinate_ids.h"
@@ -24,7 +25,7 @@ namespace weft {
 class TenantFolders {
  public:
   explicit TenantFolders(std::filesystem::path state)
-      : state_(std::move(state)), held_(state_ / kHeldFolder) {}
+      : state_(std::move(state)), held_(state_ / kHeldFolder, state_ / kTenantsFolder) {}
 
   // See Directory::assign. It blocks. The error is kUnavailable until the tenant's folder has been
   // walked once, since only that finds the files which an earlier daemon kept no link to.
