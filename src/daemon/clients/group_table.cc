@@ -133,6 +133,7 @@ void GroupTable::forget_idle_groups(UserState& own) {
       continue;
     }
     each = own.vacant.erase(each);
+    timers_.cancel(id, groups_.at(id).group->share());
     groups_.erase(id);
     busy_.erase(id);
     daemon_.host.keep_outcomes(id, false);
@@ -154,7 +155,12 @@ std::optional<HostId> GroupTable::caller_of(const User& user, const GroupKey& ke
 Instant GroupTable::add(LocalGroup& group, const Submit& submit, Finish finish, Part part,
                         Instant now) {
   busy_.insert(group.id());
-  return group.add(submit, finish, std::move(part), now);
+  return timers_.look_by(group.id(), group.share(),
+                         group.add(submit, finish, std::move(part), now));
+}
+
+Instant GroupTable::review_timeouts(LocalGroup& group, Instant now) {
+  return timers_.look_by(group.id(), group.share(), group.review_timeouts(now));
 }
 
 void GroupTable::keep_successes(const User& user, const PastSuccesses& past) {
@@ -170,7 +176,11 @@ void GroupTable::restore(const User& user, const PastSuccesses& past, Instant no
 
 Instant GroupTable::complete(const Completion& completion, Instant now) {
   const auto entry = groups_.find(completion.id.group);
-  return entry != groups_.end() ? entry->second.group->complete(completion, now) : kNever;
+  if (entry == groups_.end()) return kNever;
+  LocalGroup& group = *entry->second.group;
+  const Instant again = group.complete(completion, now);
+  if (!group.has_operations()) busy_.erase(group.id());
+  return timers_.look_by(group.id(), group.share(), again);
 }
 
 void GroupTable::note_failure(GroupId id) {
@@ -238,13 +248,13 @@ Instant GroupTable::expire(Instant now, const OnVanished& on_vanished) {
   }
   failures_.expire(now);
   votes_.make_standing_calls(now);
-  Instant next = std::min(memberships_.deadline(), failures_.deadline());
-  for (auto id = busy_.begin(); id != busy_.end();) {
-    LocalGroup& group = *groups_.at(*id).group;
-    next = std::min(next, group.expire(now));
-    id = group.has_operations() ? std::next(id) : busy_.erase(id);
-  }
-  return next;
+  const Instant next_look = timers_.expire(now, [&](GroupId id) {
+    LocalGroup& group = *groups_.at(id).group;
+    const Instant again = group.expire(now);
+    if (!group.has_operations()) busy_.erase(id);
+    return GroupTimers::Look{again, group.count_operations()};
+  });
+  return std::min({next_look, memberships_.deadline(), failures_.deadline()});
 }
 
 std::vector<Gathering> GroupTable::gatherings(Instant now) const {

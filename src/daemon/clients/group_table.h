@@ -6,6 +6,7 @@
 #include <span>
 
 #include "daemon/clients/group_failures.h"
+#include "daemon/clients/group_timers.h"
 #include "daemon/clients/local_group.h"
 #include "daemon/clients/user.h"
 #include "daemon/clients/vote_requests.h"
@@ -30,8 +31,9 @@ class GroupTable : public RankDirectory, private RankService {
 
   std::optional<HostId> caller_of(const User& user, const GroupKey& key) const;
 
-  // Like complete(), this returns when expire() is next due.
+  // Like complete(), these return when expire() is next due.
   Instant add(LocalGroup& group, const Submit& submit, Finish finish, Part part, Instant now);
+  Instant review_timeouts(LocalGroup& group, Instant now);
 
   // The first keeps a success for the ranks that ask later. The second ends what waits for it now.
   void keep_successes(const User& user, const PastSuccesses& past);
@@ -90,6 +92,7 @@ class GroupTable : public RankDirectory, private RankService {
   std::map<UserId, UserState> users_;
   std::map<GroupId, Entry> groups_;  // Up to a million, so nothing may walk them all.
   std::set<GroupId> busy_;           // All that have operations, and some that had.
+  GroupTimers timers_;
   std::vector<GroupId> newly_failed_;
   std::map<GroupRank, UserId> found_gone_;  // They depart once the host has returned.
   uint64_t joins_ = 0;

@@ -113,6 +113,7 @@ class LocalGroup {
 
   bool has_ranks() const { return !present_.empty(); }
   bool has_operations() const { return !operations_.empty(); }
+  size_t count_operations() const { return operations_.size(); }
 
   // Operations that have not reached the transport yet, for an operator.
   void list_gatherings(std::vector<Gathering>& gatherings, Instant now) const;

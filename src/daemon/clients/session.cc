@@ -355,7 +355,7 @@ bool Session::review_timeouts(std::string_view message, Instant now) {
   const std::optional<ReviewTimeouts> review = take<ReviewTimeouts>(message);
   if (!review) return false;
   if (const auto member = members_.find(review->member); member != members_.end()) {
-    const Instant due = member->second.group->review_timeouts(now);
+    const Instant due = services_.groups.review_timeouts(*member->second.group, now);
     services_.next_expiry = std::min(services_.next_expiry, due);
   }
   return true;
