@@ -577,3 +577,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A daemon whose state directory hung had to be killed](hung-disk-keeps-a-daemon-from-stopping.md)
 - [A send on a host that had been suspended replaced a newer file](suspended-hosts-send-replaces-a-newer-file.md)
 - [A send that was not flushed left no record if its host went down](unflushed-send-vanishes-in-a-power-cut.md)
+- [A tenant's 8,192 waiting groups took the whole packet thread](tenants-waiting-groups-take-the-packet-thread.md)
+- [A long chain of shrunk groups overflowed the daemon's stack](chain-of-groups-overflows-the-stack.md)
+- [A DPDK port that was not ready at the start stayed out until a restart](late-dpdk-port-stays-out.md)
+- [A tenant takes the port of a daemon that is down](tenant-takes-a-port.md)
+- [A daemon that is resumed twice from one snapshot repeats its nonces](cloned-daemon-repeats-nonces.md)

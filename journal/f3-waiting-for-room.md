@@ -72,3 +72,6 @@ A fix would take the plan from an operation that only waits, and resume that lat
 
 **A test that starved cores can fail.** Under ThreadSanitizer, `test_what_two_hosts_have_goes_on_while_a_users_share_only_waits[both are]` must end before its waiting calls time out, after 100 s.
 A daemon needs about 40 s of processor time for it. On a machine that was loaded five- to tenfold it took 42 to 60 s in four runs, and 83 s with the code before. It is unchanged.
+
+**Two more ways were considered,** and neither was built. A further reserve for small schedules would pass the script, but not a call as large as those that wait. And `Transport::withdraw` can already drop an operation
+that has moved no byte, but these have: the hosts that came have exchanged their parts. To resume one, its peers must take new streams from a daemon that has not restarted, which the protocol reads as a lost peer.

@@ -51,3 +51,10 @@ A library of 0.3.2 with this daemon, and the reverse, lost nothing. As the cost 
 to a paused host had timed out, and then all arrived. So a user who always has some file in the daemon can be held up for as long as others keep the half. With the service's 65,536 descriptors that takes eight tenants.
 
 **A tester of this fix** found no fault, with daemons of 0.3.2 too. 250 flushed sends arrived after the library had given up, and none whose request had told of a failure replaced the next send to its name.
+
+## A reserve of descriptors
+
+**Fix,** for the delay that the third tester found. Beyond the common half of the daemon's descriptors there is an eighth, of which each user may take no more than it leaves, and each may always have four files.
+
+**Test.** `test_a_tenants_sends_do_not_wait_for_its_slowest_while_another_has_half_of_the_descriptors`, which fails without it. **Cost:** detached sends can take five eighths of the descriptors.
+A user still waits once its own stalled sends fill its part of that reserve: 2,048 files for the first with the service's limit, and half as many for each that follows.

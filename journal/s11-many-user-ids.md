@@ -24,3 +24,5 @@ No number of places is enough for any number of users. To take a place from whoe
 The link's share by owner has no test of its own.
 
 **Cost.** A shared daemon may have 1,536 clients. A user's containers divide one share of the disk, so one that is now beyond it must remove files before it gets more.
+
+**Still open.** `tests/open_bugs/many_users_take_all_places.py` shows that 950 users keep a newcomer out. Each client takes 64 GiB of the daemon's 128 TiB of addresses, so no daemon can have many more places. The newcomer gets a clear error.

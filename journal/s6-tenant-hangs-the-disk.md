@@ -36,3 +36,6 @@ Then no call can make `users/UID` for a user who has had no file yet, on whateve
 
 The plan would still serve users whose folders exist. It was not built: recovery takes a partial file that is still there as proof that nothing was delivered, and after a `link` that is false.
 A crash at that moment could deliver a file twice, or write again to one that a job is reading. So the bug stays open, and `/dev/fuse` must be kept from tenants.
+
+One more way was considered: to keep tenants' folders out of the state directory. The tenant needs no folder of Weft's, though. Any that it may write on that file system gives it the lock of all renames, by the table's first row,
+and its received files must be in one that it may write.

@@ -31,3 +31,14 @@ A first guess, that a dying process closes its descriptors one by one, was wrong
 **The mend.** Once the daemon has begun to end, the keeper still hangs up on its clients at once, but closes nothing until the daemon is gone. About 1,200 such kills then passed. **Test:** `test_the_keeper_lets_go_of_nothing_until_the_daemon_has_ended`.
 **The cost:** the keeper reads `/proc` at each close.
 A second tester stopped and killed daemons with tenants, and found no break. Where `pidfd_open` or `/proc` is denied, the race remains.
+
+## Where `pidfd_open` is denied
+
+The closer process did not wait for the daemon's end there. It now waits until it has a new parent. **Test:** the same, under a seccomp filter, in `test_tenants_in_containers.py`; it fails without the mend. It costs nothing.
+Without `/proc` the race remains, but there the daemon can open no tenant's file either.
+
+## Why a FUSE file still holds a daemon
+
+`tests/open_bugs/flush_keeps_a_daemon_from_ending.py` shows it. FUSE is asked at *every* close, also those of a dying process, and no signal ends the wait once its server has read the request. So a second reference elsewhere is no help:
+the file must never enter the daemon's table. It does so in `recvmsg`, before anything is known of it. Only another process that read all tenants' sockets and sources for the daemon would mend that, and it was not built.
+The same would close the last gap for pipes, which lasts from `recvmsg` until the closer process has its reference. Peeking at each message first would close only that one, and was left.

@@ -41,7 +41,7 @@ about 4,000 for each GiB of memory. A file that lost its link early, and was mov
 
 What held: an overflow of inotify's queue, a limit of 400 watches, and 700 replacements of one file under that limit.
 
-**Left.** Pins and watches end with the daemon, and a file without a name cannot be found again. So each restart can give a tenant one more share: `tests/open_bugs/restart_forgets_removed_files.py`.
+**Left.** Pins and watches end with the daemon, and a file without a name cannot be found again. So each restart can give a tenant one more share: see [the end](#across-a-restart).
 To count such files until the machine restarts would take the share of an honest user whose container had long ended.
 
 Two more ways were considered, and not built. A new daemon could ask whether the old inode still exists, but `open_by_handle_at` needs privilege. A process that outlives the daemon could keep its pins and its inotify
@@ -62,3 +62,23 @@ a tenant need only wait a second, until the link is gone. Nor can the link be ke
 **Cost.** After a restart, a tenant's first files wait for the walk, and up to half as long again. The pause counts as progress, so behind a walk that hangs a send fails after that minute, and not after its own timeout.
 
 A second tester cancelled files, and killed the receiver, during the walk of 150,000 names. Each file was saved whole or was cancelled, and another user's did not wait.
+
+## Across a restart
+
+**How it showed.** Each restart gave a tenant that held removed files one more share. There were three ways: a file that was removed before the restart, one that was removed after it and had no pin, and one that had lost its link early.
+
+**Fix.** `InodeNotes` names every watched file in `transfers/unlinked`, and the next daemon counts them. It walks the tenant's folder once, and watches those that it finds again. A file without a pin is watched through its link.
+What it cannot find counts until the machine restarts, or a new file gets its inode's number, and never for more than the least that the whole disk has held since.
+
+**Test.** `test_so_it_does_if_the_daemon_restarts_around_its_removal`: all six cases fail without the fix. The script that showed the bug passes.
+
+**Cost.** On a disk that holds much else, an honest user whose container has a replaced file mounted during a restart loses that much of its share until the machine restarts, or the operator removes `transfers/unlinked`.
+So does one with thousands of small files who moves some out of its folder, or removes them while the daemon is down. Older releases ignore the folder.
+The watch through a link was tried only on Linux 7.3. A kernel that reports the end early forgets that file, as before.
+
+## What a tenant writes itself
+
+**Still open:** `tests/open_bugs/tenant_fills_its_own_folder.py`. Those bytes count against the files that it is sent, but nothing stops the writing. A tenant must be able to remove its files, and Unix has one permission for removing a name and for making one.
+The daemon could take that permission from a tenant beyond its share, but a file that is open already can still grow, and the tenant could no longer make room. Only the file system's quotas bound it, and those files are the tenant's own, so they apply.
+
+The records of transfers are outside the share too, and only grow. They are what keeps a file from being delivered twice, so none can be dropped, and a bound would be one on a user's sends for all time. That was not built, and has no script.

@@ -67,8 +67,34 @@ An inherited overdraft does not bar the tenant's clients, or an honest user woul
 **Cost.** If a job with a library of 0.3.1 or older ends while the daemon is down, its part of the share is lost until the machine restarts or the file is removed. Newer libraries need no share.
 The file takes 1 MB for each 128 GiB of the machine. 0.3.2 ignores it.
 
-**Left.** `systemctl stop` removes the runtime directory, and the count with it. Without `userfaultfd` nothing is counted: `tests/open_bugs/holes_without_userfaultfd.py`.
+**Left.** `systemctl stop` removes the runtime directory, and the count with it. Without `userfaultfd` nothing is counted: see [below](#without-userfaultfd).
 No fix for that was built. A check by `mincore` is undone by punching afterwards, and a thread's count of page faults does not say whose they were.
 
 **A third tester** ran jobs with the library of 0.3.1 across restarts. Busy or idle, they counted once, and no longer than they lived. No tenant can read or replace `fills`.
 Memory that ended while the daemon was down also makes the other tenants' shares smaller. And if the operator then lowers the daemon's limit to less than twice that memory, its tenant is turned away even with a new library, until `fills` is removed.
+
+## Without userfaultfd
+
+**How it showed.** Under a seccomp filter like Docker's, a tenant had any amount filled. It was known from the fix above.
+
+**What cannot work,** by reasoning. `mincore` at the time of a call misses a hole that is punched while the call waits for its peer, and reports no hole at all in a file that its owner has made read-only.
+A memfd's ctime moves with every write fault too, so it does not show a punch. The control group's `shmem` and the thread's count of faults give a total, and not whose it is: an attacker could have an honest job stopped.
+To refuse all tenants there would end every honest job.
+
+**Fix.** The daemon presumes the worst. `Loans` enters each 2 MiB region that a tenant lends in `MemoryLedger` before it is touched, and it counts until the memory is gone. A call beyond the share is refused untouched, with an error that names `userfaultfd`.
+Slots and the ring of messages count as they are used, since they too can be holes: 50 MB for each client.
+
+**Tests.** `test_tenants_in_containers.py`, all of which fail without the fix. The script that showed the bug passes.
+
+**Cost.** There, honest loans count too. So that ordinary jobs fit, tenants may have half of the machine, or of the daemon's control group, where holes alone may have a sixteenth. `LimitRSS=` works as before.
+A job that lends over a quarter of either now fails until the operator allows `userfaultfd`, or raises the limit. Memory that a client frees counts until it ends, but its addresses are used again.
+
+**Left.** What is only presumed is not passed to the next daemon: `tests/open_bugs/restart_forgets_loans.py`. That daemon could not see it end, so each honest job that ended during a restart would cost its user a part of the share until the machine restarted.
+
+**`systemctl stop` gives no share.** That was a misreading. `fills` lies beside the real socket, in the node's folder under `/var/lib/weft`, and `/run/weft` has only links.
+
+## Page tables
+
+A tenant that lends one page in every 2 MiB, and frees it again, leaves the daemon a page table for each: 128 MiB for each client. That was known by reading. The same regions now count against a share of 1/64 of the machine,
+or of a quarter of the daemon's control group, until they are unmapped. One tenant's share maps the machine's memory four times. **Test:** `test_a_tenant_has_a_share_of_the_daemons_page_tables`, which fails without it.
+**Cost:** a tenant's call tests one bit for each 2 MiB that it lends.
