@@ -6,6 +6,8 @@
 
 **Mend.** `GroupTimers` looks only at the groups that are due, at about 256 calls of each share in a pass, and rests 5 us for each call of a tenant.
 
+The same test then found that each group's roll call counted among the tenant's 8,192 requests, so that only half of the calls were accepted. It counts no more.
+
 **Cost.** With 8,192 such groups, their tenant's calls find free room up to 80 ms later. All calls of one group are still looked at together.
 
 **Tests.** `test_groups_that_each_wait_for_a_late_rank`, and `GroupTimers.ATenantsCrowdIsLookedAtLessOftenAndDelaysNobodyElse`.

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "client_protocol/protocol.h"
 #include "client_protocol/slot.h"
@@ -83,7 +84,12 @@ class Reply {
   ~Reply() {
     if (account_ == nullptr) return;
     ++account_->free_slots_like(slot_);
-    ++account_->budget->requests;
+    leave_out_of_budget();
+  }
+
+  // For a kind of request whose number is bounded otherwise.
+  void leave_out_of_budget() {
+    if (std::exchange(is_in_budget_, false)) ++account_->budget->requests;
   }
 
   Account& account() const { return *account_; }
@@ -99,6 +105,7 @@ class Reply {
 
   std::shared_ptr<Account> account_;
   uint32_t slot_;
+  bool is_in_budget_ = true;
 };
 
 }  // namespace weft::clients

@@ -10,6 +10,7 @@
 
 #include "core/base/text.h"
 #include "core/collective/counts.h"
+#include "core/collective/opening.h"
 #include "io/process.h"
 
 namespace weft::clients {
@@ -322,6 +323,10 @@ bool Session::submit(std::string_view message, Instant now) {
   const size_t words = peer_words(group->roster());
   if (peers->size() < words * sizeof(uint64_t) || submit->peers.offset % alignof(uint64_t) != 0) {
     return false;
+  }
+  // Each rank has one roll call, which its application has not asked for and cannot count.
+  if (submit->collective.kind == CollectiveKind::kRollCall && submit->number == kOpeningSequence) {
+    reply->leave_out_of_budget();
   }
   if (account_->budget->requests < 0) {
     group->fail({ErrorCode::kUnavailable,
