@@ -87,7 +87,10 @@ Slots and the ring of messages count as they are used, since they too can be hol
 **Tests.** `test_tenants_in_containers.py`, all of which fail without the fix. The script that showed the bug passes.
 
 **Cost.** There, honest loans count too. So that ordinary jobs fit, tenants may have half of the machine, or of the daemon's control group, where holes alone may have a sixteenth. `LimitRSS=` works as before.
-A job that lends over a quarter of either now fails until the operator allows `userfaultfd`, or raises the limit. Memory that a client frees counts until it ends, but its addresses are used again.
+A job that lends over a quarter of either now fails until the operator allows `userfaultfd`, or raises the limit. Memory that a client frees counts until it ends.
+
+**A bug that the fix brought.** The library takes its first GiB in turn, so that a call on a freed buffer is caught, and so a small job soon counted for all of that. A new word, `loans_count_for_good`, now has it take freed offsets first.
+There such a call is caught less often, and an earlier library counts for up to 1 GiB more.
 
 **Left.** What is only presumed is not passed to the next daemon: `tests/open_bugs/restart_forgets_loans.py`. That daemon could not see it end, so each honest job that ended during a restart would cost its user a part of the share until the machine restarted.
 
@@ -96,5 +99,5 @@ A job that lends over a quarter of either now fails until the operator allows `u
 ## Page tables
 
 A tenant that lends one page in every 2 MiB, and frees it again, leaves the daemon a page table for each: 128 MiB for each client. That was known by reading. The same regions now count against a share of 1/64 of the machine,
-or of a quarter of the daemon's control group, until they are unmapped. One tenant's share maps the machine's memory four times. **Test:** `test_a_tenant_has_a_share_of_the_daemons_page_tables`, which fails without it.
+or of a quarter of the daemon's control group, until they are unmapped. A client's first GiB is free. One tenant's share maps the machine's memory four times. **Test:** `test_a_tenant_has_a_share_of_the_daemons_page_tables`, which fails without it.
 **Cost:** a tenant's call tests one bit for each 2 MiB that it lends.

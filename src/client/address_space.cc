@@ -18,8 +18,8 @@ constexpr int kMostGapsTriedInTurn = 256;
 AddressSpace::AddressSpace(uint64_t reserved, uint64_t bytes)
     : stretches_{{0, {reserved, bytes - reserved}}}, gaps_{{bytes - reserved, 0}} {}
 
-std::optional<uint64_t> AddressSpace::take(uint64_t bytes) {
-  std::optional<uint64_t> offset = find_next_in_turn(bytes);
+std::optional<uint64_t> AddressSpace::take(uint64_t bytes, Reuse reuse) {
+  std::optional<uint64_t> offset = reuse == Reuse::kLate ? find_next_in_turn(bytes) : std::nullopt;
   if (!offset) offset = find_smallest_gap(bytes);
   if (!offset) return std::nullopt;
   const auto before = std::prev(stretches_.upper_bound(*offset));

@@ -14,7 +14,8 @@ class AddressSpace {
   // The first `reserved` bytes are never handed out.
   AddressSpace(uint64_t reserved, uint64_t bytes);
 
-  std::optional<uint64_t> take(uint64_t bytes);
+  enum class Reuse { kLate, kSoon };
+  std::optional<uint64_t> take(uint64_t bytes, Reuse reuse = Reuse::kLate);
   void give_back(uint64_t offset);  // Needs no memory, and so cannot fail.
 
  private:

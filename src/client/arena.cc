@@ -360,10 +360,12 @@ Result<Arena::Blocks::iterator> Arena::reserve(uint64_t bytes) {
   if (withdrawn_) {
     return Error{ErrorCode::kUnavailable, "this client has given up on its daemon: connect again"};
   }
-  std::optional<uint64_t> offset = offsets_.take(bytes);
+  using enum AddressSpace::Reuse;
+  const auto reuse = table().loans_count_for_good != 0 ? kSoon : kLate;
+  std::optional<uint64_t> offset = offsets_.take(bytes, reuse);
   if (!offset) {
     release_spares();
-    offset = offsets_.take(bytes);
+    offset = offsets_.take(bytes, reuse);
   }
   if (!offset) return full(bytes);
   Undo give_offset_back([&] { offsets_.give_back(*offset); });

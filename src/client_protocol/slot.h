@@ -275,6 +275,9 @@ struct SlotTable {
   // intents. 0 if it keeps none.
   std::atomic<uint64_t> intents_user;
 
+  // By the daemon, as 1, before its welcome, if it cannot see memory freed: see MemoryLedger.
+  std::atomic<uint32_t> loans_count_for_good;
+
   alignas(4096) std::array<Slot, kSlots> slots;
   MessageRing messages;
 };

@@ -8,7 +8,7 @@ from typing import Callable, Iterator
 import pytest
 
 import local_protocol as protocol
-from c_api import Client
+from c_api import Client, check_sum
 from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED
 from seccomp import forbidding
@@ -44,6 +44,14 @@ def test_a_loan_beyond_the_share_is_refused_untouched_until_other_memory_is_gone
     check_alice_is_served(fabric, connect, folder)
     del first, second
     wait_for(lambda: Lender(fabric, host=1).copy(FIRST, SHARE // 2), "the share to come back")
+
+
+def test_an_honest_jobs_count_does_not_grow_with_its_calls(connect: Callable[[int, int], Client]) -> None:
+    client = connect(ALICE, 1)
+    for step in range(300):
+        rank = client.join(os.urandom(16), 0, [1])
+        check_sum([rank], 1 + step * 7919 % 200_000)
+        rank.leave()
 
 
 def punch_while_the_call_waits(fabric: Fabric, client: protocol.RawClient) -> None:

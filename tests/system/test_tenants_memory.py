@@ -132,7 +132,7 @@ def test_a_tenant_has_a_share_of_the_daemons_page_tables(fabric: Fabric) -> None
         pytest.skip("clients have few addresses under ThreadSanitizer")
     clients = [raw_client(fabric, host=1)]
     while lends_all_addresses(clients[-1]):
-        assert len(clients) * protocol.MEMORY_BYTES <= 4 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        assert len(clients) * (protocol.MEMORY_BYTES - 1024 * MB) <= 4 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         clients.append(raw_client(fabric, host=1))
     assert "share of page tables" in clients[-1].memory.message(1)
     assert Lender(fabric, ALICE, host=1).copy(FIRST, SHARE // 8)

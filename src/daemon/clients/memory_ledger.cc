@@ -75,6 +75,13 @@ uint64_t count_most_page_tables(uint64_t limit_of_group) {
   return std::min(bytes_of_machine() / 64, limit_of_group / 4) / kTableBytes;
 }
 
+// The library wanders over its first GiB however little it holds. The places for clients bound
+// that.
+uint64_t count_page_tables(std::span<const uint32_t> regions) {
+  constexpr uint32_t kFreeRegions = (1 << 30) / MemoryLedger::kRegionBytes;
+  return std::ranges::count_if(regions, [](uint32_t region) { return region >= kFreeRegions; });
+}
+
 // The numbers of inodes may wrap round, so its time of birth is part of it.
 uint64_t identity_of(int descriptor) {
   struct statx facts {};
@@ -198,9 +205,10 @@ Status MemoryLedger::lend_within_share(uint64_t base, std::span<const uint32_t> 
   if (!fits(*mapping.file, cost_of_lending(*mapping.file, regions))) {
     return overdraft(mapping.file->share);
   }
-  if (!is_within_share(mapping.share, shares_[mapping.share].page_tables,
-                       most_page_tables_ - std::min(most_page_tables_, page_tables_),
-                       regions.size())) {
+  const uint64_t tables = count_page_tables(regions);
+  if (tables > 0 &&
+      !is_within_share(mapping.share, shares_[mapping.share].page_tables,
+                       most_page_tables_ - std::min(most_page_tables_, page_tables_), tables)) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("user {} has lent the daemon more addresses than its share of page "
                              "tables can map: end some of its processes",
@@ -224,9 +232,10 @@ uint64_t MemoryLedger::cost_of_lending(const File& file, std::span<const uint32_
 // What is only presumed is not recorded for the next daemon. Each honest job that ended between
 // two daemons would keep its part of the share until the machine restarted.
 void MemoryLedger::enter(Mapping& mapping, std::span<const uint32_t> regions) {
-  mapping.page_tables += regions.size();
-  shares_[mapping.share].page_tables += regions.size();
-  page_tables_ += regions.size();
+  const uint64_t tables = count_page_tables(regions);
+  mapping.page_tables += tables;
+  shares_[mapping.share].page_tables += tables;
+  page_tables_ += tables;
   if (faults_.is_open()) return;
   take(*mapping.file, cost_of_lending(*mapping.file, regions));
   for (const uint32_t region : regions) mapping.file->presumed_filled.set(region);

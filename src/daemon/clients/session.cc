@@ -192,6 +192,8 @@ bool Session::greet(const Received& received, Instant now) {
   services_.daemon.device.copy(device.data(), device.size());
   account_->memory->table().round_trip = services_.daemon.host.round_trip_for_new_group();
   account_->memory->table().must_allocate_loans = user_.is_tenant() ? 1 : 0;
+  account_->memory->table().loans_count_for_good =
+      loans_ != nullptr && !services_.holes->sees_holes() ? 1 : 0;
   account_->memory->table().is_crowded = services_.is_crowded ? 1 : 0;
   if (services_.files.records().intents().prepare_for(user_.id(), now)) {
     account_->memory->table().intents_user = uint64_t{user_.id()} + 1;
