@@ -91,6 +91,7 @@ A job that lends over a quarter of either now fails until the operator allows `u
 
 **A bug that the fix brought.** The library takes its first GiB in turn, so that a call on a freed buffer is caught, and so a small job soon counted for all of that. A new word, `loans_count_for_good`, now has it take freed offsets first.
 There such a call is caught less often, and an earlier library counts for up to 1 GiB more.
+The daemon wrote that word into a hole, as it did the name of an adapter, so the library now touches that page first too. `test_the_library_needs_none_of_that_share` caught it.
 
 **Left.** What is only presumed is not passed to the next daemon: `tests/open_bugs/restart_forgets_loans.py`. That daemon could not see it end, so each honest job that ended during a restart would cost its user a part of the share until the machine restarted.
 

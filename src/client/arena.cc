@@ -85,8 +85,10 @@ Result<Arena> Arena::create() {
   const Status mapped = arena.map(arena.blocks_.emplace(0, Block{kTableBytes}).first);
   if (!mapped) return mapped.error();
   arena.table_ = reinterpret_cast<SlotTable*>(arena.address_of(0));
-  // The daemon writes to this page before its welcome, and would count a hole against a tenant.
+  // The daemon writes to these pages before its welcome, and would count a hole against a tenant.
   arena.table().must_allocate_loans = 0;
+  std::fill(reinterpret_cast<std::byte*>(&arena.table().device),
+            arena.address_of(SlotTable::kSlotsOffset), std::byte{});
   return arena;
 }
 
