@@ -142,6 +142,5 @@ def test_blocking_calls_wake_no_other_thread(make_fabric, tmp_path: Path) -> Non
     succeed(start(make_fabric("--unshaped"), tmp_path, "blocking_calls_wake_no_other_thread", [0, 2]))
 
 
-@pytest.mark.xfail(reason="PyTorch hands the backend a copy of such a tensor")
-def test_a_reduce_into_a_lazy_conjugate_is_right_or_refused(fabric: Fabric, tmp_path: Path) -> None:
-    succeed(start(fabric, tmp_path, "reduce_into_a_lazy_conjugate", [0, 2]))
+def test_tensors_with_a_lazy_sign_get_what_plain_ones_get(make_fabric, tmp_path: Path) -> None:
+    succeed(start_case(make_fabric("--unshaped"), tmp_path, "lazy_signs", "", [0, 2]))

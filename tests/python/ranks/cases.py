@@ -764,16 +764,6 @@ def blocking_calls_wake_no_other_thread() -> None:
     assert all((part == rank).all() for rank, part in enumerate(received.chunk(SIZE)))
 
 
-def reduce_into_a_lazy_conjugate() -> None:
-    tensor = torch.full([2], RANK + 1j).conj()
-    try:
-        dist.reduce(tensor, 0)
-    except (RuntimeError, ValueError) as refusal:
-        assert "resolve_conj" in str(refusal)
-    else:
-        assert RANK != 0 or (tensor == 1 - 2j).all()
-
-
 def last_work(ending):
     """Only rank 0 waits for it, and rank 1 is by then on its way out."""
     total, message = torch.ones(1), torch.full([1], RANK)

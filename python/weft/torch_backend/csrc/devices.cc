@@ -3,8 +3,9 @@
 #include <c10/core/Event.h>
 #include <c10/core/StreamGuard.h>
 
-#include <cstring>
 #include <iostream>
+
+#include "lazy_signs.h"
 
 namespace weft::pytorch {
 namespace {
@@ -54,12 +55,18 @@ class DeviceTensors : public weft_accessor {
     for (const at::Tensor& tensor : tensors) {
       if (tensor.numel() == 0) continue;
       const int64_t start = by_end_.empty() ? 0 : by_end_.rbegin()->first;
-      by_end_.emplace(start + tensor.nbytes(), view_as_bytes(tensor));
+      by_end_.emplace(start + tensor.nbytes(), Part{view_as_bytes(tensor), lazy_sign_bits(tensor)});
     }
+    if (device.is_cpu()) return;
     ready_.record(c10::impl::VirtualGuardImpl(device.type()).getStream(device));
   }
 
  private:
+  struct Part {
+    at::Tensor bytes;
+    std::vector<std::byte> sign_bits;
+  };
+
   static int read_into(void* self, size_t offset, void* to, size_t bytes) {
     return try_to_copy(self, offset, {static_cast<std::byte*>(to), bytes}, false);
   }
@@ -85,37 +92,60 @@ class DeviceTensors : public weft_accessor {
 
   void copy(int64_t offset, std::span<std::byte> host, bool writes) const {
     const c10::InferenceMode whatever_the_callers_mode;
-    const c10::Stream stream =
-        c10::impl::VirtualGuardImpl(device_.type()).getStreamFromGlobalPool(device_, true);
-    const c10::StreamGuard apart(stream);
-    ready_.block(stream);
-
-    const at::Tensor pinned =
-        at::empty({std::ssize(host)}, at::dtype(at::kByte).pinned_memory(true));
-    if (writes) std::memcpy(pinned.data_ptr(), host.data(), host.size());
-    int64_t done = 0;
-    for (const at::Tensor& view : views_of(offset, offset + std::ssize(host))) {
-      const at::Tensor staged = pinned.narrow(0, done, view.numel()).view(view.sizes());
-      writes ? view.copy_(staged, true) : staged.copy_(view, true);
-      done += view.numel();
+    const at::Tensor staged =
+        at::empty({std::ssize(host)}, at::dtype(at::kByte).pinned_memory(!device_.is_cpu()));
+    const std::span bytes(static_cast<std::byte*>(staged.data_ptr()), host.size());
+    if (writes) copy_with_signs(offset, host, bytes);
+    if (device_.is_cpu()) {
+      copy_views(offset, staged, writes);
+    } else {
+      const c10::Stream stream =
+          c10::impl::VirtualGuardImpl(device_.type()).getStreamFromGlobalPool(device_, true);
+      const c10::StreamGuard apart(stream);
+      ready_.block(stream);
+      copy_views(offset, staged, writes);
+      stream.synchronize();
     }
-    stream.synchronize();
-    if (!writes) std::memcpy(host.data(), pinned.data_ptr(), host.size());
+    if (!writes) copy_with_signs(offset, bytes, host);
   }
 
-  Tensors views_of(int64_t first, int64_t end) const {
+  void copy_views(int64_t offset, const at::Tensor& staged, bool writes) const {
     Tensors views;
-    for (auto each = by_end_.upper_bound(first); each != by_end_.end(); ++each) {
-      const int64_t start = each->first - each->second.numel();
-      if (start >= end) break;
-      append_views(views, each->second, first - start, end - start);
+    for_each_part(offset, staged.numel(), [&](const Part& part, int64_t first, int64_t end) {
+      append_views(views, part.bytes, first, end);
+    });
+    int64_t done = 0;
+    for (const at::Tensor& view : views) {
+      const at::Tensor piece = staged.narrow(0, done, view.numel()).view(view.sizes());
+      writes ? view.copy_(piece, true) : piece.copy_(view, true);
+      done += view.numel();
     }
-    return views;
+  }
+
+  void copy_with_signs(int64_t offset, std::span<const std::byte> from,
+                       std::span<std::byte> to) const {
+    std::ranges::copy(from, to.begin());
+    for_each_part(offset, std::ssize(to), [&](const Part& part, int64_t first, int64_t end) {
+      for (int64_t each = first; each < end && !part.sign_bits.empty(); ++each) {
+        to[each - first] ^= part.sign_bits[each % part.sign_bits.size()];
+      }
+      to = to.subspan(end - first);
+    });
+  }
+
+  // With the range of its own bytes that lies among the given ones.
+  void for_each_part(int64_t offset, int64_t bytes, const auto& visit) const {
+    for (auto each = by_end_.upper_bound(offset); each != by_end_.end(); ++each) {
+      const int64_t start = each->first - each->second.bytes.numel();
+      if (start >= offset + bytes) break;
+      visit(each->second, std::max(offset, start) - start,
+            std::min(offset + bytes, each->first) - start);
+    }
   }
 
   const c10::Device device_;
   c10::Event ready_;
-  std::map<int64_t, at::Tensor> by_end_;  // The tensors' bytes, by the offset at which each ends.
+  std::map<int64_t, Part> by_end_;  // The tensors, by the offset at which each ends.
 };
 
 }  // namespace
@@ -131,8 +161,9 @@ std::vector<c10::Device> devices_of(const Tensors& tensors) {
 }
 
 std::shared_ptr<const weft_accessor> accessor_for(const Tensors& tensors) {
-  const std::vector<c10::Device> devices = devices_of(tensors);
-  if (devices.empty()) return nullptr;
+  std::vector<c10::Device> devices = devices_of(tensors);
+  if (devices.empty() && std::ranges::none_of(tensors, has_lazy_sign)) return nullptr;
+  if (devices.empty()) devices.emplace_back(at::kCPU);
   require(devices.size() == 1, "the tensors mix ", devices.front(), " and ", devices.back());
   return std::make_shared<DeviceTensors>(tensors, devices.front());
 }

@@ -12,8 +12,8 @@ namespace weft::pytorch {
 // Those that the tensors are on, but for the CPU.
 std::vector<c10::Device> devices_of(const Tensors& tensors);
 
-// Null if all are on the CPU. Its copies follow all that this thread's stream has been given so
-// far. It does not keep the tensors alive.
+// Null if all are on the CPU, and none has a lazy sign. Its copies follow all that this thread's
+// stream has been given so far. It does not keep the tensors alive.
 std::shared_ptr<const weft_accessor> accessor_for(const Tensors& tensors);
 
 }  // namespace weft::pytorch

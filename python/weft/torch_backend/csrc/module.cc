@@ -7,6 +7,7 @@
 
 #include "backend.h"
 #include "interpreter.h"
+#include "lazy_signs.h"
 
 namespace weft::pytorch {
 namespace {
@@ -82,6 +83,7 @@ pybind11::bytes admit(Backend& backend, const std::vector<std::string>& offered)
 PYBIND11_MODULE(_weft_c10d, module) {
   using WithoutGil = pybind11::call_guard<pybind11::gil_scoped_release>;
   interpreter::register_errors();
+  receive_lazy_tensors_uncopied();
 
   pybind11::class_<Backend, c10::intrusive_ptr<Backend>>(
       module, "Backend", pybind11::module_::import("torch._C._distributed_c10d").attr("Backend"))

@@ -80,8 +80,6 @@ void append(Buffers& buffers, const at::Tensor& tensor, size_t units_in_element)
   require(!tensor.is_meta(), "a meta tensor has no data");
   require(tensor.layout() == at::kStrided && !tensor.is_nested(),
           "this call takes only dense tensors: call to_dense() first");
-  require(!tensor.is_conj() && !tensor.is_neg(),
-          "call resolve_conj() and resolve_neg() on the tensor first");
   if (tensor.numel() == 0) return;
   buffers.hulls.push_back(hull_of(tensor));
 
