@@ -260,8 +260,8 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
       .has_restarted_again = has_restarted_again_,
       .suspect = suspect_,
       .keep_suspect = [this](const auto& suspect) { keep_suspect(suspect); },
-      // Another plan's streams carry other bytes, and must not be seen to repeat this one's.
-      .known_as = OperationId{mix(id.group, plan_->fingerprint), id.sequence}};
+      // With this, observers can tell which streams of two plans carry the same bytes.
+      .known_as = id};
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
