@@ -582,3 +582,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A DPDK port that was not ready at the start stayed out until a restart](late-dpdk-port-stays-out.md)
 - [A tenant takes the port of a daemon that is down](tenant-takes-a-port.md)
 - [A daemon that is resumed twice from one snapshot repeats its nonces](cloned-daemon-repeats-nonces.md)
+- [A call into a lazily conjugated or negated tensor succeeded, and wrote nothing](lazy-conjugate-gets-no-result.md)
+- [Under NCCL, a host with no path gave an error only after 30 minutes](nccl-waits-half-an-hour-for-a-lost-host.md)

@@ -12,7 +12,7 @@ Channel::Channel(Lease client, const weft_group_id& id, int other_host,
       presence_(std::move(presence)) {
   std::vector<int> hosts(2, other_host);
   hosts[end_] = client_->host();
-  group_ = client_->join(id, end_, hosts, kTimeoutSeconds);
+  group_ = join(*client_, id, end_, hosts);
   // The sender's part in this is how the listener learns its host.
   greeting_ = group_->barrier();
   if (end_ == kReceiver) {

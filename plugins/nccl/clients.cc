@@ -4,10 +4,13 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <cmath>
 #include <filesystem>
 #include <mutex>
 #include <thread>
 #include <vector>
+
+#include "device.h"
 
 namespace weft::nccl {
 namespace {
@@ -71,6 +74,27 @@ Lease lease_of(const std::shared_ptr<Client>& client) {
 }
 
 }  // namespace
+
+// By default a restart is outlasted, and the error still comes before PyTorch's watchdog fires,
+// which names no host.
+double unreachable_seconds() {
+  const char* const given = std::getenv("WEFT_UNREACHABLE_TIMEOUT");
+  if (given == nullptr || *given == '\0') return 2 * kLongestRestart.count();
+  char* end = nullptr;
+  const double seconds = std::strtod(given, &end);
+  if (*end == '\0' && seconds >= 0 && std::isfinite(seconds)) return seconds;
+  throw Failure(
+      WEFT_INVALID,
+      std::string("WEFT_UNREACHABLE_TIMEOUT must be a number of seconds, or 0 for none, not ") +
+          given);
+}
+
+Group join(Client& client, const weft_group_id& id, int rank, const std::vector<int>& hosts) {
+  const double unreachable = unreachable_seconds();
+  Group group = client.join(id, rank, hosts, kTimeoutSeconds);
+  check(weft_group_set_unreachable_timeout(group.get(), unreachable));
+  return group;
+}
 
 Lease lease_client() {
   std::unique_lock lock(pool.mutex);

@@ -151,8 +151,8 @@ Outcome connect(void** handles, int ranks, int rank, void*, void** communicator)
     std::transform(handles, handles + ranks, hosts.begin(),
                    [](const void* handle) { return Handle::read_from(handle).host; });
     const Lease client = lease_client();
-    *communicator = new Communicator(
-        client, client->join(Handle::read_from(handles[0]).id, rank, hosts, kTimeoutSeconds));
+    *communicator =
+        new Communicator(client, join(*client, Handle::read_from(handles[0]).id, rank, hosts));
   });
 }
 

@@ -36,6 +36,7 @@ Outcome initialize(Logger logger) {
   if (the_device != nullptr) return kSuccess;
   the_logger = logger;
   return guard([logger] {
+    unreachable_seconds();  // A wrong setting is refused before any connection depends on it.
     const Lease client = lease_client();
     the_device = new PropertiesV8(device_of(client->get()));
     if (logger == nullptr) return;

@@ -19,8 +19,8 @@ weft_group_id presence_id(weft_group_id connection) {
 // group ever starts here.
 Presence::Presence(Lease client, const weft_group_id& connection)
     : client_(std::move(client)),
-      group_(client_->join(presence_id(connection), kListener, {client_->host(), client_->host()},
-                           kTimeoutSeconds)) {}
+      group_(
+          join(*client_, presence_id(connection), kListener, {client_->host(), client_->host()})) {}
 
 // A daemon keeps the failures only of groups that have ranks on its host, as this one has.
 void Presence::check() {
@@ -38,8 +38,7 @@ void Presence::accept() {
 }
 
 ListenerWatch::ListenerWatch(Client& client, const weft_group_id& connection, int listeners_host)
-    : group_(client.join(presence_id(connection), kWatcher, {listeners_host, client.host()},
-                         kTimeoutSeconds)),
+    : group_(join(client, presence_id(connection), kWatcher, {listeners_host, client.host()})),
       request_(group_->receive(&unused_, 1, kListener)) {}
 
 // Merely to leave would fail nothing, and a listener that has not accepted would go on waiting.

@@ -255,6 +255,27 @@ def test_an_error_names_the_senders_rank_in_nccl(fabric: Fabric, load: Loader) -
     assert "from NCCL's rank 37 on host0 to host2" in receiver.warnings[0]
 
 
+def test_a_host_without_a_path_is_given_up_but_a_late_sender_is_not(
+        fabric: Fabric, load: Loader, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("WEFT_UNREACHABLE_TIMEOUT", "8")
+    cut_off, late, receiver = (load(fabric.socket(host)) for host in range(3))
+    (_, from_cut_off), (sending, from_late) = connect(cut_off, receiver), connect(late, receiver)
+    message, places = np.ones(8, np.uint8), np.zeros((2, 8), np.uint8)
+    patient, doomed = receiver.irecv(from_late, places[0]), receiver.irecv(from_cut_off, places[1])
+    fabric.run("fault", "down", "host0-leaf0")
+    with pytest.raises(NcclError):
+        spin(lambda: receiver.test(doomed))
+    assert "host0" in receiver.warnings[0]
+    sent = late.isend(sending, message)
+    assert [spin(lambda: receiver.test(patient)), spin(lambda: late.test(sent))] == [8, 8] and places[0].all()
+
+
+def test_it_declines_a_wrong_unreachable_timeout(fabric: Fabric, load: Loader, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("WEFT_UNREACHABLE_TIMEOUT", "30s")
+    with pytest.raises(NcclError):
+        load(fabric.socket(0))
+
+
 def test_the_first_communicator_waits_for_a_restart(fabric: Fabric, load: Loader) -> None:
     fabric.run("fault", "kill", "host0")
     wait_for(lambda: fabric.pid("host0") is None)
