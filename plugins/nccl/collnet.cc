@@ -4,11 +4,13 @@
 #include <array>
 #include <cstring>
 #include <list>
+#include <utility>
 #include <vector>
 
 #include "clients.h"
 #include "device.h"
 #include "errand.h"
+#include "window.h"
 
 namespace weft::nccl {
 namespace {
@@ -51,29 +53,6 @@ weft_call reducing_call(weft_kind kind, int type, int reduction) {
   return {.kind = kind, .type = kTypes[type].type, .reduction = kReductions[reduction]};
 }
 
-// NCCL gathers and scatters piece by piece. Each is a window on all ranks' parts, end to end.
-struct Window {
-  size_t bytes_per_rank;
-  size_t offset;
-  size_t bytes;
-
-  size_t bytes_of(size_t rank) const {
-    const auto within = [this](size_t place) { return std::clamp(place, offset, offset + bytes); };
-    return within((rank + 1) * bytes_per_rank) - within(rank * bytes_per_rank);
-  }
-
-  std::vector<size_t> counts(size_t ranks, size_t element_bytes) const {
-    if ((bytes_per_rank | offset | bytes) % element_bytes != 0) {
-      throw Failure(WEFT_INVALID, "a collective's window cuts through an element");
-    }
-    std::vector<size_t> counts(ranks);
-    for (size_t rank = 0; rank < ranks; ++rank) counts[rank] = bytes_of(rank) / element_bytes;
-    return counts;
-  }
-};
-
-using Segments = std::vector<Segment>;
-
 size_t bytes_in(const Segments& segments) {
   size_t bytes = 0;
   for (const Segment& segment : segments) {
@@ -95,9 +74,19 @@ class Communicator {
     Request request;
   };
 
-  Communicator(Lease client, Group group) : client_(std::move(client)), group_(std::move(group)) {}
+  Communicator(Lease client, Group group, int node)
+      : client_(std::move(client)), node_(node), nodes_(group.size()), group_(std::move(group)) {
+    nodes_known_ = group_->allgather(&node_, nodes_.data(), 1);
+  }
 
-  const Group& group() const { return *group_; }
+  int node() const { return node_; }
+
+  // NCCL's number for the node of each of the group's ranks. Empty while they are not known yet.
+  std::span<const int> nodes() {
+    const bool is_known = nodes_known_.wait_for(std::exchange(seconds_to_wait_for_nodes_, 0));
+    return is_known ? nodes_ : std::span<const int>();
+  }
+
   void leave() { group_.reset(); }
 
   // `what` lacks only its buffers.
@@ -134,25 +123,38 @@ class Communicator {
 
  private:
   Lease client_;
+  const int node_;
+  std::vector<int> nodes_;
+  Request nodes_known_;
+  double seconds_to_wait_for_nodes_ = 0.25;  // Once. After that NCCL is left to post again.
   std::list<Call> calls_;
   std::optional<Group> group_;  // Last, since leaving ends the calls, whose destructors wait.
 };
 
 Outcome listen(int, void* handle, void** listener) {
-  *listener = handle;  // NCCL needs one, though it holds nothing.
-  return guard([=] { Handle::draw(*lease_client()).write_to(handle); });
+  *listener = nullptr;
+  return guard([=] {
+    const Handle own = Handle::draw(*lease_client());
+    own.write_to(handle);
+    *listener = new Handle(own);
+  });
 }
 
-// The group takes the first rank's id.
-Outcome connect(void** handles, int ranks, int rank, void*, void** communicator) {
+// The group takes the first handle's id, and its ranks are in the order of the handles. That is not
+// the order of the nodes if NCCL's ranks lie on their hosts as A, B, B, A.
+Outcome connect(void** handles, int ranks, int node, void* listener, void** communicator) {
   *communicator = nullptr;
   return guard([=] {
     std::vector<int> hosts(ranks);
     std::transform(handles, handles + ranks, hosts.begin(),
                    [](const void* handle) { return Handle::read_from(handle).host; });
+    const auto is_own = [id = Handle::read_from(listener).id](const void* handle) {
+      return std::ranges::equal(Handle::read_from(handle).id.bytes, id.bytes);
+    };
+    const auto rank = static_cast<int>(std::find_if(handles, handles + ranks, is_own) - handles);
     const Lease client = lease_client();
-    *communicator =
-        new Communicator(client, join(*client, Handle::read_from(handles[0]).id, rank, hosts));
+    *communicator = new Communicator(
+        client, join(*client, Handle::read_from(handles[0]).id, rank, hosts), node);
   });
 }
 
@@ -160,6 +162,14 @@ template <typename Start>
 Outcome post(void* communicator, void** request, Start start) {
   *request = nullptr;
   return guard([=] { *request = start(*static_cast<Communicator*>(communicator)); });
+}
+
+template <typename Start>
+Outcome post_by_node(void* opaque, void** request, Start start) {
+  return post(opaque, request, [=](Communicator& communicator) {
+    const std::span<const int> nodes = communicator.nodes();
+    return nodes.empty() ? nullptr : start(communicator, nodes);
+  });
 }
 
 Outcome all_reduce(void* opaque, void* input, void* output, size_t count, int type, int reduction,
@@ -175,13 +185,13 @@ Outcome all_reduce(void* opaque, void* input, void* output, size_t count, int ty
 // `input` is the first of this rank's bytes that lie in the window.
 Outcome all_gather(void* opaque, void* input, int count, Segment* outputs, size_t bytes_per_rank,
                    size_t window_offset, size_t window_bytes, void*, void** request) {
-  return post(opaque, request, [=](Communicator& communicator) {
+  return post_by_node(opaque, request, [=](Communicator& communicator, std::span<const int> nodes) {
     const Window window{bytes_per_rank, window_offset, window_bytes};
-    const std::vector<size_t> counts = window.counts(communicator.group().size(), 1);
+    const std::vector<size_t> counts = window.counts(nodes, 1);
     return communicator.start(
         {.kind = WEFT_ALLGATHER, .type = WEFT_BYTES, .output_counts = counts.data()}, 1,
-        {{nullptr, input, window.bytes_of(communicator.group().rank())}},
-        Segments(outputs, outputs + count));
+        {{nullptr, input, window.bytes_of(communicator.node())}},
+        window.reorder({outputs, outputs + count}, nodes));
   });
 }
 
@@ -189,14 +199,14 @@ Outcome all_gather(void* opaque, void* input, int count, Segment* outputs, size_
 Outcome reduce_scatter(void* opaque, int count, Segment* inputs, void* output,
                        size_t bytes_per_rank, size_t window_offset, size_t window_bytes, int type,
                        int reduction, void*, void** request) {
-  return post(opaque, request, [=](Communicator& communicator) {
+  return post_by_node(opaque, request, [=](Communicator& communicator, std::span<const int> nodes) {
     const size_t element = element_bytes(type, reduction);
     const Window window{bytes_per_rank, window_offset, window_bytes};
-    const std::vector<size_t> counts = window.counts(communicator.group().size(), element);
+    const std::vector<size_t> counts = window.counts(nodes, element);
     weft_call call = reducing_call(WEFT_REDUCE_SCATTER, type, reduction);
     call.input_counts = counts.data();
-    return communicator.start(call, element, Segments(inputs, inputs + count),
-                              {{nullptr, output, window.bytes_of(communicator.group().rank())}});
+    return communicator.start(call, element, window.reorder({inputs, inputs + count}, nodes),
+                              {{nullptr, output, window.bytes_of(communicator.node())}});
   });
 }
 
@@ -236,7 +246,11 @@ WEFT_API CollectivesV10 ncclCollNetPlugin_v10 = {
         },
     .test = test,
     .close = close_in_background<Communicator>,
-    .close_listener = [](void*) { return kSuccess; },
+    .close_listener =
+        [](void* listener) {
+          delete static_cast<Handle*>(listener);
+          return kSuccess;
+        },
 };
 
 }  // extern "C"

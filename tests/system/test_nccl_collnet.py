@@ -1,5 +1,6 @@
 """The NCCL plugin's collectives."""
 import ctypes
+import functools
 from ctypes import byref, c_int, c_size_t, c_void_p
 from pathlib import Path
 
@@ -20,12 +21,19 @@ Rank = tuple[Plugin, c_void_p]
 
 
 @pytest.fixture
-def ranks(fabric: Fabric, program: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> list[Rank]:
+def order() -> tuple[int, ...]:
+    """Of the nodes in NCCL's list of handles, which goes by their ranks."""
+    return 0, 1, 2
+
+
+@pytest.fixture
+def ranks(fabric: Fabric, program: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+          order: tuple[int, ...]) -> list[Rank]:
     load = loader("ncclCollNetPlugin_v10", program, tmp_path, monkeypatch)
     plugins = [load(fabric.socket(host)) for host in (3, 0, 2)]
     handles = [ctypes.create_string_buffer(128) for _ in plugins]
     listeners = [plugin.obtain("listen", 0, handle) for plugin, handle in zip(plugins, handles)]
-    table = (c_void_p * len(handles))(*map(ctypes.addressof, handles))
+    table = (c_void_p * len(handles))(*(ctypes.addressof(handles[node]) for node in order))
     joined = []
     for rank, (plugin, listener) in enumerate(zip(plugins, listeners)):
         assert listener and (communicator := plugin.obtain("connect", table, len(plugins), rank, listener))
@@ -102,6 +110,7 @@ def segments_of(array: np.ndarray) -> tuple[int, ctypes.Array[c_size_t]]:
     return 2, (c_size_t * len(fields))(*fields)
 
 
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 0, 1)])
 @pytest.mark.parametrize("part, window", [(1, 1), (1001, 4096), (1001, 1500), (50_001, 32_768)])
 def test_it_scatters_and_gathers_window_by_window(fabric: Fabric, ranks: list[Rank], part: int, window: int) -> None:
     """NCCL cannot be told that a plugin lacks these, and calls them."""
@@ -116,11 +125,10 @@ def test_it_scatters_and_gathers_window_by_window(fabric: Fabric, ranks: list[Ra
                 own = c_void_p(parts[number, max(0, first - number * part):].ctypes.data)
                 place = [c_size_t(4 * count) for count in (part, first, whole.size)]
                 if gathers:
-                    request = plugin.obtain("iallgather", communicator, own, *segments_of(whole), *place, None)
+                    call = "iallgather", communicator, own, *segments_of(whole), *place, None
                 else:
-                    request = plugin.obtain("ireducescatter", communicator, *segments_of(whole), own, *place,
-                                            TYPES.index("float32"), SUM, None)
-                requests.append((plugin, request))
+                    call = "ireducescatter", communicator, *segments_of(whole), own, *place, TYPES.index("float32"), SUM, None
+                requests.append((plugin, spin(functools.partial(plugin.obtain, *call))))
         fabric.run("fault", "kill", "host2" if gathers else "host0", "--for", "20ms")
         for plugin, request in requests:
             spin(lambda: plugin.test(request))
