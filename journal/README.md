@@ -584,3 +584,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A daemon that is resumed twice from one snapshot repeats its nonces](cloned-daemon-repeats-nonces.md)
 - [A call into a lazily conjugated or negated tensor succeeded, and wrote nothing](lazy-conjugate-gets-no-result.md)
 - [Under NCCL, a host with no path gave an error only after 30 minutes](nccl-waits-half-an-hour-for-a-lost-host.md)
+- [A call that raised before it began left the group one call out of step, and later sums were wrong](call-that-never-began-shifts-the-collectives.md)
+- [`ElasticJob` committed a step whose all-reduce had failed, and the replicas differed for good](elastic-job-commits-a-failed-sum.md)
+- [A rank that had once printed an error aborted its groups when it ended well](printed-error-aborts-a-clean-exit.md)
+- [A worker that failed before `init_process_group` cost torchrun all its restarts](torchrun-agents-part-after-an-early-failure.md)
+- [A cleaner of old temporary files made torchrun's agent crash at its next restart](cleaned-tmp-kills-torchrun.md)
+- [CollNet could not connect if NCCL's ranks lay on their hosts as A, B, B, A](collnet-refuses-interleaved-ranks.md)

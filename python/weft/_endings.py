@@ -79,7 +79,9 @@ class _Ending:
     def settled(self) -> "_Ending":
         if not self.is_known:
             is_interactive = hasattr(sys, "ps1")
-            error = None if is_interactive else getattr(sys, "last_value", None)
+            # Python also keeps an error that was only printed. That one has not left the script's frame.
+            trace = getattr(sys, "last_traceback", None)
+            error = sys.last_value if trace and trace.tb_frame in self._frames and not is_interactive else None
             self._record(error, all(map(_has_returned, self._frames)))
         return self
 

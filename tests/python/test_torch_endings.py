@@ -14,6 +14,7 @@ from jobs import start_case
     "plain dense destroys_by_calling_its_handler",
     "plain dense destroys_after_trying_receives",
     "plain late returns",
+    "plain dense returns_after_printing_an_error",
     "plain dense returns_beside_a_computing_thread",
     "plain dense raises",
     "plain callback raises_and_destroys_at_exit",

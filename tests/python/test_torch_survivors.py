@@ -55,6 +55,8 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
 
 @pytest.mark.parametrize("case, hosts, survivors", [
     ("failed_attempt", [0, 1, 2], [0, 1]),
+    ("failure_that_a_callback_hides", [0, 1, 2], [0, 1]),
+    ("failure_that_nobody_waits_for", [0, 1, 2], [0, 1]),
     ("newcomer", [0, 1, 2], [0, 1, 2]),
     ("death_on_every_host", [0, 0], [0]),
     ("death_on_every_host", [0, 1, 0, 1], [0, 1]),
@@ -124,6 +126,15 @@ def test_a_host_that_is_cut_off_stays_out_of_torchruns_rendezvous(fabric: Fabric
         fabric.run("fault", "down", f"leaf1-spine{spine}")
     wait_for(lambda: "host3 is cut off from most of its job" in job.output(2))
     wait_for_size(2)
+
+
+def test_torchrun_restarts_a_worker_that_failed_before_joining(fabric: Fabric, tmp_path: Path) -> None:
+    job, port = Job(fabric, tmp_path / "job"), free_port()
+    for host in 0, 2:
+        job.start(host, "-m", "torch.distributed.run", "--nnodes=2", "--max-restarts=1", "--rdzv-backend=c10d",
+                  f"--rdzv-endpoint=127.0.0.1:{port}", "--local-addr=127.0.0.1", f"--rdzv-conf=is_host={int(host == 0)}",
+                  HERE / "ranks/fails_once_before_joining.py", tmp_path, fabric.socket(host), WEFT_SOCKET="")
+    wait_for(lambda: all("all have joined" in job.output(each) for each in range(2)), "both workers to join")
 
 
 def test_ddp_loses_hosts_and_takes_them_back(fabric: Fabric, tmp_path: Path) -> None:

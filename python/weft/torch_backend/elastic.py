@@ -99,6 +99,7 @@ class ElasticJob:
         self._earlier_gradients = copy_gradients(self._model)
         try:
             yield parallel
+            self._backend.await_collectives()  # The block may have hidden a failure, or not have waited.
             self._has_gradients = True
         except RuntimeError:  # backward() hides the error's class, so the group is asked.
             if not self._has_failed():

@@ -7,14 +7,16 @@ Weft: if WEFT_SOCKET is set, or once its workers have told it of their daemons.
 PyTorch imports this module while it is itself being imported, so this one must not import it.
 """
 
+import atexit
 import contextlib
 import functools
+import io
 import os
 import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Any, Callable, NamedTuple, Sequence
+from typing import IO, Any, Callable, NamedTuple, Sequence
 
 from .. import Error, connect
 from .._reach import out_of_reach, spread
@@ -66,15 +68,41 @@ class _Trouble(NamedTuple):
     is_here: bool = True  # Otherwise it may as well be the other hosts that are lost.
 
 
+class _Note:
+    """A file in which workers tell their agent something. A cleaner of old files may take its name away."""
+
+    def __init__(self, variable: str) -> None:
+        self._variable = variable
+        self._file: IO[bytes] = io.BytesIO()
+        atexit.register(self._close)
+
+    def read(self) -> bytes:
+        self._file.seek(0)
+        return self._file.read()
+
+    def offer_to_next_workers(self) -> None:
+        known = self.read()
+        self._close()
+        self._file = tempfile.NamedTemporaryFile(buffering=0, prefix="weft-torchrun-")
+        self._file.write(known)
+        os.environ[self._variable] = self._file.name
+
+    def _close(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._file.close()
+
+
 class _Guard:
     def __init__(self, handler: Any) -> None:
         self._handler = handler
         self._join = handler.next_rendezvous
-        self._sockets = tempfile.NamedTemporaryFile(prefix="weft-torchrun-")
-        self._hosts = tempfile.NamedTemporaryFile(prefix="weft-torchrun-")
+        # An agent whose workers have yet to reach Weft keeps the store's address, so that must stay valid.
+        handler._create_tcp_store_server = functools.cache(handler._create_tcp_store_server)
+        self._sockets, self._hosts = _Note(_SOCKETS_FILE), _Note(_HOSTS_FILE)
 
     def next_rendezvous(self) -> Any:
-        os.environ[_SOCKETS_FILE], os.environ[_HOSTS_FILE] = self._sockets.name, self._hosts.name
+        self._sockets.offer_to_next_workers()
+        self._hosts.offer_to_next_workers()
         if trouble := self._find_trouble():
             print(f"weft: {trouble.text}, so torchrun stays out of the rendezvous until that is mended",
                   file=sys.stderr, flush=True)
@@ -91,11 +119,11 @@ class _Guard:
         return joined
 
     def _own_sockets(self) -> set[str]:
-        used = map(os.fsdecode, Path(self._sockets.name).read_bytes().split(b"\0"))
+        used = map(os.fsdecode, self._sockets.read().split(b"\0"))
         return {*used, os.environ.get("WEFT_SOCKET", "")} - {""}
 
     def _find_trouble(self) -> _Trouble | None:
-        hosts = [int(host) for host in Path(self._hosts.name).read_text().split()]
+        hosts = [int(host) for host in self._hosts.read().split()]
         for socket in self._own_sockets():
             try:
                 with connect(socket) as client:

@@ -2,6 +2,7 @@
 import functools
 import os
 import sys
+from typing import Callable
 
 import pytest
 import torch
@@ -44,6 +45,26 @@ def failed_attempt() -> None:
             dropped.grad = None
             zeroed.grad.zero_()
     job.close()
+
+
+def survive_with(sum_up: Callable[[torch.Tensor], object]) -> None:
+    job = ElasticJob(STORE, SIZE, Sum())
+    while job.step < 4:
+        with job.attempt():
+            if job.step == 2 and ME == SIZE - 1:
+                os._exit(0)
+            size = dist.get_world_size()
+            sum_up(total := torch.ones(1))
+        assert not job.commit() or total.item() == size, "wrong answer"
+    job.close()
+
+
+def failure_that_a_callback_hides() -> None:
+    survive_with(lambda total: dist.all_reduce(total, async_op=True).get_future().then(lambda _: total).wait())
+
+
+def failure_that_nobody_waits_for() -> None:
+    survive_with(lambda total: dist.all_reduce(total, async_op=True))
 
 
 def newcomer() -> None:

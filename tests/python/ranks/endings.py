@@ -1,5 +1,6 @@
 """One rank of two. Rank 1 is started, leaves work unfinished and ends as the case's three words say."""
 import atexit
+import code
 import functools
 import signal
 import sys
@@ -31,6 +32,10 @@ def start_work(later: dist.ProcessGroup) -> Callable[[], torch.Tensor]:
 
 def returns() -> None:
     pass
+
+
+def returns_after_printing_an_error() -> None:
+    code.InteractiveInterpreter().runsource("1 / 0")
 
 
 def destroys() -> None:

@@ -3,6 +3,7 @@ import collections
 import os
 import random
 import time
+from typing import Callable
 
 import pytest
 import torch
@@ -128,6 +129,30 @@ def posted_before_a_long_outage() -> None:
     else:
         dist.recv(second, 1, group)
         assert early.wait() and (first.item(), second.item()) == (1, 2)
+
+
+def calls_that_never_begin_fail_the_group() -> None:
+    """Each waits for a receive from any rank, which times out. The peer's call must not meet a later one."""
+    def sparse_over(values: torch.Tensor) -> torch.Tensor:
+        return torch.sparse_coo_tensor([[0]], values, [1])
+
+    calls: list[Callable[[torch.Tensor, dist.ProcessGroup], object]] = [
+        lambda x, group: dist.all_reduce(x, group=group),
+        lambda x, group: dist.all_reduce(ones(), dist._make_nccl_premul_sum(x), group),
+        lambda x, group: dist.all_reduce(sparse_over(x), group=group),
+        lambda x, group: dist.recv(x, 0, group) if RANK else dist.send(x, 1, group),
+    ]
+    for number, call in enumerate(calls):
+        group = group_with(LONG if RANK else SHORT)
+        if RANK == 0:
+            dist.irecv(never_written := torch.ones(1), group=group)
+            group.set_timeout(LONG)
+            with pytest.raises(weft.TimedOutError):
+                call(never_written, group)
+            tell(f"gave up {number}")
+        hear(f"gave up {number}")
+        with pytest.raises(weft.AbortedError, match="cut short"):
+            call(torch.ones(1), group)
 
 
 def all_senders_cut_off() -> None:

@@ -117,14 +117,10 @@ void complete_future(const std::shared_ptr<Task>& task, std::function<void()> co
 }
 
 void await_turn(Group& group, const Buffers& read) {
-  try {
+  group.wait_before_call([&] {
     await_callbacks();
     if (!read.list.empty()) interpreter::without_gil([&] { group.await_writers_of(read); });
-  } catch (const std::exception& interruption) {
-    // The other ranks have started theirs, which would meet this rank's next call instead.
-    group.abort(std::string("a call was cut short by ") + interruption.what());
-    throw;
-  }
+  });
 }
 
 std::shared_ptr<Task> start_in_turn(Group& group, Call call) {

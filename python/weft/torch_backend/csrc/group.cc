@@ -80,12 +80,12 @@ std::shared_ptr<Group::Handles> create(const Connection& connection, const weft_
   return interruptibly(join, longer > timeout ? timeout : Seconds::max());
 }
 
-// For a wait inside a call.
+// For a wait inside a call, which cannot go on if the task fails.
 bool advance_in_call(Task& task) {
   task.hold_timeout(false);
-  if (task.advance(kSlice)) return true;
-  interpreter::raise_keyboard_interrupt();
-  return false;
+  const bool has_ended = task.advance(kSlice);
+  has_ended ? task.throw_if_failed() : interpreter::raise_keyboard_interrupt();
+  return has_ended;
 }
 
 }  // namespace
@@ -193,8 +193,7 @@ std::shared_ptr<Task> Group::start(Call call) {
     const Tasks in_the_way = inbox_.clear_the_way_for(call);
     if (in_the_way.empty()) break;
     lock.unlock();
-    advance_in_call(*in_the_way.front());
-    in_the_way.front()->throw_if_failed();
+    wait_before_call([&] { advance_in_call(*in_the_way.front()); });
     lock.lock();
   }
   const std::shared_ptr<Task> earlier = call.is_message() ? nullptr : last_promise_.lock();
@@ -223,6 +222,22 @@ void Group::await_writers_of(const Buffers& memory) {
   for (const std::shared_ptr<Task>& task : unfinished()) {
     if (!task->writes(memory)) continue;
     while (!advance_in_call(*task)) continue;
+  }
+}
+
+void Group::await_collectives() {
+  for (const std::shared_ptr<Task>& task : unfinished()) {
+    while (!task->is_message() && !advance_in_call(*task)) continue;
+  }
+  throw_if_failed();
+}
+
+void Group::wait_before_call(const std::function<void()>& wait) {
+  try {
+    wait();
+  } catch (const std::exception& interruption) {
+    abort(std::string("a call was cut short by ") + interruption.what());
+    throw;
   }
 }
 

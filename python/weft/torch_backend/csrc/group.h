@@ -42,6 +42,13 @@ class Group : public std::enable_shared_from_this<Group> {
   // For memory that the backend reads itself, so that the library cannot put that in order.
   void await_writers_of(const Buffers& memory);
 
+  // Throws unless all that have been started succeed, and the group is still sound.
+  void await_collectives();
+
+  // Aborts the group if `wait` throws. The other ranks have started their part of the call, which
+  // would meet this rank's next one instead.
+  void wait_before_call(const std::function<void()>& wait);
+
   // A collective's task that its maker will finish. Later collectives end only after it.
   std::shared_ptr<Task> promise(Call call);
 

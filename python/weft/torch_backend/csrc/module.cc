@@ -6,6 +6,7 @@
 #include <torch/csrc/distributed/c10d/ProcessGroup.hpp>
 
 #include "backend.h"
+#include "callbacks.h"
 #include "interpreter.h"
 #include "lazy_signs.h"
 
@@ -91,6 +92,11 @@ PYBIND11_MODULE(_weft_c10d, module) {
       .def_property_readonly("hosts", [](Backend& self) { return self.group()->hosts(); })
       .def(
           "raise_if_failed", [](Backend& self) { self.group()->throw_if_failed(); }, WithoutGil())
+      .def("await_collectives",
+           [](Backend& self) {
+             await_turn(*self.group(), {});
+             interpreter::without_gil([&] { self.group()->await_collectives(); });
+           })
       .def(
           "has_left", [](Backend& self, int rank) { return self.group()->has_left(rank); },
           WithoutGil())
