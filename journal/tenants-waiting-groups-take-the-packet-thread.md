@@ -11,3 +11,5 @@ The same test then found that each group's roll call counted among the tenant's 
 **Cost.** With 8,192 such groups, their tenant's calls find free room up to 80 ms later. All calls of one group are still looked at together.
 
 **Tests.** `test_groups_that_each_wait_for_a_late_rank`, and `GroupTimers.ATenantsCrowdIsLookedAtLessOftenAndDelaysNobodyElse`.
+
+**The other limits held:** 256 clients, 4,096 groups, 34,768 waiting sends with a tag each, a tenant's 8,192 requests, and 1,024 files. The NCCL plugin's 8,192 connections are not filled there.
