@@ -43,15 +43,20 @@ class Claims {
 
 class Numberer {
  public:
-  Numberer(const Drawing& drawing, const Shape& room, const Topology& before)
+  Numberer(const Drawing& drawing, const std::vector<std::string>& first_names, const Shape& room,
+           const Topology& before)
       : nodes_(drawing.nodes),
+        first_names_(first_names),
         planes_with_hosts_(drawing.planes),
         room_(room),
         before_(before),
         mistakes_(drawing.file_name),
         numbers_(nodes_.size()) {
     for (const std::vector<NodeId>& nodes : {before.switches(), before.hosts()}) {
-      for (const NodeId node : nodes) earlier_[before.label_of(node).name] = node;
+      for (const NodeId node : nodes) {
+        const Label label = before.label_of(node);
+        earlier_[label.first_name.empty() ? label.name : label.first_name] = node;
+      }
     }
   }
 
@@ -147,8 +152,8 @@ class Numberer {
   }
 
   void take_earlier(size_t index) {
-    auto found = earlier_.find(nodes_[index].name);
-    if (found == earlier_.end()) found = earlier_.find(nodes_[index].former_name);
+    const std::string& first = first_names_[index];
+    const auto found = earlier_.find(first.empty() ? nodes_[index].name : first);
     if (found != earlier_.end()) take(index, found->second);
   }
 
@@ -179,11 +184,12 @@ class Numberer {
   }
 
   const std::vector<Drawing::Node>& nodes_;
+  const std::vector<std::string>& first_names_;
   const int planes_with_hosts_;
   const Shape room_;
   const Topology& before_;
   Mistakes mistakes_;
-  std::map<std::string, NodeId> earlier_;
+  std::map<std::string, NodeId> earlier_;  // By first name.
   std::set<NodeId> taken_;
   Claims planes_;
   Claims racks_;
@@ -235,6 +241,20 @@ std::map<std::string, std::string> names_of_renamed_hosts(const Cabling& cabling
   return names;
 }
 
+std::set<std::string> known_host_names(const Cabling& cabling) {
+  std::set<std::string> names;
+  for (const NodeId host : cabling.topology.hosts()) {
+    names.insert(cabling.topology.label_of(host).name);
+  }
+  for (const auto& [name, first] : names_of_renamed_hosts(cabling)) names.insert({name, first});
+  return names;
+}
+
+bool is_known_only_by_formerly(const std::string& name, const Cabling& cabling) {
+  const auto found = cabling.past_names.find(name);
+  return found != cabling.past_names.end() && found->second == name;
+}
+
 // By node. Empty for one that has never had another name. A plan need say `formerly` only once,
 // and may give any later name in place of the first.
 Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const Cabling& before) {
@@ -249,7 +269,8 @@ Result<std::vector<std::string>> find_first_names(const Drawing& drawing, const 
     std::string first = node.role == Role::kHost ? first_of(node.name) : node.name;
     // `weft cabling show` writes the first name, which then needs no looking up.
     if (!node.former_name.empty() && node.former_name != first) {
-      if (renamed.contains(node.name) && first_of(node.former_name) != first) {
+      if (renamed.contains(node.name) && first_of(node.former_name) != first &&
+          !is_known_only_by_formerly(first, before)) {
         mistakes.add(node.line,
                      fmt::format("{} is a name of the host that was first called {}, so {} cannot "
                                  "take it; give that one a name that no host has had",
@@ -289,10 +310,42 @@ Status check_first_names_stay_taken(const Drawing& drawing, const Cabling& befor
   return mistakes.status();
 }
 
+// The host that was meant would leave the plan, and its machine would return without its records.
+Status check_no_former_name_is_mistyped(const Drawing& drawing, const Cabling& before,
+                                        const Topology& after, const Shape& room,
+                                        const std::vector<NodeId>& numbers) {
+  std::set<HostKey> staying;
+  for (const NodeId host : after.hosts()) staying.insert(after.label_of(host).key());
+  std::map<int, std::string> leaving;  // One for each rack.
+  for (const NodeId host : before.topology.hosts()) {
+    const Label label = before.topology.label_of(host);
+    if (!staying.contains(label.key())) leaving[host.index() / room.hosts_per_leaf] = label.name;
+  }
+  const std::set<std::string> known = known_host_names(before);
+  Mistakes mistakes(drawing.file_name);
+  for (size_t index = 0; index < drawing.nodes.size(); ++index) {
+    const Drawing::Node& node = drawing.nodes[index];
+    if (node.former_name.empty() || known.contains(node.former_name)) continue;
+    const auto meant = leaving.find(numbers[index].index() / room.hosts_per_leaf);
+    if (meant == leaving.end() || meant->second == node.name) continue;
+    mistakes.add(node.line,
+                 fmt::format("no host is called {0}, and {1} would be removed; write "
+                             "formerly=\"{1}\" to rename that one. If {0} left the plan earlier, "
+                             "remove {1} in an update of its own first",
+                             node.former_name, meant->second));
+  }
+  return mistakes.status();
+}
+
 std::map<std::string, std::string> find_past_names(const Cabling& before, const Topology& after) {
   std::map<std::string, std::string> names = before.past_names;
   for (const auto& [node, label] : before.topology.labels()) {
     if (node.is_host() && !label.first_name.empty()) names[label.name] = label.first_name;
+  }
+  const std::set<std::string> known = known_host_names(before);
+  for (const auto& [node, label] : after.labels()) {
+    const std::string& first = label.first_name;
+    if (!first.empty() && !known.contains(first)) names[first] = first;
   }
   for (const NodeId host : after.hosts()) names.erase(after.label_of(host).name);
   return names;
@@ -336,8 +389,6 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Ca
         "cluster.toml",
         drawing.file_name, drawing.planes, room.planes);
   }
-  const Result<std::vector<NodeId>> numbers = Numberer(drawing, room, before.topology).run();
-  if (!numbers) return numbers.error();
   const Result<std::vector<std::string>> addresses =
       has_addresses ? find_addresses(drawing) : std::vector<std::string>(drawing.nodes.size());
   if (!addresses) return addresses.error();
@@ -346,6 +397,9 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Ca
   if (const Status kept = check_first_names_stay_taken(drawing, before, *first_names); !kept) {
     return kept.error();
   }
+  const Result<std::vector<NodeId>> numbers =
+      Numberer(drawing, *first_names, room, before.topology).run();
+  if (!numbers) return numbers.error();
 
   Cabling cabling;
   cabling.succeed(before);
@@ -359,6 +413,9 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Ca
     if (!one.port.empty()) cabling.ports[link] = one.port;
     if (!other.port.empty()) cabling.ports[link.reversed()] = other.port;
   }
+  const Status spelt =
+      check_no_former_name_is_mistyped(drawing, before, cabling.topology, room, *numbers);
+  if (!spelt) return spelt.error();
   cabling.past_names = find_past_names(before, cabling.topology);
   return cabling;
 }

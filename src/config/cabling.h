@@ -19,6 +19,9 @@ struct Cabling {
 
   // Names that renamed hosts have had and no host has now, each with that host's first name. A host
   // that returns under one is the same host again.
+  //
+  // A first name that only a `formerly` has given is listed with itself. It may be that of a host
+  // that left the plan, or a typing mistake, so another `formerly` may overrule it.
   std::map<std::string, std::string> past_names;
 
   // The versions that it was updated from, by number, each with the fingerprint of its topology.

@@ -1,5 +1,7 @@
 """A name means one node or is an error, and a renamed host stays the same host."""
 import shutil
+import subprocess
+from collections.abc import Callable
 
 import pytest
 
@@ -74,14 +76,36 @@ def test_a_renamed_host_with_two_folders_does_not_guess(site):
     assert start(site, "weftd", "vault").wait(20) == 2
 
 
-def test_no_host_takes_a_name_of_one_that_was_renamed(hall):
-    def update(status, **former_names):
+@pytest.fixture
+def update(hall: Hall) -> Callable[..., subprocess.CompletedProcess]:
+    """Takes an exit status, and each host's former name. The plan begins with the hosts first and spare."""
+    def run(status: int, **former_names: str | None) -> subprocess.CompletedProcess:
         cables = ["leaf:swp31 spine:swp1"] + [f"leaf:to-{name} {name}:eth1" for name in former_names]
         attributes = {name: f'formerly="{former}"' for name, former in former_names.items() if former}
         return hall.run("cabling", "update", hall.write_plan(cables, attributes), status=status)
 
     cables = ["leaf:swp31 spine:swp1", "leaf:swp1 first:eth1", "leaf:swp2 spare:eth1"]
     hall.run("init", "--cabling", hall.write_plan(cables), *SMALL_ROOM, "127.0.0.1")
+    return run
+
+
+def test_a_mistyped_former_name_is_refused_or_can_be_corrected(update: Callable[..., subprocess.CompletedProcess]) -> None:
+    assert 'write formerly="first"' in update(2, second="frist", spare=None).stderr
+    update(0, spare=None)
+    for former in "frist", "fist":  # Either could be a host that has left.
+        update(0, second=former, spare=None)
+    update(0, spare=None)
+    update(0, second="first", spare=None)
+
+
+def test_a_host_keeps_its_number_by_whichever_earlier_name_it_is_renamed(hall: Hall, update: Callable[..., object]) -> None:
+    [number] = hall.numbers("first")
+    for name, former in ("second", "first"), ("third", "first"), ("fourth", "second"), ("third", None), ("first", None):
+        update(0, **{name: former}, spare=None)
+        assert hall.numbers(name) == [number]
+
+
+def test_no_host_takes_a_name_of_one_that_was_renamed(update: Callable[..., subprocess.CompletedProcess]) -> None:
     update(2, first="spare", spare="first")
     update(0, second="first", spare=None)
     update(0, third="second", spare=None)
