@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "io/stranger_socket.h"
 #include "io/udp_socket.h"
 
 namespace weft {
@@ -43,8 +44,10 @@ Result<std::unique_ptr<ManagementSocket>> ManagementSocket::open(EventLoop& loop
   }
   Result<Descriptor> socket = open_udp_socket(local, kBufferBytes);
   if (!socket) return socket.error();
-  return std::unique_ptr<ManagementSocket>(new ManagementSocket(
+  std::unique_ptr<ManagementSocket> opened(new ManagementSocket(
       loop, cluster, std::move(codec), self, std::move(*socket), std::move(handler)));
+  if (cluster.contains(self) && !self.is_switch()) opened->keep_strangers_apart(loop, local);
+  return opened;
 }
 
 ManagementSocket::ManagementSocket(EventLoop& loop, const Cluster& cluster, ControlCodec codec,
@@ -54,7 +57,28 @@ ManagementSocket::ManagementSocket(EventLoop& loop, const Cluster& cluster, Cont
       codec_(std::move(codec)),
       handler_(std::move(handler)),
       socket_(std::move(socket)),
-      watch_(loop, socket_.get(), [this](uint32_t) { receive(); }) {}
+      watch_(loop, socket_.get(), [this](uint32_t) { receive(socket_); }) {}
+
+void ManagementSocket::keep_strangers_apart(EventLoop& loop, const Address& local) {
+  Result<Descriptor> socket = open_stranger_socket(socket_, local, kBufferBytes);
+  if (!socket) return spdlog::warn("event=one_control_queue error={:?}", socket.error().message);
+  strangers_ = std::move(*socket);
+  strangers_watch_.emplace(loop, strangers_.get(), [this](uint32_t) { receive(strangers_); });
+  list_senders();
+}
+
+void ManagementSocket::list_senders() const {
+  if (!strangers_.is_open()) return;
+  std::vector<Address> senders;
+  for (const NodeId node : all_nodes(cluster_.settings(), cluster_.plan().switches)) {
+    if (node.is_controller() == self_.is_controller()) continue;
+    for (const auto& address : {listed_address_of(node), second_address_of(node)}) {
+      if (address) senders.push_back(*address);
+    }
+  }
+  // If it fails, a sender that is new to the list is still heard, as a stranger.
+  static_cast<void>(expect_senders(socket_, senders));
+}
 
 void ManagementSocket::follow(const Labels& changes) {
   use_names(changes);
@@ -65,6 +89,7 @@ void ManagementSocket::follow(const Labels& changes) {
       planned_[node] = *address;
     }
   }
+  if (self_.is_controller()) list_senders();
 }
 
 std::optional<Address> ManagementSocket::listed_address_of(NodeId node) const {
@@ -86,7 +111,7 @@ std::optional<Address> ManagementSocket::second_address_of(NodeId node) const {
 
 void ManagementSocket::note_address(NodeId sender, const Address& from) {
   if (!cluster_.contains(sender)) visitors_[sender] = from;
-  if (self_.is_controller() && address_of(sender) != from) strays_[sender] = from;
+  if (address_of(sender) != from) strays_[sender] = from;
   const std::optional<Address> before = cluster_.address_before_plan(sender);
   if (before && from.port() != before->port() && from.port() == kPlannedHostPort + 1) {
     moved_early_.insert(sender);
@@ -114,7 +139,7 @@ void ManagementSocket::send_to(const Address& address, const ControlMessage& mes
   sendto(socket_.get(), datagram.data(), datagram.size(), 0, address.raw(), address.size());
 }
 
-void ManagementSocket::receive() {
+void ManagementSocket::receive(const Descriptor& socket) {
   if (keys_) keys_->refresh(codec_);
   std::array<std::byte, 65536> datagram;
   ssize_t bytes = 0;
@@ -122,7 +147,7 @@ void ManagementSocket::receive() {
     Address from = cluster_.launcher_address(0);
     socklen_t from_size = from.size();
     const ssize_t size =
-        recvfrom(socket_.get(), datagram.data(), datagram.size(), 0, from.raw(), &from_size);
+        recvfrom(socket.get(), datagram.data(), datagram.size(), 0, from.raw(), &from_size);
     if (size < 0) return;
     bytes += size;
     const std::optional<ControlMessage> message = codec_.open(std::span(datagram).first(size));

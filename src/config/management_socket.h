@@ -48,7 +48,9 @@ class ManagementSocket {
   std::optional<Address> address_of(NodeId node) const;
   void note_address(NodeId sender, const Address& from);
   void send_to(const Address& address, const ControlMessage& message);
-  void receive();
+  void keep_strangers_apart(EventLoop& loop, const Address& local);
+  void list_senders() const;
+  void receive(const Descriptor& socket);
   void check_fit(NodeId sender, const Address& from, const std::optional<ControlMessage>& message);
   void complain(NodeId sender, const std::string& how);
 
@@ -66,6 +68,11 @@ class ManagementSocket {
   std::set<NodeId> moved_early_;        // Hosts heard from a plan's port before we had a plan.
   Descriptor socket_;
   Watch watch_;
+
+  // A controller's first socket is for its hosts and switches, and a host's is for the controllers.
+  // This one is for all other senders.
+  Descriptor strangers_;
+  std::optional<Watch> strangers_watch_;
 };
 
 }  // namespace weft
