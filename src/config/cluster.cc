@@ -219,7 +219,7 @@ Result<Cluster> Cluster::create(const fs::path& directory, ClusterPlan plan) {
   if (status && plan.is_shared && chmod(directory.c_str(), 0711) != 0) {
     status = system_error("cannot share " + directory.string(), ErrorCode::kStorage);
   }
-  if (status) status = write_private_file(cluster->new_fabric_mark(), "");
+  if (status) status = write_private_file(cluster->new_fabric_mark(), plan.id + "\n");
   if (status) status = write_private_file(directory / kClusterFile, text);
   if (status) unlink((directory / kCablingFile).c_str());
   if (status && plan.cabling.is_planned()) status = cluster->save_cabling(plan.cabling);

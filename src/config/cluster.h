@@ -173,7 +173,11 @@ class Cluster {
   // What its records are kept under: a digest of `id` and the salt, so either makes a fabric new.
   std::string fabric_name() const { return name_of_fabric(settings().fabric_id); }
 
-  // A file that exists until a controller has saved its first record.
+  // The `id` that was drawn with the salt. Without a salt, the one in the cluster file.
+  const std::string& salts_id() const { return salts_id_; }
+
+  // A file that exists until a controller has saved its first record. It holds the salts_id() that
+  // it was made for, or nothing.
   std::filesystem::path new_fabric_mark() const { return directory() / "new-fabric"; }
 
   bool contains(NodeId node) const { return places_.contains(node); }

@@ -23,6 +23,7 @@ constexpr std::string_view kMark = "fabric-";
 constexpr std::string_view kAdoption = "adopted-";
 constexpr std::string_view kLastFabric = "state-of-";
 constexpr std::string_view kLastKey = "state-under-";
+constexpr std::string_view kChange = "changed-to-";
 constexpr const char* kOthersFolder = "other-fabrics";
 constexpr const char* kUnmarked = "unmarked";
 
@@ -100,6 +101,10 @@ std::string name_of_key(const KeyRing& keys) {
   return name_of_fabric(keys.switch_secret.hash("adoption"));
 }
 
+std::string name_of_key_and_fabric(const KeyRing& keys, const Cluster& cluster) {
+  return name_of_fabric(keys.switch_secret.hash(cluster.fabric_name()));
+}
+
 // Whether the folder was made inside the fabric's own directory, under the secrets that are there
 // now. Nobody can set either time, and replacing a secret renews its own. A state root elsewhere
 // proves nothing, since two fabrics' directories can name it.
@@ -136,7 +141,8 @@ class Claim {
         records_(records),
         deliveries_(deliveries) {}
 
-  Status run(const ReadOwner& read_owner) const {
+  // `may_take_over` is asked before another's entries are moved.
+  Status run(const ReadOwner& read_owner, const std::function<Status()>& may_take_over = {}) const {
     std::vector<std::string> marked = fabrics_marked_in(folder_);
     if (marked.size() > 1) {
       return invalid(
@@ -157,6 +163,11 @@ class Claim {
       if (Status adopted = check_adoption(/*has_any=*/true); !adopted) return adopted;
     }
     const bool is_own = owner == 0 ? owns_unmarked() : owner == cluster_.settings().fabric_id;
+    const bool is_anothers = marked.empty() ? !is_own && has_records() : marked.front() != self_;
+    if (is_anothers && may_take_over) {
+      const Status allowed = may_take_over();
+      return allowed ? run(read_owner) : allowed;  // The folder may have changed meanwhile.
+    }
     if (owner != 0 && !is_own) {
       marked = {name_of_fabric(owner)};
       check(make_mark(marked.front()), "cannot mark", folder_);
@@ -324,21 +335,28 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
     check(make_empty_file(mark_of(state, last.front())), "cannot mark", state);
   }
 
-  // The same key under another name is a new fabric only if other nodes say so too.
-  const std::vector<std::string> marked = fabrics_marked_in(state);
-  const bool has_name = cluster.settings().fabric_id != 0;
-  if (await_fabric && has_name && marked.size() == 1 && marked.front() != cluster.fabric_name() &&
-      fs::exists(mark_of(beside, name_of_key(*keys), kLastKey))) {
+  // Releases up to 0.4.0 noted no key.
+  const std::vector<std::string> last_key = fabrics_marked_in(beside, kLastKey);
+  const bool may_be_mistaken = last_key.empty() ? cluster.salts_id() != cluster.plan().id
+                                                : last_key.front() == name_of_key(*keys);
+  const auto may_take_over = [&]() -> Status {
+    if (!may_be_mistaken) return {};
+    if (!await_fabric) {
+      check(make_only_mark(state, kChange, name_of_key_and_fabric(*keys, cluster)), "cannot mark",
+            state);
+      return {};
+    }
     const Error doubt = invalid(
-        "{} was last used with this key, but with another `salt` or `id`. It stays as it is, and "
-        "no "
-        "file is sent or received, until a node with the same `salt` and `id` answers",
+        "{} was last used with another `salt` or `id`. It stays as it is, and no file is sent or "
+        "received, until a controller and every host have this machine's two. If those are right, "
+        "and some host cannot start, move that folder away and restart",
         state.string());
     spdlog::warn("event=fabric_in_doubt error={:?}", doubt.message);
-    if (!await_fabric()) return doubt;
-  }
+    return await_fabric() ? Status() : doubt;
+  };
 
-  Status claimed = Claim(cluster, state, kRecords, kDeliveries).run(read_owner);
+  const bool has_name = cluster.settings().fabric_id != 0;
+  Status claimed = Claim(cluster, state, kRecords, kDeliveries).run(read_owner, may_take_over);
   if (claimed && has_name) {  // On a disk that is full or failing, the node runs without the copy.
     make_only_mark(beside, kLastFabric, cluster.fabric_name());
     make_only_mark(beside, kLastKey, name_of_key(*keys));
@@ -382,6 +400,20 @@ Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwne
                              const AwaitFabric& await_fabric) {
   return claim(cluster.state_directory(node),
                [&] { return claim_state(cluster, node, read_owner, await_fabric); });
+}
+
+Bitmap hosts_that_must_agree(const Cluster& cluster) {
+  Bitmap hosts(cluster.settings().shape.hosts());
+  if (cluster.read_salt() && cluster.salts_id() == cluster.plan().id) return hosts;
+  for (const NodeId host : cluster.topology().hosts()) hosts[host.index()] = true;
+  return hosts;
+}
+
+bool has_changed_fabric(const Cluster& cluster, NodeId node) {
+  const Result<KeyRing> keys = cluster.read_keys();
+  if (!keys) return true;
+  const std::string name = name_of_key_and_fabric(*keys, cluster);
+  return access(mark_of(cluster.state_directory(node), name, kChange).c_str(), F_OK) == 0;
 }
 
 Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_marked,

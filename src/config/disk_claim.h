@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/cluster.h"
+#include "core/base/bitmap.h"
 #include "io/descriptor.h"
 
 // Ties what a node has stored to the fabric that stored it, since disks get reused.
@@ -26,11 +27,20 @@ Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node);
 using ReadOwner = std::function<std::optional<uint64_t>()>;
 
 // A machine with one wrong file must move nothing. Where that may be the case, this is called to
-// wait until the node has joined a fabric. It gives false if the node stops first.
+// wait until hosts_that_must_agree() have joined the node's fabric. It gives false if the node
+// stops first. A controller has no user's files and does not wait: see has_changed_fabric().
 using AwaitFabric = std::function<bool()>;
+
+// A new `salt` or `id` differs from a wrong one only in that every host has it, since any number of
+// nodes can read one machine's files. None is needed if `weft init` drew the two together.
+Bitmap hosts_that_must_agree(const Cluster& cluster);
 
 Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner,
                              const AwaitFabric& await_fabric = {});
+
+// Whether a claim that did not wait took the folder from what may be the same fabric, under its
+// right name.
+bool has_changed_fabric(const Cluster& cluster, NodeId node);
 
 // Takes the operator's word that the unmarked records of this machine's nodes are this fabric's,
 // unless they name another. Or that those under another's mark are. Returns the folders that hold

@@ -31,19 +31,23 @@ Result<std::unique_ptr<ControlStore>> open_store(const Cluster& cluster, NodeId 
   if (self == kReadOnlyController) {
     return std::unique_ptr<ControlStore>(std::make_unique<MemoryControlStore>());
   }
-  if (cluster.plan().etcd.empty()) {
-    if (cluster.settings().controllers > 1) {
-      return Error{ErrorCode::kInvalid,
-                   "standby controllers need etcd to agree on a leader. Name its endpoints in the "
-                   "cluster file, or keep to one controller"};
-    }
-    const std::filesystem::path state = cluster.state_directory(self);
-    const auto read_owner = [&] { return read_controllers_fabric_id(state); };
+  const bool has_etcd = !cluster.plan().etcd.empty();
+  if (!has_etcd && cluster.settings().controllers > 1) {
+    return Error{ErrorCode::kInvalid,
+                 "standby controllers need etcd to agree on a leader. Name its endpoints in the "
+                 "cluster file, or keep to one controller"};
+  }
+  // With etcd the folder holds no record, and only remembers which fabric last ran here.
+  const std::filesystem::path state = cluster.state_directory(self);
+  if (!has_etcd || cluster.settings().fabric_id != 0) {
+    const auto read_owner = [&] {
+      return has_etcd ? std::nullopt : read_controllers_fabric_id(state);
+    };
     if (const Status claimed = claim_state_directory(cluster, self, read_owner); !claimed) {
       return claimed.error();
     }
-    return open_sqlite_store(state / kDatabaseFile);
   }
+  if (!has_etcd) return open_sqlite_store(state / kDatabaseFile);
   // Fabrics that share an etcd are kept apart by a name, which a rotation must not change.
   const std::string& id = cluster.plan().id;
   return make_etcd_store(cluster.plan().etcd, etcd_prefix(keys.switch_secret, id),

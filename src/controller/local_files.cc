@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "config/cabling.h"
+#include "config/disk_claim.h"
 #include "config/text_file.h"
 #include "core/base/hash.h"
 #include "core/control/encoding.h"
@@ -34,7 +35,10 @@ class StoreWithFiles final : public ControlStore {
         mark_(cluster.new_fabric_mark()),
         folder_(cluster.state_directory(self)),
         fabric_id_(cluster.plan().etcd.empty() ? cluster.settings().fabric_id : 0),
-        cabling_(cluster.plan().cabling) {}
+        cabling_(cluster.plan().cabling),
+        salts_id_(cluster.salts_id()),
+        has_salt_of_other_id_(!cluster.plan().id.empty() && cluster.plan().id != salts_id_),
+        has_changed_fabric_(has_changed_fabric(cluster, self)) {}
 
   // A standby saves nothing, and its mark must not outlive the leader's.
   Result<Duration> claim() override {
@@ -49,8 +53,13 @@ class StoreWithFiles final : public ControlStore {
 
   Result<std::string> load() override {
     Result<std::string> record = load_own();
-    if (record && record->empty() && has_mark()) return std::string(kNewFabric);
-    return record;
+    is_new_ = record && record->empty() && is_marked_for_this_salt();
+    return is_new_ ? std::string(kNewFabric) : record;
+  }
+
+  Doubt doubt_of_identity() const override {
+    if (has_changed_fabric_ || (has_salt_of_other_id_ && !is_new_)) return Doubt::kStrong;
+    return has_salt_of_other_id_ ? Doubt::kIfContested : Doubt::kNone;
   }
 
   Status save(const std::string& record) override {
@@ -83,6 +92,12 @@ class StoreWithFiles final : public ControlStore {
     return std::filesystem::exists(mark_, unreadable);
   }
 
+  bool is_marked_for_this_salt() const {
+    if (!has_mark()) return false;
+    const Result<std::string> id = read_text_file(mark_);
+    return !id || id->size() < salts_id_.size() || id->starts_with(salts_id_);
+  }
+
   void unmark() {
     std::error_code tried_again_at_next_save;
     std::filesystem::remove(mark_, tried_again_at_next_save);
@@ -94,6 +109,10 @@ class StoreWithFiles final : public ControlStore {
   std::filesystem::path folder_;
   uint64_t fabric_id_;  // 0 with etcd, where each fabric has a place of its own.
   const Cabling& cabling_;
+  std::string salts_id_;
+  bool has_salt_of_other_id_;
+  bool has_changed_fabric_;
+  bool is_new_ = false;  // As of the last load().
 
   // The mark may be on a shared disk that hangs, so a lease must not depend on looking for it.
   bool may_be_marked_ = has_mark();

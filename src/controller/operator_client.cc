@@ -103,6 +103,34 @@ Result<json> ask(const Cluster& cluster, const http::Request& request,
   return ask_directly(api);
 }
 
+// What each controller says of itself; an empty object if it does not answer. Of a listener that
+// does not prove itself there is only its address, as `unproven`.
+std::map<std::string, json> ask_each_controller(const Cluster& cluster) {
+  std::map<std::string, json> summaries;
+  for (int index = 0; index < cluster.settings().controllers; ++index) {
+    const NodeId node = NodeId::controller(index);
+    Contact contact(cluster, index);
+    const Result<json> summary = contact.call({.path = kSummaryPath}, 2s);
+    json& known = summaries[node.name()] = json::object();
+    if (!summary) continue;
+    known = contact.is_proven() ? *summary : json{{"unproven", contact.address().text()}};
+  }
+  return summaries;
+}
+
+// Neither of two leaders knows at once what the other has ordered, so neither can confirm an order.
+Status check_only_one_leads(const std::map<std::string, json>& summaries) {
+  std::vector<std::string> leaders;
+  for (const auto& [name, summary] : summaries) {
+    if (summary.value("serving", json()) == true) leaders.push_back(name);
+  }
+  if (leaders.size() < 2) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} and {} both lead, so they use different etcds, and no change can be "
+                           "made. Stop one, or give all the same cluster.toml and restart them",
+                           leaders[0], leaders[1])};
+}
+
 Result<json> send_change(const Cluster& cluster, const char* path, json body, Duration timeout) {
   if (const Result<std::string> token = cluster.read_token(); !token) return token.error();
 
@@ -125,27 +153,16 @@ Result<json> send_change(const Cluster& cluster, const char* path, json body, Du
                              "same `token` file",
                              leader->address().text())};
   }
+  if (cluster.settings().controllers > 1) {
+    if (Status only = check_only_one_leads(ask_each_controller(cluster)); !only)
+      return only.error();
+  }
   body["timeout_s"] = to_seconds(timeout);
   return leader->call({.method = "POST",
                        .path = path,
                        .headers = {{"content-type", "application/json"}},
                        .body = to_text(body)},
                       timeout + 15s);
-}
-
-// What each controller says of itself; an empty object if it does not answer. Of a listener that
-// does not prove itself there is only its address, as `unproven`.
-std::map<std::string, json> ask_each_controller(const Cluster& cluster) {
-  std::map<std::string, json> summaries;
-  for (int index = 0; index < cluster.settings().controllers; ++index) {
-    const NodeId node = NodeId::controller(index);
-    Contact contact(cluster, index);
-    const Result<json> summary = contact.call({.path = kSummaryPath}, 2s);
-    json& known = summaries[node.name()] = json::object();
-    if (!summary) continue;
-    known = contact.is_proven() ? *summary : json{{"unproven", contact.address().text()}};
-  }
-  return summaries;
 }
 
 void name_unproven(const std::string& name, const json& summary, json& problems) {
@@ -179,7 +196,12 @@ void name_unfit_standbys(const Cluster& cluster, const json& leader, json& probl
   if (cluster.settings().controllers == 1 || !cluster.read_token()) return;
   FabricIdentity identity = cluster.settings().identity();
   identity.id = strtoull(leader.value("fabric", cluster.fabric_name()).c_str(), nullptr, 16);
-  for (const auto& [name, summary] : ask_each_controller(cluster)) {
+  const std::map<std::string, json> summaries = ask_each_controller(cluster);
+  if (const Status only = check_only_one_leads(summaries); !only) {
+    problems.push_back(
+        {{"kind", "mismatch"}, {"subject", "controllers"}, {"text", only.error().message}});
+  }
+  for (const auto& [name, summary] : summaries) {
     name_unproven(name, summary, problems);
     if (name == leader.value("name", "")) continue;
     std::string why = summary.value("store_error", "");

@@ -8,6 +8,7 @@
 #include "config/key_watch.h"
 #include "core/node/host.h"
 #include "daemon/clients/client_server.h"
+#include "daemon/joining.h"
 #include "daemon/lane_thread.h"
 
 namespace weft {
@@ -23,7 +24,7 @@ class HostDaemon {
     Observer& observer;
     std::function<void(const ControlMessage&)> send_control;  // To the management network.
     check::Responder* responder = nullptr;  // For `weft check`, if the NIC is a real one.
-    std::promise<void>* joined = nullptr;   // Kept when this host first has paths.
+    Joining* joining = nullptr;             // Until its wait is over.
   };
 
   // The calling thread is the first lane's. If others have threads, it is confined to some cores.

@@ -78,7 +78,7 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   const auto send_control = [&](const ControlMessage& message) { (*management)->send(message); };
   const auto daemon = HostDaemon::start(
       loop, cluster, self.index(),
-      {*nics, *disk->disk, observer, send_control, responder->get(), &disk->joined});
+      {*nics, *disk->disk, observer, send_control, responder->get(), &disk->joining});
   if (!daemon) return daemon.error();
   receiver = daemon->get();
 

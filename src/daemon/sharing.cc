@@ -89,15 +89,8 @@ uint64_t read_hosts_fabric_id(const fs::path& state) {
 
 Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
                               const std::function<void(const Error&)>& on_refusal) {
-  std::promise<void> joined;
-  const auto await_fabric = [joining = joined.get_future().share()] {
-    try {
-      joining.get();
-      return true;
-    } catch (const std::future_error&) {
-      return false;
-    }
-  };
+  Joining joining(cluster);
+  const AwaitFabric await_fabric = joining.waiter();
   auto disk = open_directory_disk(
       cluster.state_directory(host), [&cluster, host, await_fabric, on_refusal] {
         Status prepared = prepare_state_directory(cluster, host);
@@ -110,7 +103,7 @@ Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
         return prepared;
       });
   if (!disk) return disk.error();
-  return HostDisk{std::move(*disk), std::move(joined)};
+  return HostDisk{std::move(*disk), std::move(joining)};
 }
 
 Status open_to_tenants(const Cluster& cluster, NodeId host) {

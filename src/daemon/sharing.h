@@ -1,10 +1,10 @@
 #pragma once
 
-#include <future>
 #include <memory>
 
 #include "config/cluster.h"
 #include "core/base/disk.h"
+#include "daemon/joining.h"
 
 namespace weft {
 
@@ -12,7 +12,7 @@ struct HostDisk {
   std::unique_ptr<Disk> disk;
 
   // The disk may wait for this: see AwaitFabric. It goes first, which ends that wait.
-  std::promise<void> joined;
+  Joining joining;
 };
 
 // Prepares and opens a host's state directory, without waiting long for it. On a shared fabric,

@@ -95,6 +95,10 @@ def test_with_the_controller_down_status_still_answers_and_drain_says_no(fabric)
 
 @pytest.fixture
 def etcd(program, tmp_path):
+    yield from run_etcd(program, tmp_path)
+
+
+def run_etcd(program, tmp_path):
     etcd_runner = Fabric(program, tmp_path / "etcd")
     url, peers = f"http://{free_address()}", f"http://{free_address()}"
     with open(tmp_path / "etcd.log", "w") as log:

@@ -3,7 +3,7 @@ import random
 import re
 import shutil
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -11,7 +11,7 @@ import pytest
 from fabrics import PATIENCE, Fabric, wait_for
 from halls import Hall, stop
 from operating import status_of
-from test_controller import etcd  # noqa: F401
+from test_controller import etcd, run_etcd  # noqa: F401
 from test_keys_and_upgrades import NODES, Machines, machines  # noqa: F401
 from test_old_records import cables, hall  # noqa: F401
 
@@ -121,6 +121,32 @@ def test_a_controller_and_hosts_with_one_wrong_salt_start_no_fabric_of_their_own
     assert fabric.received(1, "weights").read_text() == "first"
 
 
+@pytest.mark.parametrize("others_run, mark, keeps_disk", [
+    (False, None, True), (False, "empty", True), (True, "empty", False), (False, "first", False), (False, "empty", False)])
+def test_a_wrong_salt_beside_the_controller_and_most_hosts_moves_no_file(machines: Machines, others_run: bool, mark: str | None,
+                                                                         keeps_disk: bool) -> None:
+    fabric, wrong = machines.fabric, NODES[:4]
+    marks = {"empty": "", "first": (machines.files("controller") / "new-fabric").read_text()}
+    machines.start_all()
+    send(fabric, "first")
+    for node in wrong if others_run else NODES:
+        stop(machines.processes[node])
+    if mark:
+        (machines.files("controller") / "new-fabric").write_text(marks[mark])
+    if not keeps_disk:
+        shutil.rmtree(fabric.directory / "controller")
+    (machines.files("controller") / "log").unlink()
+    for node in wrong:
+        give_another_salt(machines.files(node))
+        machines.start(node)
+    verdict = wait_for(lambda: re.search("state=serving|starts no new fabric", machines.log("controller")), "its verdict")
+    # With no record, no rival and an operator's word, a controller has nothing to go by. Its hosts have their disks.
+    assert (verdict[0] == "state=serving") == (mark == "empty" and not keeps_disk and not others_run)
+    send(fabric, "second", "500ms", status=1)
+    assert fabric.received(1, "weights").read_text() == "first"
+    assert "another `salt`" in machines.log("host1")
+
+
 def test_a_standby_with_a_wrong_salt_gives_way_though_a_host_answers_it(etcd: subprocess.Popen, make_fabric: Callable[..., Fabric],
                                                                         tmp_path: Path) -> None:
     fabric = make_fabric("--etcd", etcd.url, "--controllers", 2)
@@ -152,6 +178,23 @@ def test_a_standby_without_the_id_never_leads_and_is_named(etcd: subprocess.Pope
     fabric.run("fault", "kill", "controller1")
     start_controller_with(take_out_the_id, fabric, tmp_path / "files")
     wait_for(lambda: "controller1 could not take over: it has another `salt`" in str(status_of(fabric)), "the standby to be named")
+
+
+@pytest.fixture
+def other_etcd(program: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[subprocess.Popen]:
+    yield from run_etcd(program, tmp_path_factory.mktemp("etcd"))
+
+
+def test_two_leaders_are_named_and_given_no_order(etcd: subprocess.Popen, other_etcd: subprocess.Popen,
+                                                  make_fabric: Callable[..., Fabric], tmp_path: Path) -> None:
+    def name_the_other(files: Path) -> None:
+        (files / "cluster.toml").write_text((files / "cluster.toml").read_text().replace(etcd.url, other_etcd.url))
+
+    fabric = make_fabric("--etcd", etcd.url, "--controllers", 2)
+    fabric.run("fault", "kill", "controller1")
+    start_controller_with(name_the_other, fabric, tmp_path / "files")
+    wait_for(lambda: "both lead" in str(status_of(fabric)), "the two to be named")
+    assert "both lead" in fabric.run("drain", "spine0", status=1).stderr
 
 
 def test_fabrics_that_differ_in_their_salts_have_their_own_records_in_etcd(etcd: subprocess.Popen,
@@ -247,13 +290,12 @@ def test_a_daemon_whose_folder_is_refused_late_exits_and_says_why(machines: Mach
     machines.start_all()
     send(machines.fabric, "first")
     state = machines.fabric.directory / "host1/state"
-    for node in "host1", "controller":
+    for node in NODES:
         give_another_salt(machines.files(node))
     machines.start("host1")
     machines.wait_for_problem("mismatch", "host1", "another `salt`")
-    for node in "host0", "host2", "host3":  # No new fabric starts beside them.
-        stop(machines.processes[node])
     (state / "fabric-0123456789abcdef").touch()
-    machines.start("controller")
+    for node in "host0", "host2", "host3", "controller":  # No new fabric starts without them.
+        machines.start(node)
     assert machines.processes["host1"].wait(PATIENCE) == 2
     assert "records of two fabrics" in machines.log("host1")

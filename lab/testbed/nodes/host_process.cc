@@ -101,9 +101,9 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const Result<Nics> first_lane = nics.open(node.loop(), 0);
   if (!first_lane) return first_lane.error();
   const auto send_control = [&](const ControlMessage& message) { node.send_control(message); };
-  const auto started = HostDaemon::start(
-      node.loop(), cluster, self.index(),
-      {*first_lane, *state->disk, node.recorder(), send_control, nics.responder(), &state->joined});
+  const auto started = HostDaemon::start(node.loop(), cluster, self.index(),
+                                         {*first_lane, *state->disk, node.recorder(), send_control,
+                                          nics.responder(), &state->joining});
   if (!started) return started.error();
   HostDaemon& daemon = **started;
   const Host& host = daemon.host();

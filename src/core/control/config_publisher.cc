@@ -9,64 +9,11 @@
 #include "core/base/random.h"
 #include "core/control/encoding.h"
 #include "core/control/plan_encoding.h"
+#include "core/control/renumbering.h"
 #include "core/topology/planner.h"
-#include "core/topology/switches_in_use.h"
 
 namespace weft {
 namespace {
-
-// The number that `there` gives to the node which `here` calls `node`, or none.
-NodeId namesake_of(NodeId node, const Topology& here, const Topology& there) {
-  if (there.has_same_node(here, node)) return node;
-  for (const NodeId other : node.is_host() ? there.hosts() : there.switches()) {
-    if (other.is_spine() != node.is_spine()) continue;
-    if (there.label_of(other).key() == here.label_of(node).key()) return other;
-  }
-  return {};
-}
-
-// A new name under the number of one that has gone may be the same switch, renamed.
-NodeId same_node(NodeId node, const Topology& before, const Topology& next) {
-  const NodeId namesake = namesake_of(node, before, next);
-  if (node.is_host()) return namesake;  // A renamed host keeps its key.
-  return namesake.is_none() && namesake_of(node, next, before).is_none() ? node : namesake;
-}
-
-// The plane of `next` that has most of this one's switches, unless they have joined more from
-// elsewhere. A plane without switches keeps its number: this node may not have been given it yet.
-// If it has switches in use, only such count.
-NodeId same_plane(NodeId plane, const Topology& before, const Topology& next, const Shape& shape) {
-  std::array<int, Shape::kMostPlanes> own{};
-  std::array<int, Shape::kMostPlanes> others{};
-  bool had_switches = false;
-  const auto is_in_plane = [&](NodeId node) { return shape.plane_of(node) == plane.index(); };
-  const std::set<NodeId> in_use = switches_in_use(before);
-  const bool is_plane_in_use = std::ranges::any_of(in_use, is_in_plane);
-  for (const NodeId node : before.switches()) {
-    if (is_plane_in_use && !in_use.contains(node)) continue;
-    const bool is_own = is_in_plane(node);
-    had_switches |= is_own;
-    const NodeId same = same_node(node, before, next);
-    if (next.contains(same)) ++(is_own ? own : others)[shape.plane_of(same)];
-  }
-  if (!had_switches) return plane;
-  const auto best = static_cast<int>(std::ranges::max_element(own) - own.begin());
-  return own[best] > 0 && own[best] >= others[best] ? NodeId::plane(best) : NodeId();
-}
-
-// None if its plane, switch or cable has gone.
-std::optional<Drain> same_drain(Drain drain, const Topology& before, const Topology& next,
-                                const Shape& shape) {
-  const auto [from, to] = drain;
-  if (from.is_plane()) {
-    const NodeId plane = same_plane(from, before, next, shape);
-    return plane.is_none() ? std::nullopt : std::optional(Drain{plane, to});
-  }
-  const Drain moved{same_node(from, before, next), to.is_none() ? to : same_node(to, before, next)};
-  const bool exists =
-      to.is_none() ? next.contains(moved.from) : next.has_cable(moved.from, moved.to);
-  return exists ? std::optional(moved) : std::nullopt;
-}
 
 // Two operators may each have written a cabling under the same number.
 bool are_namesakes(const FabricConfig& one, const FabricConfig& other) {
@@ -83,6 +30,46 @@ bool is_known_to_bypass(const FabricConfig& later, const FabricConfig& earlier) 
   }
   const auto same = ancestors.find(number);
   return same == ancestors.end() || same->second != static_cast<uint32_t>(earlier.plan_digest);
+}
+
+// A config, with the topology that gives its numbers their meaning.
+struct Side {
+  const FabricConfig& config;
+  const Topology& topology;
+};
+
+// A host that a later cabling has removed, or renumbered, does not count.
+bool has_member_unknown_to(Side side, Side other) {
+  if (other.config.version == 0) return false;
+  const bool is_outdated = other.config.has_later_cabling_than(side.config);
+  bool has_any = false;
+  for_each_bit(side.config.members - other.config.members, [&](size_t number) {
+    const NodeId host = NodeId::host(static_cast<HostId>(number));
+    has_any |= !is_outdated || other.topology.has_same_node(side.topology, host);
+  });
+  return has_any;
+}
+
+// Of the drains of `side`, those that `other` would lift by its versions alone, although their
+// histories may have parted. An order is confirmed only by all members, so two histories that have
+// each confirmed one differ in their members.
+std::set<Drain> drains_to_rescue(Side side, Side other) {
+  const bool knows_more = has_member_unknown_to(side, other);
+  if (!knows_more && !has_member_unknown_to(other, side)) return {};
+  std::set<Drain> drains = drains_never_listed(other.config, side.config);
+  // A copy with older drains cannot know more members, unless the other's were built on a record
+  // from before they joined.
+  const bool is_built_on = other.config.drains_base == side.config.drains_version;
+  if (knows_more && !other.config.may_lack_members && !is_built_on) {
+    drains.merge(drains_presumed_seen(other.config, side.config));
+  }
+  return drains;
+}
+
+// Whether the function above may find any, whatever the topologies.
+bool may_need_rescue(const FabricConfig& config, const FabricConfig& other) {
+  return config.members != other.members && (!drains_never_listed(other, config).empty() ||
+                                             !drains_presumed_seen(other, config).empty());
 }
 
 }  // namespace
@@ -150,7 +137,8 @@ bool ConfigPublisher::has_rival_cabling(const FabricConfig& copy) const {
   const auto& applied = cablings_.applied;
   if (applied.empty() || copy.cabling.number < applied.begin()->first) return false;
   const auto own = applied.find(copy.cabling.number);
-  return own == applied.end() || own->second != copy.plan_digest;
+  return own == applied.end() ||
+         static_cast<uint32_t>(own->second) != static_cast<uint32_t>(copy.plan_digest);
 }
 
 bool ConfigPublisher::lacks_cabling(CablingVersion version, uint64_t plan_digest) const {
@@ -191,7 +179,8 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
     }
   }
   const bool has_news = !knows_drains_of(draft_, copy);
-  const std::set<Drain> presumed_seen = drains_presumed_seen(draft_, copy);
+  const std::optional<std::set<Drain>> rescued = find_drains_to_rescue(copy, plan);
+  if (!rescued) return false;
   const bool has_other_numbers = draft_.has_later_cabling_than(copy) || are_namesakes(copy, draft_);
   if (yields_to(copy)) {
     const OtherPlan* newer = plan_of(copy, plan);
@@ -214,18 +203,18 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
   }
   if (copy.plan_digest == draft_.plan_digest && draft_.cabling_ancestors.empty()) {
     draft_.cabling_ancestors = copy.cabling_ancestors;
+    // They stand in for the record of the controller that applied them.
+    for (const auto& [number, digest] : copy.cabling_ancestors) {
+      const CablingVersion version{copy.cabling.origin, number};
+      if (!version.is_first()) cablings_.applied.try_emplace(number, digest);
+    }
   }
   is_only_planned_ &= copy.cabling != draft_.cabling;
-  const bool was_list_believed = !draft_.may_lack_members;
-  const bool has_other_members = learn_members(copy);
-  if (was_list_believed && has_other_members && !draft_.drains_base) {
-    // A copy with older drains cannot know more members, unless our drains were built on a record
-    // from before they joined. Either side's may then have been confirmed, so both are kept.
-    for (const Drain& drain : presumed_seen) {
-      if (draft_.drains.contains(drain) || drain_requests_.contains(drain)) continue;
-      order(drain, true);
-      first_complete_version_ = kUnpublished;
-    }
+  learn_members(copy);
+  for (const Drain& drain : *rescued) {
+    if (draft_.drains.contains(drain) || drain_requests_.contains(drain)) continue;
+    order(drain, true);
+    first_complete_version_ = kUnpublished;
   }
   // The node that holds this copy would reject our version as old, or mistake it for its own. So
   // the next version starts a new epoch above it.
@@ -235,6 +224,26 @@ bool ConfigPublisher::learn(const FabricConfig& copy, const std::string& plan) {
     first_complete_version_ = kUnpublished;
   }
   return true;
+}
+
+// Those of either side, numbered as they will be once the copy has been learnt. Nothing if that
+// needs the copy's plan, and `plan` is another.
+std::optional<std::set<Drain>> ConfigPublisher::find_drains_to_rescue(const FabricConfig& copy,
+                                                                      const std::string& plan) {
+  std::set<Drain> rescued;
+  if (!may_need_rescue(copy, draft_) && !may_need_rescue(draft_, copy)) return rescued;
+  const bool has_our_plan = copy.plan_digest == draft_.plan_digest;
+  const OtherPlan* its_plan = has_our_plan ? nullptr : plan_of(copy, plan);
+  if (!has_our_plan && its_plan == nullptr) return std::nullopt;
+  const Side ours{draft_, topology_};
+  const Side theirs{copy, has_our_plan ? topology_ : its_plan->topology};
+  const Topology& next = yields_to(copy) ? theirs.topology : topology_;
+  for (const auto& [side, other] : {std::pair(ours, theirs), std::pair(theirs, ours)}) {
+    for (const Drain& drain : drains_to_rescue(side, other)) {
+      if (const auto moved = same_drain(drain, side.topology, next, shape_)) rescued.insert(*moved);
+    }
+  }
+  return rescued;
 }
 
 // `theirs` and `ours` are the topologies by which the copy's drains and the draft's are numbered.
@@ -293,7 +302,7 @@ void ConfigPublisher::order(Drain drain, bool drained) {
 }
 
 uint32_t ConfigPublisher::count_order() {
-  draft_.drain_history->terms[term_id_] = {++orders_given_, kUnpublished};
+  draft_.drain_history->terms[term_id_] = {++orders_given_, kUnpublished, /*stays_listed=*/true};
   drains_changed_ = has_changes_ = true;
   return orders_given_;
 }
@@ -306,20 +315,17 @@ void ConfigPublisher::take_back_orders(const FabricConfig& before) {
   has_changes_ = true;
 }
 
-// Returns whether it has any that the draft lacked.
-bool ConfigPublisher::learn_members(const FabricConfig& copy) {
+void ConfigPublisher::learn_members(const FabricConfig& copy) {
   // In an earlier cabling, a number may have been another host's. But a cabling that was applied in
   // doubt has no copy that could end it, and until then every host counts as a member anyway.
   const bool ends_doubt = draft_.may_lack_members && !copy.may_lack_members;
-  if (draft_.has_later_cabling_than(copy) && !ends_doubt) return false;
+  if (draft_.has_later_cabling_than(copy) && !ends_doubt) return;
   if (ends_doubt) {
     draft_.may_lack_members = false;
     has_changes_ = true;
   }
-  if (copy.members == draft_.members) return false;
-  const Bitmap before = draft_.members;
-  for_each_bit(copy.members - before, [this](size_t host) { admit(static_cast<HostId>(host)); });
-  return draft_.members != before;
+  for_each_bit(copy.members - draft_.members,
+               [this](size_t host) { admit(static_cast<HostId>(host)); });
 }
 
 void ConfigPublisher::set_members_in_doubt(bool in_doubt) {
@@ -337,6 +343,7 @@ void ConfigPublisher::admit(HostId host) {
 
 void ConfigPublisher::set_heard_everyone(bool has_heard) {
   has_heard_everyone_ = has_heard;
+  if (has_heard) drain_requests_.clear();
   if (!has_heard || !draft_.drains_base) return;
   drains_changed_ = has_changes_ = true;
   first_complete_version_ = kUnpublished;
@@ -437,7 +444,7 @@ Status ConfigPublisher::set_drained(std::span<const Drain> drains, bool drained)
   const FabricConfig before = draft_;
   const std::map<Drain, bool> requests_before = drain_requests_;
   for (const Drain& drain : drains) {
-    drain_requests_[drain] = drained;
+    if (!has_heard_everyone_) drain_requests_[drain] = drained;
     // A drain that is in force is ordered anew, since a copy that is out of reach may have lifted
     // it.
     if (drained || draft_.drains.contains(drain)) order(drain, drained);

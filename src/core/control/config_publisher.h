@@ -45,6 +45,7 @@ class ConfigPublisher {
 
   // Says whether every member has shown its copy. Changes to the drains are tentative until then.
   void set_heard_everyone(bool has_heard);
+  bool has_tentative_orders() const { return draft_.drains_base || !drain_requests_.empty(); }
 
   // A host that holds this version or a later one has all that has been learnt. Other terms may
   // have used the numbers below it. It is out of reach until what was learnt last is published.
@@ -97,7 +98,9 @@ class ConfigPublisher {
   bool yields_to(const FabricConfig& copy) const;
   bool has_rival_cabling(const FabricConfig& copy) const;
   Status keep_losers();
-  bool learn_members(const FabricConfig& copy);
+  void learn_members(const FabricConfig& copy);
+  std::optional<std::set<Drain>> find_drains_to_rescue(const FabricConfig& copy,
+                                                       const std::string& plan);
   void learn_drains(const FabricConfig& copy, const Topology* theirs, const Topology* ours);
   void keep_drains(const StampedDrains& drains, const Topology* numbered_by);
   void order(Drain drain, bool drained);
@@ -138,7 +141,8 @@ class ConfigPublisher {
   bool are_members_in_doubt_ = false;
   uint64_t first_complete_version_ = kUnpublished;
 
-  // What operators have asked for in this term, which holds whatever is learnt later.
+  // What operators have asked for before every member was heard, which holds whatever those show.
+  // Any copy that comes after that may hold a later order, of a second leader.
   std::map<Drain, bool> drain_requests_;
 };
 

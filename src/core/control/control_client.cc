@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kMostWaitingMessages = 1024;
 constexpr size_t kMostPlansUnderWay = 8;  // Whoever is turned away asks again.
+constexpr size_t kLargestAnswer = 65000;  // It is one datagram.
 constexpr int kPagesAtOnce = 32;
 constexpr size_t kMostTermsRemembered = 1 << 14;
 constexpr int kHellosBeforeUsingSaved = 2;
@@ -116,6 +117,9 @@ void ControlClient::receive(const ControlMessage& message, Reporter& reporter, I
     if (envelope->has_poll()) send({}, from);  // Or this host would pass for dead.
     return;
   }
+  // Only a controller can find out the fabric of a peer that names none.
+  if (is_from_peer && !envelope->has_fabric_id() && fabric_.id != 0) return;
+  if (envelope->has_dismissal()) take_dismissal(envelope->dismissal());
   if (envelope->has_page()) add_page(envelope->page());
   if (envelope->has_poll() && !is_from_peer) answer(envelope->poll(), from, reporter, now);
   if (envelope->has_hello() && is_from_peer) answer_hello(from, envelope->hello(), now);
@@ -160,6 +164,8 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, Reporter& re
   }
   show_config(poll, controller, answer, now);
   if (may_report(poll, now)) add_reports(poll, reporter, answer, now);
+  // The report is asked for again, once the config has been seen.
+  if (answer.has_config() && envelope.ByteSizeLong() > kLargestAnswer) answer.clear_telemetry();
   send(envelope, controller);
 }
 
@@ -221,8 +227,12 @@ bool ControlClient::take_hello(const pb::Hello& hello, Instant now) {
 
 // A controller that has missed a change must learn it from us, and not undo it.
 bool ControlClient::would_undo(const FabricConfig& offered) const {
-  const bool forgets_us = offered.cabling == config_.cabling && !offered.may_lack_members &&
-                          config_.has_member(self_.index()) && !offered.has_member(self_.index());
+  const bool lacks_us = !offered.may_lack_members && config_.has_member(self_.index()) &&
+                        !offered.has_member(self_.index());
+  // Another cabling may have ended our membership. Or it was built on a backup from before that
+  // began, which matters if only versions say that it has seen our drains.
+  const bool forgets_us = lacks_us && (offered.cabling == config_.cabling ||
+                                       !drains_presumed_seen(offered, config_).empty());
   return forgets_us || has_orders_unknown_to(config_, offered);
 }
 
@@ -276,12 +286,45 @@ Status ControlClient::check_protocols(ProtocolRange acceptable) const {
 
 bool ControlClient::may_use_config() const {
   if (config_.version == 0) return false;
-  return is_admitted_ || hellos_ > kHellosBeforeUsingSaved ||
-         (has_been_answered_ && config_.version == offered_.version);
+  if (is_admitted_) return true;
+  return !dismissed_by_.is_after(config_.cabling) &&
+         (hellos_ > kHellosBeforeUsingSaved ||
+          (has_been_answered_ && config_.version == offered_.version));
+}
+
+// With its saved paths it would send under a number that may be another's now. The answers would go
+// to that one, so it would report that one's cable as dead.
+void ControlClient::dismiss_if_unplanned(NodeId asker, const pb::Hello& hello) {
+  const Labels& labels = plan_->table.labels;
+  const auto label = labels.find(asker);
+  const HostKey planned = label == labels.end() ? asker.index() : label->second.key();
+  if (!hello.has_host_key() || (plan_->has_host(asker.index()) && planned == hello.host_key())) {
+    return;
+  }
+  pb::Envelope envelope;
+  envelope.mutable_dismissal()->set_incarnation(hello.incarnation());
+  envelope.mutable_dismissal()->set_cabling_version(config_.cabling.bits());
+  send(envelope, asker, /*may_be_elsewhere=*/true);
+}
+
+void ControlClient::take_dismissal(const pb::Dismissal& dismissal) {
+  const auto cabling = CablingVersion::from_bits(dismissal.cabling_version());
+  if (dismissal.incarnation() != incarnation_ || is_admitted_ ||
+      !cabling.is_after(config_.cabling)) {
+    return;
+  }
+  dismissed_by_ = cabling;
+  admissibility_ = Error{
+      ErrorCode::kRefused,
+      fmt::format("version {} of the cabling does not have {} as {}. Stop its daemon, or give "
+                  "it a cabling.toml that has been applied and has it",
+                  cabling.number, self_.name(), self_.numbered_name()),
+      self_.index()};
 }
 
 void ControlClient::answer_hello(NodeId asker, const pb::Hello& hello, Instant now) {
   if (!may_use_config() || !take_hello(hello, now)) return;
+  dismiss_if_unplanned(asker, hello);
   if (hello.plan_digest() != plan_->digest) {
     const std::vector<uint64_t> parts(hello.plan_parts().begin(), hello.plan_parts().end());
     send_plan(PlanPages(plan_->bytes, hello.plan_digest(), parts), config_.version,
@@ -337,6 +380,7 @@ void ControlClient::expire(Instant now) {
   pb::Envelope envelope;
   envelope.mutable_hello()->set_incarnation(incarnation_);
   envelope.mutable_hello()->set_plan_digest(plan_->digest);
+  if (config_.version != 0) envelope.mutable_hello()->set_host_key(key_);
   for (const uint64_t part : parts_worth_naming()) envelope.mutable_hello()->add_plan_parts(part);
   for (int index = 0; index < controllers_; ++index) send(envelope, NodeId::controller(index));
 
@@ -384,9 +428,10 @@ std::string ControlClient::record() const {
   return write_record(config_, plan_->bytes, fabric_.id);
 }
 
-void ControlClient::send(const pb::Envelope& envelope, NodeId to) {
+void ControlClient::send(const pb::Envelope& envelope, NodeId to, bool may_be_elsewhere) {
   if (outbox_.size() >= kMostWaitingMessages) return;
   ControlMessage message = wrap(envelope, self_, to);
+  message.may_be_elsewhere = may_be_elsewhere;
   name_fabric(message, fabric_.id);
   outbox_.push(std::move(message));
 }

@@ -21,6 +21,7 @@ namespace weft {
 
 namespace pb {
 class Answer;
+class Dismissal;
 class FabricConfig;
 class Poll;
 class Envelope;
@@ -68,7 +69,8 @@ class ControlClient {
   // be installed before the next message leaves, since that message may confirm them.
   std::vector<PathSet> take_paths();
 
-  // Why this host may not join, while the fabric speaks a protocol that it does not.
+  // Why this host may not join, while the fabric speaks a protocol that it does not, or a later
+  // cabling than its own has no place for it.
   const Status& admissibility() const { return admissibility_; }
 
   // Those that the controller's last poll named as unable to speak the fabric's protocol.
@@ -96,6 +98,8 @@ class ControlClient {
   void adopt_if_complete();
   bool may_use_config() const;
   void answer_hello(NodeId asker, const pb::Hello& hello, Instant now);
+  void dismiss_if_unplanned(NodeId asker, const pb::Hello& hello);
+  void take_dismissal(const pb::Dismissal& dismissal);
   void send_plan(PlanPages pages, uint64_t version, uint64_t incarnation, NodeId to, Instant now);
   void send_pages(Instant now);
   void announce_cabling(Instant now);
@@ -106,7 +110,7 @@ class ControlClient {
   }
   std::span<const uint64_t> parts_worth_naming() const;
   HostId next_peer();
-  void send(const pb::Envelope& envelope, NodeId to);
+  void send(const pb::Envelope& envelope, NodeId to, bool may_be_elsewhere = false);
 
   const Shape shape_;
   const int controllers_;
@@ -142,6 +146,7 @@ class ControlClient {
   // host's may be old too: only a controller knows who has joined.
   bool has_been_answered_ = false;
   bool is_admitted_ = false;
+  CablingVersion dismissed_by_;
   Status admissibility_;
   std::vector<HostId> refused_hosts_;
 

@@ -41,7 +41,8 @@ DrainHistory joined_history(const FabricConfig& later, const FabricConfig& earli
   history.floor = std::max(history.floor, earlier.drain_history->floor);
   for (const auto& [id, term] : earlier.drain_history->terms) {
     DrainHistory::Term& known = history.terms[id];
-    known = {std::max(known.orders, term.orders), std::max(known.version, term.version)};
+    known = {std::max(known.orders, term.orders), std::max(known.version, term.version),
+             known.stays_listed || term.stays_listed};
   }
   return history;
 }
@@ -75,6 +76,19 @@ std::set<Drain> drains_presumed_seen(const FabricConfig& config, const FabricCon
     if (is_presumed) presumed.insert(drain);
   }
   return presumed;
+}
+
+std::set<Drain> drains_never_listed(const FabricConfig& config, const FabricConfig& other) {
+  if (!other.drain_history) return {};
+  const DrainHistory ours = history_without_stamps(config);
+  std::set<Drain> unlisted;
+  for (const auto& [drain, stamps] : other.drain_history->stamps) {
+    for (const auto& [id, order] : stamps) {
+      const DrainHistory::Term& term = other.drain_history->terms.at(id);
+      if (term.stays_listed && term.version <= ours.floor) unlisted.insert(drain);
+    }
+  }
+  return unlisted;
 }
 
 MergedDrains merge_drains(const FabricConfig& first, const FabricConfig& second) {

@@ -32,4 +32,8 @@ bool knows_drains_of(const FabricConfig& config, const FabricConfig& other);
 // That is wrong if their histories have parted.
 std::set<Drain> drains_presumed_seen(const FabricConfig& config, const FabricConfig& other);
 
+// The drains of `other` whose orders lie below the floor of `config`, although that would still
+// list them if it had seen them.
+std::set<Drain> drains_never_listed(const FabricConfig& config, const FabricConfig& other);
+
 }  // namespace weft

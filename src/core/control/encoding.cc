@@ -43,6 +43,7 @@ void write_history(const FabricConfig& config, pb::DrainHistory& out) {
     out.add_term_ids(id);
     out.add_term_orders(term.orders);
     out.add_term_versions(term.version);
+    out.add_term_stays_listed(term.stays_listed);
   }
   for (const auto& [drain, stamps] : stamped_drains(config)) {
     out.add_stamps(static_cast<uint32_t>(stamps.size()));
@@ -62,7 +63,8 @@ std::optional<DrainHistory> read_history(const pb::FabricConfig& config) {
   DrainHistory history{.floor = in.floor(), .began_from = in.began_from()};
   for (int at = 0; at < terms; ++at) {
     if (in.term_versions(at) > config.version()) return std::nullopt;
-    history.terms[in.term_ids(at)] = {in.term_orders(at), in.term_versions(at)};
+    history.terms[in.term_ids(at)] = {in.term_orders(at), in.term_versions(at),
+                                      at < in.term_stays_listed_size() && in.term_stays_listed(at)};
   }
   int at = 0;
   for (const uint32_t bits : config.drains()) {

@@ -42,6 +42,7 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
 // What a controller remembers of cablings other than the one in force.
 struct CablingHistory {
   // The latest that it has applied, with none missing between them: their digests, by number.
+  // Only the lower halves count.
   std::map<uint32_t, uint64_t> applied;
 
   // Where it has kept those that lost to a rival since the last was applied.

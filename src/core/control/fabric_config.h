@@ -51,14 +51,20 @@ std::vector<Link> links_of(const std::set<Drain>& drains, const Shape& shape);
 // that has changed them. Versions cannot say that, since a controller that is restored from a
 // backup uses the same ones again. See control/drain_merge.h.
 struct DrainHistory {
-  static constexpr size_t kMostTerms = 16;
+  static constexpr size_t kMostTerms = 1024;  // Each takes 12 bytes of the config's one datagram.
 
   using TermId = uint32_t;  // Drawn at random.
   struct Term {
     uint32_t orders = 0;   // How many it has given.
     uint64_t version = 0;  // In which it gave the last.
 
-    bool operator==(const Term&) const = default;
+    // False if it is of a release that listed only 16 terms, or ran beside one that listed none.
+    // Hosts of such a release drop this, so it is no part of a comparison.
+    bool stays_listed = false;
+
+    bool operator==(const Term& other) const {
+      return orders == other.orders && version == other.version;
+    }
   };
   // The orders that made a drain, each by its term and its number there. There are several if terms
   // that knew nothing of each other gave the same order.
@@ -97,7 +103,7 @@ struct FabricConfig {
 
   // The last few cablings that were in force before it: the lower halves of their plans' digests,
   // by number. They show whether it was built on a given cabling, or on a rival to that.
-  static constexpr size_t kMostAncestors = 16;
+  static constexpr size_t kMostAncestors = 1024;
   std::map<uint32_t, uint32_t> cabling_ancestors;
 
   // The version of the protocol that the fabric speaks. It never goes down. Zero: not yet chosen.

@@ -48,12 +48,25 @@ Status check_hosts_keep_a_cable(const Topology& topology, const std::vector<Link
 // A controller that has found no trace of its fabric may have a wrong `salt` or `id`, like the
 // hosts on its machine. If it served, they would set their files aside, and accept others. A fabric
 // that is known to be new needs only to have more hosts than the other.
-Status check_is_only_fabric(const LeaderTerm& term, bool is_new_fabric, Instant now) {
+Status check_is_only_fabric(const LeaderTerm& term, bool is_new_fabric, ControlStore::Doubt doubt,
+                            Instant now) {
   const int64_t others = std::ranges::count_if(term.poller().hosts(), [&](NodeId host) {
     const Liveness& liveness = term.liveness(host);
     return liveness.is_mismatched(now) && liveness.mismatch == kOfOtherFabric;
   });
-  if (others == 0 || (is_new_fabric && others < term.poller().hosts_heard())) return {};
+  const std::set<NodeId>& unheard = term.poller().yet_to_show_config();
+  if (others == 0 && doubt == ControlStore::Doubt::kStrong && !unheard.empty()) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("this controller may have a wrong `salt` or `id`, so it starts no new fabric "
+                    "until every host has shown the same: {} have not, such as {}. If its own are "
+                    "wrong, copy the right files to its machine, and restart the nodes there. To "
+                    "start without those hosts, move its state directory away, make an empty "
+                    "`new-fabric`, and restart it",
+                    unheard.size(), unheard.begin()->name())};
+  }
+  const bool is_sure = is_new_fabric && doubt == ControlStore::Doubt::kNone;
+  if (others == 0 || (is_sure && others < term.poller().hosts_heard())) return {};
   return Error{
       ErrorCode::kRefused,
       fmt::format("this controller starts no new fabric while {} of its hosts run with "
@@ -73,6 +86,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       written_settings_(settings.as_written),
       is_read_only_(self == kReadOnlyController),
       is_new_fabric_(saved == ControlStore::kNewFabric),
+      doubt_(store.doubt_of_identity()),
       telemetry_period_(telemetry_period),
       began_(now),
       publisher_(settings, topology, seed, store),
@@ -131,14 +145,37 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   } else if (envelope->has_page()) {
     poller_.receive_page(from, envelope->page());
   } else if (envelope->has_hello()) {
-    poller_.receive_hello(from, envelope->hello(), now);
-  } else if (envelope->has_answer() && poller_.receive_answer(from, envelope->answer(), now)) {
+    poller_.note_start(from, envelope->hello().incarnation(), now);
+  } else if (envelope->has_answer() && has_shown_fabric(from, *envelope, now) &&
+             poller_.receive_answer(from, envelope->answer(), now)) {
     last_heard_ = now;
     telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
     follow_learnt_topology(plan_before, now);
     if (are_members_checked()) publisher_.set_members_in_doubt(false);
-    if (publisher_.draft().drains_base) publisher_.set_heard_everyone(has_heard_everyone());
+    if (publisher_.has_tentative_orders()) publisher_.set_heard_everyone(has_heard_everyone());
   }
+}
+
+// A daemon of release 0.4.0 names its fabric only in its reports, so it is heard once it has sent
+// one.
+bool LeaderTerm::has_shown_fabric(NodeId host, const pb::Envelope& envelope, Instant now) {
+  const pb::Answer& answer = envelope.answer();
+  if (envelope.has_fabric_id() || fabric_.id == 0) return true;
+  if (answer.has_telemetry()) {
+    if (!reports_other_fabric(answer.telemetry(), fabric_)) {
+      checked_incarnations_[host] = answer.incarnation();
+      return true;
+    }
+    note_mismatch(host, kOfOtherFabric, now);
+    return false;
+  }
+  if (checked_incarnations_[host] == answer.incarnation()) return true;
+  poller_.ask_for_telemetry(
+      host,
+      ReportRequest::in_turn(0, poller_.hosts().size(), poller_.hosts().size(), /*is_brief=*/true),
+      now);
+  poller_.note_start(host, answer.incarnation(), now);
+  return false;
 }
 
 void LeaderTerm::note_mismatch(NodeId host, std::string how, Instant now) {
@@ -204,7 +241,7 @@ void LeaderTerm::publish(Instant now) {
   publisher_.set_heard_everyone(has_heard_everyone());
   // As of when this try was due, since a controller that has stalled has heard no host since.
   last_save_ = publisher_.is_only_planned()
-                   ? check_is_only_fabric(*this, is_new_fabric_, next_publication_)
+                   ? check_is_only_fabric(*this, is_new_fabric_, doubt_, next_publication_)
                    : Status();
   if (last_save_) last_save_ = publisher_.publish();
   const Duration batch =

@@ -90,6 +90,7 @@ class LeaderTerm {
   const Status& last_save() const { return last_save_; }
 
  private:
+  bool has_shown_fabric(NodeId host, const pb::Envelope& envelope, Instant now);
   bool are_members_checked() const;
   bool has_heard_everyone() const;
   Instant caught_up_at() const;
@@ -110,6 +111,7 @@ class LeaderTerm {
   const WrittenSettings written_settings_;
   const bool is_read_only_;
   const bool is_new_fabric_;
+  const ControlStore::Doubt doubt_;
   const Duration telemetry_period_;
   const Instant began_;
 
@@ -121,6 +123,8 @@ class LeaderTerm {
   std::deque<LinkLoads> load_history_;  // Of recent sweeps, the oldest first.
   LoadRelay loads_;
   Topology followed_;  // What the pollers and the telemetry go by.
+
+  std::map<NodeId, uint64_t> checked_incarnations_;  // See has_shown_fabric().
 
   // The hosts that this term has added since then can hold no later cabling.
   bool has_heard_whole_plan_ = false;

@@ -5,14 +5,6 @@
 namespace weft {
 namespace {
 
-// A daemon of release 0.4.0 says so only in its reports.
-bool reports_other_fabric(const WrittenSettings& ours, const pb::Telemetry& telemetry) {
-  const auto own = ours.find(kFabricIdSetting);
-  return own != ours.end() && std::ranges::any_of(telemetry.settings(), [&](const auto& theirs) {
-           return theirs.name() == own->first && theirs.value() != own->second;
-         });
-}
-
 std::string compare_files(const WrittenSettings& ours, const pb::Telemetry& telemetry) {
   std::vector<std::string> differences;
   for (const pb::Telemetry::Setting& theirs : telemetry.settings()) {
@@ -26,6 +18,14 @@ std::string compare_files(const WrittenSettings& ours, const pb::Telemetry& tele
 }
 
 }  // namespace
+
+bool reports_other_fabric(const pb::Telemetry& report, FabricIdentity own) {
+  if (report.settings().empty()) return false;  // They are the controller's.
+  const auto named = std::ranges::find_if(
+      report.settings(), [](const auto& setting) { return setting.name() == kFabricIdSetting; });
+  return own.excludes(
+      named == report.settings().end() ? 0 : strtoull(named->value().c_str(), nullptr, 16));
+}
 
 std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) {
   const PollState& state = term.poller().state_of(host);
@@ -41,7 +41,6 @@ std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) 
                        state.protocols.text(), term.poller().acceptable_protocols().text());
   }
   const pb::Telemetry& report = term.telemetry().node(host).telemetry;
-  if (reports_other_fabric(term.written_settings(), report)) return kOfOtherFabric;
   const std::string differences = compare_files(term.written_settings(), report);
   if (differences.empty()) return {};
   return fmt::format("has another cluster.toml: {}. Copy the right one, and restart", differences);

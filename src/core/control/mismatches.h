@@ -12,6 +12,8 @@ inline constexpr char kOfOtherFabric[] =
     "before "
     "the restart";
 
+bool reports_other_fabric(const pb::Telemetry& report, FabricIdentity own);
+
 // If a host runs with another key, cluster file or version of the protocol than the fabric's, the
 // words that follow its name to say so. Otherwise nothing.
 std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now);

@@ -66,10 +66,10 @@ void Poller::receive_page(NodeId node, const pb::PlanPage& page) {
 }
 
 // A hello may be a replay, so it admits nobody: it only brings the next poll forward.
-void Poller::receive_hello(NodeId node, const pb::Hello& hello, Instant now) {
+void Poller::note_start(NodeId node, uint64_t incarnation, Instant now) {
   PollState& state = states_[node.index()];
-  if (state.past_incarnations.contains(hello.incarnation())) return;
-  if (hello.incarnation() != state.incarnation) set_incarnation(node, hello.incarnation());
+  if (state.past_incarnations.contains(incarnation)) return;
+  if (incarnation != state.incarnation) set_incarnation(node, incarnation);
   state.owed_config = true;
   if (needs_poll(node) || !state.heard) poll_soon(node, now);
 }

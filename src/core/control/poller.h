@@ -57,7 +57,8 @@ class Poller {
 
   void receive_page(NodeId node, const pb::PlanPage& page);
 
-  void receive_hello(NodeId node, const pb::Hello& hello, Instant now);
+  // A hello, or another message that cannot be believed yet, has named an incarnation.
+  void note_start(NodeId node, uint64_t incarnation, Instant now);
 
   // False if the answer is stale or replayed.
   bool receive_answer(NodeId node, const pb::Answer& answer, Instant now);

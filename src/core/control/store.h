@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <utility>
 
@@ -31,6 +32,14 @@ class ControlStore {
 
   // Empty if nothing was ever saved. It may be old or damaged: the fabric is asked as well.
   virtual Result<std::string> load() = 0;
+
+  // How likely this machine's `salt` or `id` is to be wrong, if no node has a record of its fabric.
+  enum class Doubt : uint8_t {
+    kNone,
+    kIfContested,  // A single host that has another is reason enough not to start the fabric.
+    kStrong,       // Every host must have the same.
+  };
+  virtual Doubt doubt_of_identity() const { return Doubt::kNone; }
 
   // Durable once it has returned. Must fail if another controller has led since claim(). Fails
   // with kInDoubt if the record may have been saved, or may yet be.

@@ -18,6 +18,8 @@ constexpr NodeId kRestored = NodeId::host(0);
 constexpr NodeId kLate1 = NodeId::host(1);
 constexpr NodeId kLate2 = NodeId::host(2);
 
+constexpr size_t kManyTerms = 16;  // As many as release 0.4.0 lists.
+
 // Each letter names a spine.
 Topology cabling(uint32_t version, std::string_view spines = "wxyz") {
   Topology topology = Topology::fully_cabled(kRoom);
@@ -80,6 +82,17 @@ class Fabric {
       network.settle(host);
     }
     network.run_for(3s);
+  }
+
+  // Every node restarts, on a disk that a release up to 0.3.1 wrote last.
+  void upgrade() {
+    store = MemoryControlStore(without_history(*store.load()));
+    network.kill(kController);
+    for (const NodeId host : network.topology.hosts()) {
+      network.nodes[host].disk = without_history(network.nodes[host].disk);
+      if (network.nodes[host].is_running) network.start(host);
+    }
+    restart_controller();
   }
 
   void restart_controller(int times = 1) {
@@ -303,11 +316,119 @@ TEST(DrainHistoryTest, ManyTermsAfterTheRestoreLoseNoDrain) {
   fabric.back_up_and_grow();
   fabric.confirm("x", true);
   fabric.restore();
-  for (size_t term = 0; term <= DrainHistory::kMostTerms; ++term) {
+  for (size_t term = 0; term <= kManyTerms; ++term) {
     fabric.restart_controller();
     fabric.confirm("y", true);
   }
   EXPECT_EQ(fabric.reunite(), (Names{"x", "y"}));
+}
+
+// Each history drains a spine of its own, between any number of terms that drain another.
+TEST(DrainHistoryTest, NoDrainIsLostHoweverLongOrOldTheHistoriesAre) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Fabric fabric(seed);
+    ManagementNetwork& network = fabric.network;
+    Random random(seed);
+    const auto pass_terms = [&] {
+      for (auto left = random.below(random.chance(0.5) ? 3 : 3 * kManyTerms); left > 0; --left) {
+        fabric.restart_controller();
+        fabric.confirm("z", true);
+      }
+    };
+    const bool is_backup_old = random.chance(0.5);
+    const uint64_t recabled = random.below(3);
+    fabric.confirm("z", true);
+    if (is_backup_old) fabric.store = MemoryControlStore(without_history(*fabric.store.load()));
+    if (is_backup_old) network.nodes[kRestored].disk = *fabric.store.load();
+    fabric.back_up_and_grow();
+    pass_terms();
+    fabric.confirm("x", true);
+    if (recabled == 1) fabric.apply(cabling(2, "xyzw"));
+    if (is_backup_old) fabric.upgrade();
+    pass_terms();
+
+    fabric.restore();
+    pass_terms();
+    fabric.confirm("y", true);
+    if (recabled == 2) fabric.apply(cabling(2, "xyzw"));
+    pass_terms();
+
+    if (random.chance(0.3)) {  // The late hosts meet their peer first.
+      network.cut_off = {kController};
+      network.start_nodes({kRestored});
+      network.run_for(3s);
+    }
+    if (random.chance(0.5)) {  // A new term hears them first.
+      network.cut_off = {kRestored};
+      if (random.chance(0.5)) fabric.store = {};
+      fabric.restart_controller();
+    }
+    EXPECT_EQ(fabric.reunite(), (Names{"x", "y", "z"}));
+  }
+}
+
+TEST(PartedCablingsTest, ARivalIsReportedAfterManyAppliesAndWithoutTheControllersDisk) {
+  for (const bool is_lost_one_longer : {false, true}) {
+    Fabric fabric;
+    const auto apply_versions = [&fabric](bool are_many, std::string_view spines) {
+      for (uint32_t version = 2; version <= (are_many ? 40U : 2U); ++version) {
+        fabric.apply(cabling(version, spines));
+      }
+    };
+    fabric.back_up_and_grow();
+    apply_versions(is_lost_one_longer, "wxya");
+    fabric.restore();
+    apply_versions(!is_lost_one_longer, "wxyb");
+    fabric.store = {};
+    fabric.restart_controller();
+    fabric.reunite();
+    EXPECT_EQ(fabric.network.term().displaced_cablings().size(), 1) << is_lost_one_longer;
+  }
+}
+
+// No rule can treat the two cases differently: see journal/backups-erase-a-cabling.md.
+TEST(PartedCablingsTest, RestoredNodesHearTheSameWhetherOrNotAnOrderWasLost) {
+  std::vector<std::pair<Instant, std::vector<std::byte>>> heard[2];
+  for (const bool has_lost_orders : {false, true}) {
+    Fabric fabric;
+    ManagementNetwork& network = fabric.network;
+    fabric.back_up_and_grow();
+    if (has_lost_orders) fabric.confirm("x", true);
+    if (has_lost_orders) fabric.apply(cabling(2, "wxya"));
+    for (const NodeId node : {kController, kRestored, kLate1, kLate2}) network.kill(node);
+    network.run_for(Instant() + 60s - network.now);
+    network.random = Random(5);
+    network.tap = [&](const ControlMessage& message) {
+      heard[has_lost_orders].emplace_back(network.now, message.body);
+    };
+    fabric.restore();
+    fabric.apply(cabling(2, "wxyb"));
+  }
+  EXPECT_THAT(heard[0], testing::Not(IsEmpty()));
+  EXPECT_EQ(heard[0], heard[1]);
+}
+
+// As when their cluster files name different etcds.
+TEST(DrainHistoryTest, TwoLeadersWithStoresOfTheirOwnUndoNoOrderOfEachOther) {
+  Fabric fabric;
+  ManagementNetwork& network = fabric.network;
+  fabric.back_up_and_grow();
+  MemoryControlStore other_store;
+  network.start_controller(fabric.store, 0, 1s);
+  network.start_controller(other_store, 1, 1s);
+  network.run_for(3s);
+  std::set<Drain> expected;
+  for (int round = 0; round < 30; ++round) {
+    const Drain spine{NodeId::spine(static_cast<int>(network.random.below(2))), {}};
+    const bool drained = network.random.chance(0.5);
+    ASSERT_TRUE(network.drain(spine.name(), drained, /*force=*/true,
+                              static_cast<int>(network.random.below(2))));
+    expected.erase(spine);
+    if (drained) expected.insert(spine);
+    network.run_for(3s);
+    ASSERT_EQ(network.paths(0)->drained, links_of(expected, kRoom)) << "round " << round;
+  }
 }
 
 TEST(DrainHistoryTest, ABackupOfATentativeDrainUndoesNoUndrain) {
@@ -344,7 +465,7 @@ TEST(DrainHistoryTest, NoOldCopyUndoesAnOrder) {
     };
     std::string spines = "wxyz";
     Names expected;
-    for (uint32_t round = 0; round < 3 * DrainHistory::kMostTerms; ++round) {
+    for (uint32_t round = 0; round < 3 * kManyTerms; ++round) {
       const std::string name(1, spines[random.below(spines.size())]);
       const bool drained = random.chance(0.5);
       fabric.confirm(name, drained);
