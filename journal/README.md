@@ -590,3 +590,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A worker that failed before `init_process_group` cost torchrun all its restarts](torchrun-agents-part-after-an-early-failure.md)
 - [A cleaner of old temporary files made torchrun's agent crash at its next restart](cleaned-tmp-kills-torchrun.md)
 - [CollNet could not connect if NCCL's ranks lay on their hosts as A, B, B, A](collnet-refuses-interleaved-ranks.md)
+- [A confirmed drain was lost after a restore from before 0.3.2, or from over 16 terms ago](old-backup-loses-a-drain.md)
+- [A daemon of 0.4.0 was admitted with a wrong salt](old-daemon-with-a-wrong-salt-is-admitted.md)
+- [A removed host that booted again got its successor's cable blamed](removed-host-gets-its-successor-blamed.md)
+- [A mistyped `formerly` could not be corrected, and a second rename renumbered the host](mistyped-formerly-cannot-be-corrected.md)
+- [Two controllers with different etcds both led, and one lifted a confirmed drain](leaders-on-two-etcds-undo-a-drain.md)
+- [A flood of a node's management port kept out control messages](flood-keeps-out-control-messages.md)

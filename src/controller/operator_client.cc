@@ -154,8 +154,8 @@ Result<json> send_change(const Cluster& cluster, const char* path, json body, Du
                              leader->address().text())};
   }
   if (cluster.settings().controllers > 1) {
-    if (Status only = check_only_one_leads(ask_each_controller(cluster)); !only)
-      return only.error();
+    const Status only = check_only_one_leads(ask_each_controller(cluster));
+    if (!only) return only.error();
   }
   body["timeout_s"] = to_seconds(timeout);
   return leader->call({.method = "POST",
