@@ -247,3 +247,18 @@ def test_a_drain_goes_by_the_cabling_in_force(site):
     site.update([cable.replace("spine-x", "spine-y") for cable in UPLINKS] +
                 ["leaf-a:swp0 store:eth1", "leaf-a:swp1 spare:eth1", "leaf-b:swp3 trainer:eth1"])
     assert site.json("drain", "spine-x", "--force")["drains"] == ["spine-x"]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_send_that_nobody_waits_for_is_listed_once_its_receiver_has_lost_its_number(site, library, weights, is_replaced):
+    with weights.open("wb") as file:
+        file.truncate(1 << 30)
+    client = library.connect(site.directory / "trainer/socket")
+    client.send_file("step9", 0, weights, "weights")
+    wait_for(lambda: any(site.state("store").glob("transfers/partial/*")), "the receiver to begin")
+    site.stop_host("store")
+    client.close()
+    site.change(spare=1, trainer=3, **({"newcomer": 0} if is_replaced else {"store": 4}))
+    wait_for_status(site, lambda status: status["failed_sends"], "the failure")
+    status = site.run("status", status=None).stdout
+    assert "no longer belongs" in status and "to newcomer" not in status

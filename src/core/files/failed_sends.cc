@@ -158,6 +158,15 @@ bool FailedSends::is_to(const FailedSend& failure, HostId receiver) const {
           failure.receiver_key == context_.transport.key_of(receiver));
 }
 
+HostId FailedSends::receiver_to_show(const FailedSend& failure) const {
+  if (!failure.receiver_key || failure.receiver >= context_.settings.shape.hosts()) {
+    return failure.receiver;
+  }
+  const std::optional<HostKey> present = context_.transport.key_of(failure.receiver);
+  return present && present != failure.receiver_key ? FailedSend::kUnknownReceiver
+                                                    : failure.receiver;
+}
+
 void FailedSends::forget(TransferId id, HostId receiver, Instant now) {
   for (const Number number : numbers_of(id)) {
     if (is_to(failures_.at(number), receiver)) settle(number, now);

@@ -94,6 +94,9 @@ class FailedSends {
   // Those of the last week, each with its age, the latest first.
   std::vector<std::pair<const FailedSend*, Duration>> recent(Instant now) const;
 
+  // Unknown once another host has its number.
+  HostId receiver_to_show(const FailedSend& failure) const;
+
   void advance(Instant now);
   Instant deadline() const { return std::min(record_.deadline(), retry_at_); }
 

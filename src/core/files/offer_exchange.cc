@@ -109,8 +109,20 @@ void OfferExchange::offer_now(Instant now) {
   next_offer_ = now;
 }
 
+// A plan that has differed all along may be an old one, so then a member's own answer decides.
+bool OfferExchange::has_plan_moved_receiver() {
+  const Transport& transport = context_.transport;
+  const std::optional<HostKey> planned = transport.key_of(receiver_);
+  if (planned && planned == receiver_key_.value_or(*planned)) {
+    was_as_planned_ = true;
+    return false;
+  }
+  return was_as_planned_ || (planned && transport.is_ready() && !transport.is_member(receiver_) &&
+                             last_answered_ == 0);
+}
+
 Status OfferExchange::offer(files::Offer content, Instant now) {
-  if (has_met_other_host_) {
+  if (has_met_other_host_ || has_plan_moved_receiver()) {
     return Error{ErrorCode::kRefused,
                  fmt::format("the number {} no longer belongs to the host that {} meant, since the "
                              "cabling has changed, or the two differ in `salt` or `id`; see `weft "

@@ -59,7 +59,7 @@ class OfferExchange {
   void pause(Instant until = kNever) { next_offer_ = until; }
 
   // `content` is empty for a query. Fails if the receiver is not a member of the fabric, or if
-  // another host has its number.
+  // its number is no longer its own.
   Status offer(files::Offer content, Instant now);
   Instant next_offer() const { return next_offer_; }
 
@@ -82,6 +82,7 @@ class OfferExchange {
 
  private:
   Duration longest_gap() const;
+  bool has_plan_moved_receiver();
   void bind(std::optional<HostKey> key);
   void test_own_link(bool is_unanswered, Instant now);
 
@@ -92,6 +93,7 @@ class OfferExchange {
   std::optional<HostKey> receiver_key_;
   std::vector<std::function<void(HostKey)>> awaiting_key_;
   bool has_met_other_host_ = false;
+  bool was_as_planned_ = false;  // The path set has once given the receiver this number.
   Duration timeout_;
   uint64_t session_;
   uint64_t last_offered_ = 0;

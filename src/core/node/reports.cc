@@ -53,7 +53,7 @@ void report_failed_sends(const FailedSends& failures, Instant now, pb::Telemetry
   for (const auto& [send, age] : recent) {
     pb::Telemetry::FailedSend& out = *telemetry.add_failed_sends();
     out.set_name(send->name);
-    out.set_receiver(send->receiver);
+    out.set_receiver(failures.receiver_to_show(*send));
     out.set_age_seconds(static_cast<float>(to_seconds(age)));
     out.set_error(send->error.message);
   }
