@@ -596,3 +596,6 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A mistyped `formerly` could not be corrected, and a second rename renumbered the host](mistyped-formerly-cannot-be-corrected.md)
 - [Two controllers with different etcds both led, and one lifted a confirmed drain](leaders-on-two-etcds-undo-a-drain.md)
 - [A flood of a node's management port kept out control messages](flood-keeps-out-control-messages.md)
+- [A drain was confirmed while a host that had never joined went on using the link](drain-ignores-a-host-that-never-joined.md)
+- [A slow link that was drained and repaired was still called slow](repaired-link-is-still-called-slow.md)
+- [With the controller dead for good, a restarted host has no path set](restarted-host-has-no-path-set.md)

@@ -17,3 +17,6 @@ and is good once, for 30 s, in one run of one controller. An impostor gets one s
 **A second reader** tried the old command against both releases' controllers and the new one against the new, which held. A listener without the token hid a dead host from `weft status`.
 Now `weft status`, `weft trace` and `weft key` ask the nodes unless the leader has proved itself, `weft status` names the listener, and its keys count as unknown (`test_an_impostor_is_named_and_not_believed`).
 A controller of 0.2.0 cannot be told from an impostor, so this release's `weft status` exits with 1 while one leads, and a standby of 0.2.0 holds up a rotation.
+
+**Why `Bearer` stays open.** A script sends the header before it has heard anything, and no controller runs at that moment, so no code of ours takes part. The header then replays byte for byte, and a controller that refused it would refuse the script too, which 0.4's documents offer.
+Only TLS mends that, and likewise the traffic to etcd, which holds neither key nor token. `tests/open_bugs/bearer_token_goes_to_any_listener.py` shows it.

@@ -389,9 +389,6 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Ca
         "cluster.toml",
         drawing.file_name, drawing.planes, room.planes);
   }
-  const Result<std::vector<std::string>> addresses =
-      has_addresses ? find_addresses(drawing) : std::vector<std::string>(drawing.nodes.size());
-  if (!addresses) return addresses.error();
   const Result<std::vector<std::string>> first_names = find_first_names(drawing, before);
   if (!first_names) return first_names.error();
   if (const Status kept = check_first_names_stay_taken(drawing, before, *first_names); !kept) {
@@ -400,6 +397,9 @@ Result<Cabling> number_nodes(const Drawing& drawing, const Shape& room, const Ca
   const Result<std::vector<NodeId>> numbers =
       Numberer(drawing, *first_names, room, before.topology).run();
   if (!numbers) return numbers.error();
+  const Result<std::vector<std::string>> addresses =
+      has_addresses ? find_addresses(drawing) : std::vector<std::string>(drawing.nodes.size());
+  if (!addresses) return addresses.error();
 
   Cabling cabling;
   cabling.succeed(before);

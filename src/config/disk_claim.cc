@@ -409,11 +409,8 @@ Bitmap hosts_that_must_agree(const Cluster& cluster) {
   return hosts;
 }
 
-bool has_changed_fabric(const Cluster& cluster, NodeId node) {
-  const Result<KeyRing> keys = cluster.read_keys();
-  if (!keys) return true;
-  const std::string name = name_of_key_and_fabric(*keys, cluster);
-  return access(mark_of(cluster.state_directory(node), name, kChange).c_str(), F_OK) == 0;
+fs::path mark_of_change(const Cluster& cluster, NodeId node, const KeyRing& keys) {
+  return mark_of(cluster.state_directory(node), name_of_key_and_fabric(keys, cluster), kChange);
 }
 
 Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_marked,

@@ -28,7 +28,7 @@ using ReadOwner = std::function<std::optional<uint64_t>()>;
 
 // A machine with one wrong file must move nothing. Where that may be the case, this is called to
 // wait until hosts_that_must_agree() have joined the node's fabric. It gives false if the node
-// stops first. A controller has no user's files and does not wait: see has_changed_fabric().
+// stops first. A controller has no user's files and does not wait: see mark_of_change().
 using AwaitFabric = std::function<bool()>;
 
 // A new `salt` or `id` differs from a wrong one only in that every host has it, since any number of
@@ -38,9 +38,9 @@ Bitmap hosts_that_must_agree(const Cluster& cluster);
 Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner,
                              const AwaitFabric& await_fabric = {});
 
-// Whether a claim that did not wait took the folder from what may be the same fabric, under its
-// right name.
-bool has_changed_fabric(const Cluster& cluster, NodeId node);
+// A file that a claim which did not wait leaves, if it took the folder from what may be the same
+// fabric under its right name. The caller removes it once this fabric is known to exist.
+std::filesystem::path mark_of_change(const Cluster& cluster, NodeId node, const KeyRing& keys);
 
 // Takes the operator's word that the unmarked records of this machine's nodes are this fabric's,
 // unless they name another. Or that those under another's mark are. Returns the folders that hold

@@ -86,7 +86,7 @@ Status ControllerDriver::open() {
   if (!store) return store.error();
   const Settings& settings = cluster_.settings();
   if (self_ != kReadOnlyController) {
-    *store = with_local_files(std::move(*store), cluster_, self_);
+    *store = with_local_files(std::move(*store), cluster_, self_, keys_.keys());
   }
   const Duration period = self_ == kReadOnlyController ? 0s : cluster_.plan().telemetry_period;
   controller_ = std::make_unique<Controller>(settings, cluster_.topology(), self_, fresh_seed(),

@@ -1,6 +1,7 @@
 #include "controller/local_files.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "config/cabling.h"
 #include "config/disk_claim.h"
@@ -30,7 +31,8 @@ Cabling with_ports_of(const Cabling& known, const Topology& topology) {
 
 class StoreWithFiles final : public ControlStore {
  public:
-  StoreWithFiles(std::unique_ptr<ControlStore> store, const Cluster& cluster, NodeId self)
+  StoreWithFiles(std::unique_ptr<ControlStore> store, const Cluster& cluster, NodeId self,
+                 const KeyRing& keys)
       : store_(std::move(store)),
         mark_(cluster.new_fabric_mark()),
         folder_(cluster.state_directory(self)),
@@ -38,7 +40,7 @@ class StoreWithFiles final : public ControlStore {
         cabling_(cluster.plan().cabling),
         salts_id_(cluster.salts_id()),
         has_salt_of_other_id_(!cluster.plan().id.empty() && cluster.plan().id != salts_id_),
-        has_changed_fabric_(has_changed_fabric(cluster, self)) {}
+        mark_of_change_(mark_of_change(cluster, self, keys)) {}
 
   // A standby saves nothing, and its mark must not outlive the leader's.
   Result<Duration> claim() override {
@@ -99,6 +101,7 @@ class StoreWithFiles final : public ControlStore {
   }
 
   void unmark() {
+    if (std::exchange(has_changed_fabric_, false)) unlink(mark_of_change_.c_str());
     std::error_code tried_again_at_next_save;
     std::filesystem::remove(mark_, tried_again_at_next_save);
     may_be_marked_ = static_cast<bool>(tried_again_at_next_save);
@@ -111,18 +114,20 @@ class StoreWithFiles final : public ControlStore {
   const Cabling& cabling_;
   std::string salts_id_;
   bool has_salt_of_other_id_;
-  bool has_changed_fabric_;
+  std::filesystem::path mark_of_change_;
+  bool has_changed_fabric_ = access(mark_of_change_.c_str(), F_OK) == 0;
   bool is_new_ = false;  // As of the last load().
 
   // The mark may be on a shared disk that hangs, so a lease must not depend on looking for it.
-  bool may_be_marked_ = has_mark();
+  bool may_be_marked_ = has_changed_fabric_ || has_mark();
 };
 
 }  // namespace
 
 std::unique_ptr<ControlStore> with_local_files(std::unique_ptr<ControlStore> store,
-                                               const Cluster& cluster, NodeId self) {
-  return std::make_unique<StoreWithFiles>(std::move(store), cluster, self);
+                                               const Cluster& cluster, NodeId self,
+                                               const KeyRing& keys) {
+  return std::make_unique<StoreWithFiles>(std::move(store), cluster, self, keys);
 }
 
 }  // namespace weft

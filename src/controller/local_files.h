@@ -13,6 +13,7 @@ namespace weft {
 // none. Displaced cablings go into the state directory, as plans that `weft cabling update` reads.
 // `cluster` must outlive the result.
 std::unique_ptr<ControlStore> with_local_files(std::unique_ptr<ControlStore> store,
-                                               const Cluster& cluster, NodeId self);
+                                               const Cluster& cluster, NodeId self,
+                                               const KeyRing& keys);
 
 }  // namespace weft

@@ -147,6 +147,20 @@ def test_a_wrong_salt_beside_the_controller_and_most_hosts_moves_no_file(machine
     assert "another `salt`" in machines.log("host1")
 
 
+def test_a_controller_whose_salt_was_mended_doubts_it_no_more(machines: Machines) -> None:
+    machines.start_all()
+    give_another_salt(machines.files("controller"))
+    machines.start("controller")
+    wait_for(lambda: machines.log("controller").count("other_fabric_set_aside") == 2, "both its folders")
+    (machines.files("controller") / "salt").unlink()
+    machines.start_all()
+    for node in NODES:
+        stop(machines.processes[node])
+    for record in [*machines.fabric.directory.glob("*/state/path-set*"), *machines.fabric.directory.glob("*/state/controller.*")]:
+        record.unlink()
+    machines.start_all(but="host3")
+
+
 def test_a_standby_with_a_wrong_salt_gives_way_though_a_host_answers_it(etcd: subprocess.Popen, make_fabric: Callable[..., Fabric],
                                                                         tmp_path: Path) -> None:
     fabric = make_fabric("--etcd", etcd.url, "--controllers", 2)

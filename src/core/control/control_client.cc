@@ -287,6 +287,8 @@ Status ControlClient::check_protocols(ProtocolRange acceptable) const {
 bool ControlClient::may_use_config() const {
   if (config_.version == 0) return false;
   if (is_admitted_) return true;
+  // A drain is confirmed without the hosts that are known not to be members.
+  if (!config_.has_member(self_.index()) && !config_.may_lack_members) return false;
   return !dismissed_by_.is_after(config_.cabling) &&
          (hellos_ > kHellosBeforeUsingSaved ||
           (has_been_answered_ && config_.version == offered_.version));

@@ -214,7 +214,9 @@ void find_silent_paths(const LeaderTerm& term, const std::map<NodeId, Instant>& 
 }
 
 // A port's own timing gives its exact speed, so it takes the place of the hosts' estimate.
-void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& problems) {
+void find_slow_links(const LeaderTerm& term, std::vector<Problem>& problems) {
+  const TelemetryStore& telemetry = term.telemetry();
+  const std::vector<Link> drained = links_of(term.config().drains, term.shape());
   for (const Link link : telemetry.measured_links()) {
     const PortView& port = *telemetry.port(link);
     const auto seen = telemetry.links().find(link);
@@ -224,7 +226,8 @@ void find_slow_links(const TelemetryStore& telemetry, std::vector<Problem>& prob
     std::erase_if(problems, [&](const Problem& other) {
       return other.kind == ProblemKind::kSlowLink && other.subject == link.name();
     });
-    const std::string text = link.name() + " " + describe_speed(port);
+    std::string text = link.name() + " " + describe_speed(port);
+    if (std::ranges::binary_search(drained, link)) text += ", or did before it was drained";
     problems.push_back(link.touches_host()
                            ? slow_host(telemetry, link.host_end(), text, port.slow_since)
                            : Problem{ProblemKind::kSlowLink, link.name(), text, port.slow_since});
@@ -417,7 +420,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   find_overfull_report(term, now, problems);
   find_unwell_links(term, switches, problems);
   find_silent_paths(term, switches, now, problems);
-  find_slow_links(telemetry, problems);
+  find_slow_links(term, problems);
   find_slow_host_cables(telemetry, problems);
   // Beside a slow cable, hosts do not finish together, and an early finisher would seem late.
   if (std::ranges::count(problems, ProblemKind::kSlowHost, &Problem::kind) == 0) {

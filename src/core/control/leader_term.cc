@@ -443,6 +443,11 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
   publisher_.set_heard_everyone(has_heard_everyone());
   const Status status = publisher_.set_drained(drains, drained);
   if (!status) return status;
+  if (!drained) {
+    for (const Link link : links_of({drains.begin(), drains.end()}, shape_)) {
+      telemetry_.forget_speed(link);
+    }
+  }
   for (const Drain& drain : drains) {
     telemetry_.note(
         fmt::format("an operator {} {}", drained ? "drained" : "undrained", drain.name()), now,

@@ -96,6 +96,9 @@ class TelemetryStore {
   TelemetryStore(const Settings& settings, const Topology& topology);
   void follow_topology();
 
+  // For a link that has been repaired.
+  void forget_speed(Link link);
+
   void take_answer(NodeId node, pb::Answer&& answer, Instant now);
   void take_counters(NodeId node, const pb::Telemetry& fresh, Instant now);  // A switch's.
   void note(std::string text, Instant time, Link subject = {}) {
@@ -135,7 +138,6 @@ class TelemetryStore {
   std::vector<Link> links_reported_by(NodeId node) const;
   void set_reporter(Link link, NodeId node);
   void note_change(const LinkView& view);
-  void forget_speed(Link link);
   void take_losses(NodeId node, const pb::Telemetry& fresh, Instant now);
   void take_steps(NodeId node, const pb::Telemetry& fresh, Instant now);
 

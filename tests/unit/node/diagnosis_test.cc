@@ -155,6 +155,16 @@ TEST_F(DiagnosisTest, OneStallDoesNotMakeALinkSlow) {
   EXPECT_EQ(send_a_megabyte_in(1000), 0);
 }
 
+TEST_F(DiagnosisTest, ASpeedFromBeforeARepairIsNotCalledThePresentOne) {
+  report_slow({NodeId::leaf(0), NodeId::spine(1)});
+  ASSERT_TRUE(network.drain("spine1"));
+  EXPECT_THAT(sentences(),
+              ElementsAre(testing::EndsWith("25% of its rate, or did before it was drained")));
+  ASSERT_TRUE(network.drain("spine1", /*drained=*/false));
+  refresh();
+  EXPECT_EQ(problems(), 0);
+}
+
 TEST_F(DiagnosisTest, AHostThatWasBusyIsNotCalledSlowOnceItIsIdle) {
   const Link cable{NodeId::host(0), NodeId::leaf(0)};
   report_slow(cable);

@@ -63,6 +63,10 @@ constexpr Shape kThousand{.leaves = 16, .spines = 8, .hosts_per_leaf = 64, .plan
 TEST_F(LargePlanTest, TheMostHostsWithTheLongestNamesGetItFromEachOther) {
   start({.leaves = 128, .spines = 1, .hosts_per_leaf = 256});
   EXPECT_GT(pages_of_whole * kPlanPageBytes, 1500000);
+  network->start(kSecond);  // It joins, and then loses its disk.
+  for (int tries = 0; tries < 1000 && !network->paths(1); ++tries) network->run_for(5ms);
+  network->kill(kSecond);
+  network->nodes[kSecond].disk.clear();
   network->kill(kController);
   network->loss = 0.05;
   network->start(kSecond);

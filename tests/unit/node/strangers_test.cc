@@ -64,6 +64,13 @@ TEST_F(StrangersTest, ANamelessDaemonOfAnotherGetsNoPathsAndIsNamed) {
   EXPECT_EQ(describe_mismatch(network_.term(), kStranger, network_.now), kOfOtherFabric);
 }
 
+TEST_F(StrangersTest, AHostThatNoDrainWaitsForTakesNoPathsFromAPeer) {
+  network_.paused = {NodeId::controller()};
+  start_stranger();
+  ASSERT_TRUE(network_.term().hosts_behind(network_.term().config().version).empty());
+  EXPECT_FALSE(network_.paths(2));
+}
+
 TEST_F(StrangersTest, AHostThatWasReplacedWhileDeadUsesNoPathsUntilItIsPutBack) {
   start_stranger();
   network_.kill(kStranger);
