@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 
 #include "core/base/disk.h"
 #include "core/base/random.h"
@@ -22,6 +23,12 @@ class Transport;
 // The id that stands for all those which have one share with this one.
 using ShareOf = std::function<UserId(UserId)>;
 
+// The streams that run to one peer, or from one.
+struct StreamLine {
+  int streams = 0;
+  Instant moved_at = kNoProgress;
+};
+
 // What all the transfers of one host share.
 struct FileContext {
   const Settings& settings;
@@ -38,6 +45,8 @@ struct FileContext {
   NameLocks name_locks;
   RenameMemory renames;
   SendOrder send_order;
+  std::map<HostId, StreamLine> lines_to;
+  std::map<HostId, StreamLine> lines_from;
 
   // Disk jobs whose result nobody needs, oldest first. They are held here because a disk may skip a
   // job whose task has been dropped.

@@ -28,15 +28,28 @@ class FileStream {
   void stop();
   void storage_advanced(Instant now);
 
+  void note_packet_sent() { ++fruitless_packets_; }
+  void note_advanced(Instant when);
+
+  // Many files that share a link each get it rarely. So while this one waits for its turn, it
+  // counts the others' progress as its own. Otherwise each would ask after its peer, which takes
+  // the link from them all.
+  Instant line_moved_at() const;
+
   bool is_running(GroupId group) const { return group_ == group; }
   bool is_running() const { return group_.has_value(); }
 
  private:
+  std::map<HostId, StreamLine>& lines() const {
+    return end_ == End::kSender ? context_.lines_to : context_.lines_from;
+  }
+
   FileContext& context_;
   End end_;
   HostId peer_;
   Storage& storage_;
   std::optional<GroupId> group_;
+  uint64_t fruitless_packets_ = 0;  // Sent since it last advanced.
 };
 
 }  // namespace weft

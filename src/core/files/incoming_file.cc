@@ -195,6 +195,9 @@ Status IncomingFile::serve(Instant now) {
   note_progress(now);
 
   if (file_.stage() != stage || file_.bytes_saved() != saved) last_change_ = now;
+  if (file_.bytes_arrived() > std::exchange(arrived_, file_.bytes_arrived())) {
+    stream_.note_advanced(now);
+  }
   if (file_.group() != group) {
     stream_.stop();
     owes_answer_ = true;

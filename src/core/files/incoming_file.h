@@ -73,6 +73,7 @@ class IncomingFile {
   Instant created_at_;
   Instant disk_worked_at_;
   Duration timeout_{};
+  uint64_t arrived_ = 0;  // When it was last served.
   bool has_put_off_ = false;
   bool has_place_ = false;
   bool owes_answer_ = false;

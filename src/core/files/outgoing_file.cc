@@ -226,6 +226,12 @@ void OutgoingFile::advance(Instant now) {
   if (std::exchange(has_delivered_more_, false)) {
     last_progress_ = std::max(last_progress_, last_advanced_);
     stream_error_.reset();
+    stream_.note_advanced(last_advanced_);
+  }
+  if (buffer_) {
+    last_progress_ =
+        std::max(last_progress_,
+                 std::min({stream_.line_moved_at(), buffer_->reading_since(), last_answer_}));
   }
   last_advanced_ = now;
   if (Status stepped = step(now); !stepped) finish(stepped, now);
@@ -248,6 +254,7 @@ void OutgoingFile::finish(Status status, Instant now) {
 }
 
 Payload OutgoingFile::read(const Range&, uint64_t at, int length) {
+  stream_.note_packet_sent();
   std::byte* memory = nullptr;
   Payload payload = Payload::allocate(length, memory);
   buffer_->read(at, {memory, static_cast<size_t>(length)});

@@ -353,6 +353,9 @@ void Operation::gather_progress(Instant now) {
   if (request_.requesters != nullptr && request_.requesters->puts_off_timeout(now)) {
     progress_.wait_afresh(now);
   }
+  if (request_.line_moved_at) {
+    progress_.advance(std::max(request_.line_moved_at(), progress_.here()));
+  }
   for_each_slice([&](const Operation& slice) {
     // Slices tell of their progress by themselves, but not of its last trifle.
     progress_.advance(std::max(std::min(slice.progress_.here(), now), progress_.here()));

@@ -152,6 +152,10 @@ struct Request {
   // What observers are told instead of `id`. A file that starts again from nothing does so in a new
   // group, and must still be seen to repeat itself.
   std::optional<OperationId> known_as;
+
+  // When one of the operations that it waits behind for the link last advanced. That counts as its
+  // own progress.
+  std::function<Instant()> line_moved_at;
 };
 
 // A daemon's restart is over sooner. With a round of queries before it, and one for the news to
