@@ -11,10 +11,12 @@
 #include <cerrno>
 #include <charconv>
 #include <climits>
+#include <csignal>
 #include <cstdint>
 #include <cstring>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -26,24 +28,30 @@ namespace {
 // More than one, so that they dwindle once their locks are gone.
 constexpr size_t kRetriesPerClosing = 2;
 
+// Tells the library's own descriptors from the application's. No signal is ever sent for them.
+constexpr int kMarkOfASource = SIGSTKFLT;
+
 // It asks no file's server, since any may hang.
-bool may_be_same_file(int first, int second) {
+std::optional<bool> is_same_file(int first, int second) {
   constexpr int kFlags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
   struct statx one {};
   struct statx other {};
-  if (statx(first, "", kFlags, STATX_INO, &one) != 0) return true;
-  if (statx(second, "", kFlags, STATX_INO, &other) != 0) return errno != EBADF;
+  if (statx(first, "", kFlags, STATX_INO, &one) != 0) return std::nullopt;
+  if (statx(second, "", kFlags, STATX_INO, &other) != 0) {
+    return errno == EBADF ? std::optional(false) : std::nullopt;
+  }
   return one.stx_ino == other.stx_ino && one.stx_dev_major == other.stx_dev_major &&
          one.stx_dev_minor == other.stx_dev_minor;
 }
 
-// Whether this process may have another descriptor of the file. A side process must not allocate,
-// as readdir() would.
-bool may_be_open_twice(int number) {
+// Whether the application has a descriptor of the file. Nothing if that cannot be told. A side
+// process must not allocate, as readdir() would.
+std::optional<bool> is_open_in_application(int number) {
   const Descriptor table(open("/proc/thread-self/fd", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   std::array<dirent64, 16> entries{};
   char* const bytes = reinterpret_cast<char*>(entries.data());
   ssize_t length = 0;
+  bool is_in_doubt = false;
   // The last entry is spare, so that a whole one lies behind each record's start.
   while ((length = getdents64(table.get(), bytes, sizeof(entries) - sizeof(dirent64))) > 0) {
     for (ssize_t at = 0; at < length;) {
@@ -51,25 +59,29 @@ bool may_be_open_twice(int number) {
       at += entry->d_reclen;
       int other = number;
       std::from_chars(entry->d_name, entry->d_name + std::strlen(entry->d_name), other);
-      if (other != number && may_be_same_file(number, other)) return true;
+      if (other == number || fcntl(other, F_GETSIG) == kMarkOfASource) continue;
+      const std::optional<bool> is_same = is_same_file(number, other);
+      if (is_same.value_or(false)) return true;
+      is_in_doubt |= !is_same.has_value();
     }
   }
-  return length < 0;
+  return length < 0 || is_in_doubt ? std::nullopt : std::optional(false);
 }
 
 struct OpenSource {
   int number = -1;
   FileIdentity file;
 
-  // The kernel names only one holder of a shared lock, so it cannot say whether we are another.
-  // But a process's locks last only while the descriptors by which it took them are open.
+  // The kernel names only one holder of a shared lock, so it cannot say whether we are another, and
+  // a thread may take one at any moment. But that needs a descriptor, which must then stay open.
   void close_unless_locked() {
     struct stat facts {};
     if (fstat(number, &facts) == 0) file = {facts.st_dev, facts.st_ino};
+    if (is_open_in_application(number).value_or(false)) return;
     struct flock lock {};
     lock.l_type = F_WRLCK;
     if (fcntl(number, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
-        !may_be_open_twice(number)) {
+        !is_open_in_application(number).value_or(true)) {
       close(std::exchange(number, -1));
     }
   }
@@ -138,6 +150,10 @@ void close_aside(Descriptor* descriptor) {
 
 std::shared_ptr<Descriptor> make_source_descriptor() {
   return {new Descriptor, close_aside};
+}
+
+void mark_as_source(const Descriptor& file) {
+  fcntl(file.get(), F_SETSIG, kMarkOfASource);
 }
 
 void close_unlocked_sources() {

@@ -9,7 +9,8 @@
 // Closes the descriptors of files that have been sent.
 //
 // To close any descriptor of a file releases all of the process's POSIX locks on it, on which a
-// database may rely. So that of a locked file is kept open, and is tried again at later closings.
+// database may rely. So it is kept while the application has the file open, and is tried again at
+// later closings.
 namespace weft::clients {
 
 struct FileIdentity {
@@ -21,6 +22,8 @@ struct FileIdentity {
 
 // An empty descriptor. Whatever it holds in the end is closed by a side process, or kept.
 std::shared_ptr<Descriptor> make_source_descriptor();
+
+void mark_as_source(const Descriptor& file);
 
 // Tries all those that were kept again, for when no later closing may come.
 void close_unlocked_sources();

@@ -34,6 +34,7 @@ struct SourceReader::Reading {
   Descriptor open_file() {
     Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
     error = opened.is_open() ? 0 : errno;
+    mark_as_source(opened);
     ++steps;
     return opened;
   }

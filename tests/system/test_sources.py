@@ -233,3 +233,13 @@ def test_disconnecting_closes_sources_that_are_locked_no_more(fabric: Fabric, li
         pass
     client.close()
     wait_for(is_closed_after_a_disconnection, "the source to be closed")
+
+
+def test_a_source_is_kept_while_the_application_could_lock_it(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+    (source := tmp_path.resolve() / "database").write_text("rows")
+    client = library.connect(fabric.socket(0))
+    threads = set(os.listdir("/proc/self/task"))
+    with source.open("r+b"):
+        client.send_file("rows", 3, source, "rows").wait()
+        wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
+    assert is_open(source)

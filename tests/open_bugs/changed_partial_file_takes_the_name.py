@@ -1,0 +1,24 @@
+"""A partial file that is written to between its last check and its rename gives an error, but replaces the file that was saved.
+
+Promise (P42): a file never appears before it is checked.
+"""
+import fileslib
+
+TAMPER = """
+int renameat(int from_folder, const char* from, int to_folder, const char* to) {
+  if (strcmp(to, "latest") == 0 && faccessat(to_folder, to, F_OK, 0) == 0) close(openat(from_folder, from, O_WRONLY | O_TRUNC));
+  return REAL(renameat)(from_folder, from, to_folder, to);
+}
+"""
+
+
+def test() -> bool:
+    fileslib.preload(TAMPER)
+    with fileslib.Fabric() as fabric:
+        words = "--from", "host0", "--to", "host2", "--as", "latest"
+        fabric.must("send", fabric.source("old", b"step 1"), *words)
+        print(fabric.cli("send", fabric.source("new", b"step 2"), *words).stderr)
+        return fileslib.head(fabric.received(2, "latest"), 6) not in (b"step 1", b"step 2")
+
+
+fileslib.main(test)
