@@ -601,3 +601,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [With the controller dead for good, a restarted host has no path set](restarted-host-has-no-path-set.md)
 - [Of 1,000 files that shared a sound link, hundreds timed out while the others advanced](many-files-time-out-on-a-busy-link.md)
 - [A send whose receiver was moved or replaced went on in silence, or was listed under the successor's name](send-to-a-moved-host-is-stuck.md)
+- [Bugs of files that are left, and why](bugs-of-files-that-are-left.md)

@@ -8,6 +8,13 @@ An outside test of files found it, and left no script. It would endanger an open
 
 **Cost.** Two system calls for each send, and a descriptor for each locked file.
 
-**Left.** A lock that another thread takes between the test and the close is still released. No system call does both at once, so the descriptor would have to stay out of the application's table altogether.
+A thread that had the file open could still lock it between the test and the close. So a source is now kept for as long as the application has the file open at all, which costs a pass over its descriptors for each send. `test_a_source_is_kept_while_the_application_could_lock_it` shows that.
+
+**Left.** A thread that both opens and locks the file between the test and the close loses its lock: `tests/open_bugs/closing_a_source_harms_its_application.py`. The descriptor would have to stay out of the application's table altogether. Neither of these was built:
+
+| way | obstacle |
+|---|---|
+| leave it in a socket's queue, and pass that socket | the kernel passes no descriptor while a user has more in flight than `ulimit -n`, so 1,024 sends would stop them all |
+| a lasting side process that holds all sources, and passes them | every order would wait for that process under the client's lock, and sandboxes would still need today's way |
 
 **Test.** `test_sources.py::test_sending_a_file_leaves_the_applications_lock_on_it`.

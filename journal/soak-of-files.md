@@ -55,3 +55,7 @@ file of the right size under the name for the one that was sent. It needs the re
 one sync before the rename, the partial file to go while it is dead, and an earlier file of the same
 size. We had guessed that random steps would get there. With a script for that story it is caught
 within 40 seeds.
+
+## A planted bug that went uncaught
+
+`a-turn-for-a-send-that-has-failed` removed the rule that a send gets no turn once its application has given up. In the soak an application gives up at its timeout, so such a send is late too, and the stricter rule for late sends kept it out as well. The planted bug now removes both, and seed 539 catches it as before. `file_ending_test.cc` tests the first rule alone.
