@@ -541,3 +541,17 @@ def test_a_file_of_another_user_stops_no_daemon(program, folder):
         assert daemon.poll() is None
     finally:
         shared.close()
+
+
+def test_a_tenants_intent_is_its_own_and_goes_with_its_send(fabric, connect, folder):
+    alice = connect(ALICE, 0)
+    source = file_of(ALICE, folder, b"weights")
+    alice.send_file("first", 2, source, "first").wait()
+    fabric.run("fault", "pause", "host0")
+    with acting_as(ALICE):
+        send = alice.send_file("second", 2, source, "second", PATIENCE)
+    (intent,) = fabric.directory.glob(f"host0/state/intents/{ALICE}/*")
+    assert intent.read_text() == "second" and not succeeds_as(MALLORY, "cat", intent)
+    fabric.run("fault", "heal")
+    send.wait()
+    wait_for(lambda: not intent.exists(), "the intent to go")
