@@ -602,3 +602,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Of 1,000 files that shared a sound link, hundreds timed out while the others advanced](many-files-time-out-on-a-busy-link.md)
 - [A send whose receiver was moved or replaced went on in silence, or was listed under the successor's name](send-to-a-moved-host-is-stuck.md)
 - [Bugs of files that are left, and why](bugs-of-files-that-are-left.md)
+- [Under `ElasticJob`, a mesh of the default group summed nothing](reconfigured-group-lists-its-first-ranks.md)
+- [Under `TORCH_DISTRIBUTED_DEBUG=DETAIL`, a right sparse sum failed its group](detail-fails-sparse-sums.md)
+- [Rank 0 accepted a dead worker's answer, and its successor waited out the timeout](restarted-worker-loses-to-its-predecessor.md)
+- [With a relative `WEFT_SOCKET`, `new_group` failed once the script had changed its folder](relative-socket-is-lost-after-chdir.md)

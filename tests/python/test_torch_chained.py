@@ -22,6 +22,11 @@ def test_case(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, c
     succeed(start_case(fabric, tmp_path, "chained", case))
 
 
+def test_sparse_sums_while_shapes_are_compared(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TORCH_DISTRIBUTED_DEBUG", "DETAIL")
+    succeed(start_case(fabric, tmp_path, "chained", "sparse_sum_of_unequal_parts"))
+
+
 def test_no_rank_succeeds_in_a_call_in_which_two_others_differ(fabric: Fabric, tmp_path: Path) -> None:
     succeed(start_case(fabric, tmp_path, "chained", "one_rank_differs", [0, 1, 2, 3]))
 

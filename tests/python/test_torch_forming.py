@@ -1,12 +1,16 @@
 """Forming a PyTorch group waits for nothing that cannot come, and harms no other group or job."""
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
+import torch.distributed as dist
 
 import weft
 from fabrics import Fabric, wait_for
 from jobs import await_ranks, start_case, succeed
+from weft.torch_backend import rendezvous
 
 
 def take_daemon_out(fabric: Fabric, fault: str) -> None:
@@ -16,7 +20,7 @@ def take_daemon_out(fabric: Fabric, fault: str) -> None:
 
 
 @pytest.mark.parametrize("case", ["with_a_bound_device", "after_a_death", "after_a_departure",
-                                  "beside_a_rank_that_has_done_its_part"])
+                                  "beside_a_rank_that_has_done_its_part", "after_a_change_of_folder"])
 def test_case(fabric: Fabric, tmp_path: Path, case: str) -> None:
     succeed(start_case(fabric, tmp_path, "forming", case, [0, 1, 2]))
 
@@ -34,6 +38,17 @@ def test_case_in_an_outage(fabric: Fabric, tmp_path: Path, case: str, word: str,
     wait_for(lambda: (tmp_path / "given up").exists() or job.processes[0].poll() is not None, "the rank to give up")
     fabric.run("fault", "heal")
     succeed(job)
+
+
+def test_a_restarted_rank_replaces_the_answer_of_its_dead_predecessor() -> None:
+    def meet(rank: int) -> list[int]:
+        if rank == 1:
+            store.wait([f"{b'id'.hex()}/hosts"])
+        return rendezvous.meet(SimpleNamespace(host=rank + 5, draw_group_id=lambda: b"id"), store, rank, 2, timeout=30)[1]
+
+    (store := dist.HashStore()).set(f"{b'id'.hex()}/1", "6 dead")
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(meet, range(2))) == [[5, 6]] * 2
 
 
 def test_the_first_group_waits_for_its_daemon(fabric: Fabric, tmp_path: Path) -> None:

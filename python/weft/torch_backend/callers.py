@@ -49,6 +49,12 @@ def original_of(sparse: torch.Tensor) -> torch.Tensor:
     return sparse
 
 
+def note_new_ranks() -> None:
+    """PyTorch lists the default group's ranks only when it is made, and builds meshes from that list."""
+    if (world := dist.group.WORLD) is not None:
+        dist.distributed_c10d._world.pg_group_ranks[world] = {rank: rank for rank in range(world.size())}
+
+
 def how_to_leave() -> tuple[str | None, float, bool]:
     """For a group that is being destroyed: as exits.terms(), and whether all others are too."""
     frames = list(_callers_of(sys._getframe()))

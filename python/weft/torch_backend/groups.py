@@ -21,6 +21,8 @@ _UNREACHABLE_TIMEOUT = timedelta(seconds=30)
 
 _is_reconfigurable = False  # The default group, and so the job. PyTorch does not tell new_group().
 
+_absolute_path_of = functools.cache(os.path.abspath)  # The script may change its folder between two groups.
+
 
 def create(options: Any) -> Backend | dist.ProcessGroup:
     """For PyTorch, which from 2.16 on shows the group that the backend is for."""
@@ -73,7 +75,7 @@ def _connect(store: dist.Store, timeout: timedelta, can_go_on: bool) -> Any:
     native = extension.load(while_compiling=lambda: ask_for_patience(store))
     close_groups_at_exit(os.getpid())
     _end_events_before_profilers_stop()
-    socket = os.path.abspath(os.environ.get("WEFT_SOCKET") or "/run/weft/socket")
+    socket = _absolute_path_of(os.environ.get("WEFT_SOCKET") or "/run/weft/socket")
     client = native.connect(os.fsencode(socket), timeout, unreachable)
     tell_agent_of(socket)
     return client

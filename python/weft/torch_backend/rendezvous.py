@@ -15,7 +15,7 @@ from typing import Callable
 import numpy
 from torch.distributed import Store
 
-from .. import Client, Error, TimedOutError
+from .. import Client, Error, PeerLostError, TimedOutError
 
 _FIRST_PAUSE_SECONDS = 0.0005
 _LONGEST_PAUSE_SECONDS = 0.25
@@ -95,8 +95,24 @@ def _make_offer(client: Client, store: Store, size: int, waiter: _Waiter) -> tup
     # Every rank reads this list, so its size counts 16,384 times in a job of as many ranks.
     packed = zlib.compress(numpy.array(hosts, "<i4").tobytes())
     store.set(f"{offer}/hosts", packed)  # type: ignore[arg-type]  # It takes bytes too.
+    unconfirmed = set(range(1, size))
+
+    def have_all_confirmed() -> bool:
+        if store.check([f"{key}/done" for key in keys]):
+            return True
+        # One that died after its answer may have been restarted on its host.
+        for rank in list(unconfirmed):
+            host, number = store.get(f"{offer}/{rank}").decode().split()
+            if store.check([f"{offer}/{rank}/done"]):
+                unconfirmed.remove(rank)
+            elif int(host) == hosts[rank]:
+                store.set(f"{offer}/accepted/{number}", "")
+            else:
+                raise PeerLostError(f"the group cannot be formed: rank {rank} has left host{hosts[rank]}")
+        return False
+
     # The store may live in this process, which must not end while others still read from it.
-    waiter.until(lambda: store.check([f"{key}/done" for key in keys]), slack=2 * _LONGEST_PAUSE_SECONDS,
+    waiter.until(have_all_confirmed, slack=2 * _LONGEST_PAUSE_SECONDS,
                  needs=lambda rank: not store.check([f"{offer}/{rank}/done"]))
     return offer, hosts
 

@@ -71,6 +71,11 @@ def coalesced_sum_aborted_at_its_end() -> None:
         dist.destroy_process_group(group)
 
 
+def sparse_sum_of_unequal_parts() -> None:
+    dist.all_reduce(total := (torch.arange(SIZE) >= RANK).long().to_sparse())
+    assert total.to_dense().equal(torch.arange(SIZE) + 1)
+
+
 def one_rank_differs() -> None:
     """The others' own parts could end. A group's first call ends on all ranks together anyway."""
     def broadcast(group: dist.ProcessGroup, count: int) -> None:

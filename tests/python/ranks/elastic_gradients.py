@@ -54,6 +54,7 @@ def survive_with(sum_up: Callable[[torch.Tensor], object]) -> None:
             if job.step == 2 and ME == SIZE - 1:
                 os._exit(0)
             size = dist.get_world_size()
+            assert dist.DeviceMesh.from_group(dist.group.WORLD, "cpu").mesh.tolist() == list(range(size))
             sum_up(total := torch.ones(1))
         assert not job.commit() or total.item() == size, "wrong answer"
     job.close()

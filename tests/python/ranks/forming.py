@@ -28,6 +28,13 @@ def with_a_bound_device() -> None:
     assert total.eq(SIZE).all()
 
 
+def after_a_change_of_folder() -> None:
+    folder, os.environ["WEFT_SOCKET"] = os.path.split(os.environ["WEFT_SOCKET"])
+    for each in folder, "/":
+        os.chdir(each)
+        dist.barrier(dist.new_group(timeout=timedelta(seconds=30)))
+
+
 def without_a_rank(ending: Callable[[], None]) -> None:
     if RANK == 2:
         hear("ready 0"), hear("ready 1")

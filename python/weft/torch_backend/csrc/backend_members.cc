@@ -56,6 +56,7 @@ void Backend::replace_group(std::shared_ptr<Group> next) {
   const std::shared_ptr<Group> old = std::exchange(group_, std::move(next));
   lock.unlock();
   old->close();
+  interpreter::note_new_ranks();
 }
 
 c10::intrusive_ptr<c10d::Backend> Backend::split(const c10::intrusive_ptr<c10d::Store>&,

@@ -92,6 +92,10 @@ at::Tensor original_of(const at::Tensor& sparse) {
   return may_be_view ? ask<at::Tensor>("original_of", sparse) : sparse;
 }
 
+void note_new_ranks() {
+  with_gil([] { ask<pybind11::none>("note_new_ranks"); });
+}
+
 bool is_secondary_thread() {
   return gettid() != getpid() && PyGILState_GetThisThreadState() != nullptr;
 }

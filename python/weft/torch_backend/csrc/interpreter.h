@@ -43,6 +43,9 @@ Leaving how_to_leave();
 // The script's complex tensor, if PyTorch has passed this sparse one in its place, or else itself.
 at::Tensor original_of(const at::Tensor& sparse);
 
+// Once a backend has other ranks.
+void note_new_ranks();
+
 // Whether this is one of Python's threads, and not the main one.
 bool is_secondary_thread();
 

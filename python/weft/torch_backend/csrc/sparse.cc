@@ -44,6 +44,7 @@ class SparseSum {
                            .output_counts = counts_of(all, rows, group_.size())},
                           kSparseSum, *twin_);
     call.timeout = timeout_;
+    call.label = call.shape = "";  // Ranks have different numbers of rows.
     const std::shared_ptr<Task> task = twin_->start(std::move(call));
     task->keep_until_end(Tensors{own, all});
     // The twin never hears of a rank that has died before joining it.
