@@ -61,6 +61,9 @@ class Builder {
   // Stream::epoch, for the streams that begin from here on.
   void advance_to_epoch(size_t epoch) { epoch_ = std::max(epoch_, static_cast<uint8_t>(epoch)); }
   void set_sponsor(HostId sponsor) { schedule_.sponsor = sponsor; }
+  void note_that_all_need_tokens_so_far() {
+    schedule_.tokens_that_all_need = static_cast<int>(schedule_.incoming.size());
+  }
 
   // For a plan whose sizes only the two ends of each stream know. It gives each a lane by itself,
   // and the stripes that this returns are not applied.

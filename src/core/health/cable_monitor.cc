@@ -174,7 +174,8 @@ void CableMonitor::test_reverse_of(Direction lossy, Instant now) {
                    .losses_since = fresh_since(now),
                    .doubt_at = state.doubts_reverse ? kNever : now + timing_.before_doubt(),
                    .lasts_until = has_bursts ? now + kWaitForBursts : now,
-                   .probes_left = loops_.has_detours() ? kMostProbesInDoubt : 0};
+                   .probes_left = loops_.has_detours() ? kMostProbesInDoubt : 0,
+                   .losses_before = reverse_of(lossy).reported.losses()};
 }
 
 // A loss is reported against every link of its path, so it is no sign against this one if another
@@ -212,7 +213,12 @@ std::optional<CableMonitor::Doubt> CableMonitor::review_doubt(Instant now) {
   const bool is_groundless = test.doubt_at == kNever && lost == LostData::kExplained;
   // Full-size probes are too dear to rule out more than a like fault. Small ones must meet bursts.
   const double like = reverse_of(test.direction).state.loss_in_ten_thousand / 10'000.0 / 2;
-  const double loss = test.size == kFull ? std::max(like, kUsualLoss) : kUsualLoss;
+  double loss = test.size == kFull ? std::max(like, kUsualLoss) : kUsualLoss;
+  // The first verdict rests on a few losses, and may overstate them threefold. And it came first
+  // because these detours were lucky. So it takes more to clear a link that goes on losing data.
+  if (lost == LostData::kUnexplained && link.reported.losses() >= test.losses_before + kToLocate) {
+    loss = kUsualLoss / 2;
+  }
   const bool is_confirming = link.phase == LinkPhase::kConfirming;
   const bool seems_sound = detours.returned_in_a_row() * loss >= kLossesToRuleOut ||
                            (test.probes_left <= 0 && !is_confirming);

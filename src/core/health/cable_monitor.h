@@ -45,6 +45,12 @@ class CableMonitor {
   // No probe returns, and the verdict only waits for late ones.
   bool is_silent() const;
 
+  // The latest probes to this host's leaf and back have been lost, the last after `time`.
+  bool has_lost_leaf_since(Instant time) const;
+
+  // Of the host's own cable: when anything last crossed it both ways.
+  void note_answer(Instant at) { answered_at_ = at; }
+
   ProbeRate rate(Instant now) const;
 
   // Even at the fast rate, full-size probes need no more than one part in so many of the link.
@@ -106,6 +112,7 @@ class CableMonitor {
     Instant doubt_at;      // Never, once it is in doubt.
     Instant lasts_until;   // At least, however many probes return.
     int probes_left;
+    int losses_before;  // Of data, as reported when it began.
     bool is_resting =
         false;  // They would have cleared it, so it asks for none until it is in doubt.
   };
@@ -182,6 +189,7 @@ class CableMonitor {
   Duration lateness_{};  // The longest that a probe has taken, if one was wrongly given up.
   Instant lost_at_;      // The last time that data or a probe was.
   Instant own_loss_at_ = Instant::min();
+  Instant answered_at_ = Instant::min();
   Instant active_at_;
 };
 

@@ -154,6 +154,12 @@ bool CableMonitor::is_silent() const {
          detectors_[kSmall].evidence(Loops::kCable).lost_in_a_row() >= kLossesInABlackhole;
 }
 
+bool CableMonitor::has_lost_leaf_since(Instant time) const {
+  const LossEvidence& to_leaf =
+      detectors_[kSmall].evidence(up_.touches_host() ? Loops::kCable : Loops::kControl);
+  return to_leaf.lost_in_a_row() > 1 && to_leaf.lost_at() > time;
+}
+
 bool CableMonitor::has_measured_in_probation(Direction direction) const {
   const OneWay& link = links_[direction];
   return link.phase == LinkPhase::kProbation && measured_at_ >= link.since;
@@ -199,6 +205,8 @@ Instant CableMonitor::confirmed_at() const {
         std::max(settings_.stall_allowance, up_.touches_host() ? timing_.host_stall : 0s);
     const Duration wait = std::max(patience() - timing_.probe_return, is_flowing ? 0s : stall);
     latest = std::max(latest, link.since + lateness_ + wait);
+    // While answers still come out of a slow cable's queue, the probes may be behind them.
+    if (!is_flowing) latest = std::max(latest, answered_at_ + timing_.probe_return);
   }
   return latest == Instant::min() ? kNever : latest;
 }

@@ -36,10 +36,13 @@ void FabricMap::install(const PathSet& paths) {
   uplinks_ = paths.to_leaf.uplinks();
 }
 
+int64_t FabricMap::failed_uplinks() const {
+  return std::ranges::count_if(uplinks_, [this](Link up) { return has_failed_either_way(up); });
+}
+
 bool FabricMap::is_own_leaf_cut_off() const {
-  return !uplinks_.empty() && std::ranges::all_of(uplinks_, [this](Link up) {
-    return links_.has_failed(up) || links_.has_failed(up.reversed());
-  });
+  return !uplinks_.empty() &&
+         std::ranges::all_of(uplinks_, [this](Link up) { return has_failed_either_way(up); });
 }
 
 HostId FabricMap::prober_of(Link link, int turn) const {

@@ -62,7 +62,8 @@ class FabricMap {
     return fewer == incomplete_leaves_.end() ? paths_->hosts_on(leaf) : fewer->second;
   }
   std::span<const Link> uplinks() const { return uplinks_; }
-  bool is_own_leaf_cut_off() const;  // All its uplinks have failed, in either direction.
+  int64_t failed_uplinks() const;    // In either direction.
+  bool is_own_leaf_cut_off() const;  // That is all of them.
 
   // Empty for kNoLeaf: a new path set may drop a host to which a message is still owed.
   std::span<const Path> paths_to(LeafId leaf) const {
@@ -127,6 +128,9 @@ class FabricMap {
     bool is_news = false;
   };
 
+  bool has_failed_either_way(Link link) const {
+    return links_.has_failed(link) || links_.has_failed(link.reversed());
+  }
   Ring<Waiting>& queue_for(const Packet& packet);
   bool admit_to(const Ring<Waiting>& queue);
   void enqueue(Waiting waiting, HostId to, const Path* path);

@@ -86,6 +86,12 @@ void Gossip::announce(std::span<const LinkState> verdicts, Instant now, std::opt
   }
 }
 
+bool Gossip::is_announcing_elsewhere() const {
+  return std::ranges::any_of(announcements_, [this](const Announcement& each) {
+    return each.notice.plane != map_.plane();
+  });
+}
+
 bool Gossip::withdraw(int plane) {
   return std::erase_if(announcements_, [plane](const Announcement& each) {
            return each.notice.plane == plane && each.attempts == 0;
@@ -180,25 +186,52 @@ void Gossip::tell_neighbours(Instant now) {
   }
 }
 
+std::optional<HostId> Gossip::draw_host_on(LeafId leaf) {
+  const std::span<const HostId> hosts = map_.hosts_on(leaf);
+  if (hosts.empty()) return std::nullopt;
+  const uint64_t drawn = random_.below(hosts.size());
+  const HostId host = hosts[(drawn + (hosts[drawn] == map_.self().index())) % hosts.size()];
+  return host != map_.self().index() ? std::optional(host) : std::nullopt;
+}
+
 // Neighbours are asked in turn with hosts anywhere, by a path that may be wrongly labelled.
 void Gossip::compare_tables() {
   const bool has_neighbours = map_.hosts_on(map_.own_leaf()).size() > 1;
   const LeafId leaf = ++queries_ % 2 == 1 && has_neighbours
                           ? map_.own_leaf()
                           : map_.leaf_at(random_.below(map_.leaves()));
-  const std::span<const HostId> hosts = map_.hosts_on(leaf);
-  if (hosts.empty()) return;
-  const uint64_t drawn = random_.below(hosts.size());
-  const HostId host = hosts[(drawn + (hosts[drawn] == map_.self().index())) % hosts.size()];
-  if (host == map_.self().index()) return;
+  const std::optional<HostId> host = draw_host_on(leaf);
+  if (!host) return;
   Notice query{Purpose::kQuery, links_.digest()};
   // A comparison takes three packets, of which any may be lost. So the first few after a change
   // bring that along.
   if (query_pause_ < 2 * kPausesAfterChange * timing_.probe_return && links_.latest().version > 0) {
     query.states = {links_.latest()};
   }
-  map_.send(query.to_packet(), host,
+  map_.send(query.to_packet(), *host,
             queries_ % 8 == 0 ? map_.any_path_to(leaf) : map_.sound_path_to(leaf));
+}
+
+void Gossip::ask_about(const Gossip& other_plane) {
+  const std::optional<HostId> host = draw_host_on(map_.leaf_at(random_.below(map_.leaves())));
+  if (!host) return;
+  const Notice query{.purpose = Purpose::kQueryOfAnotherPlane,
+                     .subject = other_plane.links_.digest(),
+                     .plane = static_cast<uint8_t>(other_plane.map_.plane())};
+  map_.send(query.to_packet(), *host);
+}
+
+void Gossip::answer_about(const Gossip& other_plane, const Notice& query, HostId from) {
+  if (query.subject == other_plane.links_.digest() || !map_.admit_message()) return;
+  for (const Notice& part : split({.plane = query.plane}, other_plane.shared_states())) {
+    map_.send_part(part.to_packet(), from, map_.sound_path_to(map_.leaf_of(from)));
+  }
+}
+
+std::vector<LinkState> Gossip::shared_states() const {
+  std::vector<LinkState> states = links_.states();
+  std::erase_if(states, [this](const LinkState& state) { return !links_.is_shared(state.link); });
+  return states;
 }
 
 // A host that was cut off has missed news too, and must not tell another that it knows all.
@@ -208,10 +241,8 @@ bool Gossip::can_vouch() const {
 
 void Gossip::send_table(HostId to, Purpose last_part, const Path* path) {
   if (!map_.admit_message()) return;
-  std::vector<LinkState> states = links_.states();
-  std::erase_if(states, [this](const LinkState& state) { return !links_.is_shared(state.link); });
   std::vector<Notice> parts =
-      split({.subject = links_.digest(), .has_caught_up = can_vouch()}, states);
+      split({.subject = links_.digest(), .has_caught_up = can_vouch()}, shared_states());
   parts.back().purpose = last_part;
   // One path keeps the parts in order.
   if (path == nullptr) path = map_.sound_path_to(map_.leaf_of(to));
@@ -265,6 +296,7 @@ void Gossip::expire(Instant now) {
     query_pause_ =
         has_caught_up_ ? std::min(query_pause_ * 5 / 4, timing_.idle_check) : timing_.probe_return;
     next_query_at_ = now + query_pause_;
+    has_had_round_ = true;
     for (int count = has_caught_up_ ? 1 : kQueriesAtStart; count > 0; --count) compare_tables();
   }
   for (Announcement& each : announcements_) {

@@ -50,10 +50,18 @@ class Gossip {
   void carry(const Stranded& of_another_plane, Instant now);
   void note_confirmation(uint32_t subject, HostId from);  // By whichever plane it came.
 
+  bool is_announcing_elsewhere() const;  // Whether news of another plane is still unconfirmed.
+
   // Keeps verdicts about that plane from the other leaves. Returns whether any were waiting.
   bool withdraw(int plane);
 
   void compare_tables();
+
+  // News changes planes only at its source, which may have no plane in common with this host. So
+  // this asks a third host for what it knows of another plane, which the other answers.
+  void ask_about(const Gossip& other_plane);
+  void answer_about(const Gossip& other_plane, const Notice& query, HostId from);
+  bool take_round() { return std::exchange(has_had_round_, false); }  // Of timed comparisons.
 
   // Tables differ most often just after a change, so comparisons are then frequent for a while.
   void link_changed(Instant now);
@@ -80,7 +88,9 @@ class Gossip {
   void relay(const Notice& news, Instant now);
   Instant relays_at() const;
   void tell_neighbours(Instant now);
+  std::optional<HostId> draw_host_on(LeafId leaf);
   bool can_vouch() const;
+  std::vector<LinkState> shared_states() const;
   void send_table(HostId to, Notice::Purpose last_part, const Path* path = nullptr);
 
   const Timing& timing_;
@@ -95,6 +105,7 @@ class Gossip {
   uint32_t last_relayed_ = 0;
   uint32_t queries_ = 0;
   bool has_caught_up_ = false;
+  bool has_had_round_ = false;
   Instant next_query_at_ = kNever;
   Duration query_pause_{};
   Instant gives_up_at_ = kNever;

@@ -23,6 +23,10 @@ constexpr int kLossesInAnOutage = 8;
 // The cable's own loop returns so often amid an outage of the detours only if that lies elsewhere.
 constexpr int kCrossingsThatClear = 16;
 
+// A prober's own lossy cable spares any loop as often as the control. So a loop that never returns
+// while the control does so often is at fault itself, but for one time in two to this power.
+constexpr int kControlsThatConvict = 24;
+
 }  // namespace
 
 LossDetector::LossDetector(const Loops& loops, int length, uint64_t id)
@@ -107,8 +111,24 @@ void LossDetector::note_crossing() {
   }
 }
 
+void LossDetector::note_control_returned() {
+  for (const Loops::Kind kind : {Loops::kUp, Loops::kDown, Loops::kCable}) {
+    Loop& loop = loops_[kind];
+    loop.controls_while_dark += loop.lost_sent_at > loops_[Loops::kControl].returned_sent_at;
+  }
+}
+
+int LossDetector::excess(Loops::Kind loop) const {
+  const int controls = loops_[loop].controls_while_dark;
+  if (controls >= kControlsThatConvict) return kMostExcess;
+  const bool is_open = controls > 0 && evidence(loop).lost_in_a_row() >= kLossesInAnOutage &&
+                       evidence(Loops::kControl).lost_in_a_row() < kLossesInAnOutage;
+  return is_open ? std::max(loops_[loop].excess, 0) : loops_[loop].excess;
+}
+
 void LossDetector::count(const Probe& probe, Instant now) {
   Loop& loop = loops_[probe.loop];
+  if (probe.loop == Loops::kControl && probe.has_returned) note_control_returned();
   if (probe.loop == Loops::kCable) {
     note_trip(probe);
     if (probe.has_returned) note_crossing();
@@ -124,6 +144,7 @@ void LossDetector::count(const Probe& probe, Instant now) {
   }
   if (probe.has_returned) {
     loop.returned_sent_at = probe.sent_at;
+    loop.controls_while_dark = 0;
     return;
   }
   loop.lost_sent_at = probe.sent_at;

@@ -44,7 +44,7 @@ class LossDetector {
   void note_stall(Loops::Kind loop) { loops_[loop] = {.evidence = evidence(loop).after_stall()}; }
 
   // By how many probes a loop has lost more than the prober's own cable can explain.
-  int excess(Loops::Kind loop) const { return loops_[loop].excess; }
+  int excess(Loops::Kind loop) const;
 
   // A detour crosses other cables too, so its losses say little until each of several detours that
   // share only this direction has lost. This is when that last happened.
@@ -129,11 +129,13 @@ class LossDetector {
     int all_lost_among = 0;
     int crossings_while_dark = 0;  // Of the cable's own loop, while this one has lost every probe.
     bool has_broken_detours = false;
+    int controls_while_dark = 0;  // The same for the control, with a loss of this one before each.
   };
 
   void count(const Probe& probe, Instant now);
   void note_trip(const Probe& probe);
   void note_crossing();
+  void note_control_returned();
 
   const Loops& routes_;
   int length_;

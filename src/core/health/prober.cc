@@ -147,6 +147,17 @@ bool Prober::is_own_cable_silent() const {
   });
 }
 
+// A sender that hears nothing would ask others to probe, through the very cable that is out.
+void Prober::note_unanswered(Instant now) {
+  if (!has_had_answer_since(now - timing_.probe_patience)) monitor_of(map_.own_cable(), now);
+}
+
+bool Prober::is_cut_off() const {
+  return std::ranges::any_of(monitors_, [this](const auto& each) {
+    return each.second.has_lost_leaf_since(answered_at_ + timing_.probe_return);
+  });
+}
+
 void Prober::distrust_probes(Instant now) {
   budget_.note_falling_behind(now);
   for (auto& [up, monitor] : monitors_) {
@@ -175,11 +186,12 @@ Prober::Monitors::iterator Prober::choose(Instant now) {
       continue;
     }
     // The monitor after a fast one can take all routine probes. Other hosts can clear the uplinks
-    // that it starves, but not this host's own cable.
+    // that it starves, but not this host's own cable. With several planes a failed port carries no
+    // data, so even its uplinks' fast probes are less urgent.
     const auto own = monitors_.find(map_.own_cable());
-    const bool yields = last_rate_ == ProbeRate::kRoutine && next->first != last_served_ &&
-                        own != monitors_.end() && links_.has_failed(own->first) &&
-                        rate_now(*own) == ProbeRate::kRoutine;
+    const bool may_wait = last_rate_ == ProbeRate::kRoutine || map_.has_other_planes();
+    const bool yields = may_wait && next->first != last_served_ && own != monitors_.end() &&
+                        links_.has_failed(own->first) && rate_now(*own) == ProbeRate::kRoutine;
     return yields ? own : next;
   }
   return monitors_.end();
@@ -236,6 +248,7 @@ std::vector<LinkState> Prober::advance(Instant now) {
   std::vector<LinkState> verdicts = std::exchange(news_, {});
   bool suspects_own_cable = false;
   const auto own = monitors_.find(map_.own_cable());
+  if (own != monitors_.end()) own->second.note_answer(answered_at_);
   for (auto& [up, monitor] : monitors_) {
     if (own != monitors_.end()) monitor.note_own_loss(own->second.probe_lost_at());
     for (const LinkState& finding : monitor.advance(now)) {

@@ -37,6 +37,14 @@ class Prober {
 
   bool is_own_cable_silent() const;
 
+  // Something has crossed this host's cable both ways: a probe, or a packet and its answer.
+  void note_answer(Instant now) { answered_at_ = now; }
+  void note_unanswered(Instant now);
+  bool has_had_answer_since(Instant time) const { return answered_at_ >= time; }
+
+  // Nothing has for a while, although probes have tried.
+  bool is_cut_off() const;
+
   // For a host that was kept from running: its probes may have been lost at its own door.
   void distrust_probes(Instant now);
 
@@ -64,6 +72,7 @@ class Prober {
   ProbeRate last_rate_ = ProbeRate::kNone;
   int64_t bytes_this_turn_ = 0;
   uint32_t routine_checks_ = 0;
+  Instant answered_at_ = Instant::min();
 
   // Of the probe that left last, among those that are back.
   Instant last_sent_at_ = Instant::min();

@@ -45,9 +45,11 @@ void Host::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
     control_.suggest_peer(packet.source.index());
     return true;
   };
+  const Instant lease = steering_[port].lease();
   while (!arrivals.empty()) {
     const Packet& first = arrivals.front().packet;
     const bool is_accepted = accept(first);
+    if (is_accepted && first.kind == PacketKind::kAck) steering_[port].note_acknowledgement(now);
     if (is_accepted && !Freshness::is_dated(first.kind)) {
       const auto is_alike = [&](const Packet& next) {
         const bool is_same_kind =
@@ -60,6 +62,7 @@ void Host::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
       arrivals = arrivals.subspan(1);
     }
   }
+  if (steering_[port].lease() < lease) lanes_.follow_lease();
 }
 
 void Host::receive_dated(Port port, const Arrival& arrival, Instant now) {

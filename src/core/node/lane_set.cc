@@ -147,11 +147,15 @@ Instant LaneSet::deadline() const {
   return deadline;
 }
 
-void LaneSet::expire(Instant now) {
+void LaneSet::follow_lease() {
   const Instant lease = std::ranges::min_element(steering_, {}, &Steering::lease)->lease();
   if (std::exchange(lease_, lease) != lease) {
     for (Side& side : sides_) visit(side, [this](SideLane& lane) { lane.set_lease(lease_); });
   }
+}
+
+void LaneSet::expire(Instant now) {
+  follow_lease();
   for (Side& side : sides_) {
     if (side.lock != nullptr) continue;
     side.lane->expire(now);

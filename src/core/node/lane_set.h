@@ -43,6 +43,7 @@ class LaneSet final : private SideLanes {
   Instant paced_until() const;
   Instant deadline() const;
   void expire(Instant now);
+  void follow_lease();  // Steering's.
 
   void set_census(const Census& census);
 

@@ -73,6 +73,7 @@ void Steering::report_lost_ack(HostId from, PathId path, Instant now) {
 void Steering::report_unanswered(HostId destination, PathId path, Instant now) {
   if (!map_.knows(destination)) return;
   path_checker_.report_trouble(destination, now);
+  if (!has_other_port()) prober_.note_unanswered(now);
   report_delay(destination, path, now);
 }
 
@@ -97,6 +98,8 @@ void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
   const HostId from = packet.source.index();
   if (!map_.knows(from)) return;
   if (packet.kind == PacketKind::kProbe) {
+    prober_.note_answer(now);
+    if (was_cut_off_) rejoin(now);
     if (!own_cable_.probe_returned(packet, arrived_at, now)) {
       prober_.probe_returned(packet, arrived_at, now);
     }
@@ -136,6 +139,9 @@ void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
     if (notice.purpose == Notice::Purpose::kRefusal) {
       concerned.note_plane_lost_by(from, gossip_, now);
     }
+    if (notice.purpose == Notice::Purpose::kQueryOfAnotherPlane) {
+      return gossip_.answer_about(concerned.gossip_, notice, from);
+    }
     const bool has_plane = concerned.learn_from_another_plane(notice, now);
     if (!has_plane && notice.purpose == Notice::Purpose::kAnnouncement) {
       return gossip_.refuse(notice, from);
@@ -145,9 +151,9 @@ void Steering::receive_notice(const Notice& notice, HostId from, Instant now) {
     for (Steering& plane : planes_) plane.gossip_.note_confirmation(notice.subject, from);
   }
   gossip_.receive(notice, from, now);
-  if (notice.purpose >= Notice::Purpose::kUnderTest) {
-    reporter_.receive_answer(Link::from_bits(notice.subject),
-                             notice.purpose == Notice::Purpose::kCleared, now);
+  const bool is_cleared = notice.purpose == Notice::Purpose::kCleared;
+  if (is_cleared || notice.purpose == Notice::Purpose::kUnderTest) {
+    reporter_.receive_answer(Link::from_bits(notice.subject), is_cleared, now);
   }
 }
 
@@ -206,15 +212,21 @@ void Steering::announce(std::vector<LinkState> verdicts, Instant now) {
   gossip_.announce(verdicts, now);
 }
 
+// A port that has healed does so long before its probation ends.
+bool Steering::can_carry(Instant now) const {
+  return has_sound_cable() || (map_.knows(self()) && is_held_to_be_mute(self()) &&
+                               prober_.has_had_answer_since(now - timing_.probe_patience));
+}
+
 // Null if there is no other plane.
-Steering* Steering::choose_carrier(int turn) {
-  const auto is_open = [](const Steering& plane) {
-    return plane.has_sound_cable() && !plane.map_.is_own_leaf_cut_off();
+Steering* Steering::choose_carrier(int turn, Instant now) {
+  const auto is_open = [now](const Steering& plane) {
+    return plane.can_carry(now) && !plane.map_.is_own_leaf_cut_off();
   };
   const bool has_open_plane = std::ranges::any_of(planes_, is_open);
   std::vector<Steering*> carriers;
   for (Steering& other : planes_) {
-    const bool may_carry = has_open_plane ? other.has_sound_cable() : other.map_.knows(self());
+    const bool may_carry = has_open_plane ? other.can_carry(now) : other.map_.knows(self());
     if (may_carry && &other != this) carriers.push_back(&other);
   }
   return carriers.empty() ? nullptr : carriers[(self() + turn) % carriers.size()];
@@ -222,7 +234,7 @@ Steering* Steering::choose_carrier(int turn) {
 
 void Steering::hand_over_stranded_news(Instant now) {
   for (const Gossip::Stranded& news : gossip_.take_stranded()) {
-    Steering* carrier = choose_carrier(news.attempt);
+    Steering* carrier = choose_carrier(news.attempt, now);
     if (carrier == nullptr) return;
     carrier->gossip_.carry(news, now);
     carrier->wake(now);
@@ -257,11 +269,29 @@ void Steering::remind_by_another_plane(Instant now) {
   // If no port is sound, any one may be the last way out.
   std::set<Steering*> used;
   for (int turn = reminders_;; ++turn) {
-    Steering* carrier = choose_carrier(turn);
+    Steering* carrier = choose_carrier(turn, now);
     if (carrier == nullptr || !used.insert(carrier).second) return;
-    carrier->gossip_.announce(states, now, plane_);
-    carrier->wake(now);
-    if (carrier->has_sound_cable()) return;
+    // Probes wait behind news, so reminders that piled up would keep a healed port out for good.
+    if (reminders_ == 1 || !carrier->gossip_.is_announcing_elsewhere() || carrier->can_carry(now)) {
+      carrier->gossip_.announce(states, now, plane_);
+      carrier->wake(now);
+    }
+    if (carrier->can_carry(now)) return;
+  }
+}
+
+// Of two hosts that no plane joins, one has lost a port, or half of a leaf's uplinks.
+bool Steering::may_be_parted() const {
+  if (!map_.knows(self())) return is_uncabled_;
+  return !has_sound_cable() ||
+         (map_.failed_uplinks() > 0 && 2 * map_.failed_uplinks() >= std::ssize(map_.uplinks()));
+}
+
+void Steering::compare_by_another_plane(Instant now) {
+  if (!has_sound_cable() || std::ranges::none_of(planes_, &Steering::may_be_parted)) return;
+  if (Steering* carrier = choose_carrier(++comparisons_, now)) {
+    carrier->gossip_.ask_about(gossip_);
+    carrier->may_have_packet_ = true;
   }
 }
 
@@ -293,10 +323,7 @@ void Steering::expire(Instant now) {
   if (now - deadline_ > longest_stall) prober_.distrust_probes(now);
   // A host that is frozen again while it catches up has had no chance to hear the answers.
   const bool was_frozen = now - deadline_ > timing_.packet_lifetime / 2;
-  if (now > lease_ && (renewal_at_ != kNever || was_frozen)) {
-    renewal_at_ = kNever;
-    gossip_.start_again(now);
-  }
+  if (now > lease_ && (renewal_at_ != kNever || was_frozen)) catch_up(now);
   if (now >= idle_check_at_) {
     idle_check_at_ = now + timing_.idle_check;
     if (has_caught_up()) prober_.probe_next_cable(now);
@@ -308,11 +335,11 @@ void Steering::expire(Instant now) {
   announce(prober_.advance(now), now);
   announce(own_cable_.advance(now), now);
   follow_changes(now);
+  was_cut_off_ |= prober_.is_cut_off();
   if (planes_.size() > 1) {
     paths_.set_silent(prober_.is_own_cable_silent());
-    prober_.budget().set_has_other_port(std::ranges::any_of(planes_, [this](const Steering& other) {
-      return &other != this && other.has_sound_cable();
-    }));
+    prober_.budget().set_has_other_port(has_other_port());
+    if (gossip_.take_round()) compare_by_another_plane(now);
   }
   hand_over_stranded_news(now);
   if (now >= reminder_at_) remind_by_another_plane(now);
@@ -320,6 +347,25 @@ void Steering::expire(Instant now) {
   deadline_ =
       std::min({idle_check_at_, gossip_.deadline(), path_checker_.deadline(), reporter_.deadline(),
                 prober_.deadline(now), own_cable_.deadline(), renewal_at_, reminder_at_});
+}
+
+bool Steering::has_other_port() const {
+  return std::ranges::any_of(
+      planes_, [this](const Steering& other) { return &other != this && other.has_sound_cable(); });
+}
+
+// A host misses all news while its cable is out. If data will take the cable at once, it must wait.
+void Steering::rejoin(Instant now) {
+  was_cut_off_ = false;
+  if (!map_.knows(self())) return;
+  has_other_port() ? gossip_.compare_tables() : catch_up(now);
+  wake(now);
+}
+
+void Steering::catch_up(Instant now) {
+  lease_ = Instant::min();
+  renewal_at_ = kNever;
+  gossip_.start_again(now);
 }
 
 void Steering::renew_lease(Instant now) {

@@ -46,7 +46,8 @@ class Steering final : public LaneSteering {
   void note_darkness(Instant now);
 
   // Lanes may send until then. A host that is frozen for longer may miss news of failed links,
-  // which goes stale in its socket, so it must first catch up again. expire() renews this lease.
+  // which goes stale in its socket, so it must first catch up again. So must one whose cable was
+  // out. expire() renews this lease, and an arrival may end it.
   Instant lease() const { return lease_; }
 
   std::string explain_cut(HostId peer, bool own_cable_works) const override {
@@ -80,6 +81,12 @@ class Steering final : public LaneSteering {
 
   // Probes, loss reports, notices and path checks.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
+  void note_acknowledgement(Instant now) {
+    // With several planes, it may answer a packet that left by another.
+    if (map_.has_other_planes()) return;
+    prober_.note_answer(now);
+    if (was_cut_off_) rejoin(now);
+  }
   void note_link_free(Instant start) {
     prober_.budget().set_cable_share(own_cable_.latest_share());
     own_cable_.note_link_free(start);
@@ -103,16 +110,22 @@ class Steering final : public LaneSteering {
   HostId self() const { return map_.self().index(); }
   Link own_cable() const { return map_.own_cable(); }
   void announce(std::vector<LinkState> verdicts, Instant now);
-  Steering* choose_carrier(int turn);
+  bool can_carry(Instant now) const;
+  Steering* choose_carrier(int turn, Instant now);
   void hand_over_stranded_news(Instant now);
   std::vector<LinkState> news_of_being_cut_off() const;
   void remind_by_another_plane(Instant now);
+  bool may_be_parted() const;
+  void compare_by_another_plane(Instant now);
   bool learn_from_another_plane(const Notice& notice, Instant now);
   void note_plane_lost_by(HostId host, Gossip& carrier, Instant now);
   void run_routine_checks(Instant now);
   void receive_loss_report(const LossReport& report, HostId from, Instant now);
   void receive_notice(const Notice& notice, HostId from, Instant now);
   std::optional<Packet> next_packet(Instant now);
+  bool has_other_port() const;
+  void rejoin(Instant now);
+  void catch_up(Instant now);
   void renew_lease(Instant now);
   void follow_changes(Instant now);
 
@@ -138,6 +151,8 @@ class Steering final : public LaneSteering {
   Instant idle_check_at_ = kNever;
   Instant reminder_at_ = kNever;  // For announcing that this host or its leaf is cut off.
   int reminders_ = 0;
+  uint16_t comparisons_ = 0;   // By other planes.
+  bool was_cut_off_ = false;   // And nothing has crossed its cable since.
   std::set<LeafId> lost_too_;  // Where the latest reminder has met hosts without this plane.
   Instant lease_ = kNever;
   Instant renewal_at_ = kNever;  // While it is catching up.

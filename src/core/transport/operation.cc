@@ -95,9 +95,10 @@ void Operation::start(Instant now) {
 
   const Participants* participants = request_.participants;
 
-  // Gated streams may wait on one another across hosts in any order, so none can be put off.
-  const bool opens_all =
-      schedule.has_turns || !gated_.empty() || std::ranges::any_of(schedule.outgoing, has_gates);
+  // Gated streams may wait on one another across hosts in any order, so none can be put off. Nor
+  // can any if the plan may change, since find_better_plan() must know of every stranger.
+  const bool opens_all = schedule.has_turns || request_.relief || !gated_.empty() ||
+                         std::ranges::any_of(schedule.outgoing, has_gates);
   for (int index = 0; index < std::ssize(schedule.outgoing); ++index) {
     if (schedule.outgoing[index].ranges.empty()) continue;
     if (participants != nullptr && participants->delivery(index) == Delivery::kFinished) {

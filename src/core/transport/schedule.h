@@ -194,6 +194,10 @@ struct Schedule {
 
   std::optional<HostId> sponsor;  // Of this host, if the plan has streams to them: see Relief.
 
+  // No host can finish before this one has received so many streams, from the first. Given only for
+  // tokens: where there is data, the streams' terms say so.
+  int tokens_that_all_need = 0;
+
   bool has_turns = false;  // Whether Range::turn comes before the order of the outgoing streams.
 
   // All incoming streams will start at once, so each sender is told of the others beforehand.

@@ -196,4 +196,7 @@ inline uint64_t fingerprint_of(std::string_view description, const Stream& strea
   return hash_of(description, mix(slots, stream.layout));
 }
 
+// What every open of an operation says, whatever its stream.
+Open open_for(const Request& request);
+
 }  // namespace weft

@@ -207,6 +207,9 @@ class Transport {
       const Operation& operation, Instant now,
       const std::function<void(Transport& lane, Operation& slice, Instant now)>& action) const;
   void settle_dispute(const Request& request, const Open& open, const Packet& packet, Instant now);
+  void tell_of_plan(const Request& request, HostId peer);
+  void hear_of_plan(const Open& open, HostId sender, Instant now);
+  void take_over_plan(const Request& request, const Open& open, HostId sender, Instant now);
   void review_plans(Instant now);
   void supersede(Operation& operation, const Relief& greater);
   void drop_superseded(GroupId group);

@@ -16,10 +16,11 @@ bool is_of_another_plan(const Open& open, const Request& request) {
 
 void Transport::receive_open(const Packet& packet, Instant now) {
   const std::optional<Open> open = Open::from(packet);
-  if (!open || packet.stream_id == 0) {
+  if (!open || (packet.stream_id == 0 && open->relief.empty())) {
     ++context_.counters.rejected_packets;
     return;
   }
+  if (packet.stream_id == 0) return hear_of_plan(*open, packet.source.index(), now);
   const OperationId id{open->group, open->sequence};
   const Ticket::Name name{id, packet.source.index(), open->ordinal};
   // If its data was lost, the answer must show that as a loss, and not as a restart.

@@ -17,6 +17,12 @@ bool is_sponsor(HostId host, HostId of, const Relief& relief, std::vector<HostId
   return hosts[relief.sponsor_of(position, static_cast<int>(hosts.size()))] == host;
 }
 
+bool must_yield(const Request& request, const Open& open, HostId sender, HostId self) {
+  return !request.is_on_side_lane && open.relief > *request.relief &&
+         std::ranges::count(request.hosts, sender) > 0 &&
+         (open.is_sponsored || is_sponsor(self, sender, open.relief, request.hosts));
+}
+
 }  // namespace
 
 // Only saved bytes are passed on, so this holds across restarts too.
@@ -27,6 +33,7 @@ std::optional<uint64_t> Operation::first_byte_held_back() const {
     if (receiver.is_finished()) continue;
     const Stream& stream = request_.schedule.incoming[receiver.index()];
     const uint64_t saved = saved_[receiver.index()];
+    if (receiver.index() < request_.schedule.tokens_that_all_need) note(UINT64_MAX);
     if (!stream.terms.empty()) {
       note(UINT64_MAX);  // A column's reduction tells nothing of how far the rows have come.
       const auto range = std::ranges::upper_bound(stream.ranges, saved, {}, &Range::start) - 1;
@@ -47,8 +54,10 @@ std::optional<uint64_t> Operation::first_byte_held_back() const {
 std::optional<Relief> Operation::find_better_plan() const {
   if (!request_.relief || request_.is_on_side_lane) return std::nullopt;
   const std::optional<uint64_t> held_back = first_byte_held_back();
-  if (!held_back) return std::nullopt;
-  Relief relief = request_.advise_relief(*request_.relief, *held_back);
+  // Nothing leaves, under this daemon or an earlier, until every receiver knows these ranks.
+  const bool has_sent_nothing = !strangers_.empty() && !has_side_lanes(request_.schedule);
+  if (!held_back && !has_sent_nothing) return std::nullopt;
+  Relief relief = request_.advise_relief(*request_.relief, held_back.value_or(UINT64_MAX));
   return relief > *request_.relief ? std::optional(std::move(relief)) : std::nullopt;
 }
 
@@ -59,11 +68,35 @@ void Transport::settle_dispute(const Request& request, const Open& open, const P
   const HostId sender = packet.source.index();
   // The first lane settles it for all, and the open is answered then.
   if (open.relief > *request.relief) early_opens_.keep(request.id, open.ordinal, packet);
-  if (request.is_on_side_lane || open.relief < *request.relief ||
-      std::ranges::count(request.hosts, sender) == 0 ||
-      (!open.is_sponsored && !is_sponsor(context_.self, sender, open.relief, request.hosts))) {
-    return answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
+  if (must_yield(request, open, sender, context_.self))
+    return take_over_plan(request, open, sender, now);
+  answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
+  if (open.relief < *request.relief) tell_of_plan(request, sender);
+}
+
+// All that the greater plan sends to a host may come from hosts that cannot reach it, as perhaps
+// only it knows. So one that turns to this host is told of the plan by an open of no stream.
+void Transport::tell_of_plan(const Request& request, HostId peer) {
+  if (context_.steering.size() == 1 || request.is_on_side_lane || !request.relief ||
+      request.relief->empty() ||
+      std::ranges::count(request.schedule.outgoing, peer, &Stream::peer) > 0) {
+    return;
   }
+  send(open_for(request).to_packet(), {peer, request.id});
+}
+
+void Transport::hear_of_plan(const Open& open, HostId sender, Instant now) {
+  const Operation* operation = find({open.group, open.sequence});
+  if (operation == nullptr || !operation->has_started()) return;
+  const Request& request = operation->request();
+  if (request.relief && open.description == request.description &&
+      must_yield(request, open, sender, context_.self)) {
+    take_over_plan(request, open, sender, now);
+  }
+}
+
+void Transport::take_over_plan(const Request& request, const Open& open, HostId sender,
+                               Instant now) {
   if (!request.participants->recognize(sender, open.incarnation)) {
     return abort(request.id.group, request.hosts, rejoined_with_old_id(sender), now);
   }

@@ -62,7 +62,10 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
     return reply(news != news_.end() ? kBusy : kAbsent, {}, kOperator);
   }
   if (first->first == asked) feed_if_asked_after(*first->second, now);
-  if (Operation* operation = find(asked)) reopen_if_asked_after(*operation, asker, now);
+  if (Operation* operation = find(asked)) {
+    reopen_if_asked_after(*operation, asker, now);
+    if (operation->has_started()) tell_of_plan(operation->request(), asker);
+  }
   answer_from_queue(asked, query, asker, now);
 }
 

@@ -109,7 +109,7 @@ std::optional<Notice> Notice::from(const Packet& packet) {
   notice.has_caught_up = (plane_and_flag & kHasCaughtUp) != 0;
   const size_t count = reader.left() / kLinkStateBytes;
   if (!reader.ok() || reader.left() % kLinkStateBytes != 0 || count > kMostStates ||
-      notice.purpose > Purpose::kCleared) {
+      notice.purpose > Purpose::kQueryOfAnotherPlane) {
     return std::nullopt;
   }
   notice.states.resize(count);

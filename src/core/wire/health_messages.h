@@ -42,6 +42,7 @@ struct Notice {
     kTable,         // The last part of the answer, with the table's digest as its subject.
     kUnderTest,     // Answers a loss report of the link that is the subject.
     kCleared,       // The same, once probes have crossed that link since the trouble.
+    kQueryOfAnotherPlane,  // As kQuery. The answer is an update, or nothing.
   };
 
   Purpose purpose = Purpose::kUpdate;

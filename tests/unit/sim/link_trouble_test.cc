@@ -27,7 +27,7 @@ ScenarioResult ring_over_bit_errors(int seed, const char* link) {
 
 // At this rate probes meet one loss in a millisecond, so the second verdict may be long in coming.
 TEST(LinkTrouble, DataLeavesBothDirectionsOfALossyCableWithin5MsOfTheFirstVerdict) {
-  for (const int seed : {9, 23}) {
+  for (const int seed : {9, 18, 23, 24}) {
     const ScenarioResult result = ring_over_bit_errors(seed, "leaf2-spine5");
     expect_every_step_ok(result);
     const auto& fault = result["faults"][0];
@@ -74,6 +74,21 @@ TEST(LinkTrouble, DataLeavesBothDirectionsWithin5MsOnSlowLinksToo) {
       fault = [{kind = 'loss', link = 'leaf2-spine1', share = 0.05, by_size = true}])");
     expect_every_step_ok(result);
     const auto& fault = result["faults"][0];
+    EXPECT_LE(fault["last_packet_s"].get<double>() - fault["detected_s"].get<double>(), 0.005)
+        << seed;
+  }
+}
+
+TEST(LinkTrouble, AHostWhoseCableReturnsSendsNothingOnALinkThatFailedMeanwhile) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    const ScenarioResult result = simulate(fmt::format("seed = {}", seed) + R"(
+      fabric = {leaves = 3, spines = 3, hosts_per_leaf = 2, link_rate = '10Gbps', link_delay = '20us'}
+      job = [{kind = 'alltoall', size = '24MiB'}]
+      fault = [{kind = 'blackhole', link = 'leaf0>spine1', at = '3ms'},
+               {kind = 'down', link = 'host0-leaf0', at = '2ms', until = '20ms'}])");
+    expect_every_step_ok(result);
+    const auto& fault = result["faults"][0];
+    ASSERT_LT(fault["detected_s"].get<double>(), 0.015);
     EXPECT_LE(fault["last_packet_s"].get<double>() - fault["detected_s"].get<double>(), 0.005)
         << seed;
   }

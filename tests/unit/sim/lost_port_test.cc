@@ -63,6 +63,37 @@ TEST(ALeafWithoutUplinks, IsKnownToTheOtherRacks) {
   for (const int uplink : {0, 1}) EXPECT_LT(result["faults"][uplink]["last_packet_s"], 0.005);
 }
 
+// host0 and host1 share only the first plane, where their leaves are left with different spines.
+TEST(HostsWithNoCommonPlane, LearnThatFromAThirdHostByTwoOtherPlanes) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    expect_every_step_ok(simulate(fmt::format(
+        "seed = {}\n"
+        "fabric = {{planes = 4, leaves = 3, spines = 2, hosts_per_leaf = 1, link_rate = "
+        "'100Mbps'}}\n"
+        "job = [{{kind = 'allreduce', size = '8B', timeout = '3s', start = '6s'}}]\n"
+        "fault = [{}]",
+        seed,
+        cables_down({"host0-leaf3", "host1-leaf7", "host1-leaf10", "host2-leaf11", "leaf0-spine1",
+                     "leaf3-spine2", "leaf6-spine4", "leaf1-spine0", "leaf4-spine2", "leaf2-spine0",
+                     "leaf2-spine1", "leaf8-spine4"}))));
+  }
+}
+
+TEST(HostsWithNoCommonPlane, MayLearnThatOnlyAfterTheirGroupsFirstCallHasBegun) {
+  for (int other = 1; other < 8; ++other) {
+    SCOPED_TRACE(other);
+    expect_every_step_ok(simulate(
+        fmt::format(
+            "fabric = {{planes = 2, leaves = 2, spines = 2, hosts_per_leaf = 4, link_rate = "
+            "'25Gbps'}}\n"
+            "job = [{{kind = 'allreduce', size = '8B', steps = 2, timeout = '50ms', start = "
+            "'201us'}}]\n"
+            "fault = [{}]",
+            cables_down({"host0-leaf0", fmt::format("host{}-leaf{}", other, 2 + other / 4)})),
+        {.payloads = Payloads::kReal}));
+  }
+}
+
 TEST(OneWayOutAndOneWayBack, SufficeInAnyTwoOfEightPlanes) {
   for (const auto& [out, back] : {std::pair(0, 1), std::pair(7, 2), std::pair(3, 6)}) {
     std::string faults;

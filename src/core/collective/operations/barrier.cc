@@ -62,6 +62,7 @@ void plan_relieved_barrier(const Planning& planning, const Relief& relief) {
     return token.await(proxy);
   }
   for (const HostId guest : own_guests) token.await(guest);
+  planning.builder.note_that_all_need_tokens_so_far();
   token.disseminate({planning.roster, std::move(sound), planning.self});
   for (const HostId guest : own_guests) token.tell(guest);
 }
