@@ -1,6 +1,7 @@
 #include "core/health/prober.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace weft {
 namespace {
@@ -63,10 +64,19 @@ void Prober::count_overflow(const LossReport& report, Instant now) {
 void Prober::probe_next_cable(Instant now) {
   // The leaf's hosts start at different cables, so that one check each covers them all.
   const std::span<const Link> uplinks = map_.uplinks();
-  if (uplinks.empty()) return;
-  const size_t stride = map_.hosts_on(map_.own_leaf()).size();
-  const Link up = uplinks[(map_.self().index() + routine_checks_++ * stride) % uplinks.size()];
-  monitor_of(up, now).check(now);
+  const std::span<const HostId> hosts = map_.hosts_on(map_.own_leaf());
+  const size_t position = std::ranges::find(hosts, map_.self().index()) - hosts.begin();
+  const size_t turn = hosts.front() + position + routine_checks_++ * hosts.size();
+  // The check of an uplink takes in this host's own cable.
+  monitor_of(uplinks.empty() ? map_.own_cable() : uplinks[turn % uplinks.size()], now).check(now);
+}
+
+void Prober::probe_any_cable(Instant now) {
+  const std::span<const Link> uplinks = map_.uplinks();
+  const size_t hosts = map_.hosts_on(map_.own_leaf()).size();
+  if (uplinks.empty() || std::gcd(hosts, uplinks.size()) == 1) return;  // All are in its share.
+  monitor_of(uplinks[(map_.self().index() + ++checks_for_others_) % uplinks.size()], now)
+      .check(now);
 }
 
 void Prober::follow_map(Instant now) {

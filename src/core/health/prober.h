@@ -22,6 +22,9 @@ class Prober {
   // Checks the next cable in turn, for faults that no data has met.
   void probe_next_cable(Instant now);
 
+  // The same, but beyond this host's share, since the leaf's other hosts may be down.
+  void probe_any_cable(Instant now);
+
   // The map has a new path set, in which cables may have come or gone.
   void follow_map(Instant now);
 
@@ -72,6 +75,7 @@ class Prober {
   ProbeRate last_rate_ = ProbeRate::kNone;
   int64_t bytes_this_turn_ = 0;
   uint32_t routine_checks_ = 0;
+  uint32_t checks_for_others_ = 0;
   Instant answered_at_ = Instant::min();
 
   // Of the probe that left last, among those that are back.

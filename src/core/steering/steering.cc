@@ -326,7 +326,10 @@ void Steering::expire(Instant now) {
   if (now > lease_ && (renewal_at_ != kNever || was_frozen)) catch_up(now);
   if (now >= idle_check_at_) {
     idle_check_at_ = now + timing_.idle_check;
-    if (has_caught_up()) prober_.probe_next_cable(now);
+    if (has_caught_up()) {
+      prober_.probe_next_cable(now);
+      prober_.probe_any_cable(now);
+    }
   }
   gossip_.expire(now);
   renew_lease(now);

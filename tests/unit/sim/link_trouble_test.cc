@@ -94,6 +94,23 @@ TEST(LinkTrouble, AHostWhoseCableReturnsSendsNothingOnALinkThatFailedMeanwhile) 
   }
 }
 
+// The job only keeps the run going. It does not cross the dead link.
+TEST(IdleLeaf, FindsADeadUplinkThatADeadNeighbourWouldHaveChecked) {
+  const ScenarioResult result = simulate(R"(
+    fabric = {leaves = 2, spines = 2, hosts_per_leaf = 2, link_rate = '10Gbps'}
+    job = [{kind = 'allreduce', hosts = '2,3', size = '8B', start = '5s'}]
+    fault = [{kind = 'kill', node = 'host1'}, {kind = 'blackhole', link = 'leaf0-spine1'}])");
+  EXPECT_THAT(result["blamed"], testing::Contains("leaf0>spine1"));
+}
+
+TEST(IdleLeaf, FindsADeadPortInAFabricOfOneRack) {
+  const ScenarioResult result = simulate(R"(
+    fabric = {planes = 2, leaves = 1, spines = 1, hosts_per_leaf = 3, link_rate = '10Gbps'}
+    job = [{kind = 'allreduce', hosts = '1,2', size = '8B', start = '3s'}]
+    fault = [{kind = 'blackhole', link = 'host0-leaf0'}])");
+  EXPECT_THAT(result["blamed"], testing::Contains("host0>leaf0"));
+}
+
 TEST(LinkTrouble, TheSoundDirectionOfALossyCableIsNotBlamed) {
   EXPECT_THAT(ring_over_bit_errors(1, "leaf2>spine5")["blamed"],
               testing::ElementsAre("leaf2>spine5"));
