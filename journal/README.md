@@ -606,3 +606,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Under `TORCH_DISTRIBUTED_DEBUG=DETAIL`, a right sparse sum failed its group](detail-fails-sparse-sums.md)
 - [Rank 0 accepted a dead worker's answer, and its successor waited out the timeout](restarted-worker-loses-to-its-predecessor.md)
 - [With a relative `WEFT_SOCKET`, `new_group` failed once the script had changed its folder](relative-socket-is-lost-after-chdir.md)
+- [A small call times out if it begins before the news that two of its hosts have parted](small-call-outruns-the-news.md)
+- [Ports that had healed stayed out of use](healed-ports-stay-out.md)
+- [A lossy port hid a dead uplink from the only host of its leaf](lossy-port-hides-a-dead-uplink.md)
+- [A host's cable at a quarter of its rate was called blackholed](slow-cable-is-called-blackholed.md)
+- [Some cables of an idle leaf were never checked, and a drain counted on a dead one](idle-cables-go-unchecked.md)

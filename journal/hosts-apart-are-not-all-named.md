@@ -15,6 +15,28 @@ If this leaves no host at the full rate, the fastest that reaches all counts as 
 **The tests** are `PartedHosts.ByEveryStateOfTheirPorts` and `HostsWithNoCommonPlane.*`.
 
 **Still open.** If no host reaches all the others, there is no plan, even where each pair has a third host between them.
-And news changes planes only at its source. Two racks that are left with different spines in their only common plane may never learn it, and a call then times out.
 
-**Still open.** After this mend the reproducer fired once more, on a crowded machine, in its all-reduce of no elements. That was not traced.
+## The empty all-reduce
+
+The reproducer still fired in 4 of 12 runs on two cores, always in its call of no elements. We guessed at [a call that outruns the news](small-call-outruns-the-news.md), but the host that was stuck knew whom it could not reach.
+
+**The cause.** Only opens told of a greater plan. In a barrier a guest gets an open from one host, its proxy. If the winning plan gave it a proxy that could not reach it, it never heard of that plan, and so could not amend it.
+
+**The mend.** A host that gets a lesser open or a progress query, from a peer to which it has no stream, tells it of its plan by an open with stream id 0. The rules for yielding are those of any open.
+And a proxy that still awaits a guest's token may revise the plan, since no host can have finished.
+
+**The cost.** That packet, which 0.4.0 counts as rejected. A guest whose opens were all answered earlier hears only at its first progress query.
+
+**The test** is `PartedHosts.PassBarriersWhileOnlySomeHaveTheNews`.
+
+## Racks that are left with different spines
+
+**Found** among the drawn patterns above. Two hosts' only common plane had no spine for both, and a call timed out six seconds later.
+
+**The cause.** News changed planes only at its source. A third host heard from both, but by two different planes, and passed nothing on.
+
+**The mend.** Of two hosts that are apart, one lacks a port or half of a leaf's uplinks. With each timed comparison of tables, such a host also asks a random host about that plane, by another plane.
+
+**The cost.** One small notice a second for each plane, on those hosts. It has a new purpose, which 0.4.0 drops.
+
+**The test** is `HostsWithNoCommonPlane.LearnThatFromAThirdHostByTwoOtherPlanes`.

@@ -32,13 +32,19 @@ By reading, a side lane's thread that wakes from a stall of under a second can a
 **The sanitizer tier** then failed once on a busy machine: a receiver that 1,200 files kept at full load answered another user nothing for 100 s (`test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts`).
 By reading, every poll of such a daemon is as long as a stall, so it read 64 batches for each that it sent. Catching up now takes at most a ninth of its time. But that was a wrong guess at the failure: with one batch the test was no quicker. [Answers piled up](n-answers-that-pile-up.md). A daemon that is frozen again soon after a long catching up reads only one batch before it sends.
 
-## Still open: a cable that returns
+## A cable that returns
 
 **How it showed.** On a loaded machine, the outside check's `missed_news` saw a replugged host send 5 data packets on a link that had failed 1.2 s before, and 9 at `13b49423`. The check is right, and the fault needs no load:
-`tests/open_bugs/replugged_host_misses_a_verdict.py` shows it in simulated time on 7 seeds of 8, and on none if the daemon is killed instead.
+it showed in simulated time on 7 seeds of 8, and on none if the daemon is killed instead.
 
 **The cause.** The lease guards against a stopped clock, not a missed notice. An unplugged host keeps running, so `Steering` renews it although nothing arrives. A relay tells its neighbours of a verdict only once.
 When the cable returns, data races the next comparison of tables, which may be a second away.
 
-**Not tried.** A host could catch up as after a start (`Gossip::start_again`) when it first hears a peer after its own cable has failed, or after a silence with packets in flight.
-That changes the timing of every soak seed with such a fault, so it needs the whole soak.
+**The mend.** A host whose probes to its own leaf are lost, while nothing answers it, notes that it is cut off. The first acknowledgement or probe that comes back ends its lease, and it catches up as after a start.
+A host that has another sound port only compares tables, since data will not take this one before its probation ends.
+
+**What failed.** That left 1 seed of 8, in which the host never probed its own cable: it asked others to test links, through the cable that was out. A sender that has had no answer for ten round trips now checks its own cable.
+
+**The cost.** After such an outage a host sends no data for a round trip, or for ten if nobody answers. By reading, a lane with a thread of its own can still send if its acknowledgement comes before the first lane has had any.
+
+**The test** is `LinkTrouble.AHostWhoseCableReturnsSendsNothingOnALinkThatFailedMeanwhile`.

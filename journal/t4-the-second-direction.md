@@ -38,3 +38,14 @@ The first form crashed a host that took over a doubt, since it asked a detector 
 With two links that lose one way and a gray cable, at 100 Gb/s, 13 of 100 drawn runs had a step over 1.3, against 4 before. A bound on the measured loss did not help, since probes from before the fault dilute it.
 Now the long test also needs a lull: 64 returns in a row after the burst. That leaves 4 of those 100. Of 100 cables with bursts of 20 to 100 us, data stayed too long on 11, against 10 without the lull and 45 without the long test.
 The test is `LinkTrouble.AHeavySteadyLossDoesNotIdleItsReverseToWaitForBursts`. **The cost that remains:** real bursts in one direction can idle the sound reverse for 20 ms, if a gray link takes some of its data.
+
+## Lucky probes cleared it
+
+**How it showed.** An outside test's 60 seeds had all kept the 5 ms in 0.3. In 0.4 two took 6.3 and 11.6 ms.
+
+**The cause.** In both, probes cleared the second direction while it went on losing data. In one the first verdict had put the loss of 2% at over 6%, so 247 returns sufficed. In the other, 195 of the 400 returns came before that verdict, and were the very luck that had made the other direction first.
+We did not bisect. By reading, those rules are older, and 0.4 only drew other probes.
+
+**The mend.** Once four more packets of data have been lost that no other link explains, it takes 800 returns in a row. All 60 seeds keep the 5 ms, and the two are in the first test above.
+
+**The cost.** A sound direction beside a lossy link that is not yet known can be idle for twice as many probes, or until that link is found.
