@@ -68,8 +68,9 @@ void Transport::settle_dispute(const Request& request, const Open& open, const P
   const HostId sender = packet.source.index();
   // The first lane settles it for all, and the open is answered then.
   if (open.relief > *request.relief) early_opens_.keep(request.id, open.ordinal, packet);
-  if (must_yield(request, open, sender, context_.self))
+  if (must_yield(request, open, sender, context_.self)) {
     return take_over_plan(request, open, sender, now);
+  }
   answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
   if (open.relief < *request.relief) tell_of_plan(request, sender);
 }
