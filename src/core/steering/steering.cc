@@ -11,6 +11,9 @@ using Sign = LossReporter::Sign;
 // A plane is out if so many other racks, of the few that were told first, have lost it too.
 constexpr size_t kRacksOfADeadPlane = 4;
 
+// The first may go only by a port that is dead too. Later ones take turns on a busy carrier.
+constexpr int kUrgentReminders = 2;
+
 }  // namespace
 
 Steering::Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
@@ -268,11 +271,12 @@ void Steering::remind_by_another_plane(Instant now) {
                                 timing_.idle_check);
   // If no port is sound, any one may be the last way out.
   std::set<Steering*> used;
+  const bool is_due = reminders_ <= kUrgentReminders || reminders_ % std::ssize(planes_) == plane_;
   for (int turn = reminders_;; ++turn) {
     Steering* carrier = choose_carrier(turn, now);
     if (carrier == nullptr || !used.insert(carrier).second) return;
     // Probes wait behind news, so reminders that piled up would keep a healed port out for good.
-    if (reminders_ == 1 || !carrier->gossip_.is_announcing_elsewhere() || carrier->can_carry(now)) {
+    if (is_due || !carrier->gossip_.is_announcing_elsewhere() || carrier->can_carry(now)) {
       carrier->gossip_.announce(states, now, plane_);
       carrier->wake(now);
     }
