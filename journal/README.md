@@ -611,3 +611,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A lossy port hid a dead uplink from the only host of its leaf](lossy-port-hides-a-dead-uplink.md)
 - [A host's cable at a quarter of its rate was called blackholed](slow-cable-is-called-blackholed.md)
 - [Some cables of an idle leaf were never checked, and a drain counted on a dead one](idle-cables-go-unchecked.md)
+- [A host blamed itself for a timeout, since its echo took a dead port](echo-takes-a-dead-port.md)

@@ -82,6 +82,10 @@ void Planes::report_unanswered(HostId peer, PathId path, Instant now) {
 PlaneSet Planes::take_planes_for_copies(const Packet& packet) {
   const HostId peer = packet.destination.index();
   const Ranking ranking = rank(peer);
+  // An echo that took a dead port with no verdict yet would make this host blame itself.
+  if (peer == self_ && packet.kind == PacketKind::kProgressQuery && !peers_[peer].seems_cut_off) {
+    return PlaneSet(ranking.best).reset(plane_of(packet.path));
+  }
   Peer& known = peers_[peer];
   if (known.left_to_copy > 0) {
     --known.left_to_copy;

@@ -21,6 +21,10 @@ TEST(HealedPort, ComesBackWhileItsLeafsUplinksAreUnderTest) {
   expect_every_promise_kept(draw_combined_plan(6201000318));
 }
 
+TEST(DeadPort, ThatHasNoVerdictYetDoesNotSwallowTheHostsEcho) {
+  expect_every_promise_kept(draw_plan_with_planes(283));
+}
+
 TEST(LossyPort, DoesNotHideADeadUplinkFromTheOnlyHostOfItsLeaf) {
   expect_every_promise_kept(draw_plan_with_planes(6202001508));
 }
