@@ -612,3 +612,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A host's cable at a quarter of its rate was called blackholed](slow-cable-is-called-blackholed.md)
 - [Some cables of an idle leaf were never checked, and a drain counted on a dead one](idle-cables-go-unchecked.md)
 - [A host blamed itself for a timeout, since its echo took a dead port](echo-takes-a-dead-port.md)
+- [The documents contradicted each other in 28 places](contradictions.md)

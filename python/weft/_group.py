@@ -93,7 +93,7 @@ class Group:
     ) -> Request[Array]:
         """Reduces every rank's array, in place unless `out` is given. All get the same bits.
 
-        "auto" may add in another order for a slow cable or a measured round trip.
+        "auto" may add in another order for a slow cable, a lost port or a measured round trip.
         "auto-fixed" never does.
         """
         source = as_input(array)

@@ -13,7 +13,7 @@ def exists(guard):
 
 def test_every_promise_has_a_guard_or_says_that_it_has_none():
     assert [int(number) for number, _ in ROWS] == [*range(1, 133), *range(201, 364)]
-    assert not [number for number, guards in ROWS if "`" not in guards and guards not in ("none", "not yet named")]
+    assert not [number for number, guards in ROWS if "`" not in guards and guards != "none"]
 
 
 def test_the_guards_exist():
