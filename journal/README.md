@@ -613,3 +613,11 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Some cables of an idle leaf were never checked, and a drain counted on a dead one](idle-cables-go-unchecked.md)
 - [A host blamed itself for a timeout, since its echo took a dead port](echo-takes-a-dead-port.md)
 - [The documents contradicted each other in 28 places](contradictions.md)
+- [A send succeeded although its receive failed](a-send-succeeds-without-its-receive.md)
+- [Where ranks made different calls, a broadcast, gather, scatter or uneven all-to-all succeeded on some](a-collective-succeeds-on-some-ranks.md)
+- [A call that waited in the library for memory or a slot made its rank count as late](a-call-that-waits-for-memory-is-late.md)
+- [Among over 5,000 awaited peers, a departure or the end of a hold was noticed seconds late](a-crowd-delays-news.md)
+- [Busy peers pushed out the successes that a cut-off peer had yet to hear of](a-quiet-peers-successes-are-forgotten.md)
+- [A split just as an admission was decided left a majority timing out](a-split-during-an-admission-strands-a-majority.md)
+- [NumPy's `Group.close()` aborted the group for an unmatched receive](closing-aborts-for-a-receive.md)
+- [A host that had found its own cable dead blamed its peer](a-host-with-a-dead-cable-blames-its-peer.md)

@@ -15,8 +15,8 @@ that the daemon keeps restarting. The library counts a daemon as back only once 
 **Cost.** Availability: a host that is away for most of a timeout no longer lengthens its peers' wait by coming back; bytes must move. A slot's error message has 948 bytes where it had 972.
 The client protocol's version is unchanged, and by reading, either side tolerates the other's 0.2.0. Speed was not measured.
 
-**What is left.** Bytes that arrive beyond a gap are not kept through the receiver's restart, so they count again when they are repeated. A path that for ever loses a stream's
-next packet and delivers later ones could thus put the timeout off while that daemon keeps restarting. That was not reproduced. Files have clocks of their own, which were [mended apart](n-a-files-sender-keeps-restarting.md).
+**Bytes beyond a gap** are not kept through a restart, so they counted again when they were repeated. After a restart of either end they now count only once the gap has closed, or at a sender that has not restarted, if there are more than ever before.
+The tests are `Restarts.OfTheSenderDoNotMakeBytesBeyondAGapNewAgain` and `Restarts.OfTheReceiverDoNotEither`. Files have clocks of their own, which were [mended apart](n-a-files-sender-keeps-restarting.md).
 
 **Wrong guesses.** At first no restarted sender's first acknowledgement counted. In seed 4139 it told of bytes whose acknowledgement the dead daemon had missed, so each stream's
 acknowledged offset is now kept too, in spare bits of its word. The soak's *patience* took a repeated acknowledgement for progress, which is this very bug, and now counts only new bytes.

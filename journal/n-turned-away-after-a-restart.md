@@ -11,7 +11,7 @@ for all others they count as taken. So nobody can hold what it could not have he
 
 **The cost.** For those 30 s, the places of clients that have ended still make others' shares smaller. The reserve for a tenant's first 8 remains.
 
-**Where it stops.** Places are kept for a user, not for a client. A user at its limit, on a private daemon too, can lose one to a newcomer of its own. A client that is stopped for over 30 s returns
+**Where it stops.** A new process no longer gets the place of a living one that has a rank (the last test of `test_client_limits.py`). It can get that of a client which is in no group, or whose process the daemon cannot see. A client that is stopped for over 30 s returns
 as a newcomer. A daemon of 0.3.2 leaves no notes, so the restart that upgrades it has none.
 
 **A second tester** restarted a daemon nine times under three tenants' jobs, of 206 ranks there, and none failed. Subordinate ids, a full disk and a damaged file did no lasting harm.

@@ -106,8 +106,10 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   if (!running.relief && may_relieve(task.collective, *task.roster, settings)) {
     running.relief = advise(task, host, false);
   }
-  const Finish finish =
-      running.member->has_roll_call ? finish_after_opening(task.id.sequence) : Finish::kAlone;
+  // Only a host whose ranks have read the roll starts the next collective, which so confirms it.
+  const bool confirms_roll =
+      running.member->has_roll_call && task.id.sequence == kOpeningSequence + 1;
+  const Finish finish = confirms_roll ? Finish::kOnceAllAgree : Finish::kAlone;
   Result<Schedule> schedule = plan(task.collective, *task.roster, self_, settings,
                                    running.relief.value_or(Relief()), finish);
   if (!schedule) {

@@ -4,6 +4,7 @@ import contextlib
 import math
 import threading
 import time
+import weakref
 from ctypes import byref, c_int, c_uint64, c_void_p, create_string_buffer
 from typing import TYPE_CHECKING, Iterator, Literal, Sequence, get_args
 
@@ -72,6 +73,7 @@ class Group:
         self._undestroyed = [handle]
         self._callers: dict[object, int] = {}  # The thread of each call that uses the handle.
         self._unfinished: set[Request] = set()
+        self._receives: weakref.WeakSet[Request] = weakref.WeakSet()
         # Keeps a call's arrays alive if a signal handler raises before it has its Request.
         self._starting: dict[int, list[Array]] = {}
         self._sweep_at = MOST_REQUESTS
@@ -340,10 +342,11 @@ class Group:
                 library().weft_group_abort(handle, reason.encode(errors="replace") or None)
 
     def close(self) -> None:
-        """Leaves. This aborts the group if any of this rank's operations is unfinished."""
+        """Leaves. This aborts the group if a send or collective of this rank is unfinished, but not for a receive."""
         with self._in_use_unless_closed() as handle:
             self._handle = None
-            if handle is not None and (self._is_changing or not all(each.done() for each in list(self._unfinished))):
+            harmless = (each.done() or each in self._receives for each in list(self._unfinished))
+            if handle is not None and (self._is_changing or not all(harmless)):
                 library().weft_group_abort(handle, b"it closed the group with operations unfinished")
                 self._await_unfinished()
         # A process that ends before it has left counts as dead. But a signal handler cannot wait for
@@ -352,6 +355,8 @@ class Group:
             deadline = time.monotonic() + _LONGEST_PARTING_SECONDS
             while self._connection is not None and time.monotonic() < deadline:
                 time.sleep(0.001)
+        if handle is not None and self._connection is None:
+            self._await_unfinished()  # Leaving has withdrawn them.
 
     def __enter__(self) -> "Group":
         return self
@@ -430,6 +435,8 @@ class Group:
                 del self._starting[id(arrays)]
                 raise last_error(status)
             request = Request(started, lambda: result, (arrays, self, self._connection), self._unfinished)
+            if described.kind == Kind.RECEIVE:
+                self._receives.add(request)
             del self._starting[id(arrays)]
             return request
 

@@ -29,6 +29,11 @@ bool is_quick(const Operation& call, Operation::Copy::Kind copy) {
   return bytes <= largest_quick_copy(call.call);
 }
 
+// A send must not succeed unless its receive does, and a copy can fail.
+bool holds_up_sender(const Operation& call) {
+  return call.call.receives && call.loan.copies_output();
+}
+
 }  // namespace
 
 Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membership, Call call,
@@ -131,15 +136,6 @@ bool CallEngine::advance(Instant now) {
   }
 }
 
-void CallEngine::check_timeouts(Instant now) try {
-  pass_on_news(/*is_due=*/true, now);
-  if (!queues_.has_waiting()) return;
-  queues_.retry_overdue(now);
-  advance(now);
-} catch (const std::bad_alloc&) {
-  return;  // The next check makes up for it.
-}
-
 void CallEngine::begin(Operation& call, Instant now) {
   if (const std::optional<Error>& failure = call.membership->failure;
       failure && call.stage != kArrived) {
@@ -149,7 +145,7 @@ void CallEngine::begin(Operation& call, Instant now) {
   if (call.stage == kArrived) {
     queues_.begin(call);
     queues_.note_submitted(call);
-    return await_copy(call, kOutput);
+    return deliver_and_end(call);
   }
   Status status = lend(call);
   call.needs_room_by = status ? kNever : now + call.timeout;
@@ -161,22 +157,28 @@ void CallEngine::begin(Operation& call, Instant now) {
   queues_.begin(call);
   await_copy(call, kInput);
   if (!status) return finish_copy(call, status);
-  if (std::max(call.call.sizes.input_bytes, call.call.sizes.output_bytes) >
-      largest_quick_copy(call.call)) {
-    watch(call);
-  }
+  const uint64_t bytes = std::max(call.call.sizes.input_bytes, call.call.sizes.output_bytes);
+  if (bytes > largest_quick_copy(call.call) || holds_up_sender(call)) watch(call);
 }
 
 void CallEngine::await_copy(Operation& call, Operation::Copy::Kind kind) {
   copies_.push_back(&call);
   if (kind == kInput) call.stage = kStaging;
-  if (kind == kOutput) call.stage = kDelivering;
   call.copy = {kind, is_quick(call, kind) ? kQuick : kLarge};
   if (call.copy.state == kLarge) nudge(call);
 }
 
+void CallEngine::deliver_and_end(Operation& call) {
+  await_copy(call, kOutput);
+  call.stage = kDelivering;
+}
+
 void CallEngine::drop_copy(Operation& call) {
-  if (std::exchange(call.copy.state, kNone) != kNone) std::erase(copies_, &call);
+  if (std::exchange(call.copy.state, kNone) == kNone) return;
+  std::erase(copies_, &call);
+  for (const uint32_t slot : std::exchange(call.slots_behind_copy, {})) {
+    arena_.table().announce(slot);
+  }
 }
 
 void CallEngine::add_waiter(Operation& call) {
@@ -250,7 +252,37 @@ void CallEngine::review(Operation& call) {
     release_buffers_of_failed(call);
   }
   if (requests_.slot_of(call).is_concluded()) return conclude(call);
-  if (call.outcome && call.loan.has_slices_due()) await_copy(call, kSlices);
+  if (!call.outcome) return;
+  if (requests_.slot_of(call).is_output_copy_due()) return take_message(call);
+  if (call.loan.has_slices_due()) await_copy(call, kSlices);
+}
+
+// Its sender waits for this. So it must not wait in turn for an earlier call that has the buffer,
+// which may need that sender to go on, unless that call has only a copy to make.
+void CallEngine::take_message(Operation& receive) {
+  if (!queues_.is_output_in_use(receive)) {
+    // Once the buffer is being written, the failure of its group can no longer undo the receive.
+    Slot& slot = requests_.slot_of(receive);
+    if (slot.claim_success() || slot.is_claimed()) await_copy(receive, kOutput);
+    return;
+  }
+  for (Operation* earlier : copies_) {
+    if (earlier->place > receive.place || !earlier->call.inputs.overlap(receive.call.outputs)) {
+      continue;
+    }
+    earlier->slots_behind_copy.insert(receive.slot);
+    return;
+  }
+  const Status writable = receive.loan.probe_output();
+  writable ? release_sender(receive, kOutputCopyPutOff) : finish_copy(receive, writable);
+}
+
+void CallEngine::release_sender(const Operation& receive, OutputCopy copy) {
+  Slot& slot = requests_.slot_of(receive);
+  Outgoing message{
+      encode(OutputSettled{.member = receive.membership->number, .sequence = *receive.sequence})};
+  slot.found = copy;
+  driver_.send(std::move(message));
 }
 
 // If this throws, the copy is still listed, and is made again.
@@ -262,6 +294,7 @@ void CallEngine::finish_copy(Operation& call, const Status& status) {
   }
   if (call.outcome || (!status && call.copy.kind == kRestoration)) call.outcome = status;
   if (call.stage == kSubmitted) {
+    if (call.outcome && call.copy.kind == kOutput) release_sender(call, kOutputCopyMade);
     review(call);
   } else if (!status || call.stage == kDelivering) {
     end(call, call.outcome);
@@ -283,37 +316,13 @@ void CallEngine::submit(Operation& call) {
   message.incarnation = membership.incarnation;
   message.weight = call.weight;
   pass_on_timeouts(call, call.started);
-  const Finish finish = finish_after_opening(*call.sequence);
-  driver_.launch(call, {encode(message, encode(finish, call.call.type_name))});
+  pass_on_end_of_wait_for_room(call);
+  if (holds_up_sender(call)) requests_.slot_of(call).found = kOutputCopyNeeded;
+  driver_.launch(call, {encode(message, encode(Finish::kOnceAllAgree, call.call.type_name))});
   drop_copy(call);
   queues_.note_submitted(call);
   release_input_if_copied(call);
   call.loan.has_slices_due() ? await_copy(call, kSlices) : nudge(call);
-}
-
-void CallEngine::pass_on_timeouts(const Operation& call, Instant now) {
-  auto [shortest, unreachable] = queues_.shortest_timeouts_waiting_with(call);
-  bool is_news = false;
-  const std::span<Operation* const> under_way = queues_.under_way_with(call);
-  for (size_t left = under_way.size(); left > 0; --left) {
-    Operation* const each = under_way[left - 1];
-    if (each->slot == kNoSlot) continue;
-    const uint32_t behind = shortest < each->timeout ? to_milliseconds(shortest) : 0;
-    Slot& slot = requests_.slot_of(*each);
-    each->is_held && !queues_.inherits_timeout(call) ? slot.hold_timeout() : slot.let_timeout_run();
-    unreachable = std::min(unreachable, each->unreachable_timeout);
-    slot.limit_unreachable_timeout(unreachable);
-    if (!slot.set_timeout_behind(behind)) continue;
-    each->behind_since = now;
-    is_news |= each->stage == kSubmitted;
-  }
-  if (is_news) driver_.send({encode(ReviewTimeouts{.member = call.membership->number})});
-}
-
-void CallEngine::pass_on_news(bool is_due, Instant now) {
-  const CallQueues::News news = queues_.take_news(is_due);
-  for (const Operation* each : news.heirs) pass_on_timeouts(*each, now);
-  for (const Dependency& each : news.dependencies) driver_.send({encode(each)});
 }
 
 // Returns whether any slot had been announced.
@@ -340,7 +349,8 @@ void CallEngine::conclude(Operation& call) {
     if (call.number > call.membership->first_failed_collective) outcome = *call.membership->failure;
   }
   if (outcome) {
-    if (!queues_.wait_to_deliver(call)) return await_copy(call, kOutput);
+    if (requests_.slot_of(call).is_output_copied()) return end(call, {});
+    if (!queues_.wait_to_deliver(call)) return deliver_and_end(call);
     call.stage = kArrived;
     return requests_.free_only_slot(call);  // The calls that it waits for may need one.
   }
@@ -429,14 +439,6 @@ void CallEngine::notify(Operation& call, Notification notification, Instant now)
   advance(now);
 }
 
-void CallEngine::hold_timeout(Operation& call, bool is_held, Instant now) {
-  call.is_held = is_held;
-  if (call.stage == kEnded) return;
-  queues_.set_held(call, is_held);
-  pass_on_timeouts(call, now);
-  advance(now);
-}
-
 std::vector<Operation*> CallEngine::unfinished_in(const Membership& membership) const {
   if (membership.requests == 0) return {};
   const auto is_unfinished = [&](const Operation* each) {
@@ -453,7 +455,10 @@ void CallEngine::stop_calls(const Membership& membership) {
     if (call->stage == kSubmitted) review(*call);
     if (call->stage != kSubmitted || !membership.failure || !call->outcome) continue;
     // The sender hears what the slot decides, so a receive that the daemon has won is delivered.
-    if (!call->call.receives || requests_.slot_of(*call).withdraw(membership.failure->message)) {
+    Slot& slot = requests_.slot_of(*call);
+    // The library has claimed this one, and the daemon has yet to let go of its slot.
+    if (slot.is_claimed() && (slot.is_output_copy_due() || slot.is_output_copied())) continue;
+    if (!call->call.receives || slot.withdraw(membership.failure->message)) {
       call->outcome = *membership.failure;
     }
     review(*call);

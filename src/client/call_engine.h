@@ -93,6 +93,7 @@ class CallEngine {
   Status lend(Operation& call);
   void begin(Operation& call, Instant now);
   void await_copy(Operation& call, Operation::Copy::Kind kind);
+  void deliver_and_end(Operation& call);
   void drop_copy(Operation& call);
   void nudge(const Operation& call) const;
   Operation* next_quick_copy() const;
@@ -101,6 +102,8 @@ class CallEngine {
   void release_input_if_copied(Operation& call);
   void release_buffers_of_failed(const Operation& call);
   void review(Operation& call);
+  void take_message(Operation& receive);
+  void release_sender(const Operation& receive, OutputCopy copy);
   void conclude(Operation& call);
   bool is_behind_a_collective(const Operation& call) const;
   void end(Operation& call, Status outcome);
@@ -109,6 +112,9 @@ class CallEngine {
   void watch_those_before(const Operation& collective);
   void pass_on_timeouts(const Operation& call, Instant now);
   void pass_on_news(bool is_due, Instant now);
+  void pass_on_ends_of_holds();
+  void pass_on_waits_for_room(Instant now);
+  void pass_on_end_of_wait_for_room(const Operation& call);
 
   Arena& arena_;
   Requests& requests_;
@@ -117,6 +123,7 @@ class CallEngine {
   CallQueues queues_;
   std::vector<Operation*> copies_;  // All that have one due, or taken.
   size_t unattended_ = 0;           // Calls that are watched, and have no waiter.
+  bool has_ended_holds_ = false;    // Since the last check of timeouts.
 };
 
 }  // namespace weft::clients

@@ -215,6 +215,13 @@ void CallQueues::put_off(Operation& call) {
   move(find(call), put_off_);
 }
 
+std::vector<Operation*> CallQueues::put_off_calls() const {
+  std::vector<Operation*> calls;
+  calls.reserve(put_off_.size());
+  for (const Queue& queue : put_off_) calls.push_back(queue.waiting.begin()->second);
+  return calls;
+}
+
 void CallQueues::retry_overdue(Instant now) {
   for (auto next = put_off_.begin(); next != put_off_.end();) {
     const Position queue = next++;

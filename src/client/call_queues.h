@@ -47,10 +47,16 @@ class CallQueues {
   Operation* next();
   void begin(Operation& call);
   void put_off(Operation& call);  // Until another has been removed.
+  std::vector<Operation*> put_off_calls() const;
 
   // Whether an earlier call that has not ended has any byte of its output, even in an input that it
   // has copied. That call may yet fail, so this one must write nothing before it has succeeded.
   bool must_defer_output(const Operation& call) const;
+
+  // Whether one has yet to read or write any such byte.
+  bool is_output_in_use(const Operation& call) const {
+    return find_user_of_output(call, call.place) != 0;
+  }
 
   // For a call that has succeeded. If its output may not be written yet, this returns true, and
   // next() gives it once more when it may.

@@ -70,8 +70,7 @@ std::map<CallQueues::Key, CallQueues::Key> CallQueues::find_dependencies() const
     for (const Queue& stalled : place.stalled) found.emplace(stalled.key, awaited);
   }
   const auto name_in_daemon = [](const Operation& call) {
-    const Sequence start = start_of_queue({.sequence = *call.sequence}).sequence;
-    return Key{call.membership->number, 0, start + (call.call.receives ? 1 : 0)};
+    return Key{call.membership->number, 0, call.queue_in_daemon()};
   };
   std::map<Key, Key> named;
   for (const auto& [key, awaited] : found) {

@@ -179,6 +179,11 @@ Status Loan::probe_input() const {
   return is_usable ? Status() : status_of(Fault::kInput);
 }
 
+// Buffers remember the answer, which may no longer hold when they are written.
+Status Loan::probe_output() const {
+  return Buffers(output_.buffers).are_writable() ? Status() : status_of(Fault::kOutput);
+}
+
 Status Loan::stage_input() const {
   if (stages_slices()) return probe_input();
   if (input_.copy.empty()) return {};

@@ -31,6 +31,10 @@ class Loan {
   // For an input that will be copied later. Fails if either end of a buffer cannot be read.
   Status probe_input() const;
 
+  // Whether the output goes through a copy, and whether its memory could take that now.
+  bool copies_output() const { return !output_.copy.empty(); }
+  Status probe_output() const;
+
   // The copies need no lock, but only one thread may make them at a time.
 
   // Before the operation is submitted. A large input is left for copy_slices().

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "client/daemon_link.h"
@@ -64,11 +65,13 @@ struct Operation {
   Loan loan;
   enum class Room { kUnsought, kRefused, kLent } room = Room::kUnsought;
   Instant needs_room_by = kNever;  // Once it has been refused memory.
+  Instant progress_ahead{};        // Of the calls whose room it waits for, on the daemon's clock.
   bool is_last_try = false;
   bool is_held = false;
   bool is_input_released = false;
   Copy copy;
-  bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.
+  std::set<uint32_t> slots_behind_copy;  // Of receives that need its input's bytes to be free.
+  bool is_watched = false;               // Its end must be seen to at once, even if nobody waits.
   int waiters = 0;
   bool expects_caller = false;  // One of the waiters is its caller, who has yet to wait.
   std::list<Notification> notifications;
@@ -82,6 +85,10 @@ struct Operation {
   bool is_risk_reported = false;      // That it was left to a daemon which had not journaled it.
   bool is_overridden = false;  // This client has cancelled or replaced it, so kAborted is no news.
 
+  // For a call, as in Dependency.
+  Sequence queue_in_daemon() const {
+    return start_of_queue({.sequence = sequence.value_or(0)}).sequence + (call.receives ? 1 : 0);
+  }
   bool sends_file() const { return message.attachment != nullptr && message.attachment->is_open(); }
 };
 

@@ -110,7 +110,9 @@ bool Client::wait(Operation& operation, Instant deadline) {
   if (operation.sends_file()) note_waiter(operation, deadline);
   calls_.add_waiter(operation);
   const Undo stop_waiting([&] { calls_.remove_waiter(operation, surroundings_.now()); });
-  bool may_spin = ends_soon(operation, deadline - surroundings_.now());
+  // A receive may hear from the daemon twice: before its copy, and after.
+  int spins_left = operation.call.receives ? 2 : 1;
+  if (!ends_soon(operation, deadline - surroundings_.now())) spins_left = 0;
   while (true) {
     const uint32_t rings = doorbell.rings();
     const Instant now = surroundings_.now();
@@ -126,7 +128,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
     lock.unlock();
     if (surroundings_.yield) {
       surroundings_.yield();
-    } else if (!std::exchange(may_spin, false) ||
+    } else if (std::exchange(spins_left, std::max(spins_left - 1, 0)) == 0 ||
                !spinner_.spin(deadline, [&] { return doorbell.rings() != rings; })) {
       doorbell.listen(events);
       doorbell.sleep(rings, events, std::min(deadline - now, kLongestSleep));

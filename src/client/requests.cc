@@ -131,6 +131,8 @@ void Requests::settle(const Operation& operation) const {
 }
 
 void Requests::record_success(const Operation& operation) const {
+  // A restarted daemon would tell the sender, although the copy may yet fail, or has.
+  if (slot_of(operation).is_output_copy_due()) return;
   SequenceSet& sequences = operation.membership->succeeded[slot_of(operation).incarnation];
   sequences.add_and_forget_old(*operation.sequence, *operation.sequence, kMostRunsRecalled);
 }

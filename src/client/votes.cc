@@ -15,6 +15,10 @@ uint64_t first_step_after(const membership::Successor& decided) {
   return decided.newcomers.empty() && decided.least_held <= INT64_MAX ? decided.least_held : 0;
 }
 
+std::span<char> admission_in(const Membership& group) {
+  return membership::VoteRecord(group.record.voter.votes, group.roster).encoded_parents();
+}
+
 }  // namespace
 
 // The request belongs to no membership, since the group's failure must not end it.
@@ -125,8 +129,11 @@ Invitation Client::invitation_to(const Membership& membership) {
   const std::lock_guard lock(mutex_);
   std::vector<Incarnation> roll = membership.roll();
   roll.resize(membership.hosts.size());  // If there is none yet, it invites nobody.
-  return Invitation{membership.key,    membership.timeout, membership.unreachable_timeout,
-                    membership.weight, membership.hosts,   std::move(roll)};
+  Invitation invitation{membership.key,    membership.timeout, membership.unreachable_timeout,
+                        membership.weight, membership.hosts,   std::move(roll)};
+  const std::span<const char> admission = admission_in(membership);
+  invitation.admission.assign(admission.begin(), admission.end());
+  return invitation;
 }
 
 // A ticket serves one membership of the process that drew it. A second would not know what the
@@ -147,6 +154,8 @@ Result<std::shared_ptr<Membership>> Client::join_as_newcomer(const Invitation& i
     unused_tickets_.insert(std::move(ticket));
   });
   const auto hand_down = [&](Membership& newcomer) {
+    const std::span<char> admission = admission_in(newcomer);
+    invitation.admission.copy(admission.data(), admission.size());
     newcomer.weight = invitation.weight;
     newcomer.set_unreachable_timeout(invitation.unreachable_timeout);
     copy_roll(newcomer.roster, newcomer.record.voter.record, invitation.roll);

@@ -259,7 +259,7 @@ void Client::reintroduce() {
   for (Operation* operation : requests_.with_slots()) {
     if (slot_of(*operation).is_concluded()) {
       requests_.settle(*operation);
-    } else if (slot_of(*operation).is_claimed()) {
+    } else if (slot_of(*operation).is_claimed() && !slot_of(*operation).is_output_copy_due()) {
       requests_.record_success(*operation);
       succeeded_unheard.push_back(operation);
     }
@@ -299,13 +299,14 @@ void Client::reintroduce() {
   link_.send({encode(Ping{})});
 }
 
-// The daemon may die or freeze between storing an outcome, or asking for a slice, and waking
+// The daemon may die or freeze between storing an outcome, or asking for a copy, and waking
 // whoever sees to that.
 void Client::repeat_announcements() {
   bool has_any = false;
   for (const Operation* operation : requests_.with_slots()) {
     has_any = true;
-    if (slot_of(*operation).is_concluded() || operation->loan.is_sliced()) {
+    const Slot& slot = slot_of(*operation);
+    if (slot.is_concluded() || slot.is_output_copy_due() || operation->loan.is_sliced()) {
       arena_.table().announce(operation->slot);
     }
   }

@@ -95,6 +95,7 @@ class Reply {
   Account& account() const { return *account_; }
   Slot& slot() const { return account_->memory->table().slots[slot_]; }
   void conclude(const Status& status) const { account_->memory->table().conclude(slot_, status); }
+  void announce() const { account_->memory->table().announce(slot_); }
 
   // Only for one of the slots of files.
   SendNotes& send_notes() const { return account_->memory->table().sends[slot_]; }

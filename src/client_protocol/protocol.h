@@ -62,6 +62,7 @@ enum class MessageKind : uint32_t {
   kForgetFileFailure,
   kFindTag,
   kDependency,
+  kOutputSettled,
   kWelcome = kHello - 1,
 };
 
@@ -198,7 +199,8 @@ struct Submit {
   }
 };
 
-// Slot::timeout_behind_ms has changed for some of this member's operations.
+// Slot::timeout_behind_ms has changed for some of this member's operations. With a Sequence for its
+// tail, it says instead that the hold on that message's timeout has ended.
 struct ReviewTimeouts {
   MessageKind kind = MessageKind::kReviewTimeouts;
   MemberNumber member = 0;
@@ -206,12 +208,21 @@ struct ReviewTimeouts {
 
 // The member has started a call that it cannot submit, since a call of another of its queues has
 // the buffer. Each queue is named by its sequence 0, or 1 if the member is its receiver.
+// With an Instant for its tail, the call waits instead for the memory or the slots of earlier ones,
+// in any of the client's groups. That is the latest progress in their slots.
 struct Dependency {
   MessageKind kind = MessageKind::kDependency;
   uint32_t has_ended = 0;
   MemberNumber member = 0;
   Sequence queue = 0;
   Sequence awaited_queue = 0;
+};
+
+// The copy that was due for this receive has been made or put off: see OutputCopy.
+struct OutputSettled {
+  MessageKind kind = MessageKind::kOutputSettled;
+  MemberNumber member = 0;
+  Sequence sequence = 0;
 };
 
 // With the kind kWithdrawReceives it ends only the member's receives. Tail: the error's message.

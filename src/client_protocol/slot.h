@@ -29,6 +29,14 @@ enum FilePlace : int32_t {
   kPlaceDetached,       // By the library, to a frozen daemon: the order may not be given again.
 };
 
+// How a receive whose bytes the library must copy out keeps its sender from succeeding until then.
+enum OutputCopy : int32_t {
+  kOutputCopyNeeded = -200,  // By the library, as it submits the receive.
+  kOutputCopyDue,            // By the daemon: all the bytes are in shared memory.
+  kOutputCopyMade,           // By the library, which claimed the success before it began.
+  kOutputCopyPutOff,         // By the library: an earlier call has the buffer, so do not wait.
+};
+
 // A file as it was when the application sent it. Only bytes with this digest are saved. The version
 // ends the send early after most changes.
 struct SourceStamp {
@@ -100,6 +108,7 @@ class Slot {
   // By the daemon alone, on its clock. `owner` tells this request from the slot's earlier ones.
   std::optional<LastProgress> last_progress(uint64_t owner, Instant now) const;
   void set_last_progress(uint64_t owner, const LastProgress& last);
+  Instant advanced_at() const { return progress_owner_ != 0 ? advanced_at_.load() : Instant(); }
 
   // Likewise: Request::suspect.
   std::optional<Suspect> suspect() const;
@@ -125,11 +134,14 @@ class Slot {
   // By the daemon. take_end_of_hold() is true once after each hold.
   bool is_timeout_held() const { return hold_ == kHeld; }
   bool take_end_of_hold();
+  bool has_unseen_end_of_hold() const { return hold_ == kHoldEnded; }
 
   // The answers to questions.
   // A host for FindCaller and FindHost, a rank for FindSender, or -1. For a send of a file, it is
-  // a FilePlace.
+  // a FilePlace, and for a receive it may be an OutputCopy.
   std::atomic<int32_t> found;
+  bool is_output_copy_due() const { return found == kOutputCopyDue; }
+  bool is_output_copied() const { return found == kOutputCopyMade; }
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
   FileState file_state;
   uint64_t file_bytes_saved;  // Until the request ends, the furthest that any daemon has come.

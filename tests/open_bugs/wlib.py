@@ -1,6 +1,6 @@
 """For the scripts: a ctypes binding of weft.h and a disposable fabric."""
 import ctypes as C, os, re, shutil, subprocess, tempfile, time
-NAMES = "OK PENDING INVALID REFUSED MISMATCH TIMED_OUT PEER_LOST ABORTED UNAVAILABLE STORAGE".split()
+NAMES = "OK PENDING INVALID REFUSED MISMATCH TIMED_OUT PEER_LOST ABORTED UNAVAILABLE STORAGE EXCLUDED".split()
 F32, F64, BF16, F16, I32, I64, BYTES = range(7)
 P, Z, I, D, S = C.c_void_p, C.c_size_t, C.c_int, C.c_double, C.c_char_p
 L = None

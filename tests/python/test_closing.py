@@ -340,3 +340,20 @@ def test_a_signal_ends_the_wait_for_a_daemon_that_is_down(fabric, program, tmp_p
         sys.exit("it did not wait")
     """, program, source)
     fabric.run("fault", "heal")
+
+
+def test_an_unmatched_receive_does_not_make_closing_abort_the_group(fabric: Fabric) -> None:
+    run(fabric, """
+        import numpy, pytest, weft
+
+        with weft.connect() as client:
+            group_id = client.draw_group_id()
+            leaver, sender, receiver = (client.join(group_id, rank, [0, 0, 0], timeout=600) for rank in range(3))
+            unmatched = leaver.receive(numpy.zeros(4), 1)
+            leaver.close()
+            with pytest.raises(weft.AbortedError):
+                unmatched.wait(0)
+            sent = sender.send(numpy.ones(4), 2)
+            assert receiver.receive(numpy.zeros(4), 1).wait().all()
+            sent.wait()
+    """)

@@ -138,8 +138,9 @@ def test_a_group_outlasts_a_freeze_that_another_does_not(fabric: Fabric, tmp_pat
     succeed(job)
 
 
-def test_blocking_calls_wake_no_other_thread(make_fabric, tmp_path: Path) -> None:
-    succeed(start(make_fabric("--unshaped"), tmp_path, "blocking_calls_wake_no_other_thread", [0, 2]))
+@pytest.mark.parametrize("links", ["--unshaped", "--link-rate=400Mbps"])  # On which a call takes 10 ms.
+def test_blocking_calls_wake_no_other_thread(make_fabric, tmp_path: Path, links: str) -> None:
+    succeed(start(make_fabric(links), tmp_path, "blocking_calls_wake_no_other_thread", [0, 2]))
 
 
 def test_tensors_with_a_lazy_sign_get_what_plain_ones_get(make_fabric, tmp_path: Path) -> None:

@@ -2,7 +2,7 @@
 import numpy as np
 import pytest
 
-from c_api import TIMED_OUT, Library, Rank, Request, failure_of, wait_all
+from c_api import PENDING, TIMED_OUT, Failure, Library, Rank, Request, failure_of, wait_all
 from fabrics import PATIENCE, Fabric
 
 TIMEOUT = 5.0
@@ -71,3 +71,30 @@ def test_ranks_that_wait_in_a_circle_time_out(fabric: Fabric, library: Library, 
         request.wait(PATIENCE)
 
     assert failure_of(wait_for_each_other).status == TIMED_OUT
+
+
+def leave_room_for(rank: Rank, size: int) -> None:
+    """Only pages that are touched take memory."""
+    library, client = rank.library, rank.client.handle
+    spared, piece = library.make("alloc_uninitialized", client, size), 1 << 30
+    while piece >= 1 << 20:
+        try:
+            library.make("alloc_uninitialized", client, piece)
+        except Failure:
+            piece //= 2
+    library.call("free", client, spared)
+
+
+def test_calls_that_need_the_memory_of_another_groups_slow_message_outlast_their_timeout(slow_fabric: Fabric, library: Library) -> None:
+    sender, receiver = form(slow_fabric, library, [0, 1])
+    large, small = np.ones(int(1.5 * TIMEOUT * BYTES_PER_SECOND), np.uint8), np.ones(4 << 20, np.uint8)
+    pairs = []
+    for host in 0, 2:
+        clients, group_id = [sender.client, library.connect(slow_fabric.socket(host))], sender.client.draw_id()
+        pairs.append([client.join(group_id, rank, [0, host], TIMEOUT) for rank, client in enumerate(clients)])
+    leave_room_for(sender, large.size + (1 << 20))
+    requests = [sender.send(large, 1), receiver.receive(np.zeros_like(large), 0)]
+    for late, waiting in pairs:
+        requests += [late.send(small, 1), waiting.receive(np.zeros_like(small), 0)]
+    assert requests[2].wait(1) == PENDING
+    wait_all(requests)

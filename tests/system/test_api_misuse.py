@@ -100,14 +100,13 @@ def test_ranks_that_disagree(fabric, library, odd_rank, difference):
 
 
 def test_a_late_rank_that_names_another_root(fabric, library):
-    """Rank 1 has finished, and tells rank 0 so. Only rank 2's waiting open shows the mistake."""
+    """The root has sent all its bytes by then, and must still hear of the mistake."""
     ranks = library.form(fabric, [0, 1, 2], timeout=20)
-    wait_all([each.barrier() for each in ranks])  # No rank can finish a first collective alone.
+    wait_all([each.barrier() for each in ranks])
     arrays = [np.full(1000, each.rank, dtype=np.int32) for each in ranks]
     first, second = (each.broadcast(arrays[each.rank], 1) for each in ranks[1:])
-    first.wait()
-    assert second.wait(1) == PENDING
-    for request in ranks[0].broadcast(arrays[0], 0), second:
+    assert second.wait(1) == first.wait(0) == PENDING
+    for request in ranks[0].broadcast(arrays[0], 0), first, second:
         expect(MISMATCH, "from rank 0", request.wait)
 
 

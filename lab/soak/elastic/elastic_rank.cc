@@ -33,6 +33,7 @@ void ElasticRank::take_turn() {
       world_.trace(fmt::format("is rank {} of {}", group->rank, fmt::join(group->hosts, ",")));
       world_.history.note_group(*group);
     }
+    if (world_.history.has_absentee(*group)) last_beside_absentee_ = world_.node.now();
   }
   if (!fiber_.has_ended()) return;
   excuse();
@@ -43,6 +44,7 @@ void ElasticRank::take_turn() {
 void ElasticRank::kill() {
   if (is_over()) return;
   excuse();
+  if (!is_member()) world_.history.note_absentee(name_);
   is_dead_ = true;
   world_.trace("is killed");
   if (client_->has_socket()) shutdown(socket_, SHUT_RDWR);
@@ -73,6 +75,7 @@ void ElasticRank::live(std::optional<int> first_rank) {
     ++steps_made_;
     if (++step_ >= job.steps) return;
     pause(job.longest_pause);
+    if (job.has_plain_calls && step_ % 2 == 0) make_plain_call();
     if (!admit_applicants()) return;
   }
 }
@@ -84,6 +87,7 @@ Status ElasticRank::persist(const std::function<Status()>& call) {
     if (status || status.error().code != ErrorCode::kTimedOut || !random_.chance(0.7)) {
       return status;
     }
+    if (world_.job.has_plain_calls && group_->membership()->failure) make_plain_call();
   }
 }
 
@@ -148,6 +152,22 @@ bool ElasticRank::admit_applicants() {
   if (admitted) answer.invitation = group_->invitation();
   for (const membership::Newcomer& each : list) job.answers.emplace(each.incarnation, answer);
   return true;
+}
+
+// It may fail, which the next step makes up for. But it must never meet another call of the others.
+void ElasticRank::make_plain_call() {
+  const std::shared_ptr<clients::Membership> group = group_->membership();
+  tensor_.assign(1 + world_.job.count / 8, -static_cast<float>(step_));
+  const auto call = client_->start(group, sum_of(tensor_, tensor_.data()));
+  if (!call) return;
+  called_at_ = world_.node.now();
+  client_->wait(**call, kNever);
+  called_at_ = kNever;
+  const uint64_t expected = client_->release(**call) ? step_ * group->hosts.size() : step_;
+  if (std::ranges::count(tensor_, -static_cast<float>(expected)) != std::ssize(tensor_)) {
+    world_.history.report("right answers",
+                          fmt::format("a plain call before step {} is wrong", step_));
+  }
 }
 
 Status ElasticRank::make_step() {

@@ -23,6 +23,7 @@ struct ElasticJob {
   std::optional<Duration> grace;  // If given, ranks shrink by themselves, and not by make_step().
 
   bool has_broadcasts = false;
+  bool has_plain_calls = false;   // Between its steps, and after its errors.
   bool admits_absentees = false;  // Beside its own ranks. They never accept.
 
   uint64_t steps_begun = 0;
@@ -63,6 +64,7 @@ class ElasticRank {
   bool is_over() const { return is_dead_ || fiber_.has_ended(); }
   bool is_member() const { return !is_over() && group_ != nullptr; }
   bool may_fail() const { return world_.history.may_fail(*group_->latest()); }
+  Instant last_beside_absentee() const { return last_beside_absentee_; }
   uint64_t steps_made() const { return steps_made_; }
   uint64_t errors() const { return errors_; }
   Duration time_in_call() const {
@@ -73,6 +75,7 @@ class ElasticRank {
   void live(std::optional<int> first_rank);
   Result<std::shared_ptr<clients::Membership>> rejoin();
   bool admit_applicants();
+  void make_plain_call();
   Status make_step();
   Result<StepResult> step_by_library();
   Result<StepResult> step_by_hand();
@@ -94,6 +97,7 @@ class ElasticRank {
   RankName name_ = 0;
   uint64_t step_ = 0;
   bool holds_sum_ = false;  // Of that step.
+  Instant last_beside_absentee_{};
   Instant called_at_ = kNever;
   uint64_t steps_made_ = 0;
   uint64_t errors_ = 0;

@@ -119,6 +119,7 @@ class ElasticRun final : private sim::Watcher {
     job.longest_pause = kTimeout / one_of(random_, {4, 10});
     if (random_.chance(0.3)) job.grace = kTimeout / one_of(random_, {1, 5, 5});
     job.has_broadcasts = job.key[0] % 2 == 0;
+    job.has_plain_calls = job.key[0] % 3 == 0;
     job.admits_absentees = job.key[0] % 5 == 0;
     for (int rank = 0; rank < std::ssize(hosts); ++rank) add_rank(job, hosts[rank], rank);
   }
@@ -151,10 +152,11 @@ class ElasticRun final : private sim::Watcher {
     return found;
   }
 
-  // Not a newcomer that has yet to join, whose death no daemon would notice.
+  // A newcomer is on its way only briefly, and so goes first.
   void kill_a_rank(HostId host) {
     std::vector<ElasticRank*> ranks = living_on(host);
-    std::erase_if(ranks, [](const ElasticRank* rank) { return !rank->is_member(); });
+    const auto is_settled = [](const ElasticRank* rank) { return rank->steps_made() > 0; };
+    if (!std::ranges::all_of(ranks, is_settled)) std::erase_if(ranks, is_settled);
     if (!ranks.empty()) ranks[random_.below(ranks.size())]->kill();
   }
 
@@ -188,7 +190,7 @@ class ElasticRun final : private sim::Watcher {
     const std::string what = fmt::format("a rank on host{} still waits", rank.host());
     if (waited > kLongestCall) history_.report("nothing hangs", what);
     if (faults_.kills_only_ranks() && waited > kTimeout && !rank.may_fail() &&
-        !rank.job().admits_absentees) {
+        fabric_.now() - rank.last_beside_absentee() > kTimeout) {
       history_.report("a death costs no timeout", what);
     }
   }

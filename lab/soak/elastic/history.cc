@@ -80,6 +80,11 @@ void History::note_step(const clients::GroupKey& job, uint64_t step, RankName ra
   }
 }
 
+bool History::has_absentee(const clients::Membership& group) const {
+  return std::ranges::any_of(names_in(group),
+                             [this](RankName rank) { return absentees_.contains(rank); });
+}
+
 bool History::may_fail(const clients::Membership& group) {
   note_group(group);
   if (!groups_.contains(group.key)) return false;

@@ -51,6 +51,9 @@ class History {
   // Whether this rank's host is unsound, or the sound ones are no majority.
   bool may_fail(const clients::Membership& group);
 
+  // Nobody can tell such a rank from one that is late, so the group must wait for it.
+  bool has_absentee(const clients::Membership& group) const;
+
  private:
   struct KnownGroup {
     std::vector<RankName> ranks;

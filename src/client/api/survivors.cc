@@ -163,7 +163,7 @@ weft_status weft_group_admit(weft_group* group, const weft_ticket* tickets, size
 }
 
 size_t weft_group_invitation_bytes(const weft_group* group) {
-  return group != nullptr ? Invitation::bytes_for(weft_group_size(group)) : 0;
+  return group != nullptr ? Invitation::bytes_for(group->membership()->roster) : 0;
 }
 
 weft_status weft_group_invitation(const weft_group* group, void* invitation, size_t bytes) {

@@ -27,6 +27,13 @@ constexpr Sequence with_tag(uint64_t untagged, uint32_t tag, HighRankBits high_b
   return Sequence{high_bits} << 96 | Sequence{tag} << 64 | untagged;
 }
 
+// A message's number in its queue takes the lowest bits, and its ranks lie above those.
+inline constexpr int kSendNumberBits = 31;
+
+constexpr Sequence pair_of_ranks_in(Sequence message) {
+  return with_tag(without_tag(message) >> kSendNumberBits, 0, high_rank_bits_of(message));
+}
+
 // For reports and hashes, where 64 bits tell operations apart well enough.
 constexpr uint64_t folded(Sequence sequence) {
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;

@@ -34,11 +34,12 @@ class SequenceSet {
   // latest messages with tags are spared, whatever their tags: a peer may yet ask after those.
   void add_and_forget_old(Sequence first, Sequence last, size_t most_runs) {
     if (tag_of(last) != 0 && !contains(last)) {
-      if (latest_.size() < most_runs / 2) latest_.emplace_back();
-      latest_[tagged_++ % (most_runs / 2)] = last;
+      if (latest_.size() >= most_runs) thin_out_latest(most_runs);
+      latest_.push_back(last);
     }
     add(first, last);
     if (runs_.size() <= most_runs) return;
+    thin_out_latest(most_runs);
     std::vector<Sequence> spared = latest_;
     std::ranges::sort(spared);
     std::erase_if(runs_, [&](const auto& run) {
@@ -57,9 +58,24 @@ class SequenceSet {
  private:
   static bool reaches(Sequence last, Sequence first) { return last >= first || last + 1 == first; }
 
+  // A peer that is cut off asks only when it is back, however busy the others have been. So beside
+  // the latest of all, each pair of ranks keeps an equal number of its own latest.
+  void thin_out_latest(size_t most_runs) {
+    const size_t shared_out = most_runs / 4;
+    if (latest_.size() <= most_runs / 2 + shared_out) return;
+    const size_t older = latest_.size() - most_runs / 2;
+    std::map<Sequence, size_t> seen_of_pair;
+    std::vector<std::pair<size_t, size_t>> ages;  // Within its pair, and among all the older.
+    for (size_t age = 1; age <= older; ++age) {
+      ages.emplace_back(seen_of_pair[pair_of_ranks_in(latest_[older - age])]++, age);
+    }
+    std::ranges::nth_element(ages, ages.begin() + static_cast<ptrdiff_t>(shared_out));
+    for (size_t index = shared_out; index < older; ++index) latest_[older - ages[index].second] = 0;
+    std::erase(latest_, 0);
+  }
+
   std::map<Sequence, Sequence> runs_;
-  std::vector<Sequence> latest_;  // A ring of those with tags.
-  size_t tagged_ = 0;
+  std::vector<Sequence> latest_;  // Of those with tags, the oldest first.
 };
 
 }  // namespace weft

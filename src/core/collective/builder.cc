@@ -18,6 +18,15 @@ Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin, Terms terms
       .offset = start, .widening = range.widening, .stream = static_cast<uint64_t>(inlet.index)};
 }
 
+std::vector<Gate> Builder::first_bytes_from_peers() const {
+  std::vector<Gate> gates;
+  for (size_t index = 0; index < schedule_.incoming.size(); ++index) {
+    const Stream& stream = schedule_.incoming[index];
+    if (stream.peer != self_ && stream.lane == 0) gates.push_back({.stream = index});
+  }
+  return gates;
+}
+
 Place Builder::allocate_scratch(uint64_t bytes, unsigned widening) {
   const Place place{
       .offset = schedule_.scratch_bytes, .widening = widening, .buffer = Buffer::kScratch};

@@ -76,6 +76,9 @@ class Builder {
   bool sends_to(HostId peer) const { return has_stream_with(outgoing_index_, peer); }
   bool receives_from(HostId peer) const { return has_stream_with(incoming_index_, peer); }
 
+  // Gates that open as each stream from another host to the first lane begins.
+  std::vector<Gate> first_bytes_from_peers() const;
+
   // Range::turn, for what is sent from here on.
   void set_turn(int turn) {
     schedule_.has_turns = true;

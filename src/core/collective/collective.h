@@ -128,8 +128,9 @@ int binades_of_headroom(const Collective& collective, const Roster& roster);
 // However long a round trip is, no larger input is widened unless its algorithm was named.
 inline constexpr uint64_t kMostBytesWidened = 8 << 20;
 
-// In a broadcast, say, a host could finish its part while others have yet to start theirs.
-enum class Finish : uint8_t { kAlone, kOnceAllHaveStarted };
+// In a broadcast, say, a host could finish its part although others make another call, or none.
+// Applications' calls never do. A scenario's bare traffic may.
+enum class Finish : uint8_t { kAlone, kOnceAllAgree };
 
 // The part of host `self`, to be submitted once all of its ranks have asked (for kSend: those of
 // the two that it has). It needs Schedule::scratch_bytes of scratch for the whole host, and one

@@ -25,8 +25,4 @@ bool waits_for_opening(Sequence sequence, const Collective& first) {
          first.kind == CollectiveKind::kRollCall;
 }
 
-Finish finish_after_opening(Sequence sequence) {
-  return sequence == kOpeningSequence + 1 ? Finish::kOnceAllHaveStarted : Finish::kAlone;
-}
-
 }  // namespace weft

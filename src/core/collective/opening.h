@@ -30,8 +30,4 @@ std::vector<Incarnation> answer_to_roll_call(const Roster& roster, int rank, Inc
 // Whether an operation must wait while `first`, the one with kOpeningSequence, is unfinished.
 bool waits_for_opening(Sequence sequence, const Collective& first);
 
-// For plan(). Only a host whose ranks have read the roll starts the first collective after it, so
-// none may finish that one before all have started it.
-Finish finish_after_opening(Sequence sequence);
-
 }  // namespace weft

@@ -57,11 +57,13 @@ bool goes_by_measured_round_trip(const Collective& collective, const Roster& ros
          collective.count * size_of(collective.element) <= kMostBytes;
 }
 
-// Whether some host's part needs nothing of some other host.
+// Whether some host's part does not show that all the others agree, with it and with one another.
+// Even two hosts can each take the other for the root of a broadcast.
 bool may_finish_alone(const Collective& collective, const Roster& roster) {
   using enum CollectiveKind;
   const CollectiveKind kind = collective.kind;
-  return roster.members() > 2 && (kind == kBroadcast || kind == kPermutation || kind == kGather);
+  if (kind == kBroadcast) return roster.members() > 1;
+  return roster.members() > 2 && (kind == kPermutation || kind == kGather || has_pair_counts(kind));
 }
 
 // Whether hosts that disagree about the call could all wait in silence, each believing that it has
@@ -155,8 +157,9 @@ Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, co
     plan_barrier(planning);
   } else {
     kPlanners.at(static_cast<size_t>(collective.kind))(planning);
-    if (may_disagree_silently(collective) ||
-        (finish == Finish::kOnceAllHaveStarted && may_finish_alone(collective, roster))) {
+    if (finish == Finish::kOnceAllAgree && may_finish_alone(collective, roster)) {
+      plan_agreement(planning);
+    } else if (may_disagree_silently(collective)) {
       plan_barrier(planning);
     }
   }

@@ -221,6 +221,15 @@ std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Mess
   return answer;
 }
 
+// A decision is the same whichever member tells of it.
+void GroupVote::hear_from_newcomer(HostId host, uint64_t roll, const Message& decided,
+                                   Instant now) {
+  const std::vector<Newcomer>& admitted = decided.proposal.successor.newcomers;
+  if (roll != roll_ || std::ranges::count(admitted, host, &Newcomer::host) == 0) return;
+  agreement_.receive(self_ == 0 ? 1 : 0, decided, now);
+  settle();
+}
+
 std::optional<Outgoing> GroupVote::transmit() {
   if (late_answer_) return std::exchange(late_answer_, std::nullopt);
   if (to_check_) return Outgoing{*std::exchange(to_check_, std::nullopt), SilenceWatch::question()};

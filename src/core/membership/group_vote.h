@@ -48,6 +48,7 @@ class GroupVote {
 
   // As in Agreement, but the vote has been saved when they return.
   std::optional<Message> receive(Member from, uint64_t roll, const Message& message, Instant now);
+  void hear_from_newcomer(HostId host, uint64_t roll, const Message& decided, Instant now);
   std::optional<Outgoing> transmit();
   Instant deadline() const { return std::min(agreement_.deadline(), next_round_at_); }
   void expire(Instant now);

@@ -183,11 +183,13 @@ void Service::receive(const Packet& packet, Instant now) {
   Entry& entry = found->second;
   const Group& group = entry.vote.group();
   const int member = group.roster->member_at(from);
-  if (member == Roster::kNoMember) return;
+  if (member == Roster::kNoMember && piece->message.kind != Message::Kind::kDecided) return;
   const std::optional<Message> message = entry.decoder.add(*piece);
   if (!message || !can_follow(message->proposal.successor, *group.roster)) return;
-  if (const std::optional<Message> answer =
-          entry.vote.receive(static_cast<Member>(member), piece->heading.roll, *message, now)) {
+  if (member == Roster::kNoMember) {
+    entry.vote.hear_from_newcomer(from, piece->heading.roll, *message, now);
+  } else if (const std::optional<Message> answer = entry.vote.receive(
+                 static_cast<Member>(member), piece->heading.roll, *message, now)) {
     send(piece->heading, *answer, from, group.user, /*checks_path=*/false, now);
   }
   // Ranks that have missed the group's failure would never call. The first round is spared, since
@@ -235,6 +237,12 @@ void Service::answer_for_successor(const Piece& piece, HostId from, Instant now)
   const GroupVote& parent = entry.vote;
   const bool may_join =
       parent.has_ranks() && !parent.is_excluded() && entry.missing_in_successor.empty();
+  // This host has missed the decision, and it asks only members, but the asker may be a newcomer.
+  if (may_join && parent.successor() == nullptr &&
+      parent.group().roster->member_at(from) == Roster::kNoMember) {
+    send(parent.heading(), SilenceWatch::question(), from, parent.group().user,
+         /*checks_path=*/false, now);
+  }
   // Ranks that have left only the parent may be on their way back to a restarted daemon.
   if (!may_join && entry.missing_in_successor.empty()) return;
   const auto kind = may_join ? Message::Kind::kWait : Message::Kind::kGone;

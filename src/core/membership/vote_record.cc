@@ -114,6 +114,14 @@ std::optional<SavedVote> VoteRecord::parents() const {
   return read_slot(slot(kParentsSlot));
 }
 
+size_t VoteRecord::bytes_of_vote(const Roster& roster) {
+  return words_in_slot(roster) * sizeof(uint64_t);
+}
+
+std::span<char> VoteRecord::encoded_parents() const {
+  return {reinterpret_cast<char*>(slot(kParentsSlot).data()), bytes_of_vote(roster_)};
+}
+
 void VoteRecord::keep_ancestors(std::span<const uint64_t> digests) {
   std::copy_n(digests.begin(), std::min(digests.size(), kMostAncestors), &words_[kFirstAncestor]);
 }

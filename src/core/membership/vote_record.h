@@ -34,6 +34,10 @@ class VoteRecord {
   void keep_parents(const SavedVote& vote);
   std::optional<SavedVote> parents() const;
 
+  // The same as it lies here, for a newcomer's record.
+  static size_t bytes_of_vote(const Roster& roster);
+  std::span<char> encoded_parents() const;
+
   // Digests of the headings of the votes before that one, latest first, for as many as fit.
   void keep_ancestors(std::span<const uint64_t> digests);
   std::vector<uint64_t> ancestors() const;

@@ -96,6 +96,10 @@ class Host : private Reporter {
   void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now) {
     transport_.watch_for_calls(in_queue, calls, now);
   }
+  void look_at_queue_by(const OperationId& id, Instant at) { transport_.look_at_queue_by(id, at); }
+  void answer_again_after_departure(GroupId group) {
+    transport_.answer_again_after_departure(group);
+  }
   // Here or where it waits. Nothing if it is not under way.
   std::optional<Instant> last_progress_of(const OperationId& id) const {
     Operation* const operation = transport_.find(id);
@@ -106,6 +110,9 @@ class Host : private Reporter {
   }
   std::optional<Completion> take_completion();
   bool withdraw(const OperationId& id, const Error& why, Instant now);  // See Transport.
+  void storage_advanced(const OperationId& id, Instant now) {
+    transport_.storage_advanced(id, now);
+  }
 
   // Durable transfers, which have completions of their own.
   FileService& files() { return files_; }

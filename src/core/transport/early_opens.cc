@@ -16,9 +16,14 @@ std::vector<Packet> EarlyOpens::take(const OperationId& id) {
   return packets;
 }
 
-void EarlyOpens::note_query(const OperationId& id) {
-  asked_after_.renew(id);
-  if (asked_after_.size() > kMost) asked_after_.take(asked_after_.oldest());
+void EarlyOpens::note_query(const OperationId& id, std::optional<HostId> asker) {
+  asked_after_.renew(id) = asker;
+  if (asked_after_.size() > kMostQueries) asked_after_.take(asked_after_.oldest());
+}
+
+std::optional<HostId> EarlyOpens::last_asker_of(const OperationId& id) const {
+  const auto entry = asked_after_.by_key().find(id);
+  return entry != asked_after_.by_key().end() ? entry->second->second : std::nullopt;
 }
 
 void EarlyOpens::note_successes(GroupId group, Sequence first, Sequence last) {

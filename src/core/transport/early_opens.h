@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <variant>
 #include <vector>
 
 #include "core/base/lru_map.h"
@@ -15,6 +14,7 @@ namespace weft {
 class EarlyOpens {
  public:
   static constexpr size_t kMost = 8192;
+  static constexpr size_t kMostQueries = 1 << 16;
 
   // Replaces any earlier open of the same stream.
   void keep(const OperationId& id, uint16_t ordinal, const Packet& packet);
@@ -27,7 +27,8 @@ class EarlyOpens {
   std::vector<Sequence> awaited_operations(GroupId group) const;
 
   // A host that has nothing to send in an operation opens nothing, but asks after it.
-  void note_query(const OperationId& id);
+  void note_query(const OperationId& id, std::optional<HostId> asker = std::nullopt);
+  std::optional<HostId> last_asker_of(const OperationId& id) const;
 
   // Nobody waits for these any more. Their successes may be forgotten before this would be.
   void note_successes(GroupId group, Sequence first, Sequence last);
@@ -48,7 +49,7 @@ class EarlyOpens {
   };
 
   LruMap<Origin, Packet> opens_;
-  LruMap<OperationId, std::monostate> asked_after_;
+  LruMap<OperationId, std::optional<HostId>> asked_after_;
 };
 
 }  // namespace weft

@@ -97,8 +97,10 @@ void Operation::start(Instant now) {
 
   // Gated streams may wait on one another across hosts in any order, so none can be put off. Nor
   // can any if the plan may change, since find_better_plan() must know of every stranger.
-  const bool opens_all = schedule.has_turns || request_.relief || !gated_.empty() ||
-                         std::ranges::any_of(schedule.outgoing, has_gates);
+  // With pair counts only a barrier has gates, whose rounds come last and in one order everywhere.
+  const bool is_gated = !gated_.empty() || std::ranges::any_of(schedule.outgoing, has_gates);
+  const bool opens_all =
+      schedule.has_turns || request_.relief || (is_gated && !schedule.has_pair_counts);
   for (int index = 0; index < std::ssize(schedule.outgoing); ++index) {
     if (schedule.outgoing[index].ranges.empty()) continue;
     if (participants != nullptr && participants->delivery(index) == Delivery::kFinished) {
@@ -229,7 +231,8 @@ void Operation::end_batch(Receiver& receiver, Instant now) {
   outbox_.for_acks().arrange_ack(receiver, batch.need, now);
   if (batch.new_slots > 0) {
     receiver.heard_at = now;
-    progress_.advance(now);
+    // An earlier daemon may have counted what lies beyond the gap at which this one has resumed.
+    if (!request_.has_restarted() || receiver.has_passed_first_gap()) progress_.advance(now);
   }
   if (saved_[receiver.index()] != saved) incoming_advanced(receiver, now);
 }
@@ -241,7 +244,7 @@ void Operation::storage_advanced(Instant now) {
     if (!started_) continue;
     outbox_.for_acks().arrange_ack(receiver, receiver.review_limit(), now);
     if (saved_[receiver.index()] == saved) continue;
-    outbox_.for_acks().arrange_ack(receiver, AckNeed::kNow, now);
+    if (receiver.stream_id() != 0) outbox_.for_acks().arrange_ack(receiver, AckNeed::kNow, now);
     incoming_advanced(receiver, now);
   }
 }
@@ -465,7 +468,8 @@ AwaitedPeers Operation::awaited_peers() const {
   for_each_slice([&](const Operation& slice) {
     if (slice.dissenter_) peers[*slice.dissenter_].disagrees = true;
     for (const Receiver& receiver : slice.receivers_) {
-      if (!receiver.is_finished()) peers[receiver.peer()].owes_data = true;
+      if (receiver.is_finished() || receiver.awaits_requesters()) continue;
+      peers[receiver.peer()].owes_data = true;
     }
     for (const auto& sender : slice.senders_) {
       AwaitedPeer& peer = peers[sender->peer()];

@@ -47,6 +47,13 @@ Duration QueueWatch::round_for(Duration timeout, const Context& context) {
   return std::max(std::min(timeout / kRoundsPerTimeout, longest), context.timing.fabric_return());
 }
 
+// A crowd does not put off the first round, after which peers tell of a departure by themselves.
+Duration QueueWatch::round() const {
+  Duration timeout = std::min({timeout_, unreachable_timeout_, askers_timeout_});
+  if (peers_asked_ == 0) timeout = std::min(timeout, kRoundsPerTimeout * kLongestRound);
+  return round_for(timeout, *context_);
+}
+
 Duration QueueWatch::shortened(Duration timeout, double part) {
   const Duration scaled_part = std::min<Duration>(timeout, 12s);
   return timeout - scaled_part + scaled(scaled_part, part);
@@ -451,7 +458,11 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
   }
   // One that has just been resumed has no senders yet, but an earlier daemon's suspect.
   if (awaited.empty() && first.has_started()) {
-    return {ErrorCode::kTimedOut, "its storage does not save", self};
+    return {ErrorCode::kTimedOut,
+            first.request().requesters == nullptr
+                ? "its storage does not save"
+                : "a rank there does not copy its buffers: it is paused, or its accessor blocks",
+            self};
   }
   const auto lacks_data = [](const auto& each) { return each.second.lacks_data; };
   const HostId peer = awaited.empty() ? culprit->suspect.host
@@ -480,6 +491,13 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
   }
   const Suspect& suspect = culprit->suspect;
   error.culprit = suspect.host;
+  // Behind a backlog no echo is sent, but every peer is silent to a host whose own cable is dead.
+  if (suspect.symptom == Symptom::kSilent && culprit->witness == self &&
+      context_->steering.is_held_to_be_mute(self) && context_->steering.is_held_to_be_deaf(self)) {
+    error.message += but_first(self, describe({self, Symptom::kNoEcho, suspect.lasted}, peer));
+    error.culprit = self;
+    return error;
+  }
   if (suspect.symptom == Symptom::kLost) {
     error.code = ErrorCode::kPeerLost;
   } else if (suspect.symptom == Symptom::kMismatch) {

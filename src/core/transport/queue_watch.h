@@ -85,9 +85,7 @@ class QueueWatch {
 
   enum class Certainty { kPossible, kLate, kUnreachable, kLost };
 
-  Duration round() const {
-    return round_for(std::min({timeout_, unreachable_timeout_, askers_timeout_}), *context_);
-  }
+  Duration round() const;
   Duration between_queries() const;
   bool is_silent(const Operation& first, HostId host, Instant now) const;
   void observe(const Operation& first, const AwaitedPeers& awaited, Instant now);

@@ -28,6 +28,17 @@ uint64_t Receiver::stored_slots() const {
   return std::clamp(stored, saved_[index_] / context_.slot_bytes, received_);
 }
 
+void Receiver::review_saved() {
+  if (is_finished()) return;
+  uint64_t stored = stored_slots();
+  if (Requesters* const requesters = request_.requesters;
+      stored == slots() && requesters != nullptr) {
+    if (!std::exchange(is_stored_, true)) requesters->note_stream_stored();
+    if (!requesters->may_finish_streams()) --stored;
+  }
+  saved_[index_] = stored * context_.slot_bytes;
+}
+
 void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
   stream_id_ = stream_id;
   sender_id_ = sender_id;

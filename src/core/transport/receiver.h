@@ -52,7 +52,7 @@ class Receiver {
   AckNeed review_limit();
 
   // Its storage may have saved more.
-  void review_saved() { saved_[index_] = stored_slots() * context_.slot_bytes; }
+  void review_saved();
 
   // For a local stream: does up to `most` slots of the work, and returns how many it did.
   int work(int most);
@@ -68,10 +68,12 @@ class Receiver {
   bool may_have_lost_answer() const { return stream_id_ != 0 && !sender_knows_id_; }
 
   bool is_finished() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
+  bool awaits_requesters() const { return is_stored_ && !is_finished(); }
   int index() const { return index_; }
   HostId peer() const { return request_.schedule.incoming[index_].peer; }
   uint64_t slots() const { return map_.slots(); }
   uint64_t slots_received() const { return received_; }
+  bool has_passed_first_gap() const { return received_ > first_gap_; }
   uint64_t stream_id() const { return stream_id_; }
   uint32_t serial() const { return serial_; }  // Of the latest open.
   uint64_t sender_id() const { return sender_id_; }
@@ -128,10 +130,12 @@ class Receiver {
   bool contending_ = false;
   bool sender_knows_id_ = false;
   bool has_given_ticket_ = false;
+  bool is_stored_ = false;  // As its requesters have been told.
 
   uint64_t received_;  // The first slot that is missing.
   uint64_t highest_;   // One past the last that has arrived.
   uint64_t granted_;   // The limit that the sender was last told.
+  const uint64_t first_gap_ = received_;
   std::unique_ptr<std::array<std::byte, kBitmapBytes>> bitmap_;  // A ring, made at the first gap.
   std::vector<Receipt> receipts_;                                // Since the last acknowledgement.
   int unacknowledged_ = 0;   // The packets that those stand for.

@@ -43,8 +43,7 @@ struct GroupRank {
 
 // A group's operations form queues, each started in order by every rank that has a part in it. The
 // collectives are one queue, and count from zero. The sends from one rank to another are a queue of
-// their own for each tag, since other ranks know nothing of them: its number lies above these bits.
-inline constexpr int kSendNumberBits = 31;
+// their own for each tag, since other ranks know nothing of them.
 inline constexpr uint64_t kFirstSendSequence = uint64_t{1} << 63;
 
 constexpr Sequence queue_of(Sequence sequence) {
@@ -95,6 +94,13 @@ class Requesters {
   // Makes success final, so that none can give up any more. An error if one was first.
   virtual Status claim_success() = 0;
 
+  // Told once of each incoming stream, by its lane, when its storage has all of it.
+  virtual void note_stream_stored() {}
+
+  // Until this is true, the last slot of each incoming stream does not count as saved, so no sender
+  // can succeed. When it becomes so, their owner calls Transport::storage_advanced.
+  virtual bool may_finish_streams() const { return true; }
+
   // Whether the timeout is to begin again now, because they have held it since the last question.
   virtual bool puts_off_timeout(Instant) { return false; }
 
@@ -139,6 +145,9 @@ struct Request {
   std::optional<LastProgress> last_progress;
   std::function<void(Instant at)> keep_progress;
   bool has_restarted_again = false;
+  bool has_restarted() const {
+    return last_progress && last_progress->restarted_at > last_progress->at;
+  }
 
   // The same for who holds it up, since the daemon under which the timeout runs out may have no
   // time to ask. Only the first of a queue is told, about once a second.

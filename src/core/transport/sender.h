@@ -164,6 +164,8 @@ class Sender {
   uint64_t receiver_id_ = 0;
   uint64_t limit_ = 0;
   uint64_t received_ = 0;
+  bool has_passed_first_gap_ = false;
+  uint64_t most_arrived_ = 0;  // Slots, in any life of the receiver.
   uint64_t acknowledged_ = 0;
   int turn_ = 0;
   bool finished_ = false;

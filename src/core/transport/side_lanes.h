@@ -73,6 +73,14 @@ class JointClaim final : public Requesters {
     return claimed;
   }
 
+  void note_stream_stored() override {
+    if (requesters_ != nullptr) requesters_->note_stream_stored();
+  }
+
+  bool may_finish_streams() const override {
+    return requesters_ == nullptr || requesters_->may_finish_streams();
+  }
+
   bool puts_off_timeout(Instant now) override {
     return requesters_ != nullptr && requesters_->puts_off_timeout(now);
   }

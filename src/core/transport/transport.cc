@@ -309,6 +309,9 @@ void Transport::keep_successes_in(RecordTable& table) {
 void Transport::storage_advanced(const OperationId& id, Instant now) {
   Operation* operation = find(id);
   if (operation == nullptr) return;
+  for_each_side_slice(*operation, now, [&](Transport& lane, const Operation&, Instant then) {
+    lane.storage_advanced(id, then);
+  });
   operation->storage_advanced(now);
   follow_up(*operation, now);
 }

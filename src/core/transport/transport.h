@@ -36,6 +36,12 @@ class Transport {
   void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now);
   std::optional<Completion> take_completion() { return completions_.try_pop(); }
 
+  // Has the queue's timeout reviewed by then, however many other queues wait.
+  void look_at_queue_by(const OperationId& id, Instant at);
+
+  // A rank here has just gone. Tells the hosts that have asked after an operation which needs it.
+  void answer_again_after_departure(GroupId group);
+
   // For a timeout that no operation has seen, of a call that some local rank never made. That rank
   // may be waiting for an unreachable host in another queue, and that host is then the culprit.
   Error with_first_cause(GroupId group, Error timeout) const;
@@ -191,7 +197,6 @@ class Transport {
   bool must_queue(const Request& request) const;
   void dequeue(Instant now);
   Operation* first_in_queue(const OperationId& id) const;
-  void look_at_queue_by(const OperationId& id, Instant at);
   Status watch_queue(Operation& first, Instant now);
   void admit(Request request, Instant now);
   void expire_queue(const OperationId& first, Instant now);

@@ -36,6 +36,18 @@ bool Transport::report_departure(const OperationId& id, HostId asker) {
   return true;
 }
 
+// A host that waits for thousands of peers would ask again only after seconds.
+void Transport::answer_again_after_departure(GroupId group) {
+  if (!is_ready() || outcomes_.failure_of(group) != nullptr) return;
+  for (const Sequence sequence : early_opens_.queried_operations(group)) {
+    const OperationId id{group, sequence};
+    const std::optional<HostId> asker = early_opens_.last_asker_of(id);
+    if (asker && !outcomes_.succeeded_for(id) && report_departure(id, *asker)) {
+      early_opens_.note_query(id);  // Each query gets one such answer, however many ranks go.
+    }
+  }
+}
+
 void Transport::receive_departure(const OperationId& id, int rank, HostId peer, Instant now) {
   if (ranks_ != nullptr) ranks_->note_departure_elsewhere({id.group, rank});
   if (const Operation* operation = find(id)) {

@@ -45,7 +45,7 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
     return;
   }
   if (report_departure(asked, asker)) return;
-  if (!operations_.contains(asked)) early_opens_.note_query(asked);
+  if (!operations_.contains(asked)) early_opens_.note_query(asked, asker);
   const LanePass pass = begin_pass();
   const auto first = operations_.lower_bound(start_of_queue(asked));
   if (first == operations_.end() || first->first > asked) {

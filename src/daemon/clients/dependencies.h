@@ -19,7 +19,8 @@ class Dependencies {
   ~Dependencies();
 
   // One that the budget has no room for is dropped, and its rank then counts as late.
-  void note(int rank, const Dependency& dependency, const std::shared_ptr<Budget>& budget);
+  void note(int rank, const Dependency& dependency, std::optional<Instant> progress_ahead,
+            const std::shared_ptr<Budget>& budget);
   void forget(int rank);
 
   bool empty() const { return entries_.empty(); }
@@ -27,11 +28,17 @@ class Dependencies {
   // The start of the queue for which the rank's next call in the queue of `sequence` waits.
   std::optional<Sequence> awaited_by(int rank, Sequence sequence) const;
 
+  // If that call waits for room in its client instead: when the calls that have it last advanced.
+  std::optional<Instant> progress_ahead_of(int rank, Sequence sequence) const;
+
  private:
   struct Entry {
     Sequence awaited_queue = 0;
+    std::optional<Instant> progress_ahead;
     std::shared_ptr<Budget> budget;
   };
+
+  const Entry* find(int rank, Sequence sequence) const;
 
   std::map<std::pair<int, Sequence>, Entry> entries_;  // By rank and queue.
 };

@@ -1,26 +1,12 @@
 #include "daemon/clients/local_group.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "core/collective/opening.h"
-#include "core/collective/relief_choice.h"
 
 namespace weft::clients {
-namespace {
-
-// How often the first operation of a queue looks whether other queues have left it room.
-constexpr Duration kRoomCheckPeriod = 5ms;
-
-// A plan shows no progress until it is whole, so it is allowed this long beyond the timeout.
-constexpr Duration kLongestPlan = 1s;
-
-// How often it tells a peer that it waits.
-constexpr Duration kCallPeriod = 1s;
-
-}  // namespace
 
 void LocalGroup::depart(int rank, Departure how, Instant now) {
   present_.erase(rank);
@@ -37,6 +23,7 @@ void LocalGroup::depart(int rank, Departure how, Instant now) {
   }
   // They would hear when they next ask, but then each of them would tell all the others.
   if (const Status status = check_nobody_waits_elsewhere(); !status) fail(status.error(), now);
+  daemon_.host.answer_again_after_departure(id_);
 }
 
 Instant LocalGroup::add(const Submit& submit, Finish finish, Part part, Instant now) {
@@ -114,115 +101,6 @@ QueueDeadline LocalGroup::deadline_of_queue(Sequence sequence, Instant now) {
   return deadline;
 }
 
-// For the first of a queue, if it has its ranks and lacks a plan or room. It waits its turn for as
-// long as the work ahead of it advances. Returns its deadline.
-Result<Instant> LocalGroup::watch_wait_to_start(Operations::iterator first, Instant now) {
-  LocalOperation& operation = *first->second.operation;
-  const bool is_being_planned = operation.plan() != nullptr;
-  const Instant ahead = is_being_planned ? planner_.advanced_at() : operation.progress_of_others();
-  if (ahead > operation.last_progress().at) operation.note_progress({std::min(ahead, now)});
-  const Instant deadline =
-      deadline_of_queue(first->first, now).at() + (is_being_planned ? kLongestPlan : 0s);
-  if (now < deadline) return deadline;
-  return Error{
-      ErrorCode::kTimedOut,
-      fmt::format("\"{}\" could not start on {} for {:.3g} s: {}", operation.description(),
-                  daemon_.name(), to_seconds(now - operation.last_progress().at),
-                  is_being_planned ? "its daemon makes no plans; check that it has processor time"
-                                   : "this user's share there is full of operations that do not "
-                                     "advance; keep fewer waiting"),
-      daemon_.self};
-}
-
-// Once that work has stopped this host is silent again, so that its peers' timeouts name it.
-std::optional<RankService::WaitForRoom> LocalGroup::wait_for_room(const OperationId& id,
-                                                                  Instant now) {
-  const auto first = operations_.lower_bound(start_of_queue(id).sequence);
-  if (first == operations_.end() || first->first > id.sequence) return std::nullopt;
-  LocalOperation& operation = *first->second.operation;
-  if (!operation.is_blocked()) return std::nullopt;
-  const Instant ahead = std::min(operation.progress_of_others(), now);
-  if (ahead < now - operation.timeout() / 2) return std::nullopt;
-  return RankService::WaitForRoom{ahead, share_};
-}
-
-// Starts as many as it can of the queue's operations from `sequence` on. Returns when to try again.
-Instant LocalGroup::start_from(Sequence sequence, Instant now) {
-  for (auto entry = operations_.lower_bound(sequence);
-       entry != operations_.end() && queue_of(entry->first) == queue_of(sequence); ++entry) {
-    const LocalOperation& operation = *entry->second.operation;
-    if (operation.is_running()) continue;
-    if (!operation.is_gathered()) break;
-    const Result<Instant> again = try_to_start(entry, now);
-    if (!again) {
-      fail(again.error(), now);
-      break;
-    }
-    if (!operation.is_running()) return *again;
-  }
-  return kNever;
-}
-
-// Schedules of large groups are large. So a queue's operations are planned and started in order,
-// each when there is room for it. The earliest that is unfinished anywhere is then first on every
-// host, and the transport counts its progress for all that wait behind it.
-Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now) {
-  const Sequence sequence = entry->first;
-  LocalOperation& operation = *entry->second.operation;
-  const bool is_first =
-      entry == operations_.begin() || queue_of(std::prev(entry)->first) != queue_of(sequence);
-  if (!is_first && !std::prev(entry)->second.operation->is_running()) {
-    return now + kGatheringCheckPeriod;
-  }
-  // Any other is tried again whenever one before it ends.
-  const Instant look_for_room_at = now + (is_first ? kRoomCheckPeriod : kGatheringCheckPeriod);
-  if (operation.plan() == nullptr) {
-    const Result<bool> may_plan = take_room(entry, is_first, now);
-    if (!may_plan) return may_plan.error();
-    if (!*may_plan) return look_for_room_at;
-    const Result<Relief> relief = settle_relief(operation);
-    if (!relief) return relief.error();
-    log_if_changed(operation.collective(), *relief);
-    operation.set_plan(planner_.start(operation.collective(), roster_, daemon_.self,
-                                      daemon_.settings, *relief, entry->second.finish));
-  }
-  if (!operation.plan()->is_ready) return now + kPlanCheckPeriod;
-  const Result<bool> fits = take_room(entry, is_first, now);
-  if (!fits) return fits.error();
-  if (!*fits) return look_for_room_at;
-  if (awaits_opening(sequence)) return now + kGatheringCheckPeriod;
-  // Until its first start it has waited for this host alone, and its peers get the whole timeout.
-  operation.note_progress(operation.has_run() ? progress_before(sequence) : LastProgress{now});
-  Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
-  if (!request) return request.error();
-  request->user = share_;
-  request->on_absence = [this, sequence](HostId host, Instant at) {
-    search_on(host, sequence, at);
-  };
-  daemon_.host.submit(std::move(*request), now);
-  answer_offer(sequence, now);
-  return kNever;
-}
-
-Result<bool> LocalGroup::take_room(Operations::iterator entry, bool is_first, Instant now) {
-  using Claim = LocalOperation::Claim;
-  const OperationId id{id_, entry->first};
-  LocalOperation& operation = *entry->second.operation;
-  if (!is_first) return operation.take_room(Claim::kBehind);
-  const HostId peer = peer_in(operation.collective());
-  // Within one host, all its ranks have come. It waits for nobody, and is soon over.
-  if (peer == daemon_.self) return operation.take_room(Claim::kAwaited);
-  // The host remembers only so many calls, and planning takes a while.
-  entry->second.is_awaited = entry->second.is_awaited || daemon_.host.early_opens().is_awaited(id);
-  Result<bool> fits =
-      operation.take_room(entry->second.is_awaited ? Claim::kAwaited : Claim::kFirst);
-  if (!fits || *fits || entry->second.is_awaited || now < entry->second.call_at) return fits;
-  // It may be waiting for room on every host. Then the first to hear from another starts it.
-  entry->second.call_at = now + kCallPeriod;
-  daemon_.host.ask_whether_departed(id, peer, now, share_);
-  return false;
-}
-
 // For the ranks of that host which the operation needs, and may lack.
 void LocalGroup::search_on(HostId host, Sequence sequence, Instant now) {
   const auto entry = operations_.find(sequence);
@@ -237,16 +115,6 @@ void LocalGroup::search_on(HostId host, Sequence sequence, Instant now) {
   }
 }
 
-// This host, if no other takes part.
-HostId LocalGroup::peer_in(const Collective& collective) const {
-  if (collective.kind == CollectiveKind::kSend) {
-    const HostId sender = roster_->host_of(collective.root);
-    return sender != daemon_.self ? sender : roster_->host_of(collective.peer);
-  }
-  const int next = (roster_->member_at(daemon_.self) + 1) % roster_->members();
-  return roster_->host_of(roster_->ranks_of(next).front());
-}
-
 LastProgress LocalGroup::progress_before(Sequence sequence) const {
   auto earlier = operations_.lower_bound(sequence);
   if (earlier == operations_.begin() || queue_of((--earlier)->first) != queue_of(sequence)) {
@@ -254,42 +122,6 @@ LastProgress LocalGroup::progress_before(Sequence sequence) const {
     return ended != resumed_ended_at_.end() ? LastProgress{ended->second} : LastProgress{};
   }
   return earlier->second.operation->last_progress();
-}
-
-// Every rank submits the roll call first, also to a restarted daemon, unless it has succeeded.
-bool LocalGroup::awaits_opening(Sequence sequence) const {
-  const auto first = operations_.find(kOpeningSequence);
-  return first != operations_.end() &&
-         waits_for_opening(sequence, first->second.operation->collective());
-}
-
-// A tenant could write any relief into its memory, and so fill the log.
-void LocalGroup::log_if_changed(const Collective& collective, const Relief& relief) {
-  if (relief == logged_relief_ || share_ != kOperator ||
-      !may_relieve(collective, *roster_, daemon_.settings)) {
-    return;
-  }
-  logged_relief_ = relief;
-  spdlog::info("event=relief hosts=[{}] epochs={}",
-               fmt::join(hosts_relieved_by(relief, *roster_), ","), relief.epochs.size());
-}
-
-Result<Relief> LocalGroup::settle_relief(LocalOperation& operation) const {
-  const Collective& call = operation.collective();
-  if (!may_relieve(call, *roster_, daemon_.settings)) return operation.settle_relief({}, {});
-  const auto view = [this, call] {
-    return ReliefChoice{call,
-                        *roster_,
-                        daemon_.settings,
-                        daemon_.self,
-                        daemon_.host.link_states(),
-                        daemon_.host.plane_views(),
-                        daemon_.host.links_dead_before_restart()};
-  };
-  return operation.settle_relief([&] { return view().at_start(); },
-                                 [view](const Relief& in_force, uint64_t bytes_reduced) {
-                                   return view().revised(in_force, bytes_reduced);
-                                 });
 }
 
 Status LocalGroup::check_nobody_left(const LocalOperation& operation) const {
@@ -316,86 +148,6 @@ Status LocalGroup::check_nobody_waits_elsewhere() const {
                  daemon_.self};
   }
   return {};
-}
-
-// The hosts' answers also bring any news of a failure that this one has missed.
-Status LocalGroup::check_a_sender_remains(int receiver, Duration unreachable_timeout,
-                                          SlotTable& asker, Instant now) {
-  for (const int other : senders_.advance(now)) ask_after(other, receiver, now);
-  const auto remains = [&](int rank) { return rank != receiver && !has_gone(rank); };
-  if (roster_->ranks() == 1 ||
-      std::ranges::any_of(roster_->ranks_of(roster_->member_at(daemon_.self)), remains)) {
-    return {};
-  }
-  if (const std::optional<int> other = senders_.first_remaining()) {
-    const Duration silence = senders_.silence();
-    if (silence < std::min(kUntilUnreachable, unreachable_timeout)) return {};
-    const HostId host = roster_->host_of(*other);
-    const std::string line = fmt::format(
-        "a receive from any rank waits for a host that is unreachable: {}, which has rank {}, has "
-        "not "
-        "answered {} for {:.3g} s, and no other rank can send",
-        host_name(host), *other, daemon_.name(), to_seconds(silence));
-    if (silence >= unreachable_timeout) return Error{ErrorCode::kTimedOut, line, host};
-    if (senders_.is_news_to(receiver)) asker.post_notice(line);
-    return {};
-  }
-  const int named = receiver == 0 ? 1 : 0;
-  return Error{ErrorCode::kPeerLost,
-               fmt::format("nobody is left to send to rank {}: rank {} on {} has left its group, "
-                           "or ended{}",
-                           receiver, named, host_name(roster_->host_of(named)),
-                           roster_->ranks() > 2 ? ", and so have all the others" : "")};
-}
-
-// By naming a send that it can never have started.
-void LocalGroup::ask_after(int rank, int asker, Instant now) {
-  daemon_.host.ask_whether_departed({id_, send_sequence(rank, asker, 0, kMessagesInLap)},
-                                    roster_->host_of(rank), now, share_);
-}
-
-Result<bool> LocalGroup::offer_send(Sequence sequence, bool announces, Instant now) {
-  hear_of_failure(now);
-  if (failure_) return *failure_;
-  const OperationId id{id_, sequence};
-  const HostId receiver = roster_->host_of(receiving_rank(sequence));
-  if (receiver == daemon_.self) {
-    if (announces) daemon_.host.early_opens().note_query(id);
-    return operations_.contains(sequence);
-  }
-  if (daemon_.host.early_opens().is_awaited(id)) return true;
-  if (announces) daemon_.host.ask_whether_departed(id, receiver, now, share_);
-  return false;
-}
-
-// The transport would first ask after the send when the receive had waited for a while.
-void LocalGroup::answer_offer(Sequence sequence, Instant now) {
-  if (sequence < kFirstSendSequence || !daemon_.host.early_opens().was_queried({id_, sequence})) {
-    return;
-  }
-  const HostId sender = roster_->host_of(sending_rank(sequence));
-  if (sender == daemon_.self) return;
-  daemon_.host.ask_whether_departed({id_, sequence}, sender, now, share_);
-}
-
-Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
-  // A client that asks in a loop must not fill the control class with questions.
-  constexpr int kMostQuestionsInPeriod = 32;
-  hear_of_failure(now);
-  if (failure_) return *failure_;
-  if (roster_->host_of(rank) == daemon_.self) return has_gone(rank);
-  if (senders_.has_departed(rank)) return true;
-  if (now >= questions_renewed_at_) {
-    questions_renewed_at_ = now + kGatheringCheckPeriod;
-    questions_left_ = kMostQuestionsInPeriod;
-  }
-  // The oldest go first, or a caller who goes through many ranks would never get to the last.
-  unsent_questions_[rank] = asker;
-  for (; questions_left_ > 0 && unsent_questions_.size() > 0; --questions_left_) {
-    const int next = unsent_questions_.oldest();
-    ask_after(next, *unsent_questions_.take(next), now);
-  }
-  return false;
 }
 
 Instant LocalGroup::complete(const Completion& completion, Instant now) {
@@ -428,54 +180,6 @@ void LocalGroup::restore(const PastSuccesses& past, Instant now) {
   // If that leaves a plan to wait for, the next regular check finds it.
   start_from(past.first_sequence, now);
   watch_waiting_calls(past.first_sequence, now);
-}
-
-std::vector<Sequence> LocalGroup::sends_waiting_for(int receiver) const {
-  const auto is_sent_to_it = [&](Sequence sequence) {
-    const std::optional<int> sender = sender_in(sequence, receiver, tag_of(sequence));
-    return sender && *sender < roster_->ranks();
-  };
-  std::vector<Sequence> sends = daemon_.host.early_opens().awaited_operations(id_);
-  std::ranges::copy(daemon_.host.early_opens().queried_operations(id_), std::back_inserter(sends));
-  // An open stays there while its receive is being planned, and after a restart one can arrive
-  // before the rank has said that its receive had succeeded.
-  std::erase_if(sends, [&](Sequence sequence) {
-    return !is_sent_to_it(sequence) || operations_.contains(sequence) ||
-           daemon_.host.outcomes().succeeded_for({id_, sequence});
-  });
-  for (const auto& [sequence, entry] : operations_) {
-    if (is_sent_to_it(sequence) && entry.operation->awaits_receive()) sends.push_back(sequence);
-  }
-  return sends;
-}
-
-Result<int> LocalGroup::next_sender_to(int rank, const FindSender& question,
-                                       Duration unreachable_timeout, SlotTable& asker,
-                                       Instant now) {
-  hear_of_failure(now);
-  if (failure_) return *failure_;
-  std::set<int> senders;
-  for (const Sequence send : sends_waiting_for(rank)) {
-    if (tag_of(send) == question.tag) senders.insert(sending_rank(send));
-  }
-  if (senders.empty()) {
-    const Status remains = check_a_sender_remains(rank, unreachable_timeout, asker, now);
-    if (!remains) return remains.error();
-    return -1;
-  }
-  const auto next = senders.upper_bound(question.last_named);
-  return next != senders.end() ? *next : *senders.begin();
-}
-
-Result<int> LocalGroup::next_tag_sent_to(int rank, int64_t least, Instant now) {
-  hear_of_failure(now);
-  if (failure_) return *failure_;
-  std::optional<int32_t> lowest;
-  for (const Sequence send : sends_waiting_for(rank)) {
-    const auto tag = static_cast<int32_t>(tag_of(send));
-    if (tag >= least) lowest = std::min(tag, lowest.value_or(tag));
-  }
-  return lowest.value_or(FindTag::kNone);
 }
 
 LocalGroup::Operations::iterator LocalGroup::conclude(Operations::iterator entry,
@@ -603,7 +307,8 @@ Instant LocalGroup::expire(Instant now) {
     }
     if (is_first) next = std::min(next, follow_dependency(sequence, operation, now));
     const Instant deadline =
-        is_first ? deadline_of_queue(sequence, now).at() : now + operation.timeout();
+        is_first ? deadline_of_queue(sequence, now).at() + time_for_dependency(sequence)
+                 : now + operation.timeout();
     if (is_first && deadline <= now) {
       const Error late{
           ErrorCode::kTimedOut,

@@ -130,6 +130,8 @@ class LocalGroup {
 
   std::vector<int> ranks_missing_from(Sequence sequence) const;
   std::optional<Awaited> direct_dependency_of(Sequence sequence) const;
+  std::optional<Instant> progress_ahead_in_clients(Sequence sequence, Instant now) const;
+  Duration time_for_dependency(Sequence sequence) const;
   Instant follow_dependency(Sequence sequence, LocalOperation& operation, Instant now) const;
   LastProgress progress_before(Sequence sequence) const;
   Instant start_from(Sequence sequence, Instant now);

@@ -1,5 +1,5 @@
-// A rank is not late for a call that it has started, and that waits in its client for the buffer of
-// a call in another queue. The progress of that one counts for it, here and on the other hosts.
+// A rank is not late for a call that it has started, and that waits in its client for the buffer or
+// the room of another call. The progress of that one counts for it, here and on the other hosts.
 
 #include "daemon/clients/local_group.h"
 
@@ -52,10 +52,35 @@ std::optional<LocalGroup::Awaited> LocalGroup::dependency_of(Sequence sequence) 
   return awaited;
 }
 
+// If all the missing ranks wait for room in their clients.
+std::optional<Instant> LocalGroup::progress_ahead_in_clients(Sequence sequence, Instant now) const {
+  if (dependencies_.empty()) return std::nullopt;
+  std::optional<Instant> latest;
+  for (const int rank : ranks_missing_from(sequence)) {
+    const std::optional<Instant> ahead = dependencies_.progress_ahead_of(rank, sequence);
+    if (!ahead) return std::nullopt;
+    latest = std::clamp(*ahead, latest.value_or(Instant()), now);
+  }
+  return latest;
+}
+
+// If the transport is about to time out the awaited one, its error must come first, since that
+// names whom both wait for.
+Duration LocalGroup::time_for_dependency(Sequence sequence) const {
+  const std::optional<Awaited> awaited = dependency_of(sequence);
+  if (!awaited) return {};
+  const LocalOperation& cause = *operations_.at(awaited->sequence).operation;
+  const Duration timeout = operations_.at(sequence).operation->timeout();
+  if (!cause.is_running() || cause.timeout() > timeout) return {};
+  return (timeout_in_transport(timeout) - timeout) * 3 / 2;
+}
+
 // Returns when to look again, which must be well before the awaited one ends unseen.
 Instant LocalGroup::follow_dependency(Sequence sequence, LocalOperation& operation,
                                       Instant now) const {
   constexpr int kLooksPerTimeout = 8;
+  if (const auto ahead = progress_ahead_in_clients(sequence, now))
+    operation.note_progress({*ahead});
   const std::optional<Awaited> awaited = dependency_of(sequence);
   if (!awaited) return kNever;
   operation.note_progress({std::min(awaited->advanced_at, now)});

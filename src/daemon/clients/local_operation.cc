@@ -238,30 +238,31 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                                      {rank_memories(), workspace->scratch, workspace->progress});
   if (!storage) return storage.error();
   storage_ = std::move(*storage);
-  return Request{
-      .id = id,
-      .description = description_,
-      .hosts = roster_.hosts(),
-      .schedule = std::move(*schedule),
-      .storage = storage_.get(),
-      .timeout = timeout_in_transport(timeout_),
-      .unreachable_timeout = unreachable_timeout(),
-      .weight = weight_,
-      .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
-      .advise_relief = advise_relief_,
-      .participants = participants_.get(),
-      .requesters = this,
-      .last_progress = last_progress_,
-      .keep_progress =
-          [this](Instant at) {
-            note_progress({at});
-            tell_those_without_room(at);
-          },
-      .has_restarted_again = has_restarted_again_,
-      .suspect = suspect_,
-      .keep_suspect = [this](const auto& suspect) { keep_suspect(suspect); },
-      // With this, observers can tell which streams of two plans carry the same bytes.
-      .known_as = id};
+  streams_unstored_ = std::ranges::count_if(
+      schedule->incoming, [](const Stream& stream) { return !stream.ranges.empty(); });
+  return Request{.id = id,
+                 .description = description_,
+                 .hosts = roster_.hosts(),
+                 .schedule = std::move(*schedule),
+                 .storage = storage_.get(),
+                 .timeout = timeout_in_transport(timeout_),
+                 .unreachable_timeout = unreachable_timeout(),
+                 .weight = weight_,
+                 .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
+                 .advise_relief = advise_relief_,
+                 .participants = participants_.get(),
+                 .requesters = this,
+                 .last_progress = last_progress_,
+                 .keep_progress =
+                     [this](Instant at) {
+                       note_progress({at});
+                       tell_those_without_room(at);
+                     },
+                 .has_restarted_again = has_restarted_again_,
+                 .suspect = suspect_,
+                 .keep_suspect = [this](const auto& suspect) { keep_suspect(suspect); },
+                 // With this, observers can tell which streams of two plans carry the same bytes.
+                 .known_as = id};
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
@@ -421,6 +422,30 @@ Status LocalOperation::read_rolls() const {
   return {};
 }
 
+const Part* LocalOperation::receive() const {
+  if (collective_.kind != CollectiveKind::kSend) return nullptr;
+  const auto found = std::ranges::find_if(parts_, &Part::receives);
+  return found != parts_.end() ? &*found : nullptr;
+}
+
+// The bytes of a sender on this host that has given up may be wrong.
+void LocalOperation::note_stream_stored() {
+  const Part* const part = receive();
+  if (part == nullptr || --streams_unstored_ > 0 || !check_waiting()) return;
+  int32_t needed = kOutputCopyNeeded;
+  if (part->reply.slot().found.compare_exchange_strong(needed, kOutputCopyDue)) {
+    part->reply.announce();
+  }
+}
+
+// If a rank has given up, claim_success() says so.
+bool LocalOperation::may_finish_streams() const {
+  const Part* const part = receive();
+  if (part == nullptr || !check_waiting()) return true;
+  const int32_t copy = part->reply.slot().found;
+  return copy != kOutputCopyNeeded && copy != kOutputCopyDue;
+}
+
 // Each rank has its own word, so one may give up after another's success has been claimed. That
 // success stands, and its bytes are right. But a send must not succeed without its receive, which
 // is therefore claimed first.
@@ -429,8 +454,9 @@ Status LocalOperation::claim_success() {
   if (Status same = read_rolls(); !same) return same;
   for (const bool receives : {true, false}) {
     for (const Part& part : parts_) {
-      if (part.receives != receives || part.reply.slot().claim_success()) continue;
-      if (const std::optional<std::string> reason = part.reply.slot().reason_for_withdrawal()) {
+      Slot& slot = part.reply.slot();
+      if (part.receives != receives || slot.is_output_copied() || slot.claim_success()) continue;
+      if (const std::optional<std::string> reason = slot.reason_for_withdrawal()) {
         return Error{ErrorCode::kAborted, as_one_line(reason->substr(0, kLongestReason))};
       }
       return rank_lost(part.rank, self_);

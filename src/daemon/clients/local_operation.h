@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
@@ -110,6 +111,8 @@ class LocalOperation final : public Requesters {
 
   Status check_waiting() const override;
   Status claim_success() override;
+  void note_stream_stored() override;
+  bool may_finish_streams() const override;
   bool puts_off_timeout(Instant now) override;
   Duration unreachable_timeout() const override;
   void conclude(const Status& status);
@@ -146,6 +149,7 @@ class LocalOperation final : public Requesters {
   void set_blocked(bool is_blocked);
   void refund();
   Part& first_part();
+  const Part* receive() const;  // Null if it has none here.
   PlanRecords plan_records();
   Status check_workspace(size_t bytes);
   Result<Workspace> open_workspace(const Schedule& schedule, const Settings& settings);
@@ -174,6 +178,7 @@ class LocalOperation final : public Requesters {
   std::shared_ptr<PendingPlan> plan_;
   std::unique_ptr<MemoryStorage> storage_;
   std::unique_ptr<Participants> participants_;
+  std::atomic<int64_t> streams_unstored_ = 0;
   Budget* charged_ = nullptr;      // Kept alive by one of the parts.
   Budget* blocked_by_ = nullptr;   // Likewise.
   std::optional<int64_t> ranges_;  // In its schedule, once it has had one.

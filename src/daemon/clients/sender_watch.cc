@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kAskingPeriod = 250ms;
 constexpr size_t kMostAskedAtOnce = 32;
 
-// After a longer one, nobody has been waiting or this daemon has been stopped.
+// After a longer one, nobody has been waiting or this daemon has been stopped. So no more of it
+// counts, and only once a question after it has gone unanswered too.
 constexpr Duration kLongestGap = 2s;
 
 }  // namespace
@@ -30,7 +31,8 @@ std::vector<int> SenderWatch::one_remaining_on_each_host() const {
 
 std::vector<int> SenderWatch::advance(Instant now) {
   if (asked_at_ && now < *asked_at_ + kAskingPeriod) return {};
-  const bool begins = !asked_at_ || now > *asked_at_ + kLongestGap;
+  const bool begins = !asked_at_;
+  const Duration gap = now - asked_at_.value_or(now);
   asked_at_ = now;
   const std::vector<int> remaining = one_remaining_on_each_host();
   first_remaining_ = remaining.empty() ? std::nullopt : std::optional(remaining.front());
@@ -41,12 +43,14 @@ std::vector<int> SenderWatch::advance(Instant now) {
   });
   if (begins || answering != remaining.end()) {
     unanswered_since_ = now;
+    silence_ = uncounted_ = {};
     next_asked_ = 0;
     sweeps_ = 0;
     told_.clear();
     return {answering != remaining.end() ? *answering : remaining.front()};
   }
-  silence_ = now - unanswered_since_;
+  silence_ += std::exchange(uncounted_, {});
+  (gap > kLongestGap ? uncounted_ : silence_) += std::min(gap, kLongestGap);
   const auto asked = std::span(remaining).subspan(
       next_asked_, std::min(kMostAskedAtOnce, remaining.size() - next_asked_));
   next_asked_ = (next_asked_ + asked.size()) % remaining.size();

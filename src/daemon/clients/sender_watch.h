@@ -45,6 +45,7 @@ class SenderWatch {
   std::optional<Instant> asked_at_;
   Instant unanswered_since_{};
   Duration silence_{};
+  Duration uncounted_{};  // Of a long gap before the last questions.
   size_t next_asked_ = 0;
   int sweeps_ = 0;
   std::set<int> told_;

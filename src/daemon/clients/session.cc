@@ -92,6 +92,8 @@ bool Session::handle(Received& received, Instant now) {
       return review_timeouts(message, now);
     case MessageKind::kDependency:
       return note_dependency(message);
+    case MessageKind::kOutputSettled:
+      return note_output_settled(message, now);
     case MessageKind::kAbort:
     case MessageKind::kWithdrawReceives:
       return abort(message, now);
@@ -362,6 +364,10 @@ bool Session::review_timeouts(std::string_view message, Instant now) {
   const std::optional<ReviewTimeouts> review = take<ReviewTimeouts>(message);
   if (!review) return false;
   if (const auto member = members_.find(review->member); member != members_.end()) {
+    if (const std::optional<Sequence> let_go = take<Sequence>(message)) {
+      services_.daemon.host.look_at_queue_by({member->second.group->id(), *let_go}, now);
+      return true;
+    }
     const Instant due = services_.groups.review_timeouts(*member->second.group, now);
     services_.next_expiry = std::min(services_.next_expiry, due);
   }
@@ -373,7 +379,16 @@ bool Session::note_dependency(std::string_view message) {
   if (!dependency) return false;
   if (const auto member = members_.find(dependency->member); member != members_.end()) {
     const auto [group, rank] = member->second;
-    group->dependencies().note(rank, *dependency, account_->budget);
+    group->dependencies().note(rank, *dependency, take<Instant>(message), account_->budget);
+  }
+  return true;
+}
+
+bool Session::note_output_settled(std::string_view message, Instant now) {
+  const std::optional<OutputSettled> settled = take<OutputSettled>(message);
+  if (!settled) return false;
+  if (const auto member = members_.find(settled->member); member != members_.end()) {
+    services_.daemon.host.storage_advanced({member->second.group->id(), settled->sequence}, now);
   }
   return true;
 }

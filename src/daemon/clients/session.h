@@ -75,6 +75,7 @@ class Session {
   bool restore(std::string_view message, Instant now);
   bool submit(std::string_view message, Instant now);
   bool review_timeouts(std::string_view message, Instant now);
+  bool note_output_settled(std::string_view message, Instant now);
   bool note_dependency(std::string_view message);
   bool abort(std::string_view message, Instant now);
   bool leave(std::string_view message, Instant now);

@@ -752,11 +752,11 @@ def blocking_calls_wake_no_other_thread() -> None:
     fewest = torch.zeros(1)
     while fewest < calls:
         dist.barrier()
-        made = []
+        samples = [(sleeps_of_others(), time.monotonic())]
         for _ in range(calls + 1):
-            sleeps, began = sleeps_of_others(), time.monotonic()
             dist.all_to_all_single(received, sent)
-            made.append((sleeps_of_others() - sleeps, time.monotonic() - began))
+            samples.append((sleeps_of_others(), time.monotonic()))
+        made = [(after[0] - before[0], after[1] - before[1]) for before, after in zip(samples, samples[1:])]
         counted += [call for before, call in zip(made, made[1:]) if max(before[1], call[1]) < 0.05]
         dist.all_reduce(fewest.fill_(len(counted)), dist.ReduceOp.MIN)
     sleeps, seconds = map(sum, zip(*counted))

@@ -89,6 +89,12 @@ class Ranks {
     ASSERT_TRUE(inherit(roster(), local(rank), next.roster(), next.local(heir)));
     next.attach(heir);
   }
+  void invite(int newcomer, int by) {
+    std::ranges::copy(VoteRecord(memories_[by].votes, roster()).encoded_parents(),
+                      VoteRecord(memories_[newcomer].votes, roster()).encoded_parents().begin());
+    ASSERT_TRUE(read(newcomer));
+    attach(newcomer);
+  }
 
  private:
   struct Memory {
@@ -210,6 +216,29 @@ TEST_F(Votes, AProcessThatHasTakenARanksPlaceCannotVote) {
     EXPECT_EQ(ranks.verdict(1), has_a_roll ? Verdict::kNoMajority : Verdict::kExcluded);
     EXPECT_EQ(ranks.verdict(2), Verdict::kNoMajority);
   }
+}
+
+TEST_F(Votes, HostsThatMissedAnAdmissionLearnItFromTheNewcomerAndAreAMajorityWithIt) {
+  Ranks ranks = form({0, 1, 2, 3});
+  fabric.loses = [](const Packet& packet) {
+    return packet.kind == PacketKind::kMembership && packet.destination.index() >= 2 &&
+           Piece::from(packet).value_or(Piece{}).message.kind != Message::Kind::kPrepare;
+  };
+  ranks.call_all({0, 1, 2, 3}, {.newcomers = {{4, 444}}});
+  fabric.run_for(kAtOnce);
+  cut_off({0, 1});
+  Ranks next = ranks.successor({0, 1});
+  next.replace(4, 444);
+  next.invite(4, 0);
+  next.call_all({4}, {.grace = 0s});
+  fabric.run_for(kTimeout / 2);
+  for (const int rank : {2, 3}) {
+    ASSERT_EQ(ranks.verdict(rank), Verdict::kStays);
+    ranks.move_on(rank, next);
+  }
+  next.call_all({2, 3}, {.grace = 0s});
+  fabric.run_for(kTimeout / 4);
+  EXPECT_THAT(next.decision(4).lost, ElementsAre(0, 1));
 }
 
 TEST_F(Votes, TheSuccessorAnswersForItsParent) {

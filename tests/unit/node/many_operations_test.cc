@@ -91,6 +91,43 @@ TEST_P(ManyOperations, DoNotHideATimeoutThatIsOnlyALittleShorter) {
   EXPECT_THAT(hosts_.first_error(), testing::HasSubstr("host1 has not started it"));
 }
 
+class OneDeparture final : public RankService {
+ public:
+  std::optional<int> departed_rank_needed_by(const OperationId& id) const override {
+    return id.group == deserted ? std::optional(0) : std::nullopt;
+  }
+  void note_departure_elsewhere(const GroupRank&) override {}
+  std::optional<int> late_rank_in(const OperationId&) const override { return {}; }
+  void note_late_rank(const OperationId&, int, Instant) override {}
+  void note_abort(GroupId, HostId, Instant) override {}
+  std::optional<WaitForRoom> wait_for_room(const OperationId&, Instant) override { return {}; }
+  std::optional<OperationId> dependency_of(const OperationId&) const override { return {}; }
+
+  GroupId deserted = 0;
+};
+
+TEST(ManyAwaitedPeers, DoNotDelayTheNewsOfADeparture) {
+  constexpr GroupId kLast = 25'000;
+  OneDeparture ranks;
+  BareHosts hosts({1, 1, 2}, 1);
+  hosts.host(0).set_rank_service(&ranks);
+  ranks.deserted = kLast;
+  // A daemon makes many passes over its timers in a tick.
+  const auto tick = [&] {
+    for (int pass = 0; pass < 8; ++pass) hosts.host(1).expire(hosts.now());
+    hosts.run_for(BareHosts::kTick);
+  };
+  for (GroupId group = 1; group <= kLast; ++group) {
+    hosts.receive(0, 1, {group, kFirstSendSequence}, 1800s);
+    if (group % 8 == 0) tick();
+  }
+  for (const Instant end = hosts.now() + 1500ms; hosts.now() < end;) tick();
+  EXPECT_NE(hosts.ending(1, {kLast, kFirstSendSequence}), nullptr) << "it had left before";
+  hosts.host(0).answer_again_after_departure(--ranks.deserted);
+  hosts.run_for(100ms);
+  EXPECT_NE(hosts.ending(1, {ranks.deserted, kFirstSendSequence}), nullptr);
+}
+
 // Holds a timeout until it is let go.
 class Holder final : public Requesters {
  public:

@@ -76,6 +76,32 @@ TEST_P(Restarts, PutOffTheHostsOwnTimeoutOnlyOnce) {
   EXPECT_THAT(hosts_.first_error(), HasSubstr("host0 keeps restarting"));
 }
 
+bool is_first_slot(const Packet& packet) {
+  return packet.kind == PacketKind::kData && packet.offset == 0;
+}
+
+TEST_P(Restarts, OfTheSenderDoNotMakeBytesBeyondAGapNewAgain) {
+  hosts_.loses = is_first_slot;
+  receive();
+  keep_restarting_sender();
+  EXPECT_LE(hosts_.now() - Instant(), 2 * kTimeout);
+}
+
+TEST_P(Restarts, OfTheReceiverDoNotEither) {
+  hosts_.loses = is_first_slot;
+  Request receive = hosts_.receive(0, 1, kMessage, kTimeout, GetParam(), kSlots);
+  LastProgress kept{hosts_.now()};
+  receive.keep_progress = [&](Instant at) { kept.at = at; };
+  for (int restarts = 0; restarts < 5; ++restarts) {
+    hosts_.run_for(kTimeout / 3);
+    hosts_.restart(1);
+    receive.has_restarted_again = !kept.note_restart(hosts_.now());
+    receive.last_progress = kept;
+    hosts_.host(1).submit(receive, hosts_.now());
+  }
+  EXPECT_NE(hosts_.ending(0, kMessage), nullptr);
+}
+
 // Half of each stream arrives, and every new daemon is told so again.
 TEST_P(Restarts, AreNoProgressForAPeer) {
   hosts_.loses = [&](const Packet& packet) {

@@ -49,5 +49,16 @@ TEST(Outcomes, KeepsTheLatestMessagesThoughTheirTagsFall) {
   }
 }
 
+TEST(Outcomes, KeepsTheLatestMessagesOfAQuietPeerHoweverBusyOthersAre) {
+  Outcomes outcomes;
+  for (uint32_t tag = 1; tag < 200'000; ++tag) {
+    const Sequence send = send_sequence(tag <= 1000 ? 1 : 2 + tag % 3, 0, tag, 0);
+    outcomes.record_success(1, 9, send, send);
+  }
+  for (uint32_t tag = 1; tag <= 1000; ++tag) {
+    ASSERT_TRUE(outcomes.succeeded_for({1, send_sequence(1, 0, tag, 0)})) << tag;
+  }
+}
+
 }  // namespace
 }  // namespace weft

@@ -1,6 +1,7 @@
 // Barrier, by dissemination: ceil(log2 N) rounds of one token. In round i a host tells the one 2^i
 // positions on that it, and all it has heard of so far, have come.
 
+#include "core/collective/counts.h"
 #include "core/collective/dataflow.h"
 #include "core/collective/operations/operations.h"
 
@@ -10,8 +11,9 @@ namespace {
 // The token's value is not used. Reducing it makes each round wait for all earlier rounds.
 class Token {
  public:
-  explicit Token(Builder& builder) : flow_(builder, {.landing = LandingLimit(kTokenBytes)}) {
-    flow_.hold(kExtent, builder.allocate_scratch(kTokenBytes));
+  explicit Token(Builder& builder, Gate gate = {})
+      : flow_(builder, {.landing = LandingLimit(kTokenBytes)}) {
+    flow_.hold(kExtent, builder.allocate_scratch(kTokenBytes), gate);
   }
 
   void tell(HostId peer) {
@@ -40,6 +42,23 @@ class Token {
 
 void plan_barrier(const Planning& planning) {
   Token(planning.builder).disseminate(Team::in_leaf_order(planning.roster, planning.self));
+}
+
+// A token passes only between hosts that make the same call. Pair counts are compared only by the
+// two ends of a stream, so a host then keeps its token until bytes have come from all its senders.
+void plan_agreement(const Planning& planning) {
+  Builder& builder = planning.builder;
+  Gate agreed;
+  if (has_pair_counts(planning.collective.kind)) {
+    Inlet local = builder.local_work();
+    const Place from = builder.allocate_scratch(kTokenBytes);
+    for (const Gate first : builder.first_bytes_from_peers()) {
+      Range range{.length = kTokenBytes, .from = from, .to = builder.allocate_scratch(kTokenBytes)};
+      range.gates = {first};
+      agreed = builder.add(local, range);
+    }
+  }
+  Token(builder, agreed).disseminate(Team::in_leaf_order(planning.roster, planning.self));
 }
 
 // Each relieved host meets only one sound host, which answers for it among the others.

@@ -71,6 +71,7 @@ void plan_all_gather(const Planning& planning);
 void plan_broadcast(const Planning& planning);
 void plan_all_to_all(const Planning& planning);
 void plan_barrier(const Planning& planning);
+void plan_agreement(const Planning& planning);  // After the call's own streams.
 void plan_relieved_barrier(const Planning& planning, const Relief& relief);
 void plan_send(const Planning& planning);
 void plan_permutation(const Planning& planning);

@@ -1,0 +1,13 @@
+# Where ranks made different calls, a broadcast, gather, scatter or uneven all-to-all succeeded on some
+
+It was a known limit. PyTorch's backend hid most of it with a small collective of its own.
+
+**Cause.** A host finished once its own streams had. A broadcast had a barrier only as a group's first call. That of a gather or scatter did not wait for the root to compare sizes, and an uneven all-to-all had none.
+
+**Mend.** The library always asks for `Finish::kOnceAllAgree`. Those calls then run a barrier beside their data, whose tokens pass only between hosts that make the same call.
+Where only the two ends of a stream know its size, a host sends its token once the first bytes of all its senders have come. Two hosts that each took the other for a broadcast's root now get `WEFT_MISMATCH`, and no timeout.
+
+**Tests.** The last two of `tests/system/test_api_joint_outcomes.py`. `test_a_late_rank_that_names_another_root` demanded the root's success, which was this bug, and now demands its error.
+
+**Cost.** A token in each of log2(hosts) rounds, and a broadcast's root waits for the last rank. A scenario's bare traffic has no such barrier. PyTorch's own small collective is still made.
+Four hosts shared four busy cores, in alternate runs. A blocking broadcast of 1 KiB took 716, 559 and 420 µs before, and 1,237, 968 and 1,244 after. An uneven all-to-all of 4 KiB took 1,016, 840 and 609, and then 1,590, 1,567 and 1,406.
