@@ -621,3 +621,6 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A split just as an admission was decided left a majority timing out](a-split-during-an-admission-strands-a-majority.md)
 - [NumPy's `Group.close()` aborted the group for an unmatched receive](closing-aborts-for-a-receive.md)
 - [A host that had found its own cable dead blamed its peer](a-host-with-a-dead-cable-blames-its-peer.md)
+- [A receive from any rank waited for ever for a host that had rebooted, or if it asked rarely](a-receive-from-any-rank-waits-for-a-lost-host.md)
+- [A timeout called a rank late that only waited for a late one](a-timeout-names-the-rank-that-relays.md)
+- [`weft status` called the first host to finish late, and named bystanders of a send](status-blames-the-first-to-finish.md)

@@ -73,6 +73,13 @@ def test_ranks_that_wait_in_a_circle_time_out(fabric: Fabric, library: Library, 
     assert failure_of(wait_for_each_other).status == TIMED_OUT
 
 
+def test_a_timeout_names_the_late_rank_and_not_one_that_relays_for_it(fabric: Fabric, library: Library) -> None:
+    _, relaying, last = form(fabric, library, [0, 1, 1])
+    buffer = np.zeros(8, np.uint8)
+    for request in [relaying.receive(buffer, 0), relaying.send(buffer, 2), last.receive(buffer.copy(), 1)]:
+        assert "host0 has rank 0" in str(failure_of(request.wait))
+
+
 def leave_room_for(rank: Rank, size: int) -> None:
     """Only pages that are touched take memory."""
     library, client = rank.library, rank.client.handle

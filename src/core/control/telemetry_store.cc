@@ -320,7 +320,11 @@ void TelemetryStore::take_steps(NodeId node, const pb::Telemetry& fresh, Instant
     });
     if (counted) continue;
     StepView& step = steps_[{finished.group(), finished.sequence()}];
-    if (step.hosts++ == 0 || finished.seconds() < step.shortest_seconds) {
+    // Where hosts end together, their own durations tell more exactly than reports can be dated.
+    constexpr double kDatingError = 0.02;
+    const double ended_later = to_seconds(time_of(finished.age_seconds(), now) - step.ended);
+    const double head_start = std::abs(ended_later) > kDatingError ? ended_later : 0;
+    if (step.hosts++ == 0 || finished.seconds() - head_start < step.shortest_seconds) {
       step.shortest_seconds = finished.seconds();
       step.last_to_enter = node.index();
       step.ended = time_of(finished.age_seconds(), now);

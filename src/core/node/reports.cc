@@ -180,8 +180,14 @@ void Host::report(pb::Telemetry& telemetry, Instant now) {
     std::erase(operation.waiting_for, self_);
     operation.waiting_for.resize(std::min(operation.waiting_for.size(), kMostAwaitedHosts));
     for (const HostId host : operation.waiting_for) {
-      add_awaited(host, ranks_ ? ranks_->ranks_on(operation.id.group, host) : std::vector<int>(),
-                  out);
+      const auto [group, sequence] = operation.id;
+      std::vector<int> ranks = ranks_ ? ranks_->ranks_on(group, host) : std::vector<int>();
+      if (sequence >= kFirstSendSequence) {
+        std::erase_if(ranks, [message = sequence](int rank) {
+          return rank != sending_rank(message) && rank != receiving_rank(message);
+        });
+      }
+      add_awaited(host, ranks, out);
     }
   }
   if (ranks_ == nullptr) return;

@@ -287,6 +287,18 @@ TEST_F(DiagnosisTest, ALinkThatHostsHaveClearedIsNotSlowByAnOldMeasurement) {
   EXPECT_THAT(sentences(), ElementsAre());
 }
 
+TEST_F(DiagnosisTest, AHostThatEntersFirstAndFinishesFirstIsNotCalledLate) {
+  for (int sequence = 0; sequence < 4; ++sequence) {
+    for (const auto& [host, seconds, age] : {std::tuple(0, 1.01F, 1.F), std::tuple(2, 2.F, 0.F)}) {
+      pb::Telemetry::Finished& step = *telemetry(NodeId::host(host)).add_finished();
+      step.set_sequence(sequence);
+      step.set_seconds(seconds);
+      step.set_age_seconds(age);
+    }
+  }
+  EXPECT_THAT(sentences(), ElementsAre());
+}
+
 TEST_F(DiagnosisTest, AHostThatFinishesEarlyBesideASlowCableIsNotCalledLate) {
   for (int sequence = 0; sequence < 4; ++sequence) {
     for (const int host : {0, 2}) {
