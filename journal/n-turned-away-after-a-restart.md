@@ -11,8 +11,10 @@ for all others they count as taken. So nobody can hold what it could not have he
 
 **The cost.** For those 30 s, the places of clients that have ended still make others' shares smaller. The reserve for a tenant's first 8 remains.
 
-**Where it stops.** A new process no longer gets the place of a living one that has a rank (the last test of `test_client_limits.py`). It can get that of a client which is in no group, or whose process the daemon cannot see. A client that is stopped for over 30 s returns
+**Where it stops.** Places are kept for a user, not for a client. A user at its limit, on a private daemon too, can lose one to a newcomer of its own. A client that is stopped for over 30 s returns
 as a newcomer. A daemon of 0.3.2 leaves no notes, so the restart that upgrades it has none.
 
 **A second tester** restarted a daemon nine times under three tenants' jobs, of 206 ranks there, and none failed. Subordinate ids, a full disk and a damaged file did no lasting harm.
 The cost is real: after `weft down` and `weft up` of a host whose 256 places were all taken, a newcomer got 8 for 30 s, and then 128. Each restart begins those 30 s anew.
+
+**A try that failed.** A new process's share was made to count the living processes whose ranks the daemon still awaits. `tests/open_bugs/restart_gives_a_place_away.py` still failed, for a reason that was not found, so that was undone.

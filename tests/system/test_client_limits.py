@@ -3,15 +3,13 @@ import os
 import signal
 import subprocess
 import sys
-import textwrap
 from pathlib import Path
 from typing import Callable
 
 import pytest
 
-from c_api import UNAVAILABLE, Library, failure_of, wait_all
-from fabrics import PATIENCE, Fabric
-from test_api_faults import restart
+from c_api import UNAVAILABLE
+from fabrics import PATIENCE
 
 PREAMBLE = """
 import os, resource, signal, sys
@@ -258,22 +256,3 @@ def test_blocks_that_live_long_leave_room_for_a_large_one(fabric, library):
         library.make("alloc", client.handle, 50 << 20)
         library.call("free", client.handle, temporary)
     assert library.make("alloc", client.handle, 50 << 30)
-
-
-def test_after_a_restart_no_new_process_takes_the_place_of_one_that_has_a_rank(fabric: Fabric, library: Library, program: Path) -> None:
-    script = textwrap.dedent("""
-        import os, signal, sys
-        sys.path.append(sys.argv[1])
-        from c_api import Library
-        rank = Library(sys.argv[2]).connect(sys.argv[3]).join(os.urandom(16), 0, [0])
-        os.kill(os.getpid(), signal.SIGSTOP)
-        rank.barrier().wait()
-    """)
-    slow = fabric.spawn(sys.executable, "-c", script, Path(__file__).parent, program.with_name("libweft.so"), fabric.socket(0))
-    os.waitpid(slow.pid, os.WUNTRACED)
-    others = [library.form(fabric, [0])[0] for _ in range(255)]
-    restart(fabric, 0)
-    wait_all([each.barrier() for each in others])
-    assert "256 clients already" in str(failure_of(lambda: library.connect(fabric.socket(0))))
-    slow.send_signal(signal.SIGCONT)
-    assert slow.wait(PATIENCE) == 0

@@ -10,7 +10,6 @@
 #include <algorithm>
 
 #include "io/clock.h"
-#include "io/process.h"
 
 namespace weft::clients {
 namespace {
@@ -163,8 +162,7 @@ bool ClientServer::accept_client() {
     return false;
   }
   const Result<User*> user = identify(socket.get());
-  const pid_t process = process_of_peer(socket.get());
-  if (const Status room = user ? check_room_for(**user, process) : user.error(); !room) {
+  if (const Status room = user ? check_room_for(**user) : user.error(); !room) {
     turn_away(socket.get(), room.error().message);
     hang_up(std::move(socket), user ? *user : nullptr);
     if (user && (*user)->is_tenant()) access_.bar_if_stuck(**user);
@@ -209,24 +207,20 @@ std::shared_ptr<Share> ClientServer::share_of(UserId tenant) {
   return share;
 }
 
-Status ClientServer::check_room_for(const User& user, pid_t process) const {
-  // A new process must not take the place of one whose job waits for it to return.
-  const size_t reserved = places_.reserved_for(user.share_id());
-  size_t own = user.places();
-  if (own < reserved) own += groups_.memberships().clients_awaited_before(user.id(), process);
-  if (own < reserved) return {};
+Status ClientServer::check_room_for(const User& user) const {
+  if (user.places() < places_.reserved_for(user.share_id())) return {};
   const size_t taken = connections_.size() + places_.vacant();
   const auto fits_in = [&](size_t places) {
-    return is_within_share(user.id(), own, places - std::min(places, taken));
+    return is_within_share(user.id(), user.places(), places - std::min(places, taken));
   };
   if (fits_in(kMostClients)) return {};
   if (salt_) {
     const size_t places = count_shared_places();
-    if (!user.is_tenant() && own < kMostClients && fits_in(places)) return {};
+    if (!user.is_tenant() && user.places() < kMostClients && fits_in(places)) return {};
     // Of half of the places a tenant gets only one, so that the most users find one.
     const size_t for_jobs =
         std::max(places / 2, kMostClients + kLeastReservedClients - kOperatorsClients);
-    if (user.is_tenant() && own < kFirstClients &&
+    if (user.is_tenant() && user.places() < kFirstClients &&
         fits_in(user.places() == 0 ? places - kOperatorsClients : for_jobs)) {
       return {};
     }

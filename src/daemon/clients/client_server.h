@@ -52,7 +52,7 @@ class ClientServer {
   Result<User*> identify(int socket);
   User& user_with(UserId id);
   std::shared_ptr<Share> share_of(UserId tenant);
-  Status check_room_for(const User& user, pid_t process) const;
+  Status check_room_for(const User& user) const;
   void watch(Connection& connection);
   bool poll_rings();
   void stop_polling();

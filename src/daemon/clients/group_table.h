@@ -50,7 +50,6 @@ class GroupTable : public RankDirectory, private RankService {
 
   // Whether each rank of an earlier daemon has come back, or is known to have gone.
   bool knows_all_ranks() const { return memberships_.deadline() == kNever; }
-  const MembershipTable& memberships() const { return memberships_; }
 
   // For a group that may have no rank here any more.
   void adopt_failure(GroupId id, std::vector<HostId> hosts, const Error& error, UserId share,

@@ -115,18 +115,6 @@ MembershipTable::Whereabouts MembershipTable::look_for(const GroupRank& rank,
   return {Whereabouts::Kind::kGone, found->second.user};
 }
 
-size_t MembershipTable::clients_awaited_before(UserId user, pid_t asker) const {
-  std::set<std::pair<pid_t, uint64_t>> clients;
-  for (const auto& [row, record] : awaited_) {
-    const bool is_awaited = row != RecordTable::kNoRow && record.has_gone == 0;
-    if (!is_awaited || record.user != user || record.process == 0) continue;
-    if (record.process == asker) return 0;
-    clients.emplace(record.process, record.presence.byte);
-  }
-  return std::ranges::count_if(clients,
-                               [](const auto& each) { return !has_process_ended(each.first); });
-}
-
 size_t MembershipTable::first_awaited_from(const GroupRank& rank) const {
   const auto name_of = [](const auto& each) { return each.second.name(); };
   return std::ranges::lower_bound(awaited_, rank, {}, name_of) - awaited_.begin();

@@ -58,10 +58,6 @@ class MembershipTable {
   };
   Whereabouts look_for(const GroupRank& rank, Incarnation incarnation) const;
 
-  // How many clients of living processes have yet to bring this user's ranks back after a restart.
-  // It is 0 if `asker` is one of those processes.
-  size_t clients_awaited_before(UserId user, pid_t asker) const;
-
   // Earlier daemons' ranks that will never come back, until note_gone() has been told of each.
   std::vector<Record> look_for_gone(Instant now);
   Instant deadline() const { return awaited_.empty() ? kNever : next_look_; }
