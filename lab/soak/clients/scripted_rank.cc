@@ -130,8 +130,9 @@ std::set<uint64_t> ScriptedRank::messages(bool receives, bool have_succeeded) co
   std::set<uint64_t> found;
   for (size_t number = 0; number < succeeded_.size(); ++number) {
     const Script::Step& step = script_.steps[number];
-    if (memory_->has_failed_to_write(step.output) && found_output_in_use_.contains(number))
+    if (memory_->has_failed_to_write(step.output) && found_output_in_use_.contains(number)) {
       continue;
+    }
     if (step.collective.kind == CollectiveKind::kSend && step.receives == receives &&
         !unfinished_.contains(number) && succeeded_[number] == have_succeeded) {
       found.insert(step.number);

@@ -79,8 +79,9 @@ Duration LocalGroup::time_for_dependency(Sequence sequence) const {
 Instant LocalGroup::follow_dependency(Sequence sequence, LocalOperation& operation,
                                       Instant now) const {
   constexpr int kLooksPerTimeout = 8;
-  if (const auto ahead = progress_ahead_in_clients(sequence, now))
+  if (const auto ahead = progress_ahead_in_clients(sequence, now)) {
     operation.note_progress({*ahead});
+  }
   const std::optional<Awaited> awaited = dependency_of(sequence);
   if (!awaited) return kNever;
   operation.note_progress({std::min(awaited->advanced_at, now)});
