@@ -40,4 +40,4 @@ P15, P25, P33, P37, P39, P72, P84, P108, P109 and P252 stay narrower than in 0.3
 P49, P65, P71, P80, P91, P100, P214, P255, P258, P283, P306 and P307 have their stronger words back in [the list](../tests/promises/list.md).
 Of those, P214 is known not to hold: addresses are handed out in turn for 1 GiB, not 4. That is listed. P91 does not shorten the day for which a send that nobody waits for keeps trying (P285).
 
-The bugs of rows 4, 13, 15 and 19, and that of P214, have no script in `tests/open_bugs`.
+The bugs of rows 4, 13 and 19 have no script in `tests/open_bugs`.

@@ -720,7 +720,7 @@ Both are caught in that history. A judge that ignores P95 in chains misses one, 
 
 ## Changed for 0.4.1 after the second reading
 
-No second model has read these.
+A model that had written none of them [has since read these](second-reading-for-0.4.1.md#later-changes).
 
 | change | why |
 |---|---|

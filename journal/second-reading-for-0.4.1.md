@@ -2,7 +2,7 @@
 
 A test's limits, timing, workload or seed may not be changed to make it pass, and a wrong test must be replaced by one as strict.
 A model that had written none of these tests read the changes from `6a44e3b6` to `a3aa92cd`. It built and ran nothing, so all of this is by reading.
-It skipped most new unit tests, which run in simulated time.
+It skipped most new unit tests, which run in simulated time. Another model read [the later changes](#later-changes).
 
 ## Looser than they were, or than they should be
 
@@ -12,7 +12,6 @@ It skipped most new unit tests, which run in simulated time.
 | `blocking_calls_wake_no_other_thread` | Yes. A caller hands over after 50 ms by design, and each call needed 42 ms on the wire alone. | The limit for each call is the same. But the links are now unshaped, a slow call and the next do not count, and a thread that falls asleep between two calls' samples is missed. So wake-ups in a long wait go unseen. | Take one sample between calls, and add a shaped case of about 10 ms. |
 | *what is sent is received*, new in `soak --clients` | There was none. | It leaves out a receive that its own accessor has failed. That excuses a real breach of P22, which the README lists but no expected failure shows. It also goes by the error's code, so any receive that ends with `WEFT_INVALID` is left out. Leaving out the receives of ranks that died is right. | Leave out only the receive whose write was made to fail, and add an expected failure. |
 | `--lossy`, new in the soak's tier | It was not run. | It skips seed 312, a listed bug. Seeds 472 and 1995 were also recorded as failing, and are not in `failing_seeds.txt`. No seed that the tier ran before is skipped. | List those two, if they still fail. |
-| `test_every_promise_has_a_guard_or_says_that_it_has_none` | No. | Any row may now say "not yet named". Only the 163 new ones do. | Allow it only from P201. |
 | the planted bug `a-successor-waits-for-a-dead-rank` | Out of date: two places now miss a dead rank. | It removes both, so it no longer shows that the soak would notice the loss of the first. | Nothing: it still tests the checker. |
 
 ## As strict, or stricter
@@ -52,7 +51,45 @@ The likeliest come first.
 | *Nothing hangs* counts a stream's finish as progress. A power cut may undo a rename that was not confirmed. A storm's averages got inputs that never round. | No. | A finish counts once in each plan. A name must still never fall behind a confirmed send. Averages that round are held to the wide reference. |
 | `gather_that_one_rank_never_calls` lets a rank other than the root succeed. | **Yes.** | It passes a gather that succeeds on some ranks only, which 0.3.2 had mended. The README says that in PyTorch only an all-to-all in place can do so when calls differ, and `one_rank_differs` checks that. Nothing does for a rank that never calls, so this test should demand the error again. |
 | `different_shapes` expects a refusal only under `DETAIL`. | No. | The guide says so, and Gloo and NCCL do the same. |
-| Five promises were weakened: a job that can go on gives a host up after 30 s, unmatched receives abort no group, waiting spins for 200 µs, a lost port changes `auto`'s bits, and copies stay for up to a minute. | No. | Each is by design, and in the changelog. `docs/collectives.md` still leaves out the lost port. |
+| Five promises were weakened: a job that can go on gives a host up after 30 s, unmatched receives abort no group, waiting spins for 200 µs, a lost port changes `auto`'s bits, and copies stay for up to a minute. | No. | Each is by design, and in the changelog. |
 | A sixth, P72, now promises upgrades under running jobs only "from release 0.4 on". | **Yes.** | Even that is untrue of 0.4.1. Its daemon refuses 0.4.0's library, and the changelog says to restart each host's jobs. The test upgrades one build to itself, so it cannot see this. The operators' guide warns of such releases, but P72 has no such exception. |
 | `CostAutoNothing` allows 0.2%. `test_slow_cables.py` reads a change of plan from the log. The planted bug `blaming-without-controls` makes two mistakes. The core may call `__assert_fail`. | No. | The 0.2% is for one token. Every sum is still checked. The product applies that rule twice. A failed assertion ends the process. |
 | `sends_time_out_however_they_are_asked` no longer forces its race. | None known. | But it waits for one send of 200, so it would catch that bug's return only by luck. |
+
+## Later changes
+
+A model read these, from `a3aa92cd` to `0b16519c`. It had written none of them, and built and ran none.
+
+### Looser, or narrower
+
+| change | was the old one wrong? | judgement |
+|---|---|---|
+| An open bug's script that fails an assertion, or whose command is slow, counts as not set up. | Yes: a slow machine failed the tier. | Looser. A failed control may be a new bug, and now shows only as a skip. |
+| `a-turn-for-a-send-that-has-failed` was removed, and is planted again. | Out of date: a second rule now keeps that send out. | It removes both rules, so it tests the checker as before. Only a unit test would notice the loss of the first. |
+| Three scripts of mended bugs became simulated tests: the late send after a restart, many files on one link, and the removed host. | They were expected to fail. | The first two draw the same cases. The third checks the cause, on a management network alone: nothing now looks at blame on real processes. |
+| Seeds that now pass became tests in `ports_test.cc`. | They were expected to fail. | Stricter today. But they will pass in silence, without their cases, once the soak draws differently. |
+
+### As strict, or stricter
+
+| change | judgement |
+|---|---|
+| In `TheMostHostsWithTheLongestNamesGetItFromEachOther` the host first joins, and then loses its disk. | The old one was wrong: it demanded paths for a host that no drain would wait for. The plan, the loss and the limit are the same. |
+| Two tests of `test_wrong_files.py` no longer let a controller with a new salt serve beside old hosts. | The old ones needed a bug. One now finds the mismatch in the log, where it asked `weft status`. Their last assertions are the same. |
+| The test of CollNet's windows repeats a call that is put off. | NCCL does so too. It checks the same bytes, and a second order of nodes. |
+| The expected failure for a lazy conjugate became `lazy_signs.py`. | Stricter: 15 calls, and a refusal no longer passes. |
+| A unit test may take 2,400 s. | That limit only ends a hang. |
+| A machine's ranks in the audit begin in one group. | The old one was wrong, and no checker changed. |
+| The stand-ins of `test_many_ranks.py`, the planted bugs that followed moved code, and shared fixtures. | They demand the same. |
+| The list of failing seeds. | Each seed that was added is one of an open bug. |
+
+The reader made the list of promises refuse "not yet named" again.
+
+### New tests
+
+None asserts nothing. A few have no `assert`, but wait for an outcome or make calls that raise.
+Only system tests that are marked `sanitized` run under ASan and TSan, and no new one is.
+
+| could fail by chance | why |
+|---|---|
+| `test_full_limits.py` | The other job has a timeout of 4 s, while its daemon takes up to 34,768 sends. A stall uses half of that. |
+| `test_a_tenant_has_a_share_of_the_daemons_page_tables` | The clients that it needs grow with the machine's memory. From about 2 TiB they exceed a tenant's 128. |
