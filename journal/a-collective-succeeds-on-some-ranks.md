@@ -9,5 +9,5 @@ Where only the two ends of a stream know its size, a host sends its token once t
 
 **Tests.** The last two of `tests/system/test_api_joint_outcomes.py`. `test_a_late_rank_that_names_another_root` demanded the root's success, which was this bug, and now demands its error.
 
-**Cost.** A token in each of log2(hosts) rounds, and a broadcast's root waits for the last rank. A scenario's bare traffic has no such barrier. PyTorch's own small collective is still made.
+**Cost.** A token in each of log2(hosts) rounds, and a broadcast's root waits for the last rank. A scenario's bare traffic has no such barrier. PyTorch's backend no longer makes a collective of its own.
 Four hosts shared four busy cores, in alternate runs. A blocking broadcast of 1 KiB took 716, 559 and 420 µs before, and 1,237, 968 and 1,244 after. An uneven all-to-all of 4 KiB took 1,016, 840 and 609, and then 1,590, 1,567 and 1,406.

@@ -480,7 +480,7 @@ def gather_that_outlasts_the_timeout():
 def gather_that_one_rank_never_calls() -> None:
     group = group_with(SHORT)
     if RANK == 0:
-        with contextlib.suppress(weft.TimedOutError):
+        with pytest.raises(weft.TimedOutError, match="host2"):
             dist.gather(ones(), None, 1, group)
     if RANK == 1:
         with pytest.raises(weft.TimedOutError, match="host2"):

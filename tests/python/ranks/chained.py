@@ -90,12 +90,16 @@ def one_rank_differs() -> None:
     def all_to_all(group: dist.ProcessGroup, count: int) -> None:
         dist.all_to_all([torch.ones(count), *torch.ones(SIZE - 1, 1)], list(torch.ones(SIZE, 1)), group)
 
-    for call in broadcast, gather, scatter, all_to_all:
+    def all_to_all_in_place(group: dist.ProcessGroup, count: int) -> None:
+        shared = list(torch.ones(SIZE - 1, 1))
+        dist.all_to_all([torch.ones(count), *shared], [torch.ones(1), *shared], group)
+
+    for call in broadcast, gather, scatter, all_to_all, all_to_all_in_place:
         for odd_one in range(1, SIZE):
             call(group := group_with(LONG), 1)
             dist.barrier()
             time.sleep(0.1 * (RANK == odd_one))
-            with pytest.raises(weft.MismatchError, match=call.__name__):
+            with pytest.raises(weft.MismatchError, match=call.__name__.removesuffix("_in_place")):
                 call(group, 1 + (RANK == odd_one))
             dist.barrier()
             dist.destroy_process_group(group)

@@ -4,7 +4,6 @@
 
 #include <cstring>
 
-#include "agreement.h"
 #include "callbacks.h"
 #include "exit.h"
 #include "interpreter.h"
@@ -74,9 +73,6 @@ WorkPtr Backend::issue(const Shown& shown, std::span<const TensorCall> calls) {
       c10::make_intrusive<Work>(rank_, shown.type, shown.title, shown.inputs, shown.results);
   for (size_t each = 0; each + 1 < calls.size(); ++each) {
     start_in_turn(*group, std::move(translated[each]))->keep_until_end(storages_of(calls[each]));
-  }
-  if (std::optional<Call> check = require_agreement(translated.back(), *group)) {
-    start_in_turn(*group, std::move(*check))->keep_until_end(translated.back().imbalance);
   }
   const bool is_awaited = translated.back().is_awaited = calls.back().waiting.is_at_once;
   const std::shared_ptr<Task> task = start_in_turn(*group, std::move(translated.back()));

@@ -46,8 +46,6 @@ struct Call {
   std::string shape;        // For errors, if the label has it.
   Seconds timeout{};        // If it is not positive, the group's.
   bool is_awaited = false;  // Whoever starts it must wait for it next.
-  // An earlier call writes it. Unless it is then zero, two ranks disagree about this one.
-  std::shared_ptr<uint64_t> imbalance;
 
   bool is_message() const { return kind == WEFT_SEND || kind == WEFT_RECEIVE; }
 

@@ -82,7 +82,6 @@ class Group : public std::enable_shared_from_this<Group> {
   int rank() const { return rank_; }
   int size() const { return static_cast<int>(hosts_.size()); }
   const std::vector<int>& hosts() const { return hosts_; }
-  size_t host_count() const { return host_count_; }
   Seconds timeout() const { return timeout_; }
   Timeouts timeouts() const { return {timeout_, unreachable_timeout_}; }
   void set_timeout(Seconds timeout);
@@ -97,7 +96,6 @@ class Group : public std::enable_shared_from_this<Group> {
   const pid_t process_ = getpid();
   const int rank_;
   const std::vector<int> hosts_;
-  const size_t host_count_ = std::set(hosts_.begin(), hosts_.end()).size();
   const Seconds unreachable_timeout_;
   std::atomic<Seconds> timeout_;
 

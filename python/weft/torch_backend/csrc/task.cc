@@ -15,8 +15,6 @@ Task::Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial,
       timeout_(call.timeout),
       outputs_(call.outputs),
       shape_(call.shape),
-      // Once a call has overwritten its input, it must not be said to have failed.
-      imbalance_(call.imbalance && !overlap(call.inputs, call.outputs) ? call.imbalance : nullptr),
       earlier_(earlier),
       timed_from_(call.is_message() ? kNever : Instant()) {}
 
@@ -121,10 +119,6 @@ bool Task::advance(Seconds time) {
   is_in_wait_ = true;
   lock.unlock();
   const weft_status status = weft_wait(request_, time.count());
-  if (status == WEFT_OK && imbalance_ && *imbalance_ != 0) {
-    finish(Error(WEFT_MISMATCH, "two other ranks differ in the size of a part between them"));
-    return true;
-  }
   if (status != WEFT_PENDING) {
     finish(status == WEFT_OK ? std::optional<Error>() : Error(status, weft_last_error()));
     return true;

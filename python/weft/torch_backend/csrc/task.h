@@ -87,7 +87,6 @@ class Task : public std::enable_shared_from_this<Task> {
   const Seconds timeout_;
   const Buffers outputs_;
   const std::string shape_;
-  const std::shared_ptr<const uint64_t> imbalance_;
   std::atomic<int> peer_ = kAnyRank;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_abandoned_ = false;
