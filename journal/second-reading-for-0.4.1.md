@@ -58,7 +58,7 @@ The likeliest come first.
 
 ## Later changes
 
-A model read these, from `a3aa92cd` to `0b16519c`. It had written none of them, and built and ran none.
+A model read these, from `a3aa92cd` to `2f1471ba`. It had written none of them, and built and ran none.
 
 ### Looser, or narrower
 
@@ -77,6 +77,9 @@ A model read these, from `a3aa92cd` to `0b16519c`. It had written none of them, 
 | Two tests of `test_wrong_files.py` no longer let a controller with a new salt serve beside old hosts. | The old ones needed a bug. One now finds the mismatch in the log, where it asked `weft status`. Their last assertions are the same. |
 | The test of CollNet's windows repeats a call that is put off. | NCCL does so too. It checks the same bytes, and a second order of nodes. |
 | The expected failure for a lazy conjugate became `lazy_signs.py`. | Stricter: 15 calls, and a refusal no longer passes. |
+| `test_a_late_rank_that_names_another_root` | The old one was wrong: it demanded that the root succeed. Now all three ranks must get the mismatch. |
+| *A death costs no timeout*, *what is sent is received* and `blocking_calls_wake_no_other_thread` | Each is tightened as the first table asks. The two checkers still excuse a listed bug each: a newcomer that is killed before it joins, and a failed write that may have waited for an earlier call. |
+| The plans of `--elastic` | They draw plain calls too, and kill newcomers. On a host that has a newcomer, no other rank is killed. |
 | A unit test may take 2,400 s. | That limit only ends a hang. |
 | A machine's ranks in the audit begin in one group. | The old one was wrong, and no checker changed. |
 | The stand-ins of `test_many_ranks.py`, the planted bugs that followed moved code, and shared fixtures. | They demand the same. |
@@ -87,7 +90,7 @@ The reader made the list of promises refuse "not yet named" again.
 ### New tests
 
 None asserts nothing. A few have no `assert`, but wait for an outcome or make calls that raise.
-Only system tests that are marked `sanitized` run under ASan and TSan, and no new one is.
+Only system tests that are marked `sanitized` run under ASan and TSan. Of the new ones, those are `test_api_joint_outcomes.py` and some of tenants. None of them has a limit that a stall of 2 s would break.
 
 | could fail by chance | why |
 |---|---|
