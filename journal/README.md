@@ -624,3 +624,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A receive from any rank waited for ever for a host that had rebooted, or if it asked rarely](a-receive-from-any-rank-waits-for-a-lost-host.md)
 - [A timeout called a rank late that only waited for a late one](a-timeout-names-the-rank-that-relays.md)
 - [`weft status` called the first host to finish late, and named bystanders of a send](status-blames-the-first-to-finish.md)
+- [A scenario's result blamed a sound leaf for the faults of its ports](sound-leaf-is-blamed-for-its-ports.md)

@@ -20,22 +20,48 @@ Duration next_failure(const Scenario& scenario, const Fault& fault,
   return next;
 }
 
-// The leaves on which most hosts, and at least this many, have found their cables failed at once.
-// That is the leaf's doing, as when its machine is starved.
+// Fewer ports than these that fail together may each have a fault of its own.
+constexpr size_t kFewestHostsOfADeath = 2;
 constexpr size_t kFewestHostsOfAStall = 3;
-std::set<NodeId> stalled_leaves(const Shape& shape, std::vector<Verdict> verdicts) {
-  const size_t enough = std::max<size_t>(kFewestHostsOfAStall, shape.hosts_per_leaf / 2 + 1);
+
+// The leaves and planes that are to blame for what their hosts have found of their ports.
+struct CommonCauses {
+  std::set<NodeId> dead;     // All ports were failed at once.
+  std::set<NodeId> stalled;  // Most of a leaf's were, as when its machine is starved.
+};
+
+CommonCauses find_common_causes(const Shape& shape, std::vector<Verdict> verdicts) {
   std::ranges::stable_sort(verdicts, {}, &Verdict::time);
-  std::map<NodeId, std::set<NodeId>> cut_off;
-  std::set<NodeId> stalled;
+  struct Hosts {
+    std::set<NodeId> failed;
+    std::set<NodeId> unexplained;  // By a wrong MTU.
+    std::set<NodeId> silent;
+  };
+  std::map<NodeId, Hosts> hosts_of;
+  CommonCauses causes;
   for (const auto& [state, time] : verdicts) {
     const auto [host, leaf] = state.link;
     if (!host.is_host()) continue;
-    cut_off[leaf].erase(host);
-    if (state.failed()) cut_off[leaf].insert(host);
-    if (cut_off[leaf].size() >= enough) stalled.insert(leaf);
+    const bool is_blackholed = state.condition == Condition::kBlackholed;
+    const bool has_wrong_mtu = is_blackholed && state.spares_small_packets;
+    for (const NodeId node : {leaf, NodeId::plane(shape.plane_of(leaf))}) {
+      auto& [failed, unexplained, silent] = hosts_of[node];
+      for (std::set<NodeId>* hosts : {&failed, &unexplained, &silent}) hosts->erase(host);
+      if (!state.failed()) continue;
+      failed.insert(host);
+      if (!has_wrong_mtu) unexplained.insert(host);
+      if (!has_wrong_mtu && is_blackholed) silent.insert(host);
+      const int all = shape.hosts_per_leaf * (node == leaf ? 1 : shape.leaves);
+      if (std::ssize(failed) == all && silent.size() >= kFewestHostsOfADeath) {
+        causes.dead.insert(node);
+      }
+      if (node == leaf && 2 * std::ssize(failed) > all &&
+          unexplained.size() >= kFewestHostsOfAStall) {
+        causes.stalled.insert(leaf);
+      }
+    }
   }
-  return stalled;
+  return causes;
 }
 
 }  // namespace
@@ -65,26 +91,22 @@ std::optional<Duration> detection_time(const Scenario& scenario, const Fault& fa
 
 std::vector<std::string> blamed(const Shape& shape, const std::vector<Verdict>& verdicts) {
   std::set<Link> failed;
-  std::set<Link> dead;
   for (const auto& [state, time] : verdicts) {
     if (state.failed()) failed.insert(state.link);
-    if (state.condition == Condition::kBlackholed) dead.insert(state.link);
   }
+  const CommonCauses causes = find_common_causes(shape, verdicts);
   std::vector<std::string> names;
   const auto blame_if_dead = [&](NodeId node) {
-    const std::vector<Link> links = shape.links_at(node);
-    const auto is_port = [](Link link) { return link.from.is_host(); };
-    const auto lives = [&](Link link) { return is_port(link) && !failed.contains(link); };
-    const auto is_dead = [&](Link link) { return is_port(link) && dead.contains(link); };
-    if (std::ranges::any_of(links, lives) || std::ranges::count_if(links, is_dead) < 2) return;
-    names.push_back(node.name());
-    for (const Link link : links) failed.erase(link);
+    if (!causes.dead.contains(node)) return;
+    size_t explained = 0;
+    for (const Link link : shape.links_at(node)) explained += failed.erase(link);
+    if (explained > 0) names.push_back(node.name());  // Unless its plane has been named.
   };
   if (shape.planes > 1) {
     for (int plane = 0; plane < shape.planes; ++plane) blame_if_dead(NodeId::plane(plane));
     for (int leaf = 0; leaf < shape.all_leaves(); ++leaf) blame_if_dead(NodeId::leaf(leaf));
   }
-  for (const NodeId leaf : stalled_leaves(shape, verdicts)) {
+  for (const NodeId leaf : causes.stalled) {
     const auto is_its_cable = [leaf](Link link) {
       return link.touches_host() && (link.from == leaf || link.to == leaf);
     };

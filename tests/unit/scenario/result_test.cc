@@ -82,6 +82,52 @@ TEST(Blame, ListsASpineInPlaceOfAllItsLinksAndKeepsNamedLinksApart) {
   EXPECT_THAT(blamed(shape, verdicts), ElementsAre("spine0"));
 }
 
+class BlameOfPorts : public testing::Test {
+ protected:
+  // On the host's port in the first plane, a second after the last verdict.
+  void judge(HostId host, Condition condition, bool spares_small_packets = false) {
+    const NodeId node = NodeId::host(host);
+    verdicts_.push_back(verdict(shape_.link_from(node, 0), condition, node, now_ += 1s));
+    verdicts_.back().state.spares_small_packets = spares_small_packets;
+  }
+  std::vector<std::string> names() const { return blamed(shape_, verdicts_); }
+
+  const Shape shape_{2, 1, 3, 2};
+  const std::vector<std::string> all_ports_{"host0>leaf0", "host1>leaf0", "host2>leaf0",
+                                            "host3>leaf1", "host4>leaf1", "host5>leaf1"};
+  std::vector<Verdict> verdicts_;
+  Duration now_{};
+};
+
+TEST_F(BlameOfPorts, FallsOnTheirLeafOrPlaneIfAllAreDeadAtOnce) {
+  for (const HostId host : {0, 1, 2}) judge(host, Condition::kBlackholed);
+  EXPECT_THAT(names(), ElementsAre("leaf0"));
+  for (const HostId host : {3, 4, 5}) judge(host, Condition::kBlackholed);
+  for (HostId host = 0; host < 6; ++host) judge(host, Condition::kHealthy);
+  EXPECT_THAT(names(), ElementsAre("plane0"));
+}
+
+TEST_F(BlameOfPorts, FallsOnADeadLeafThoughOneHadFailedBefore) {
+  judge(0, Condition::kBlackholed, /*spares_small_packets=*/true);
+  for (const HostId host : {1, 2}) judge(host, Condition::kBlackholed);
+  EXPECT_THAT(names(), ElementsAre("leaf0"));
+}
+
+TEST_F(BlameOfPorts, StaysWithThoseThatFailInTurn) {
+  for (HostId host = 0; host < 6; ++host) {
+    judge(host, Condition::kBlackholed);
+    judge(host, Condition::kHealthy);
+  }
+  EXPECT_THAT(names(), testing::UnorderedElementsAreArray(all_ports_));
+}
+
+TEST_F(BlameOfPorts, StaysWithThoseThatPassSmallPackets) {
+  for (HostId host = 0; host < 6; ++host) {
+    judge(host, Condition::kBlackholed, /*spares_small_packets=*/true);
+  }
+  EXPECT_THAT(names(), testing::UnorderedElementsAreArray(all_ports_));
+}
+
 TEST(ScenarioResult, ReportsEveryStepAndFault) {
   const Scenario scenario = on_small_fabric(kShift + R"(
     fault = [{kind = "blackhole", link = "leaf0>spine0", at = "2s", until = "3s"},
