@@ -25,6 +25,10 @@ The reproducer still fired in 4 of 12 runs on two cores, always in its call of n
 **The mend.** A host that gets a lesser open or a progress query, from a peer to which it has no stream, tells it of its plan by an open with stream id 0. The rules for yielding are those of any open.
 And a proxy that still awaits a guest's token may revise the plan, since no host can have finished.
 
+A second reading found that this lets no host pass early. A proxy's first token to anybody is the reduction of all its guests' tokens, and only saved bytes are passed on, also after a restart.
+Every other host waits for that token, directly or through others. The streams that count are the guests' and the local ones that reduce them, none of which a later round shares.
+Only relieved barriers and empty all-reduces have this ground, so no sum depends on it.
+
 **The cost.** That packet, which 0.4.0 counts as rejected. A guest whose opens were all answered earlier hears only at its first progress query.
 
 **The test** is `PartedHosts.PassBarriersWhileOnlySomeHaveTheNews`.

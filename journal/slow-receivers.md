@@ -21,3 +21,16 @@ And roll calls, which feed a starved stream, were spaced by the longer patience,
 
 **The price.** Notices and probes wait behind data, so a slow receiver hears of a failed link later by up to half its ring, and its verdicts wait ten times that.
 A queue of their own for the priority class would end that.
+
+## A queue for news
+
+That was tried in the simulator, with a second ring for each port, and not kept. Hosts took 10 us over a packet at 25 Gb/s, in all-to-alls on three seeds.
+
+| | one ring | the priority class in its own |
+|---|---|---|
+| data leaves a lossy link after an idle host's verdict | 4.9 to 6.3 ms | 0.2 ms at most |
+| a busy host finds a blackhole | 89 to 100 ms | 4.5 to 7.3 ms |
+| the first case's step, over its ideal | 10 to 11 | 34 to 44 |
+| its packets sent again | under 80 | 126,000 to 205,000 |
+
+The probable cause is that a sender takes data for lost once a later open has been answered, which now overtakes it in the receiver.
