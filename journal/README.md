@@ -625,3 +625,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A timeout called a rank late that only waited for a late one](a-timeout-names-the-rank-that-relays.md)
 - [`weft status` called the first host to finish late, and named bystanders of a send](status-blames-the-first-to-finish.md)
 - [A scenario's result blamed a sound leaf for the faults of its ports](sound-leaf-is-blamed-for-its-ports.md)
+- [A newcomer that had died was waited for as if it were late](a-dead-newcomer-stalls-its-group.md)
+- [A subset waited out its timeout for a rank that died around a restart of its daemon](a-subset-waits-for-a-rank-that-a-restart-forgot.md)
+- [One rank's `finally: job.close()` ended a whole `ElasticJob`](one-ranks-close-ends-an-elastic-job.md)
+- [`ShardedTensor.gather` chose CUDA on a machine with no GPU](sharded-tensor-gathers-on-a-missing-gpu.md)

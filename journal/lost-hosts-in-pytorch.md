@@ -11,7 +11,7 @@
 | which agents wait | all; those on Weft | A Gloo job on the same machine must not. Workers name their sockets in a file of the agent's, which also serves hosts with a daemon for each adapter |
 
 The test of the rendezvous hung once in five runs, before any fault. With torchrun's shared store, only the first round publishes that store's address, so an agent that comes later waits for it in vain.
-Starting one 4 s late showed that at once. The test now sets PyTorch's own variable against it, and asserts the same.
+Starting one 4 s late showed that at once. The test at first set PyTorch's own variable against it. Agents now read the address in every round, and `test_a_host_that_is_cut_off_stays_out_of_torchruns_rendezvous` has one miss the first, with the default store.
 
 ## ElasticJob
 
@@ -19,6 +19,6 @@ Starting one 4 s late showed that at once. The test now sets PyTorch's own varia
 
 - **A new wrapper for new ranks.** `_update_process_group` keeps the rearranged buckets for one more step, where a newcomer has the first arrangement. A failure in the middle of the rearranging splits the old ranks likewise.
 - **A grace of 1 s,** and not the default: if a leaf dies, only one of its hosts is blamed, and the others would be given the whole 30 minutes. A host that is wrongly left out is admitted again.
-- **Rounds in the lobby.** A ticket of a process that has died stalls the job for 30 s, since its host is reachable and the rank only seems late. Rank 0 therefore takes only offers made since its last look.
+- **Rounds in the lobby.** A ticket of a process that has died costs the job a vote, and [at first cost 30 s](a-dead-newcomer-stalls-its-group.md). Rank 0 therefore takes only offers made since its last look.
 
 `bench/torch_recovery.py` times all this; [the figures](../docs/performance.md#pytorch) are with the others.

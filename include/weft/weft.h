@@ -181,8 +181,8 @@ WEFT_API weft_status weft_group_set_timeout(weft_group* group, double timeout_se
 WEFT_API weft_status weft_group_set_unreachable_timeout(weft_group* group, double seconds);
 
 /* Whether this host knows that `rank` has left, for those who wait for it in some other way. Asking
- * makes the daemon find out, so ask again. Returns the group's error if it has failed, but does not
- * fail it. It waits only for this host's daemon. */
+ * makes the daemon find out, so ask again. Returns the group's error if it has failed, and sets
+ * `has_left` even then. It does not fail the group, and waits only for this host's daemon. */
 WEFT_API weft_status weft_group_has_left(weft_group* group, int rank, int* has_left);
 
 /* Fails the group on every rank with WEFT_ABORTED, quoting `reason`, which may be NULL. Requests

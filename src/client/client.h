@@ -219,6 +219,7 @@ class Client final : private CallEngine::Driver {
   void wake_watchdog();
   void tend_link(Instant now);
   void reintroduce();
+  void join_alone(const Join& join);
   void repeat_announcements();
   Instant end_of_patience(const Operation& operation, Instant silent_since, Duration least,
                           double part) const;
@@ -269,6 +270,7 @@ class Client final : private CallEngine::Driver {
   MemberNumber members_made_ = 0;
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;
   std::set<Incarnation> unused_tickets_;
+  std::map<Incarnation, Join> groups_of_tickets_;  // See draw_ticket().
 
   // By number: which host find_host() last found there. A file call means that host, though the
   // number may be another's by the time that a daemon sees the call.

@@ -9,6 +9,9 @@
 namespace weft::clients {
 namespace {
 
+// Tickets that are never used must leave the client room for its groups.
+constexpr size_t kMostTicketsWithGroups = 64;
+
 // Steps are counted on from a vote's least held, so that the next vote can tell whether any has
 // stood since. But the count must not wrap, and newcomers know only that it begins at 0.
 uint64_t first_step_after(const membership::Successor& decided) {
@@ -120,9 +123,20 @@ Result<std::shared_ptr<Membership>> Client::join_successor(const Membership& par
               timeout_of(parent), Inheritance{parent.incarnation, hand_down});
 }
 
+// Until it is used, a ticket is the only rank of a group of its own. So the daemon misses its
+// holder as it would any rank, and can tell a group that waits for the newcomer.
 Ticket Client::draw_ticket() {
   const std::lock_guard lock(mutex_);
-  return {*unused_tickets_.insert(draw_incarnation() & ~kKnowsUs).first, host()};
+  const Incarnation drawn = *unused_tickets_.insert(draw_incarnation() & ~kKnowsUs).first;
+  if (!broken_ && groups_of_tickets_.size() < kMostTicketsWithGroups) {
+    const Join join{.member = ++members_made_, .key = {drawn, mix(drawn)}, .incarnation = drawn};
+    join_alone(groups_of_tickets_[drawn] = join);
+  }
+  return {drawn, host()};
+}
+
+void Client::join_alone(const Join& join) {
+  send({encode(join, encode(host()))});
 }
 
 Invitation Client::invitation_to(const Membership& membership) {
@@ -163,7 +177,14 @@ Result<std::shared_ptr<Membership>> Client::join_as_newcomer(const Invitation& i
   };
   auto joined = join(invitation.key, static_cast<int>(own - invitation.roll.begin()),
                      invitation.hosts, invitation.timeout, Inheritance{*own, hand_down});
-  if (joined) give_ticket_back.cancel();
+  if (!joined) return joined;
+  give_ticket_back.cancel();
+  lock.lock();
+  if (const auto group = groups_of_tickets_.extract(*own)) {
+    const Join& alone = group.mapped();
+    send({encode(Leave{.member = alone.member})});
+    departed_.push_back({.number = alone.member, .member = {alone.key}});
+  }
   return joined;
 }
 

@@ -280,6 +280,7 @@ void Client::reintroduce() {
     restore(membership->key, membership->succeeded);
     if (membership->failure) link_.send({encode_abort(*membership)});
   }
+  for (const auto& [ticket, join] : groups_of_tickets_) join_alone(join);
   for (const Departure& each : departed_) {
     restore(each.member.key, each.succeeded);
     if (each.failure) {

@@ -19,7 +19,7 @@ def take_daemon_out(fabric: Fabric, fault: str) -> None:
     wait_for(lambda: fabric.pid("host0") is None if fault == "kill" else "State:\tT" in status.read_text(), "the fault")
 
 
-@pytest.mark.parametrize("case", ["with_a_bound_device", "after_a_death", "after_a_departure",
+@pytest.mark.parametrize("case", ["with_a_bound_device", "after_a_death", "after_a_departure", "after_a_second_death",
                                   "beside_a_rank_that_has_done_its_part", "after_a_change_of_folder"])
 def test_case(fabric: Fabric, tmp_path: Path, case: str) -> None:
     succeed(start_case(fabric, tmp_path, "forming", case, [0, 1, 2]))

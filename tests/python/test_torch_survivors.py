@@ -60,6 +60,11 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("newcomer", [0, 1, 2], [0, 1, 2]),
     ("death_on_every_host", [0, 0], [0]),
     ("death_on_every_host", [0, 1, 0, 1], [0, 1]),
+    ("death_on_every_host", [0, 0, 1], [0]),
+    ("long_step_without_a_host", [0, 1, 2, 2], [0, 1, 2]),
+    ("newcomer_that_dies", [0, 1, 1], [0, 1]),
+    ("early_close", [0, 0, 1, 2], [0, 1, 2, 3]),
+    ("different_calls", [0, 1], [0, 1]),
 ])
 def test_an_elastic_job_with_lasting_gradients(
         fabric: Fabric, tmp_path: Path, case: str, hosts: list[int], survivors: list[int]) -> None:

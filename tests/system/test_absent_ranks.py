@@ -4,9 +4,11 @@ import time
 
 import pytest
 
-from c_api import Library
+from c_api import Library, failure_of
 from fabrics import PATIENCE, Fabric, wait_for
 from surviving import NEVER, Job, Player, form_without_steps, job, restart, weft
+
+OUTAGES = "a restart before", "no daemon", "a restart after"
 
 
 def give_up_after(library: Library, player: Player, seconds: float) -> None:
@@ -33,6 +35,68 @@ def test_a_subset_misses_a_rank_that_went_before_it_joined(fabric: Fabric, job: 
     for barrier in [each.group.drop([3]).barrier() for each in players]:
         with pytest.raises(weft.PeerLostError, match="rank 2"):
             barrier.wait(PATIENCE)
+
+
+def go_during(outage: str, fabric: Fabric, client: "weft.Client") -> None:
+    host = client.host
+    client.is_cut_off()  # Its daemon has then read all that it has said.
+    if outage == "a restart before":
+        restart(fabric, host)
+        client.is_cut_off()
+    if outage == "no daemon":
+        fabric.run("fault", "kill", f"host{host}")
+        wait_for(lambda: fabric.pid(f"host{host}") is None)
+    client.close()
+    fabric.run("fault", "heal")
+    if outage == "a restart after":
+        restart(fabric, host)
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+@pytest.mark.parametrize("hosts", [[0, 1, 2], [0, 2, 2]], ids=["alone", "beside another"])
+def test_a_subset_misses_a_rank_that_went_around_a_restart(fabric: Fabric, job: Job, hosts: list[int], outage: str) -> None:
+    *players, _ = job.form(fabric, hosts, NEVER)
+    subsets = [each.group.subset(range(3)) for each in players]
+    go_during(outage, fabric, job.clients[2])
+    for barrier in [each.barrier() for each in subsets]:
+        with pytest.raises(weft.PeerLostError, match="rank 2"):
+            barrier.wait(PATIENCE)
+
+
+@pytest.mark.parametrize("outage", ["none", *OUTAGES])
+@pytest.mark.parametrize("hosts", [[0, 1], [0, 2], [2]], ids=["alone", "beside an old rank", "one host"])
+def test_a_newcomer_that_has_gone_is_not_waited_for(fabric: Fabric, job: Job, hosts: list[int], outage: str) -> None:
+    players, newcomer = job.form(fabric, hosts, NEVER), job.connect(fabric.socket(2))
+    tickets = [newcomer.draw_ticket()]
+    go_during(outage, fabric, newcomer)
+    job.on_each(players, lambda each: each.group.admit(tickets))
+    assert job.step([Player(each.group) for each in players], 1) == tuple(range(len(hosts)))
+
+
+def test_ranks_that_are_only_late_after_a_restart_are_waited_for(fabric: Fabric, job: Job) -> None:
+    players, newcomer = job.form(fabric, [0, 2], NEVER), job.connect(fabric.socket(2))
+    tickets = [newcomer.draw_ticket()]
+    restart(fabric, 2)
+    (invitation,) = set(job.on_each(players, lambda each: each.group.admit(tickets)))
+    barriers = [each.group.barrier() for each in players] + [players[0].group.subset([0, 1]).barrier()]
+    time.sleep(3)  # Long enough for several searches.
+    barriers += [newcomer.accept(invitation).barrier(), players[1].group.subset([0, 1]).barrier()]
+    for barrier in barriers:
+        barrier.wait(PATIENCE)
+
+
+def test_a_failed_group_still_tells_who_has_left(fabric: Fabric, job: Job, library: Library) -> None:
+    def has_left(rank: int) -> bool:
+        answer = ctypes.c_int()
+        failure = failure_of(lambda: library.call("group_has_left", asker.group._handle, rank, ctypes.byref(answer)))
+        assert "a bad batch" in str(failure)
+        return bool(answer.value)
+
+    asker, *_ = job.form(fabric, [0, 0, 1, 1, 2], NEVER)
+    asker.group.abort("a bad batch")
+    for rank in 1, 3, 4:
+        job.clients[rank].close()
+    wait_for(lambda: list(filter(has_left, range(5))) == [1, 3, 4])
 
 
 def test_a_host_that_has_forgotten_its_rank_counts_as_unreachable(fabric: Fabric, job: Job, library: Library) -> None:

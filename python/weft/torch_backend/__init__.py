@@ -10,6 +10,7 @@ PyTorch imports this module while it is itself being imported, so this one must 
     exits.py         what the end of the script does with unfinished work
     torchrun.py      keeps a host that is cut off out of torchrun's rendezvous
     elastic.py       a DDP job that loses hosts and takes them back; lobby.py is where those wait
+    successors.py    tells one that waits there whether the job still exists
 """
 
 import math

@@ -30,7 +30,8 @@ from .states import Stateful, copy_gradients, from_rank, load_exactly, send_stat
 
 _log = logging.getLogger("weft")
 
-_LOSSES = PeerLostError, TimedOutError, AbortedError
+# To the others, a rank that closes early has made a different call.
+_LOSSES = PeerLostError, TimedOutError, AbortedError, MismatchError
 
 # For a host that is silent in the vote. If it was only slow, it is soon admitted again.
 _GRACE = timedelta(seconds=1)
@@ -79,6 +80,7 @@ class ElasticJob:
         self._kept_gradients: list[torch.Tensor | None] | None = None  # Of a step that such a vote has let stand.
         self._earlier_gradients: list[torch.Tensor | None] = []  # As they were when the attempt began.
         self._fruitless_votes = 0
+        self._failure: Error | None = None  # That the next vote is about.
 
         dist.init_process_group(
             "weft", store=dist.HashStore(), rank=0, world_size=1, timeout=timeout, enable_reconfigure=True)
@@ -121,21 +123,30 @@ class ElasticJob:
 
     def close(self) -> None:
         """In place of destroy_process_group. Others may still need this rank's vote on the last step."""
-        if not self._is_excluded:
-            with contextlib.suppress(Error):
-                if not self._pass_barrier():
-                    self._backend.set_timeout(_LONGEST_LAST_VOTE)
-                    self._vote(self.step)
+        with contextlib.suppress(Error):  # A mismatch shows that others go on.
+            self._wait_for_all_to_close()
             if dist.get_rank() == 0 and not self._is_excluded:
                 self._lobby.close()
         self._lobby.stop()
         dist.destroy_process_group()
+
+    def _wait_for_all_to_close(self) -> None:
+        while not self._is_excluded:
+            try:
+                # No script makes this call, so it cannot pass for part of another rank's step.
+                dist.all_reduce(torch.zeros(61, dtype=torch.int8), op=dist.ReduceOp.BXOR)
+                return
+            except (PeerLostError, TimedOutError, AbortedError):
+                self._backend.set_timeout(_LONGEST_LAST_VOTE)
+                self._vote(self.step)
+                self._backend.set_timeout(self._timeout)
 
     def _has_failed(self) -> bool:
         try:
             self._backend.raise_if_failed()
         except _LOSSES as error:
             _log.warning("weft: step %d was interrupted: %s", self.step, error)
+            self._failure = error.with_traceback(None)
             return True
         return False
 
@@ -158,6 +169,7 @@ class ElasticJob:
         """
         self._unwrap()
         size = dist.get_world_size()
+        failure, self._failure = self._failure, None
         try:
             least = self._backend.go_on_with_survivors(2 * held + bool(self._offers), _GRACE)
         except (TimedOutError, UnavailableError):
@@ -168,13 +180,18 @@ class ElasticJob:
             self._is_excluded, self._is_founder, self._has_state = True, False, False
             self._offers, self._is_vote_open, self._kept_gradients = [], False, None
             self._drop_gradients()
+            self._lobby.beat_for(None)
             return 0
         self._is_vote_open = False
+        self._choose_writers()
         least_held, all_have_offers = divmod(least, 2)
         if least_held <= self.step:
             self._drop_gradients()
         if not all_have_offers:
             self._offers = []
+        if dist.get_world_size() == size and isinstance(failure, MismatchError):
+            self._has_gradients = False
+            raise failure
         self._fruitless_votes += dist.get_world_size() == size
         if self._fruitless_votes > _MOST_FRUITLESS_VOTES:
             raise MismatchError(f"step {self.step} keeps failing with no host lost: do all ranks make the same calls?")
@@ -210,6 +227,7 @@ class ElasticJob:
             self._unwrap()
             has_newcomers = self._is_excluded or bool(self._offers)
             if self._is_excluded:
+                self._lobby.note_exclusion(self._backend.hosts, dist.get_rank())
                 seconds = self._timeout.total_seconds()
                 self._backend.accept(self._lobby.await_invitation(self._backend.draw_ticket(), seconds))
                 self._is_excluded = False
@@ -241,13 +259,19 @@ class ElasticJob:
                 self._offers = offers  # They may yet be admitted, so the next attempt must ask again.
                 raise
             # The newcomers' hosts now count, so those that are left may be no majority without them.
-            hosts = self._backend.hosts
-            if dist.get_rank() in (0, *map(hosts.index, spread(sorted(set(hosts))))):
+            if self._choose_writers():
                 self._lobby.invite(offers, invitation)
         return True
 
+    def _choose_writers(self) -> bool:
+        """Whether this is one of the few ranks that write the heartbeat and invitations to the store."""
+        hosts, rank = self._backend.hosts, dist.get_rank()
+        is_chosen = rank in (0, *map(hosts.index, spread(sorted(set(hosts)))))
+        self._lobby.beat_for(hosts[rank] if is_chosen else None)
+        return is_chosen
+
     def _note_group(self, name: int) -> None:
-        self._lobby.note_group(name, self._backend.hosts, dist.get_rank())
+        self._lobby.note_group(name, self._backend.hosts)
 
     def _share_state(self) -> None:
         """The first rank that has come furthest gives its state to those behind it."""

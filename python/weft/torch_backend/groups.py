@@ -75,6 +75,8 @@ def _connect(store: dist.Store, timeout: timedelta, can_go_on: bool) -> Any:
     native = extension.load(while_compiling=lambda: ask_for_patience(store))
     close_groups_at_exit(os.getpid())
     _end_events_before_profilers_stop()
+    if torch.cuda.device_count() == 0:  # ShardedTensor gathers on any other device that a backend lists.
+        dist.Backend.backend_capability["weft"] = ["cpu"]
     socket = _absolute_path_of(os.environ.get("WEFT_SOCKET") or "/run/weft/socket")
     client = native.connect(os.fsencode(socket), timeout, unreachable)
     tell_agent_of(socket)

@@ -16,6 +16,7 @@ from torch.distributed import Store
 
 from .. import ExcludedError, PeerLostError, TimedOutError, UnavailableError, connect
 from .._reach import out_of_reach, spread
+from .successors import SuccessorWatch, beat, is_job_gone
 
 _NEWCOMERS_PAUSE_SECONDS = 0.02
 _SECONDS_BETWEEN_LOOKS = 0.2
@@ -59,7 +60,9 @@ class Lobby:
         self._invited: set[Offer] = set()
         self._invited_at: float | None = None  # This process, if it has made no step since.
         self._absence = 0.0
-        self._membership: tuple[int, int, set[int]] | None = None  # The last group's name, this host, and all.
+        self._group: tuple[int, set[int]] | None = None  # The last one's name, and its hosts.
+        self._successors: SuccessorWatch | None = None
+        self._beats_for: int | None = None  # This host.
         self._outage: str | None = None  # Of this host's daemon, when it was last asked.
         # Python would wait at its exit for any other kind of thread, even beside a store that is silent.
         self._thread = threading.Thread(target=self._serve, name="weft lobby", daemon=True)
@@ -80,8 +83,16 @@ class Lobby:
         for offer in offers:
             self._writes.put((f"invitation/{offer.ticket.hex()}", invitation.hex()))
 
-    def note_group(self, name: int, hosts: Sequence[int], rank: int) -> None:
-        self._membership = name, hosts[rank], set(hosts)
+    def note_group(self, name: int, hosts: Sequence[int]) -> None:
+        self._group = name, set(hosts)
+
+    def beat_for(self, host: int | None) -> None:
+        self._beats_for = host
+
+    def note_exclusion(self, hosts: Sequence[int], rank: int) -> None:
+        self._is_looking, self._beats_for = False, None
+        group, self._group = self._group, None
+        self._successors = SuccessorWatch(self._store, *group, hosts, rank) if group else None
 
     def note_step(self) -> None:
         self._invited_at, self._absence = None, 0.0
@@ -96,8 +107,6 @@ class Lobby:
 
     def await_invitation(self, ticket: bytes, seconds: float) -> bytes:
         """`seconds` count from when the job last took note of this process."""
-        self._is_looking = False
-        self._report_exclusion()
         store, key = self._store, f"invitation/{ticket.hex()}"
         noted_at = returns_at = time.monotonic() + self._lengthen_absence()
         offered_in = None
@@ -108,8 +117,10 @@ class Lobby:
                 return bytes.fromhex(store.get(key).decode())
             if store.check(["closed"]):
                 raise ExcludedError("the job of this store has ended: a new job needs a new store")
-            if store.check(["lost"]):
-                raise PeerLostError("the job is gone, since each of its hosts has lost a process: a new job needs a new store")
+            if self._successors and not self._successors.look():
+                self._successors = None
+            if is_job_gone(store):
+                raise PeerLostError("the job is gone, since most of its hosts have lost a process: a new job needs a new store")
             if offered_in not in (None, round_now):
                 offered_in, noted_at = None, time.monotonic()
             if offered_in is None and time.monotonic() >= returns_at and self._offer(ticket, round_now):
@@ -117,14 +128,6 @@ class Lobby:
             time.sleep(_NEWCOMERS_PAUSE_SECONDS)
         cause = self._outage or "a new job needs a new store"
         raise TimedOutError(f"no job has admitted this process in {seconds:g} s: {cause}")
-
-    def _report_exclusion(self) -> None:
-        """If every host of a group is left out, nobody has gone on who could admit them."""
-        if self._membership is not None:
-            (name, own, hosts), self._membership = self._membership, None
-            self._store.set(f"excluded/{name}/{own}", "")
-            if self._store.check([f"excluded/{name}/{host}" for host in hosts]):
-                self._store.set("lost", "")
 
     def _lengthen_absence(self) -> float:
         """One that is left out before its first step may have a fault that no check here finds."""
@@ -158,6 +161,8 @@ class Lobby:
                         return
                     self._store.set(*write)
                 except queue.Empty:
+                    if (host := self._beats_for) is not None:
+                        beat(self._store, host)
                     if self._is_looking:
                         self._found = time.monotonic(), self._find_offers()
 

@@ -1,7 +1,7 @@
-"""Finds that a rank of the default group is gone, while a new group waits for it in the store."""
+"""Finds that a rank of the default group is gone, while this one waits for it in the store."""
 
+import contextlib
 import itertools
-import re
 import threading
 import time
 from typing import Sequence
@@ -14,9 +14,6 @@ from . import extension
 _PERIOD_SECONDS = 0.25
 _RANKS_IN_PERIOD = 32  # The daemon asks after no more.
 
-# A failed group tells only in words whom it has lost. The second form is that of exits.terms().
-_LOST_RANK = re.compile(r"rank (\d+) on \S+ (?:died|left its group|aborted its group: it raised)")
-
 
 class LossWatch:
     def __init__(self, ranks: Sequence[int]) -> None:
@@ -25,7 +22,7 @@ class LossWatch:
         backends = [world._get_backend(each) for each in world._device_types] if ranks and world else []
         self._backend = next((each for each in backends if isinstance(each, extension.load().Backend)), None)
         self._ranks = ranks
-        self._turns = itertools.cycle(ranks)
+        self._turns = itertools.cycle(enumerate(ranks))
         self._due_at = time.monotonic() + _PERIOD_SECONDS
         self._losses: dict[int, Error] = {}
 
@@ -38,15 +35,8 @@ class LossWatch:
 
     def _ask(self) -> None:
         assert self._backend is not None
-        try:
-            for rank in itertools.islice(self._turns, min(len(self._ranks), _RANKS_IN_PERIOD)):
+        with contextlib.suppress(Error):  # The group has been destroyed.
+            for place, rank in itertools.islice(self._turns, min(len(self._ranks), _RANKS_IN_PERIOD)):
                 if self._backend.has_left(rank):
-                    self._note(rank, PeerLostError(f"rank {rank} has left, or ended"))
+                    self._losses[place] = PeerLostError(f"the group cannot be formed: rank {rank} has left, or ended")
             self._due_at = time.monotonic() + _PERIOD_SECONDS
-        except Error as failure:
-            # Otherwise the survivors of a failure may be forming a group of their own.
-            if (lost := _LOST_RANK.match(str(failure))) and int(lost[1]) in self._ranks:
-                self._note(int(lost[1]), failure)
-
-    def _note(self, rank: int, loss: Error) -> None:
-        self._losses.setdefault(self._ranks.index(rank), type(loss)(f"the group cannot be formed: {loss}"))

@@ -118,10 +118,14 @@ weft_status weft_group_has_left(weft_group* group, int rank, int* has_left) {
     if (rank < 0 || rank >= weft_group_size(group)) {
       return invalid("there is no rank {} in a group of {}", rank, weft_group_size(group));
     }
+    *has_left = 0;
     const Result<bool> answer = client.has_left(*group->membership(), rank);
     if (!answer) return answer.error();
-    *has_left = *answer ? 1 : 0;
-    return {};
+    if (!*answer) return {};
+    *has_left = 1;
+    // The daemon tells of a failure only in place of a no, which is its answer for this very rank.
+    const Result<bool> own = client.has_left(*group->membership(), weft_group_rank(group));
+    return own ? Status() : own.error();
   });
 }
 

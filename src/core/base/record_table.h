@@ -17,7 +17,15 @@ namespace weft {
 // and its loss may cost time, but never a right answer.
 class RecordTable {
  public:
-  enum class Kind : uint8_t { kRank, kSuccesses, kFailure, kClient, kFilledPiece, kDeadLink };
+  enum class Kind : uint8_t {
+    kRank,
+    kSuccesses,
+    kFailure,
+    kClient,
+    kFilledPiece,
+    kDeadLink,
+    kIncarnation
+  };
   using Row = uint32_t;
   static constexpr Row kNoRow = UINT32_MAX;
   static constexpr size_t kRowWords = 8;

@@ -92,6 +92,10 @@ void GroupVote::attach(const LocalRank& rank) {
 }
 
 void GroupVote::detach(int rank) {
+  if (!ranks_.empty() && !has(rank) && rank >= first_newcomer() && can_stay_without_newcomers()) {
+    has_lost_a_newcomer_ = true;
+    return;
+  }
   if (const auto gone = ranks_.extract(rank); gone && !gone.mapped().has_joined_successor) {
     deserters_.insert(rank);
   }
@@ -140,14 +144,19 @@ int GroupVote::first_newcomer() const {
   return group_.roster->ranks() - static_cast<int>(newcomers);
 }
 
+bool GroupVote::can_stay_without_newcomers() const {
+  const int first = group_.roster->ranks_of(self_).front();
+  return !has_all_ranks() && !has_met(first) && first < first_newcomer();
+}
+
 bool GroupVote::has_waited_for_newcomers() const {
-  const std::span<const int> own = group_.roster->ranks_of(self_);
-  if (has_all_ranks() || has_met(own.front()) || own.front() >= first_newcomer()) return false;
-  return std::ranges::all_of(own, [&](int number) {
+  if (!can_stay_without_newcomers()) return false;
+  return std::ranges::all_of(group_.roster->ranks_of(self_), [&](int number) {
     if (number >= first_newcomer()) return true;
     const auto rank = ranks_.find(number);
     return rank != ranks_.end() && rank->second.call &&
-           rounds_ - rank->second.call->made_in >= rank->second.call->terms.newcomer_rounds;
+           (has_lost_a_newcomer_ ||
+            rounds_ - rank->second.call->made_in >= rank->second.call->terms.newcomer_rounds);
   });
 }
 

@@ -72,6 +72,7 @@ class GroupVote {
   bool has_all_ranks() const { return ranks_.size() == group_.roster->ranks_of(self_).size(); }
   bool can_vote();
   int first_newcomer() const;
+  bool can_stay_without_newcomers() const;
   bool has_waited_for_newcomers() const;
   void report_round(Instant now);
   void stand_by(const Vote& vote);
@@ -89,6 +90,7 @@ class GroupVote {
   uint64_t roll_ = 0;        // Until it is known.
   bool is_voting_ = false;
   bool is_outdated_ = false;
+  bool has_lost_a_newcomer_ = false;  // Before it joined.
   bool is_without_newcomers_ = false;
   std::optional<SavedVote> parent_;
   std::vector<uint64_t> ancestors_;

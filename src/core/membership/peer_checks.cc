@@ -18,6 +18,13 @@ constexpr Duration kLongestGapInAnswers = 3500ms;
 constexpr Duration kPingPeriod = 40ms;
 constexpr size_t kMostPingsInPeriod = 8;
 
+bool may_be_newcomer(const GroupVote& parent, Incarnation sought, HostId self) {
+  const Roster& roster = *parent.group().roster;
+  return parent.has_ranks() && !parent.is_excluded() &&
+         std::ranges::none_of(roster.ranks_of(roster.member_at(self)),
+                              [&](int rank) { return parent.incarnation_of(rank) == sought; });
+}
+
 }  // namespace
 
 void Service::search_for(GroupId group, int rank, Duration unreachable_timeout, Instant now) {
@@ -52,6 +59,12 @@ bool Service::is_unknown(GroupId group, const Message& search) {
   const auto parent = parent_of_.find(group);
   const bool was_here =
       parent != parent_of_.end() && groups_.at(parent->second).vote.has_lost(search.held);
+  // If a newcomer were found gone before this host's old ranks have joined, they would count as
+  // lost with it.
+  if (parent != parent_of_.end() && !groups_.contains(group) &&
+      may_be_newcomer(groups_.at(parent->second).vote, search.held, self_)) {
+    return true;
+  }
   return !look_for_rank_({group, search.rank}, search.held, was_here);
 }
 

@@ -6,6 +6,14 @@
 #include "core/transport/transport.h"
 
 namespace weft {
+namespace {
+
+// No message has the last number of a lap.
+bool asks_only_after_rank(const OperationId& id) {
+  return id.sequence >= kFirstSendSequence && queue_of(id.sequence + 1) != queue_of(id.sequence);
+}
+
+}  // namespace
 
 void Transport::receive_warning(const StallWarning& warning, HostId witness, Instant now) {
   const auto news = news_.find(warning.group);
@@ -42,6 +50,8 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
   if (outcomes_.succeeded_for(asked)) return reply(kSucceeded, {}, kOperator);
   if (const Error* failure = outcomes_.failure_of(asked.group)) {
     send(Abort{asked.group, *failure}.to_packet(), {asker, OperationId{asked.group}});
+    // The failure names only the first loss, and the asker's ranks may be forming another group.
+    if (asks_only_after_rank(asked)) report_departure(asked, asker);
     return;
   }
   if (report_departure(asked, asker)) return;

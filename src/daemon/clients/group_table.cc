@@ -191,7 +191,7 @@ void GroupTable::note_failure(GroupId id) {
 }
 
 bool GroupTable::look_for(const GroupRank& rank, Incarnation incarnation, bool was_here) {
-  using enum MembershipTable::Whereabouts::Kind;
+  using enum Whereabouts::Kind;
   const auto [kind, user] = memberships_.look_for(rank, incarnation);
   if (kind == kHereOrLate) return true;
   if (kind == kUnknown && !was_here) return false;

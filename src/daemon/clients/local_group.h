@@ -79,6 +79,7 @@ class LocalGroup {
   Result<bool> offer_send(Sequence sequence, bool announces, Instant now);
 
   // As far as this host knows. If it does not, it asks the rank's own host, on behalf of `asker`.
+  // A group that has failed gives its error in place of a no.
   Result<bool> has_left(int rank, int asker, Instant now);
 
   // Tells every host. Operations that are running end when the transport has let go of them.
@@ -150,6 +151,7 @@ class LocalGroup {
   Status check_a_sender_remains(int receiver, Duration unreachable_timeout, SlotTable& asker,
                                 Instant now);
   void answer_offer(Sequence sequence, Instant now);
+  void ask_in_turn(int rank, int asker, Instant now);
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void log_if_changed(const Collective& collective, const Relief& relief);

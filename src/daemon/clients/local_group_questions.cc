@@ -73,12 +73,17 @@ void LocalGroup::answer_offer(Sequence sequence, Instant now) {
 }
 
 Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
+  hear_of_failure(now);
+  const bool is_here = roster_->host_of(rank) == daemon_.self;
+  if (is_here ? has_gone(rank) : senders_.has_departed(rank)) return true;
+  if (!is_here) ask_in_turn(rank, asker, now);
+  if (failure_) return *failure_;
+  return false;
+}
+
+void LocalGroup::ask_in_turn(int rank, int asker, Instant now) {
   // A client that asks in a loop must not fill the control class with questions.
   constexpr int kMostQuestionsInPeriod = 32;
-  hear_of_failure(now);
-  if (failure_) return *failure_;
-  if (roster_->host_of(rank) == daemon_.self) return has_gone(rank);
-  if (senders_.has_departed(rank)) return true;
   if (now >= questions_renewed_at_) {
     questions_renewed_at_ = now + kGatheringCheckPeriod;
     questions_left_ = kMostQuestionsInPeriod;
@@ -89,7 +94,6 @@ Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
     const int next = unsent_questions_.oldest();
     ask_after(next, *unsent_questions_.take(next), now);
   }
-  return false;
 }
 
 std::vector<Sequence> LocalGroup::sends_waiting_for(int receiver) const {

@@ -28,6 +28,7 @@ MembershipTable::MembershipTable(RecordTable& table, std::unique_ptr<PresenceWat
     : table_(table),
       presences_(std::move(presences)),
       pid_namespace_(own_pid_namespace()),
+      incarnations_(table, kMostGone),
       awaited_(table.read<Record>()),
       next_look_(now + kBetweenLooks) {
   for (auto& [row, record] : awaited_) {
@@ -39,6 +40,7 @@ MembershipTable::MembershipTable(RecordTable& table, std::unique_ptr<PresenceWat
   }
   std::ranges::sort(awaited_, {}, [](const auto& each) { return each.second.name(); });
   test_locks();
+  if (awaited_.empty()) incarnations_.give_up_inherited();
 }
 
 MembershipTable::Admission MembershipTable::join(const GroupRank& rank, uint64_t roster_hash,
@@ -54,7 +56,7 @@ MembershipTable::Admission MembershipTable::join(const GroupRank& rank, uint64_t
       Record{rank.group, rank.rank, user, 0, owner.process, pid_namespace_, owner.presence});
   member.incarnation = incarnation & ~kKnowsUs;
   if (member.incarnation != 0) {
-    ++incarnations_.try_emplace(member.incarnation, Process{.user = user}).first->second.groups;
+    incarnations_.note_join(member.incarnation, user, member.row != RecordTable::kNoRow);
   }
   stop_awaiting(rank);
   return Admission::kAdmitted;
@@ -78,7 +80,7 @@ void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
   }
   while (rows_of_gone_.size() > kMostGone) table_.erase(rows_of_gone_.pop());
   table_.erase(std::exchange(member.row, RecordTable::kNoRow));
-  if (member.incarnation != 0) note_one_group_less(std::exchange(member.incarnation, 0));
+  if (member.incarnation != 0) incarnations_.note_departure(std::exchange(member.incarnation, 0));
   stop_awaiting(rank);
 
   if (!is_news || has_ranks(rank.group)) return;
@@ -95,24 +97,10 @@ void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
   }
 }
 
-void MembershipTable::note_one_group_less(Incarnation incarnation) {
-  Process& process = incarnations_.at(incarnation);
-  if (--process.groups > 0) return;
-  Ring<Incarnation>& gone = in_no_group_[process.user];
-  gone.push(incarnation);
-  if (gone.size() <= kMostGone) return;
-  const auto oldest = incarnations_.find(gone.pop());
-  if (oldest != incarnations_.end() && oldest->second.groups == 0) incarnations_.erase(oldest);
-}
-
-MembershipTable::Whereabouts MembershipTable::look_for(const GroupRank& rank,
-                                                       Incarnation incarnation) const {
+Whereabouts MembershipTable::look_for(const GroupRank& rank, Incarnation incarnation) const {
   // While an earlier daemon's ranks are awaited, this may be one of them.
   if (members_.contains(rank) || !awaited_.empty()) return {};
-  const auto found = incarnations_.find(incarnation);
-  if (found == incarnations_.end()) return {Whereabouts::Kind::kUnknown};
-  if (found->second.groups > 0) return {};
-  return {Whereabouts::Kind::kGone, found->second.user};
+  return incarnations_.look_for(incarnation);
 }
 
 size_t MembershipTable::first_awaited_from(const GroupRank& rank) const {
@@ -161,6 +149,7 @@ std::vector<MembershipTable::Record> MembershipTable::look_for_gone(Instant now)
   if (now < deadline()) return gone;
   next_look_ = now + kBetweenLooks;
   std::erase_if(awaited_, [](const auto& each) { return each.first == RecordTable::kNoRow; });
+  if (awaited_.empty()) incarnations_.give_up_inherited();
   const std::set<uint64_t> unlocked = test_locks();
   std::map<pid_t, bool> has_ended{{0, false}};
   for (const auto& [row, record] : awaited_) {

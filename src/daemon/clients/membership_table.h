@@ -9,6 +9,7 @@
 #include "core/base/ring.h"
 #include "core/collective/rank_records.h"
 #include "core/transport/request.h"
+#include "daemon/clients/incarnation_table.h"
 #include "daemon/clients/presence_watch.h"
 
 namespace weft::clients {
@@ -50,12 +51,7 @@ class MembershipTable {
   std::optional<int> find_gone(const OperationId& id) const;  // One that has a part in it.
   bool has_ranks(GroupId group) const;                        // That are here, or may come back.
 
-  // A rank keeps its incarnation in subsets and successors, and joins those only while it is in
-  // their parent. So one that is in no group any more will never join another.
-  struct Whereabouts {
-    enum class Kind { kHereOrLate, kGone, kUnknown } kind = Kind::kHereOrLate;
-    UserId user = kOperator;
-  };
+  // For a rank that may never have joined.
   Whereabouts look_for(const GroupRank& rank, Incarnation incarnation) const;
 
   // Earlier daemons' ranks that will never come back, until note_gone() has been told of each.
@@ -69,10 +65,6 @@ class MembershipTable {
     RecordTable::Row row = RecordTable::kNoRow;  // While it is here.
     Incarnation incarnation = 0;                 // Likewise.
   };
-  struct Process {
-    int groups = 0;
-    UserId user = kOperator;
-  };
   struct VacantGroups {
     Ring<std::pair<GroupId, size_t>> groups;  // With their ranks, the oldest first.
     size_t ranks = 0;
@@ -82,7 +74,6 @@ class MembershipTable {
   size_t count_ranks(GroupId group) const;
   size_t first_awaited_from(const GroupRank& rank) const;
   void stop_awaiting(const GroupRank& rank);
-  void note_one_group_less(Incarnation incarnation);
   std::set<uint64_t> test_locks();
 
   RecordTable& table_;
@@ -91,8 +82,7 @@ class MembershipTable {
   std::map<GroupRank, Member> members_;
   std::map<UserId, VacantGroups> vacant_;  // Kept apart, so that no user pushes out another's.
   Ring<RecordTable::Row> rows_of_gone_;
-  std::map<Incarnation, Process> incarnations_;
-  std::map<UserId, Ring<Incarnation>> in_no_group_;
+  IncarnationTable incarnations_;
 
   // Earlier daemons' ranks, sorted. There may be a million, and a map would take seconds to build.
   Awaited awaited_;

@@ -2,6 +2,7 @@
 import functools
 import os
 import sys
+import time
 from typing import Callable
 
 import pytest
@@ -12,6 +13,9 @@ from torch.nn.parallel import DistributedDataParallel
 import weft
 from new_ranks import ME, SIZE, STORE, meet
 from weft.torch_backend.elastic import ElasticJob
+from weft.torch_backend.lobby import Lobby
+
+SECONDS_OF_SILENCE = 10  # After which a job counts as gone.
 
 
 class Sum(torch.nn.Module):
@@ -91,6 +95,54 @@ def death_on_every_host() -> None:
     with pytest.raises(weft.PeerLostError, match="the job is gone"):
         while True:
             step_with_a_death(job, *range(SIZE // 2, SIZE))
+    job.close()
+
+
+def long_step_without_a_host() -> None:
+    """The rank that was left out must not take the job for gone."""
+    job, was_left_out = ElasticJob(STORE, SIZE, Sum()), ME == SIZE - 2
+    while step_with_a_death(job, SIZE - 1):
+        pass
+    time.sleep(0 if was_left_out else SECONDS_OF_SILENCE + 1)
+    step_with_a_death(job)
+    while dist.get_world_size() < SIZE - 1:
+        step_with_a_death(job)
+    job.close()
+
+
+def newcomer_that_dies() -> None:
+    os.environ["WEFT_UNREACHABLE_TIMEOUT"] = "0"
+    meet("started", range(SIZE))
+    if ME == SIZE - 1:
+        STORE.wait(["founded"])
+        wait = Lobby.await_invitation
+        Lobby.await_invitation = lambda *arguments: (wait(*arguments), STORE.set("dead", ""), os._exit(0))
+    job, deaths = ElasticJob(STORE, SIZE - 1, Sum()), torch.zeros(1)
+    while not deaths.item():
+        with job.attempt():
+            dist.all_reduce(deaths.fill_(STORE.check(["dead"])))
+        assert job.commit() and dist.get_world_size() == SIZE - 1
+    job.close()
+
+
+def early_close() -> None:
+    """Rank 0 closes where the others sum a count. The other rank of its host must be admitted again."""
+    job, count = ElasticJob(STORE, SIZE, Sum()), torch.tensor([0])
+    closes_early = dist.get_rank() == 0
+    while count.item() != SIZE - 1 and not closes_early:
+        with job.attempt():
+            dist.all_reduce(count.fill_(1))
+            assert count.item() == dist.get_world_size(), "wrong answer"
+        job.commit()
+    job.close()
+
+
+def different_calls() -> None:
+    job = ElasticJob(STORE, SIZE, Sum())
+    with pytest.raises(weft.MismatchError, match="float32"):
+        with job.attempt():
+            dist.all_reduce(torch.ones(1 + ME))
+        job.commit()
     job.close()
 
 

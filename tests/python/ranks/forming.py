@@ -53,6 +53,18 @@ def after_a_departure() -> None:
     without_a_rank(dist.destroy_process_group)
 
 
+def after_a_second_death() -> None:
+    if RANK == 2:
+        hear("ready 0"), hear("ready 1")
+        os._exit(0)
+    with pytest.raises(weft.PeerLostError, match="rank 2"):
+        dist.barrier()
+    if RANK == 1:
+        os._exit(0)
+    with pytest.raises(weft.PeerLostError, match="rank 1"):
+        dist.new_group([0, 1])
+
+
 def beside_a_rank_that_has_done_its_part() -> None:
     """Rank 1 forms the group and leaves, and only then does rank 2 confirm it."""
     def unpack_late(packed: bytes) -> bytes:

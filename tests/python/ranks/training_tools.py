@@ -4,6 +4,8 @@ import sys
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as checkpoint
+from torch.distributed._shard import sharded_tensor
+from torch.distributed._shard.sharding_spec import ChunkShardingSpec
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
@@ -47,6 +49,13 @@ def profiled():
     assert event.time_range.elapsed_us() > 0
 
 
+def sharded_tensor_gathered():
+    spec = ChunkShardingSpec(0, [f"rank:{rank}/cpu" for rank in range(SIZE)])
+    whole = torch.zeros(SIZE, 2) if RANK == 0 else None
+    sharded_tensor.ones(spec, SIZE, 2).gather(0, whole)
+    assert whole is None or whole.eq(1).all()
+
+
 def saved_in_the_background():
     mesh = dist.init_device_mesh("cpu", [SIZE])
     model, loaded = (fully_shard(make_model(seed), mesh=mesh) for seed in (0, 1))
@@ -63,6 +72,7 @@ def saved_in_the_background():
 
 compiled()
 profiled()
+sharded_tensor_gathered()
 saved_in_the_background()
 dist.destroy_process_group()
 print("all well")

@@ -369,8 +369,13 @@ Connection Group::connection() {
 
 bool Group::has_left(int rank) {
   int answer = 0;
-  check(weft_group_has_left(handles()->group.get(), rank, &answer));
+  weft_group_has_left(handles()->group.get(), rank, &answer);
   return answer != 0;
+}
+
+void Group::throw_if_failed() {
+  int unused = 0;
+  check(weft_group_has_left(handles()->group.get(), rank_, &unused));
 }
 
 void Group::require_own_process() const {

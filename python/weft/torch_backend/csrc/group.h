@@ -71,8 +71,8 @@ class Group : public std::enable_shared_from_this<Group> {
   // Throws once the group is closed.
   std::shared_ptr<Handles> handles();
   Connection connection();  // Null once the group is closed.
-  bool has_left(int rank);  // Throws if the group has failed.
-  void throw_if_failed() { has_left(rank_); }
+  bool has_left(int rank);  // Also if the group has failed.
+  void throw_if_failed();
   bool is_inherited() const { return process_ != getpid(); }
   void require_own_process() const;
 
