@@ -39,3 +39,18 @@ The median VM was 78% busy, and the hypervisor withheld at most 0.3 cores from o
 
 The audit ran on 7 VMs with two planes, since size adds nothing to that question. Two leaves' machines and two with hosts lost their power in turn, under load. Every promise was kept in 9,653 calls and 81 files,
 and none failed for a leaf's cut.
+
+## The wait for a stalled host
+
+On fast links most of that step's cost has another cause. A verdict on a host's own cable waits 1 ms, in case its kernel has stalled. With one plane that costs nothing, but with several the collective keeps its plan meanwhile.
+Acknowledgements that arrive by another port show that the host runs, so the verdict need not wait then. On 16 simulated hosts with two ports of 100 Gb/s:
+
+| MiB, and when the leaf dies | 16, 0.5 ms | 16, 1 ms | 32, 1 ms | 32, 2 ms | 64, 1 ms | 64, 2 ms | 64, 4 ms |
+|---|---|---|---|---|---|---|---|
+| the worst step, with the wait | 1.65 | 1.63 | 1.91 | 1.46 | 1.52 | 1.28 | 1.45 |
+| that, and the new plan goes back a slice | 1.65 | 1.61 | 1.91 | 1.46 | 1.50 | 1.30 | 1.43 |
+| without the wait, while another port is answered | 1.34 | 1.40 | 1.26 | 1.23 | 1.15 | 1.18 | 1.19 |
+
+The price is that a stall of only one port's queue, of under 1 ms, can get that port failed until its probation. Where `stall_allowance` is longer, as on processes, nothing changes.
+
+**It has not been kept yet.** It redraws every seed and scenario that has planes, and was not run on `sim-planes-faults`. It passed the 16 worlds and 1,599 seeds of `--planes` that CI runs.
