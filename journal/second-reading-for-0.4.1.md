@@ -58,7 +58,7 @@ The likeliest come first.
 
 ## Later changes
 
-A model read these, from `a3aa92cd` to `2f1471ba`. It had written none of them, and built and ran none.
+A model read these, from `a3aa92cd` to `41409f5c`, and built and ran none. It had written none of them, but for two scripts of open bugs and the test of the list of promises.
 
 ### Looser, or narrower
 
@@ -78,8 +78,10 @@ A model read these, from `a3aa92cd` to `2f1471ba`. It had written none of them, 
 | The test of CollNet's windows repeats a call that is put off. | NCCL does so too. It checks the same bytes, and a second order of nodes. |
 | The expected failure for a lazy conjugate became `lazy_signs.py`. | Stricter: 15 calls, and a refusal no longer passes. |
 | `test_a_late_rank_that_names_another_root` | The old one was wrong: it demanded that the root succeed. Now all three ranks must get the mismatch. |
-| *A death costs no timeout*, *what is sent is received* and `blocking_calls_wake_no_other_thread` | Each is tightened as the first table asks. The two checkers still excuse a listed bug each: a newcomer that is killed before it joins, and a failed write that may have waited for an earlier call. |
+| *A death costs no timeout*, *what is sent is received* and `blocking_calls_wake_no_other_thread` | Each is tightened as the first table asks. The two checkers still have an excuse each. One is for a listed bug: a failed write that may have waited for an earlier call. The other, for a newcomer that is killed before it joins, has outlived most of its bug, so only tests on real processes guard that mend. |
 | The plans of `--elastic` | They draw plain calls too, and kill newcomers. On a host that has a newcomer, no other rank is killed. |
+| `gather_that_one_rank_never_calls` | It demands the error on every rank again. |
+| A scenario's result blames a leaf or a plane only if its ports were failed at once. | The old measure was wrong: it blamed a leaf whose ports had failed in turn. Every failed link is still named, by itself or by its switch, and no scenario's limit changed. |
 | A unit test may take 2,400 s. | That limit only ends a hang. |
 | A machine's ranks in the audit begin in one group. | The old one was wrong, and no checker changed. |
 | The stand-ins of `test_many_ranks.py`, the planted bugs that followed moved code, and shared fixtures. | They demand the same. |
