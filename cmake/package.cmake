@@ -1,7 +1,7 @@
 # `./dev package`: all that install.cmake installs, as a Debian package, with the systemd units.
 # DPDK's plugin is a second package, since only it depends on DPDK.
 install(FILES deploy/weft.service deploy/weft-controller.service deploy/weft-testbed.service
-        DESTINATION lib/systemd/system)
+        deploy/weft-ports.service DESTINATION lib/systemd/system)
 install(FILES deploy/debian/sysusers.conf DESTINATION lib/sysusers.d RENAME weft.conf)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC PATTERN data EXCLUDE)

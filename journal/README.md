@@ -629,3 +629,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A subset waited out its timeout for a rank that died around a restart of its daemon](a-subset-waits-for-a-rank-that-a-restart-forgot.md)
 - [One rank's `finally: job.close()` ended a whole `ElasticJob`](one-ranks-close-ends-an-elastic-job.md)
 - [`ShardedTensor.gather` chose CUDA on a machine with no GPU](sharded-tensor-gathers-on-a-missing-gpu.md)
+- [A new fabric listed an earlier one's sends as its own failures](new-fabric-inherits-intents.md)
+- [The page and the metrics missed what `weft status` fails for](page-and-metrics-miss-problems.md)

@@ -93,7 +93,10 @@ A job that lends over a quarter of either now fails until the operator allows `u
 There such a call is caught less often, and an earlier library counts for up to 1 GiB more.
 The daemon wrote that word into a hole, as it did the name of an adapter, so the library now touches that page first too. `test_the_library_needs_none_of_that_share` caught it.
 
-**Left.** What is only presumed is not passed to the next daemon: `tests/open_bugs/restart_forgets_loans.py`. That daemon could not see it end, so each honest job that ended during a restart would cost its user a part of the share until the machine restarted.
+**A share for each restart, again.** What was only presumed was not passed to the next daemon. That could not see it end, so each honest job that ended during a restart would have cost its user a part of the share.
+Now `weft-watches` holds one instance of inotify for a host's daemons in turn, and `fills.presumed` lists the regions by their watches. The next daemon counts exactly those whose watch lives, and sees them end.
+**Tests:** `test_restarts_give_no_second_share_and_count_nothing_twice`, which fails without it, and the one after it. **Cost:** one more small process where `userfaultfd` is forbidden, which outlives the daemon until
+its tenants' memory is gone. If it is killed too, as when the daemon's whole container is replaced, the count starts afresh.
 
 **`systemctl stop` gives no share.** That was a misreading. `fills` lies beside the real socket, in the node's folder under `/var/lib/weft`, and `/run/weft` has only links.
 

@@ -336,7 +336,12 @@ function draw(status) {
     `${controller.name}, epoch ${controller.epoch}`,
     controller.telemetry ? clock(status.time) : "telemetry is off: this is what `weft status` last saw",
   ].join(" \u00b7 ");
-  setVerdict(problems.length ? counted(problems.length, "problem") : "All is well", problems.length === 0);
+  const troubles = [
+    problems.length && counted(problems.length, "problem"),
+    !controller.serving && `${controller.name} does not serve`,
+    controller.store_error,
+  ].filter(Boolean);
+  setVerdict(troubles.join(" \u00b7 ") || "All is well", troubles.length === 0);
   const view = viewOf(status);
   drawChoices(status, view);
   const switches = { leaf_names: leavesOf(status, view.stretch), spine_names: view.shown.spines };

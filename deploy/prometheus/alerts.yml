@@ -78,6 +78,12 @@ groups:
         annotations:
           summary: 'Steps take {{ $value | printf "%.2f" }} times their ideal.'
 
+      - alert: WeftDrainInUse
+        expr: weft_drain_in_use == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Some hosts have no path left but a drained one. Unplug nothing; see weft status."
+
       - alert: WeftNoController
         expr: absent(weft_controller_serving == 1)
         for: 2m

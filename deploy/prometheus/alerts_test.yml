@@ -92,3 +92,16 @@ tests:
           - exp_labels: {severity: warning, instance: large}
             exp_annotations:
               summary: Steps take 1.50 times their ideal.
+
+  - name: a drain that hosts must use alerts at once
+    interval: 1m
+    input_series:
+      - {series: weft_drain_in_use, values: 0 0 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WeftDrainInUse, exp_alerts: []}
+      - eval_time: 2m
+        alertname: WeftDrainInUse
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Some hosts have no path left but a drained one. Unplug nothing; see weft status.

@@ -31,7 +31,7 @@ constexpr const char* kUnmarked = "unmarked";
 constexpr std::string_view kNotes[] = {"memberships", "aborts"};
 constexpr std::string_view kRecords[] = {"path-set", "controller", "transfers"};
 constexpr std::string_view kConfigs[] = {"path-set", "controller"};
-constexpr std::string_view kDeliveries[] = {"received", "users"};
+constexpr std::string_view kDeliveries[] = {"received", "users", "intents"};
 
 // The functions below throw, as std::filesystem does, and claim() catches.
 void check(bool has_succeeded, const char* action, const fs::path& path) {

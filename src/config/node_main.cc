@@ -47,7 +47,7 @@ Status load_and_run(const std::string& directory, const std::string& name,
   if (!cluster) return cluster.error();
   const Result<NodeId> self = choose_node(*cluster, name, program.role);
   if (!self) return self.error();
-  if (program.before_threads != nullptr) program.before_threads(*cluster);
+  if (program.before_threads != nullptr) program.before_threads(*cluster, *self);
   return run_as_node(*cluster, *self, program.run);
 }
 

@@ -20,7 +20,7 @@ struct NodeProgram {
   const char* summary;
   const char* role;  // How the names of the nodes that it can be begin, such as "host".
   NodeBody run;
-  void (*before_threads)(const Cluster& cluster) = nullptr;
+  void (*before_threads)(const Cluster& cluster, NodeId self) = nullptr;
 };
 
 // The whole of such a program's main(): `PROGRAM [--fabric DIR] [NODE]`.

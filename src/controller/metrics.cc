@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/control/diagnosis.h"
+#include "core/control/last_paths.h"
 #include "core/control/mismatches.h"
 
 namespace weft {
@@ -248,6 +249,9 @@ std::string write_metrics(Controller& controller, const Settings& settings, Inst
     write_counters(out, *term, term->poller().hosts());
   }
   write_links(out, *term);
+  const auto& drains = term->config().drains;
+  out.single("drain_in_use", "1 while some hosts have no path left but a drained one.",
+             !drains.empty() && LastPaths(*term, now).find_through(drains).has_value());
   write_failed_switches(out, *term, now);
   write_nodes(out, *term, now);
   write_operations(out, *term, settings.shape, now);

@@ -95,5 +95,5 @@ int main(int argc, char** argv) {
                           .summary = "The daemon of one host of a Weft fabric.",
                           .role = "host",
                           .run = weft::run_daemon,
-                          .before_threads = weft::start_closer_process_if_shared});
+                          .before_threads = weft::start_processes_for_tenants});
 }

@@ -10,6 +10,8 @@
 #include "core/control/durable_control_client.h"
 #include "core/files/receiver_layout.h"
 #include "daemon/clients/closer_process.h"
+#include "daemon/clients/lasting_watches.h"
+#include "daemon/clients/memory_ledger.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
 
@@ -110,8 +112,12 @@ Status open_to_tenants(const Cluster& cluster, NodeId host) {
   return make_folder(cluster.node_directory(host), kPassable);
 }
 
-void start_closer_process_if_shared(const Cluster& cluster) {
-  if (cluster.plan().is_shared) clients::start_closer_process();
+void start_processes_for_tenants(const Cluster& cluster, NodeId host) {
+  if (!cluster.plan().is_shared) return;
+  clients::start_closer_process();
+  if (!clients::MemoryLedger::can_see_holes() && prepare_node_directory(cluster, host)) {
+    clients::join_lasting_watches(cluster.node_directory(host) / "watches");
+  }
 }
 
 }  // namespace weft

@@ -27,7 +27,7 @@ uint64_t read_hosts_fabric_id(const std::filesystem::path& state);
 // Lets tenants pass through a host's directory, to its socket and their files.
 Status open_to_tenants(const Cluster& cluster, NodeId host);
 
-// Before the process has threads: see clients/closer_process.h.
-void start_closer_process_if_shared(const Cluster& cluster);
+// Before the process has threads: see clients/closer_process.h and clients/lasting_watches.h.
+void start_processes_for_tenants(const Cluster& cluster, NodeId host);
 
 }  // namespace weft

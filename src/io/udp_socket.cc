@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "io/held_port.h"
+
 namespace weft {
 
 Result<Descriptor> open_udp_socket(const Address& local, int buffer_bytes) {
@@ -10,7 +12,7 @@ Result<Descriptor> open_udp_socket(const Address& local, int buffer_bytes) {
   for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
     setsockopt(socket.get(), SOL_SOCKET, option, &buffer_bytes, sizeof(buffer_bytes));
   }
-  if (bind(socket.get(), local.raw(), local.size()) == 0) return socket;
+  if (bind_beside_holder(socket, local.raw(), local.size())) return socket;
   if (errno == EADDRINUSE) {
     return Error{
         ErrorCode::kUnavailable,

@@ -12,6 +12,7 @@
 #include <sstream>
 #include <string>
 
+#include "io/held_port.h"
 #include "io/udp_socket.h"
 #include "srv6/addresses.h"
 #include "srv6/host_setup.h"
@@ -122,7 +123,7 @@ bool InterfaceBinding::move_to(const Descriptor& socket, int interface) {
     return false;
   }
   if (interface_ == kMissing && interface != kMissing &&
-      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&local_), sizeof(local_)) != 0) {
+      !bind_beside_holder(socket, reinterpret_cast<const sockaddr*>(&local_), sizeof(local_))) {
     return false;
   }
   interface_ = interface;

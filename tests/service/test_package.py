@@ -1,5 +1,6 @@
 """The Debian package and its units, under the real systemd."""
 import re
+from types import SimpleNamespace
 
 import pytest
 
@@ -98,6 +99,20 @@ def test_a_job_outlives_a_crash_and_an_upgrade_of_every_machine(cluster):
         advance()
     (cluster.shared / "stop").touch()
     assert [(rank.communicate()[0], rank.returncode) for rank in ranks] == [("", 0)] * 2
+
+
+def test_no_tenant_can_take_the_ports_of_a_daemon_that_is_stopped(cluster: SimpleNamespace) -> None:
+    node = cluster.node1
+    ports = set(re.findall(r':(\d+) .*"weftd"', node.run("ss --udp --listening --numeric --processes")))
+    assert ports
+    node.run("systemctl stop weft")
+    try:
+        for port in ports:
+            take = f"import socket; socket.socket(type=socket.SOCK_DGRAM).bind(('', {port}))"
+            assert "in use" in node.run(f'{PYTHON} -c "{take}"', USER, status=1)
+    finally:
+        node.run("systemctl start weft")
+    cluster.node0.run("weft send /etc/hostname --to host1 --as returned --timeout 100s", USER)
 
 
 def test_root_rotates_the_key_of_daemons_without_privilege(cluster):

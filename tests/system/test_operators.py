@@ -156,6 +156,7 @@ def test_a_drain_is_not_called_safe_if_the_other_path_fails_before_all_have_conf
     wait_for_status(fabric, lambda status: status["drains"], "the order")
     fabric.run("fault", "down", "leaf0-spine0")
     wait_for_problem(fabric, "drain_in_use", "drains")
+    assert "\nweft_drain_in_use 1" in request(page_of(fabric) + "metrics")[1]
     fabric.run("fault", "heal", "host3")
     assert "NOT safe" in waiting.communicate(timeout=PATIENCE)[1] and waiting.returncode == 1
 

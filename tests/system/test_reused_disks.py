@@ -57,6 +57,20 @@ def used(request: pytest.FixtureRequest, make_fabric: Callable[..., Fabric]) -> 
 marked_only = pytest.mark.parametrize("used", ["marked"], indirect=True)
 
 
+@marked_only
+def test_a_send_that_no_daemon_took_stays_with_its_own_fabric(used: Fabric) -> None:
+    [intents] = used.directory.glob("host0/state/intents/*")
+    (intents / f"{7:016x}-1").write_text("unsent")
+    used.up(*SHAPE)
+    send(used, "later")
+    assert any(used.directory.glob(f"host0/state/other-fabrics/*/intents/*/{7:016x}-1"))
+    assert not status_of(used)["failed_sends"]
+    used.run("down")
+    bring_back_files(used)
+    used.up()
+    wait_for(lambda: status_of(used)["failed_sends"], "the loss to be listed")
+
+
 def test_a_new_fabric_starts_afresh_and_the_earlier_one_can_return(used: Fabric) -> None:
     used.up(*SHAPE)
     assert status_of(used)["drains"] == []

@@ -6,9 +6,9 @@ import shutil
 import signal
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import Page, expect, sync_playwright
 
-from fabrics import PATIENCE, wait_for
+from fabrics import PATIENCE, Fabric, wait_for
 from namespaces import namespace_of, needs_root
 from operating import (PROMETHEUS, Job, page_of, request, start_prometheus, status_of,
                        wait_for_status)
@@ -69,6 +69,17 @@ def test_the_benchmark_has_a_name_of_its_own_unless_it_is_given_one(fabric, monk
     monkeypatch.setenv("WEFT_JOB", "acceptance")
     fabric.run("bench", "allreduce", "-b", "64KiB", "-e", "64KiB")
     last_step_is(fabric, "acceptance: ")
+
+
+def test_the_page_calls_nothing_well_for_which_status_fails(fabric: Fabric, browser: Page) -> None:
+    status = wait_for_status(fabric, lambda status: not status["problems"] and status["controller"]["serving"], "a sound fabric")
+    sound = status["controller"]
+    browser.route("**/api/status*", lambda route: route.fulfill(json=status))
+    for change, verdict in [({}, "All is well"), ({"store_error": "the disk is full"}, "the disk is full"),
+                            ({"serving": False}, "controller does not serve")]:
+        status["controller"] = sound | change
+        browser.goto(page_of(fabric))
+        expect(browser.locator("#verdict")).to_have_text(verdict)
 
 
 def test_a_click_shows_history_and_evidence_and_a_drain_hides_no_failure(fabric, browser, monkeypatch):

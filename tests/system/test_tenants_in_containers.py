@@ -13,7 +13,7 @@ from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED
 from seccomp import forbidding
 from test_tenants import ALICE, PING, check_alice_is_served, connect, folder, raw_client  # Fixtures too.
-from test_tenants_memory import FIRST, KEEP_SIZE, MB, PUNCH_HOLE, Lender
+from test_tenants_memory import FIRST, KEEP_SIZE, MB, PUNCH_HOLE, Lender, restart_host1
 from test_tenants_places import test_the_closer_process_lets_go_of_nothing_until_the_daemon_has_ended  # Runs here too.
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
@@ -43,6 +43,33 @@ def test_a_loan_beyond_the_share_is_refused_untouched_until_other_memory_is_gone
     assert Lender(fabric, ALICE, host=1).copy(FIRST, SHARE // 8)
     check_alice_is_served(fabric, connect, folder)
     del first, second
+    wait_for(lambda: Lender(fabric, host=1).copy(FIRST, SHARE // 2), "the share to come back")
+
+
+def test_restarts_give_no_second_share_and_count_nothing_twice(fabric: Fabric) -> None:
+    first = Lender(fabric, host=1)
+    assert first.copy(FIRST, SHARE // 2)
+    for _ in range(2):
+        restart_host1(fabric, SHARE)
+        assert not Lender(fabric, host=1).copy(FIRST, SHARE // 2)
+    first = Lender(fabric, host=1, memory=first.client.file)
+    first.count = 1  # The first copy's slot says that it is done.
+    assert first.copy(FIRST, SHARE // 2)
+
+
+@pytest.mark.parametrize("ends_between_daemons", [False, True])
+def test_memory_that_no_later_daemon_was_lent_counts_only_until_it_is_gone(fabric: Fabric, ends_between_daemons: bool) -> None:
+    lenders, old = [Lender(fabric, host=1)], fabric.pid("host1")
+    assert lenders[0].copy(FIRST, SHARE // 2)
+    children = Path(f"/proc/{old}/task/{old}/children").read_text().split()
+    fabric.run("fault", "kill", "host1")
+    if ends_between_daemons:
+        lenders.clear()
+        wait_for(lambda: not any(Path(f"/proc/{child}/exe").exists() for child in children), "the daemon's other processes to end")
+    fabric.run("fault", "heal")
+    wait_for(lambda: fabric.pid("host1") not in (None, old), "a new daemon")
+    restart_host1(fabric, SHARE)
+    lenders.clear()
     wait_for(lambda: Lender(fabric, host=1).copy(FIRST, SHARE // 2), "the share to come back")
 
 

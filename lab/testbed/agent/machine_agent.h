@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "config/port_holder.h"
 #include "lab/testbed/agent/fault_scheduler.h"
 #include "lab/testbed/agent/local_ranks.h"
 #include "lab/testbed/channel.h"
@@ -69,6 +70,7 @@ class MachineAgent {
   Launcher& launcher_;
   FabricKey token_;
   FaultScheduler faults_;
+  std::optional<PortHolder> ports_;
   Descriptor listener_;
   std::optional<Watch> listening_;
   std::list<Connection> connections_;

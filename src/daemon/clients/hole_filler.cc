@@ -32,6 +32,8 @@ HoleFiller::~HoleFiller() {
 // A restart of the machine frees all memory.
 void HoleFiller::keep_count_in(const std::filesystem::path& path) {
   ledger_->keep_count_in(open_record_file(path, read_boot_id()));
+  if (sees_holes()) return;
+  ledger_->keep_loans_in(open_record_file(path.native() + ".presumed", read_boot_id()));
 }
 
 Result<HoleFiller::Adopted> HoleFiller::adopt(std::shared_ptr<ClientMemory> memory, int descriptor,

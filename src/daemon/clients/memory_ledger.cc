@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "core/base/random.h"
+#include "daemon/clients/lasting_watches.h"
 
 namespace weft::clients {
 namespace {
@@ -38,6 +39,14 @@ struct FilledPiece {
   uint64_t memory = 0;  // Tells it from all other memory since the machine started.
   UserId share = kOperator;
   uint64_t offset = 0;
+};
+
+// These have a table of their own.
+struct LentRegion {
+  static constexpr RecordTable::Kind kKind = RecordTable::Kind::kFilledPiece;
+  int watch = -1;
+  UserId share = kOperator;
+  uint32_t region = 0;
 };
 
 uint64_t bytes_of_machine() {
@@ -115,7 +124,7 @@ uint64_t cost_of(const File& file, uint64_t more_bytes) {
 
 MemoryLedger::MemoryLedger()
     : faults_(open_faults()),
-      inotify_(inotify_init1(IN_NONBLOCK | IN_CLOEXEC)),
+      inotify_(take_lasting_watches()),
       overdrafts_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       limit_of_group_(limit_of_control_group()),
       most_page_tables_(count_most_page_tables(limit_of_group_)) {}
@@ -133,6 +142,28 @@ void MemoryLedger::keep_count_in(RecordTable records) {
     }
   }
   for (const auto& [identity, file] : inherited_) shares_[file->share].inherited += file->bytes;
+}
+
+void MemoryLedger::keep_loans_in(RecordTable records) {
+  const std::lock_guard lock(mutex_);
+  loans_ = std::move(records);
+  const std::set<int> watches = list_watches(inotify_);
+  for (const auto& [row, loan] : loans_.read<LentRegion>()) {
+    if (!watches.contains(loan.watch)) {
+      loans_.erase(row);
+      continue;
+    }
+    std::shared_ptr<File>& file = watched_[loan.watch];
+    if (file == nullptr) file = make_file(0, loan.share);
+    file->watch = loan.watch;
+    file->presumed_filled.set(loan.region);
+    file->loans.push_back(row);
+    count(*file, cost_of(*file, kRegionBytes));
+  }
+}
+
+bool MemoryLedger::can_see_holes() {
+  return open_faults().is_open();
 }
 
 Error MemoryLedger::overdraft(UserId share) const {
@@ -229,16 +260,19 @@ uint64_t MemoryLedger::cost_of_lending(const File& file, std::span<const uint32_
   return cost_of(file, std::ranges::count_if(regions, is_new) * kRegionBytes);
 }
 
-// What is only presumed is not recorded for the next daemon. Each honest job that ended between
-// two daemons would keep its part of the share until the machine restarted.
 void MemoryLedger::enter(Mapping& mapping, std::span<const uint32_t> regions) {
   const uint64_t tables = count_page_tables(regions);
   mapping.page_tables += tables;
   shares_[mapping.share].page_tables += tables;
   page_tables_ += tables;
   if (faults_.is_open()) return;
-  take(*mapping.file, cost_of_lending(*mapping.file, regions));
-  for (const uint32_t region : regions) mapping.file->presumed_filled.set(region);
+  File& file = *mapping.file;
+  take(file, cost_of_lending(file, regions));
+  for (const uint32_t region : regions) {
+    if (file.presumed_filled[region]) continue;
+    file.presumed_filled.set(region);
+    file.loans.push_back(loans_.add(LentRegion{file.watch, file.share, region}));
+  }
 }
 
 // A tenant can punch a hole again faster than the thread that waits for it wakes, and so hold
@@ -314,6 +348,7 @@ void MemoryLedger::forget_ended_files() {
     if (!ended) continue;
     File& file = *ended.mapped();
     for (const auto& [offset, row] : std::exchange(file.pieces, {})) records_.erase(row);
+    for (const RecordTable::Row row : std::exchange(file.loans, {})) loans_.erase(row);
     shares_[file.share].bytes -= file.bytes;
     bytes_ -= std::exchange(file.bytes, 0);
     if (file.is_overdrawn) --shares_[file.share].overdrawn_files;

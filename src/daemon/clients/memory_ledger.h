@@ -36,9 +36,12 @@ class MemoryLedger {
     uint64_t bytes = 0;
     std::map<uint64_t, RecordTable::Row> pieces;  // By their offsets.
     std::bitset<kRegions> presumed_filled;
+    std::vector<RecordTable::Row> loans;  // One for each of those.
   };
 
   MemoryLedger();
+
+  static bool can_see_holes();
 
   // These become readable. The first is the userfaultfd, or -1 if the system forbids that.
   int faults() const { return faults_.get(); }
@@ -49,6 +52,10 @@ class MemoryLedger {
   void leave_holes_to_kernel() { faults_ = {}; }
 
   void keep_count_in(RecordTable records);
+
+  // For what is only presumed filled. Honest jobs have that too, so an earlier daemon's count holds
+  // only for memory that is still watched: see lasting_watches.h.
+  void keep_loans_in(RecordTable records);
 
   // Fails while the share is overdrawn.
   Result<std::shared_ptr<File>> add_mapping(uint64_t base, int descriptor, UserId share);
@@ -114,6 +121,7 @@ class MemoryLedger {
   // By identity. An earlier daemon has filled them, and they have not been lent to this one.
   std::map<uint64_t, std::shared_ptr<File>> inherited_;
   RecordTable records_;
+  RecordTable loans_;
   std::deque<RecentPiece> recent_;  // Those of the latest faults, oldest first. All of them count.
 };
 

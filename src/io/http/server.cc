@@ -8,6 +8,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <optional>
 
+#include "io/held_port.h"
 #include "io/http/codec.h"
 
 namespace weft::http {
@@ -66,7 +67,7 @@ Result<Descriptor> Server::listen(const Address& address) {
   const int yes = 1;
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
   setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof kSendBufferBytes);
-  if (bind(socket.get(), address.raw(), address.size()) != 0 ||
+  if (!bind_beside_holder(socket, address.raw(), address.size()) ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
     return system_error(address.text());
   }
