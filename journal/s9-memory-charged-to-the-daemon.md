@@ -98,6 +98,9 @@ Now `weft-watches` holds one instance of inotify for a host's daemons in turn, a
 **Tests:** `test_restarts_give_no_second_share_and_count_nothing_twice`, which fails without it, and the one after it. **Cost:** one more small process where `userfaultfd` is forbidden, which outlives the daemon until
 its tenants' memory is gone. If it is killed too, as when the daemon's whole container is replaced, the count starts afresh.
 
+An outside test of PyTorch found the other side of it. A share depends on who came first, so after a restart the larger of two honest jobs was refused if the smaller called first. The same mend keeps both their counts.
+**Test:** `test_tenants_can_lend_what_they_had_in_whatever_order_they_return`, which fails without it. Page tables are still counted afresh, but one share of those maps the machine four times.
+
 **`systemctl stop` gives no share.** That was a misreading. `fills` lies beside the real socket, in the node's folder under `/var/lib/weft`, and `/run/weft` has only links.
 
 ## Page tables

@@ -12,7 +12,7 @@ from c_api import Client, check_sum
 from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED
 from seccomp import forbidding
-from test_tenants import ALICE, PING, check_alice_is_served, connect, folder, raw_client  # Fixtures too.
+from test_tenants import ALICE, MALLORY, PING, check_alice_is_served, connect, folder, raw_client  # Fixtures too.
 from test_tenants_memory import FIRST, KEEP_SIZE, MB, PUNCH_HOLE, Lender, restart_host1
 from test_tenants_places import test_the_closer_process_lets_go_of_nothing_until_the_daemon_has_ended  # Runs here too.
 
@@ -55,6 +55,19 @@ def test_restarts_give_no_second_share_and_count_nothing_twice(fabric: Fabric) -
     first = Lender(fabric, host=1, memory=first.client.file)
     first.count = 1  # The first copy's slot says that it is done.
     assert first.copy(FIRST, SHARE // 2)
+
+
+def test_tenants_can_lend_what_they_had_in_whatever_order_they_return(fabric: Fabric) -> None:
+    sizes = {ALICE: 46 * MB, MALLORY: 20 * MB}
+    lenders = {}
+    for user, size in sizes.items():
+        lenders[user] = Lender(fabric, user, host=1)
+        assert lenders[user].copy(FIRST, size)
+    restart_host1(fabric, SHARE)
+    for user, size in reversed(sizes.items()):
+        lenders[user] = Lender(fabric, user, host=1, memory=lenders[user].client.file)
+        lenders[user].count = 1
+        assert lenders[user].copy(FIRST, size)
 
 
 @pytest.mark.parametrize("ends_between_daemons", [False, True])
