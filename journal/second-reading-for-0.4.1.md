@@ -58,7 +58,7 @@ The likeliest come first.
 
 ## Later changes
 
-A model read these, from `a3aa92cd` to `41409f5c`, and built and ran none. It had written none of them, but for two scripts of open bugs and the test of the list of promises.
+A model read these, from `a3aa92cd` to `2f2ca978`, and built and ran none. It had written none of them, but for two scripts of open bugs and the test of the list of promises.
 
 ### Looser, or narrower
 
@@ -98,3 +98,4 @@ Only system tests that are marked `sanitized` run under ASan and TSan. Of the ne
 |---|---|
 | `test_full_limits.py` | The other job has a timeout of 4 s, while its daemon takes up to 34,768 sends. A stall uses half of that. |
 | `test_a_tenant_has_a_share_of_the_daemons_page_tables` | The clients that it needs grow with the machine's memory. From about 2 TiB they exceed a tenant's 128. |
+| the IPv6 case of `test_tenants_ports.py` | It picks its ports on `::1` by its process id, so two runs at the same moment collide one time in 200. |
