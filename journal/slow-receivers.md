@@ -34,6 +34,7 @@ That was tried in the simulator, with a second ring for each port, and not kept.
 | its packets sent again | under 80 | 126,000 to 205,000 |
 
 The probable cause is that a sender takes data for lost once a later open has been answered, which now overtakes it in the receiver.
+Seeds 1390 of `--planes`, and 6201000864, 1361 and 1109 of `--combined`, all have slow readers, and all still failed.
 
 With only notices in the second ring, data left within 0.2 ms and steps took no longer than before. A busy host still needed 88 to 97 ms for its own verdict, and 81 to 87 with probes and loss reports in that ring too.
 So notices are what needs a queue. That was not kept either, since the simulator must not do what no driver does: each needs a second socket or ring, and the kernel or adapter must sort by the packet's kind.
