@@ -316,10 +316,11 @@ Status check_no_former_name_is_mistyped(const Drawing& drawing, const Cabling& b
                                         const std::vector<NodeId>& numbers) {
   std::set<HostKey> staying;
   for (const NodeId host : after.hosts()) staying.insert(after.label_of(host).key());
-  std::map<int, std::string> leaving;  // One for each rack.
+  std::map<int, std::set<std::string>> leaving;  // By rack.
   for (const NodeId host : before.topology.hosts()) {
     const Label label = before.topology.label_of(host);
-    if (!staying.contains(label.key())) leaving[host.index() / room.hosts_per_leaf] = label.name;
+    if (staying.contains(label.key())) continue;
+    leaving[host.index() / room.hosts_per_leaf].insert(label.name);
   }
   const std::set<std::string> known = known_host_names(before);
   Mistakes mistakes(drawing.file_name);
@@ -327,12 +328,12 @@ Status check_no_former_name_is_mistyped(const Drawing& drawing, const Cabling& b
     const Drawing::Node& node = drawing.nodes[index];
     if (node.former_name.empty() || known.contains(node.former_name)) continue;
     const auto meant = leaving.find(numbers[index].index() / room.hosts_per_leaf);
-    if (meant == leaving.end() || meant->second == node.name) continue;
+    if (meant == leaving.end() || meant->second.contains(node.name)) continue;
     mistakes.add(node.line,
                  fmt::format("no host is called {0}, and {1} would be removed; write "
                              "formerly=\"{1}\" to rename that one. If {0} left the plan earlier, "
                              "remove {1} in an update of its own first",
-                             node.former_name, meant->second));
+                             node.former_name, *meant->second.rbegin()));
   }
   return mistakes.status();
 }

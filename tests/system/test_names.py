@@ -98,6 +98,12 @@ def test_a_mistyped_former_name_is_refused_or_can_be_corrected(update: Callable[
     update(0, second="first", spare=None)
 
 
+def test_two_mistyped_former_names_of_one_rack_can_be_corrected_together(update: Callable[..., subprocess.CompletedProcess]) -> None:
+    update(0, other=None)
+    update(0, other=None, second="frist", third="sprae")
+    update(0, other=None, second="first", third="spare")
+
+
 def test_a_host_keeps_its_number_by_whichever_earlier_name_it_is_renamed(hall: Hall, update: Callable[..., object]) -> None:
     [number] = hall.numbers("first")
     for name, former in ("second", "first"), ("third", "first"), ("fourth", "second"), ("third", None), ("first", None):
