@@ -631,3 +631,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [`ShardedTensor.gather` chose CUDA on a machine with no GPU](sharded-tensor-gathers-on-a-missing-gpu.md)
 - [A new fabric listed an earlier one's sends as its own failures](new-fabric-inherits-intents.md)
 - [The page and the metrics missed what `weft status` fails for](page-and-metrics-miss-problems.md)
+- [A message timed out while its receiver's copy advanced](an-advancing-copy-times-out.md)
+- [An accessor that blocked held up the senders of other receives](an-accessor-holds-up-other-senders.md)

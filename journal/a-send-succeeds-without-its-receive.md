@@ -14,6 +14,8 @@ On a crowded machine, with unshaped links, a round trip of 1 KiB took 414, 435 a
 
 **Not chosen.** To test the memory as the receive begins costs less, but says nothing of an accessor, and the bytes would still not be in the receiver's memory when the send ends.
 
+This mend caused two bugs: [a copy that advanced timed out](an-advancing-copy-times-out.md), and [an accessor held up other calls' senders](an-accessor-holds-up-other-senders.md).
+
 ## What is left
 
 If an earlier call has yet to read or write the buffer, and needs more than a copy for that, the library only tests the memory and lets the sender go.

@@ -223,6 +223,14 @@ Operation* CallEngine::take_copy(Operation* only) {
   return nullptr;
 }
 
+Operation* CallEngine::find_copy_that_holds_up_sender() const {
+  const auto found = std::ranges::find_if(copies_, [](const Operation* each) {
+    return each->copy.state == kLarge && each->waiters == 0 &&
+           (holds_up_sender(*each) || !each->slots_behind_copy.empty());
+  });
+  return found != copies_.end() ? *found : nullptr;
+}
+
 Status CallEngine::copy(const Operation& call) {
   if (call.copy.kind == kInput) return call.loan.stage_input();
   if (call.copy.kind == kSlices) return call.loan.copy_slices();
@@ -317,7 +325,10 @@ void CallEngine::submit(Operation& call) {
   message.weight = call.weight;
   pass_on_timeouts(call, call.started);
   pass_on_end_of_wait_for_room(call);
-  if (holds_up_sender(call)) requests_.slot_of(call).found = kOutputCopyNeeded;
+  if (holds_up_sender(call)) {
+    requests_.slot_of(call).found = kOutputCopyNeeded;
+    call.loan.report_deliveries_to(&requests_.slot_of(call));
+  }
   driver_.launch(call, {encode(message, encode(Finish::kOnceAllAgree, call.call.type_name))});
   drop_copy(call);
   queues_.note_submitted(call);
@@ -339,6 +350,7 @@ bool CallEngine::collect() {
 
 void CallEngine::conclude(Operation& call) {
   requests_.settle(call);
+  call.loan.report_deliveries_to(nullptr);
   Status outcome = requests_.outcome_of(call);
   // A send that was stopped too late has arrived, and has no output that it could lack.
   const bool has_sent = outcome && !is_collective(call) && !call.call.receives;

@@ -57,6 +57,7 @@ class CallEngine {
   Operation* take_copy(Operation* only);
   static Status copy(const Operation& call);
   void finish_copy(Operation& call, const Status& status);
+  Operation* find_copy_that_holds_up_sender() const;  // Among those that no thread sees to.
 
   // A thread that waits for a call has a core, and sees to all its steps. No other is woken for
   // them. A call that is awaited has its caller for a waiter from the start.

@@ -210,6 +210,9 @@ class Client final : private CallEngine::Driver {
   bool help_to_copy(const Membership* only, std::unique_lock<std::mutex>& lock);
   bool has_ended(const Operation& operation) const;
   void run_progress();
+  void await_work(uint32_t rings, bool has_memory, std::unique_lock<std::mutex>& lock);
+  void provide_stand_in(const Operation& copied);
+  void run_stand_in();
 
   // The watchdog.
   Status meet_daemon();
@@ -266,6 +269,9 @@ class Client final : private CallEngine::Driver {
   std::unique_ptr<Notifier> notifier_;                           // Made for the first who asks.
   bool is_closing_ = false;
   std::thread progress_;
+  std::vector<std::thread> stand_ins_;  // For our threads that are inside an accessor.
+  size_t busy_stand_ins_ = 0;
+  std::mutex stand_in_duty_;  // So that only one is woken. It is taken before `mutex_`.
 
   MemberNumber members_made_ = 0;
   std::map<MemberNumber, std::shared_ptr<Membership>> memberships_;

@@ -1,5 +1,7 @@
 #include "client/loan.h"
 
+#include <functional>
+
 #include "client/workspace.h"
 #include "core/base/invalid.h"
 #include "core/collective/counts.h"
@@ -7,6 +9,25 @@
 namespace weft::clients {
 
 using Fault = SlicedCopies::Fault;
+
+namespace {
+
+constexpr size_t kStepBytes = 1 << 20;
+
+// In one step, unless there is a slot to report each to.
+template <typename Copy>
+bool copy_in_steps(std::span<std::byte> bytes, Slot* slot, Copy copy) {
+  if (slot == nullptr) return copy(0, bytes);
+  for (size_t offset = 0; offset < bytes.size(); offset += kStepBytes) {
+    if (!copy(offset, bytes.subspan(offset, std::min(kStepBytes, bytes.size() - offset)))) {
+      return false;
+    }
+    slot->note_advance_of_copy();
+  }
+  return true;
+}
+
+}  // namespace
 
 Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
   buffers = given;
@@ -190,6 +211,11 @@ Status Loan::stage_input() const {
   return input_.buffers.read(0, input_.copy) ? Status() : status_of(Fault::kInput);
 }
 
+void Loan::report_deliveries_to(Slot* slot) {
+  slot_ = slot;
+  if (is_sliced()) slices_->report_deliveries_to(slot);
+}
+
 Status Loan::deliver_output() const {
   if (bytes_to_deliver() == 0) return {};
   const bool in_slices = is_sliced() && slices_->takes_output();
@@ -205,14 +231,18 @@ Status Loan::deliver_output() const {
 Fault Loan::write_whole_output() const {
   const Buffers& output = output_.buffers;
   const bool lies_over_input = overlaps_ || defers_output_;
+  const auto read = std::bind_front(&Buffers::read, &output);
+  const auto write = std::bind_front(&Buffers::write, &output);
   if (!lies_over_input || !output.has_accessor()) {
-    const bool is_safe = !lies_over_input || output.count_regions() == 1 || output.are_writable();
-    return is_safe && output.write(0, output_.copy) ? Fault::kNone : Fault::kOutput;
+    const bool is_one_write =
+        output.count_regions() == 1 && (slot_ == nullptr || output.bytes() <= kStepBytes);
+    const bool is_safe = !lies_over_input || is_one_write || output.are_writable();
+    return is_safe && copy_in_steps(output_.copy, slot_, write) ? Fault::kNone : Fault::kOutput;
   }
   const bool has_copy = can_restore_ && !defers_output_;
   std::vector<std::byte> former(has_copy ? 0 : output.bytes());
-  if (!has_copy && !output.read(0, former)) return Fault::kOutput;
-  if (output.write(0, output_.copy)) return Fault::kNone;
+  if (!has_copy && !copy_in_steps(former, slot_, read)) return Fault::kOutput;
+  if (copy_in_steps(output_.copy, slot_, write)) return Fault::kNone;
   const bool is_undone = has_copy ? input_.buffers.write(0, input_.copy) : output.write(0, former);
   return is_undone ? Fault::kOutput : Fault::kRestoration;
 }

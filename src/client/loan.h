@@ -6,6 +6,7 @@
 #include "client/arena.h"
 #include "client/call.h"
 #include "client/sliced_copies.h"
+#include "client_protocol/slot.h"
 
 namespace weft::clients {
 
@@ -67,6 +68,9 @@ class Loan {
   // Lacks only what the group and its queue know.
   Submit submission_of(const Call& call) const;
 
+  // While a sender waits for the output to be copied, each slice is progress. Null ends that.
+  void report_deliveries_to(Slot* slot);
+
  private:
   // A tensor as the daemon sees it.
   struct Piece {
@@ -98,6 +102,7 @@ class Loan {
   bool defers_output_ = false;
   bool can_restore_ = false;  // The input, from its copy.
   std::unique_ptr<SlicedCopies> slices_;
+  Slot* slot_ = nullptr;
 };
 
 }  // namespace weft::clients

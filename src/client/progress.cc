@@ -5,12 +5,14 @@
 #include "client/client.h"
 #include "client/undo.h"
 #include "io/clock.h"
+#include "io/thread.h"
 
 namespace weft::clients {
 namespace {
 
 constexpr Duration kLongestSleep = 1h;
 constexpr Duration kPauseWithoutMemory = 10ms;
+constexpr size_t kMostStandIns = 64;
 
 // A small call, or anything for which a sleep would outlast the caller's patience.
 bool ends_soon(const Operation& operation, Duration patience) {
@@ -55,6 +57,7 @@ void Client::abort_for(Operation& call, std::string_view what_failed, const Erro
 bool Client::make_copy(Operation* only, std::unique_lock<std::mutex>& lock) {
   Operation* const call = calls_.take_copy(only);
   if (call == nullptr) return false;
+  if (only == nullptr) provide_stand_in(*call);
   lock.unlock();
   Status status;
   try {
@@ -173,14 +176,59 @@ void Client::run_progress() {
     } catch (const std::bad_alloc&) {
       has_memory = false;
     }
-    lock.unlock();
-    if (has_memory) {
-      doorbell.listen(Doorbell::kCopyDue);
-      doorbell.sleep(rings, Doorbell::kCopyDue | Doorbell::kAnyConclusion, kLongestSleep);
-    } else {
-      std::this_thread::sleep_for(kPauseWithoutMemory);
+    await_work(rings, has_memory, lock);
+  }
+}
+
+void Client::await_work(uint32_t rings, bool has_memory, std::unique_lock<std::mutex>& lock) {
+  Doorbell& doorbell = arena_.table().doorbell;
+  lock.unlock();
+  if (has_memory) {
+    doorbell.listen(Doorbell::kCopyDue);
+    doorbell.sleep(rings, Doorbell::kCopyDue | Doorbell::kAnyConclusion, kLongestSleep);
+  } else {
+    std::this_thread::sleep_for(kPauseWithoutMemory);
+  }
+  lock.lock();
+}
+
+// An accessor may block until a peer goes on, while that peer's send waits for another copy of
+// ours.
+void Client::provide_stand_in(const Operation& copied) try {
+  const bool may_block = copied.call.inputs.has_accessor() || copied.call.outputs.has_accessor();
+  if (!may_block || is_closing_ || !progress_.joinable()) return;
+  if (busy_stand_ins_ < stand_ins_.size() || stand_ins_.size() == kMostStandIns) return;
+  stand_ins_.reserve(kMostStandIns);
+  stand_ins_.push_back(start_without_signals([this] { run_stand_in(); }));
+} catch (const std::exception&) {
+  return;  // The copies then take turns, and the next one tries again.
+}
+
+// It leaves all other copies to the progress thread, which makes them in order.
+void Client::run_stand_in() {
+  std::unique_lock duty(stand_in_duty_, std::defer_lock);
+  while (true) {
+    if (!duty) duty.lock();
+    std::unique_lock lock(mutex_);
+    if (is_closing_) return;
+    const uint32_t rings = arena_.table().doorbell.rings();
+    const bool has_memory = calls_.advance(surroundings_.now());
+    Operation* const call = calls_.find_copy_that_holds_up_sender();
+    if (call == nullptr) {
+      await_work(rings, has_memory, lock);
+      continue;
     }
-    lock.lock();
+    duty.unlock();
+    ++busy_stand_ins_;
+    provide_stand_in(*call);
+    try {
+      make_copy(call, lock);
+    } catch (const std::bad_alloc&) {
+      await_work(rings, /*has_memory=*/false, lock);
+      arena_.table().doorbell.ring(Doorbell::kCopyDue);
+    }
+    --busy_stand_ins_;
+    calls_.advance(surroundings_.now());
   }
 }
 

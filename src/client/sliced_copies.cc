@@ -132,7 +132,9 @@ bool SlicedCopies::deliver(size_t slice) {
   delivered_in_[slice] = board_.output_finished_in[slice];
   has_written_output_ = true;
   const std::span<std::byte> from = slice_of(output_.shared, slice);
-  return output_.buffers.write(from.data() - output_.shared.data(), from);
+  if (!output_.buffers.write(from.data() - output_.shared.data(), from)) return false;
+  if (slot_ != nullptr) slot_->note_advance_of_copy();
+  return true;
 }
 
 SlicedCopies::Fault SlicedCopies::copy_own_slice() {

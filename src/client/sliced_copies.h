@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/buffers.h"
+#include "client_protocol/slot.h"
 #include "core/collective/staging_board.h"
 
 namespace weft::clients {
@@ -53,6 +54,8 @@ class SlicedCopies {
   // Once the operation has succeeded.
   Fault deliver_rest();
 
+  void report_deliveries_to(Slot* slot) { slot_ = slot; }
+
  private:
   size_t slices_in(std::span<std::byte> tensor) const;
   std::span<std::byte> slice_of(std::span<std::byte> tensor, size_t slice) const;
@@ -73,6 +76,7 @@ class SlicedCopies {
   size_t last_staged_;
   std::vector<uint32_t> delivered_in_;  // By slice: the board's round, or 0.
   bool has_written_output_ = false;
+  Slot* slot_ = nullptr;
 };
 
 }  // namespace weft::clients

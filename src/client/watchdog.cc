@@ -97,6 +97,7 @@ Client::~Client() {
   lock.unlock();
   arena_.table().doorbell.wake_all();
   if (progress_.joinable()) progress_.join();
+  for (std::thread& each : stand_ins_) each.join();
   lock.lock();
   end_all_calls(lock);
   lock.unlock();

@@ -20,6 +20,21 @@ void Slot::clear() {
   state_ = kPending;
 }
 
+bool Slot::is_output_copy_due() const {
+  const int32_t copy = found;
+  return copy == kOutputCopyDue || copy == kOutputCopyAdvanced;
+}
+
+void Slot::note_advance_of_copy() {
+  int32_t due = kOutputCopyDue;
+  found.compare_exchange_strong(due, kOutputCopyAdvanced);
+}
+
+bool Slot::take_advance_of_copy() {
+  int32_t advanced = kOutputCopyAdvanced;
+  return found.compare_exchange_strong(advanced, kOutputCopyDue);
+}
+
 void Slot::let_timeout_run() {
   uint32_t held = kHeld;
   hold_.compare_exchange_strong(held, kHoldEnded);

@@ -35,6 +35,7 @@ enum OutputCopy : int32_t {
   kOutputCopyDue,            // By the daemon: all the bytes are in shared memory.
   kOutputCopyMade,           // By the library, which claimed the success before it began.
   kOutputCopyPutOff,         // By the library: an earlier call has the buffer, so do not wait.
+  kOutputCopyAdvanced,  // By the library: still due, but a slice further than the daemon knows.
 };
 
 // A file as it was when the application sent it. Only bytes with this digest are saved. The version
@@ -140,7 +141,9 @@ class Slot {
   // A host for FindCaller and FindHost, a rank for FindSender, or -1. For a send of a file, it is
   // a FilePlace, and for a receive it may be an OutputCopy.
   std::atomic<int32_t> found;
-  bool is_output_copy_due() const { return found == kOutputCopyDue; }
+  bool is_output_copy_due() const;
+  void note_advance_of_copy();  // By the library.
+  bool take_advance_of_copy();  // By the daemon.
   bool is_output_copied() const { return found == kOutputCopyMade; }
   enum class FileState : uint32_t { kUnknown, kPartial, kSaved, kCancelled };
   FileState file_state;

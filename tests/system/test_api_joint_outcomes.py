@@ -2,6 +2,7 @@
 import ctypes
 import mmap
 import threading
+import time
 from typing import Any
 
 import numpy as np
@@ -53,9 +54,9 @@ def test_the_bytes_are_in_the_receivers_own_memory_when_the_send_ends(fabric: Fa
 class BlockedReceive:
     """Its accessor waits until it is told how its write ends."""
 
-    def __init__(self, receiver: Rank) -> None:
+    def __init__(self, receiver: Rank, sender: int = 0) -> None:
         self.is_writing, self.may_return, self.succeeds = threading.Event(), threading.Event(), False
-        call, accessor = Call(Kind.RECEIVE, INT32, rank=0), Inverter(target := numbers(1000))
+        call, accessor = Call(Kind.RECEIVE, INT32, rank=sender), Inverter(target := numbers(1000))
         call.set_outputs([target])
         accessor.write = COPY(self.write)
         self.request = receiver.start("start_with_accessors", ctypes.byref(call), None, ctypes.byref(accessor))
@@ -92,6 +93,42 @@ def test_a_copy_that_never_ends_gets_its_host_named(fabric: Fabric, library: Lib
     failure = failure_of(sender.send(numbers(1000), 1).wait)
     receive.end(False)
     assert failure.status == TIMED_OUT and "host2 has rank 1" in str(failure)
+
+
+@pytest.mark.parametrize("is_deferred", [False, True])
+def test_a_copy_that_advances_may_outlast_the_timeout(make_fabric: Any, library: Library, is_deferred: bool) -> None:
+    fabric, count, timeout = make_fabric("--lanes", "2"), 2 << 20, 4.0
+
+    def write(_: int, __: int, ___: int, size: int) -> bool:
+        time.sleep(1.5 * timeout * size / (4 * count))
+        return True
+
+    requests = []
+    for hosts in PLACEMENTS:
+        sender, receiver = library.form(fabric, hosts, timeout)
+        call, accessor = Call(Kind.RECEIVE, INT32, rank=0), Inverter(target := numbers(count))
+        call.set_outputs([target])
+        accessor.write = COPY(write)
+        if is_deferred:  # The output is then not delivered beside the transfer.
+            requests += [receiver.allreduce(target[:10], target[:10])]
+        requests += [receiver.start("start_with_accessors", ctypes.byref(call), None, ctypes.byref(accessor))]
+        if is_deferred:
+            sender.allreduce(numbers(10), numbers(10)).wait()
+        requests += [sender.send(numbers(count), 1)]
+    assert set(map(status_of, requests)) == {OK}
+
+
+def test_accessors_that_block_hold_up_no_other_receives_sender(fabric: Fabric, library: Library) -> None:
+    receiver, sender, *others = library.form(fabric, [0, 1, 2, 3])
+    blocked = []
+    for other in others:
+        blocked.append(BlockedReceive(receiver, other.rank))
+        other.send(numbers(1000), 0)
+        assert blocked[-1].is_writing.wait(PATIENCE / 2)
+    for count in SIZES:
+        receiver.receive(target := numbers(count), 1)
+        assert sender.send(numbers(count, 4), 0).wait(PATIENCE / 2) == OK and (target == 4).all()
+    assert [each.end(True) for each in blocked] == [OK] * 2
 
 
 def transfer(rank: Rank, kind: Kind, root: int = 0, short_part: int | None = None) -> Request:

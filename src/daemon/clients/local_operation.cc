@@ -116,6 +116,9 @@ bool LocalOperation::may_be_held() const {
 
 // The end of a hold counts as the rank's call, so that the next daemon counts from there too.
 bool LocalOperation::puts_off_timeout(Instant now) {
+  if (const Part* part = receive(); part != nullptr && part->reply.slot().take_advance_of_copy()) {
+    copy_advanced_at_ = now;
+  }
   if (!may_be_held()) return false;
   bool is_held = true;
   for (const Part& part : parts_) {
@@ -262,7 +265,8 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .suspect = suspect_,
                  .keep_suspect = [this](const auto& suspect) { keep_suspect(suspect); },
                  // With this, observers can tell which streams of two plans carry the same bytes.
-                 .known_as = id};
+                 .known_as = id,
+                 .line_moved_at = [this] { return copy_advanced_at_; }};
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
@@ -443,7 +447,7 @@ bool LocalOperation::may_finish_streams() const {
   const Part* const part = receive();
   if (part == nullptr || !check_waiting()) return true;
   const int32_t copy = part->reply.slot().found;
-  return copy != kOutputCopyNeeded && copy != kOutputCopyDue;
+  return copy != kOutputCopyNeeded && copy != kOutputCopyDue && copy != kOutputCopyAdvanced;
 }
 
 // Each rank has its own word, so one may give up after another's success has been claimed. That

@@ -179,9 +179,10 @@ class LocalOperation final : public Requesters {
   std::unique_ptr<MemoryStorage> storage_;
   std::unique_ptr<Participants> participants_;
   std::atomic<int64_t> streams_unstored_ = 0;
-  Budget* charged_ = nullptr;      // Kept alive by one of the parts.
-  Budget* blocked_by_ = nullptr;   // Likewise.
-  std::optional<int64_t> ranges_;  // In its schedule, once it has had one.
+  Instant copy_advanced_at_ = Instant::min();  // That of the receive, for which its sender waits.
+  Budget* charged_ = nullptr;                  // Kept alive by one of the parts.
+  Budget* blocked_by_ = nullptr;               // Likewise.
+  std::optional<int64_t> ranges_;              // In its schedule, once it has had one.
 };
 
 }  // namespace weft::clients
