@@ -11,3 +11,8 @@ Where only the two ends of a stream know its size, a host sends its token once t
 
 **Cost.** A token in each of log2(hosts) rounds, and a broadcast's root waits for the last rank. A scenario's bare traffic has no such barrier. PyTorch's backend no longer makes a collective of its own.
 Four hosts shared four busy cores, in alternate runs. A blocking broadcast of 1 KiB took 716, 559 and 420 µs before, and 1,237, 968 and 1,244 after. An uneven all-to-all of 4 KiB took 1,016, 840 and 609, and then 1,590, 1,567 and 1,406.
+
+## What is left
+
+A library of 0.4.1 from before this mend works with a later daemon, and the reverse. But it asks for no barrier, so in a job that has both libraries, the hosts' plans differ. A test of upgrades found that, and `tests/open_bugs/two_builds_in_one_job.py` shows it.
+A daemon that always ran the barrier would instead disagree with earlier daemons, while hosts take turns under a running job.
