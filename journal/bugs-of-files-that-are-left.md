@@ -4,8 +4,7 @@ Each was found by a reading of the code. No mend was built for these. The script
 
 | bug | why it is left | script |
 |---|---|---|
-| A send that 0.3 began is saved as 0.3 hashed it | The receiver's check proves the source unchanged since then, so no mixture is saved. [Nothing can prove more](w32-the-digest-is-taken-in-the-call.md#why-no-mend-is-left), and the journals of 0.3.3 and 0.4.0 have the same fields, so failing one release's sends would fail the other's | |
-| A partial file that is changed just before its rename takes the name | No call checks and renames at once. Putting the old file back could not tell this from a consumer's change just after the rename, and would destroy that | `changed_partial_file_takes_the_name.py` |
+| A send that 0.3 began is saved as 0.3 hashed it | The receiver's check proves the source unchanged since then, so no mixture is saved. [Nothing can prove more](w32-the-digest-is-taken-in-the-call.md#why-no-mend-is-left), and failing them all would fail sound sends too | |
 | A script whose send has failed exits with 0, as does `weft status` | A library can change the status only by skipping other exit handlers, and programs that follow 0.4's documents rely on both | `failed_send_leaves_exit_statuses.py` |
 | An unanswered send fails at its daemon's restart | It could resume as a late send, but its journal does not say whether the library has since reported it as failed | `unanswered_send_fails_at_a_restart.py` |
 | A receiver refuses a send whose order it cannot prove, as after a restore | The older and the newer send leave the same records, so any other answer can replace a newer file | |

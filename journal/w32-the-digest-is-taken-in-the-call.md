@@ -87,4 +87,6 @@ Both leave the same source, the same journal and the same bytes at the receiver,
 | Fail every send that 0.3 hashed | The error cannot say which was changed, and sending again saves the same X. It loses the promise that half-sent files resume, and no other bytes come of it |
 | Finish all sends before upgrading | 0.3 then saves the same X |
 
+The disk does tell the releases apart, though their journals do not: only 0.4.0 marks its state directory with a file `fabric-ID`. So 0.3's sends could be failed, but only all of them, which `test_stored_states.py` forbids.
+
 No caller of 0.4 can be misled: one that sends again under the same identity brings its own digest, and is refused if that differs (`DoesNotJoinATransferOfOtherBytesWithTheSameVersion`).

@@ -1,4 +1,4 @@
-"""A partial file that is written to between its last check and its rename gives an error, but replaces the file that was saved.
+"""A partial file that is written to between its last check and its rename keeps the name if the daemon dies just after that.
 
 Promise (P42): a file never appears before it is checked.
 """
@@ -6,8 +6,11 @@ import fileslib
 
 TAMPER = """
 int renameat(int from_folder, const char* from, int to_folder, const char* to) {
-  if (strcmp(to, "latest") == 0 && faccessat(to_folder, to, F_OK, 0) == 0) close(openat(from_folder, from, O_WRONLY | O_TRUNC));
-  return REAL(renameat)(from_folder, from, to_folder, to);
+  const int replaces = strcmp(to, "latest") == 0 && faccessat(to_folder, to, F_OK, 0) == 0;
+  if (replaces) close(openat(from_folder, from, O_WRONLY | O_TRUNC));
+  const int result = REAL(renameat)(from_folder, from, to_folder, to);
+  if (replaces) _exit(1);
+  return result;
 }
 """
 
@@ -17,7 +20,7 @@ def test() -> bool:
     with fileslib.Fabric() as fabric:
         words = "--from", "host0", "--to", "host2", "--as", "latest"
         fabric.must("send", fabric.source("old", b"step 1"), *words)
-        print(fabric.cli("send", fabric.source("new", b"step 2"), *words).stderr)
+        print(fabric.cli("send", fabric.source("new", b"step 2"), *words, "--timeout", "3s").stderr)
         return fileslib.head(fabric.received(2, "latest"), 6) not in (b"step 1", b"step 2")
 
 

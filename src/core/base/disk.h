@@ -108,6 +108,11 @@ class Directory {
   // Replaces any file called `to`.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
 
+  // The same, but returns false and leaves `to` as it was unless `from` has that version. A disk
+  // that other programs reach also notices what they do between the test and the rename.
+  virtual Result<bool> rename_if_unchanged(const std::string& from, uint64_t version,
+                                           const std::string& to);
+
   // Succeeds if there is no such file.
   virtual Status remove(const std::string& name) = 0;
 

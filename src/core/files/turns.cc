@@ -116,11 +116,10 @@ Result<PlaceResult> place_file(Directory& directory, const std::string& from,
   if (!present) return present.error();
   if (*present != kNoFile && *present != announced.replaced) return PlaceResult::kSuperseded;
 
-  const Result<std::optional<FileFacts>> facts = directory.look_up(from);
-  if (!facts) return facts.error();
-  if (!*facts || (*facts)->version != checked.version) return PlaceResult::kLost;
-  const Status renamed = directory.rename(from, received_path(name));
+  const Result<bool> renamed =
+      directory.rename_if_unchanged(from, checked.version, received_path(name));
   if (!renamed) return renamed.error();
+  if (!*renamed) return PlaceResult::kLost;
 
   // No system call renames a file by its descriptor, so look at what was renamed. If nothing is
   // there, a consumer has been quick.

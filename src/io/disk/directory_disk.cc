@@ -12,6 +12,7 @@
 
 #include "core/base/random.h"
 #include "io/disk/file_threads.h"
+#include "io/disk/guarded_rename.h"
 #include "io/disk/syncer.h"
 #include "io/disk/tenant_folders.h"
 #include "io/disk/whole_io.h"
@@ -252,16 +253,23 @@ class RealDirectory final : public Directory {
   }
 
   Status rename(const std::string& from, const std::string& to) override {
-    const Result<Entry> source = find(from, Intent::kMake);
-    if (!source) return source.error();
-    const Result<Entry> target = find(to, Intent::kMake);
+    const Result<Entry> source = find_to_change(from);
+    const Result<Entry> target = source ? find_to_change(to) : source;
     if (!target) return target.error();
-    note_folder(*source);
-    note_folder(*target);
     if (::renameat(source->at(), source->name.c_str(), target->at(), target->name.c_str()) == 0) {
       return {};
     }
     return disk_error("put a file at", to);
+  }
+
+  Result<bool> rename_if_unchanged(const std::string& from, uint64_t version,
+                                   const std::string& to) override {
+    const Result<Entry> source = find_to_change(from);
+    const Result<Entry> target = source ? find_to_change(to) : source;
+    if (!target) return target.error();
+    return guarded_rename_.run({source->at(), source->name.c_str()}, version,
+                               {target->at(), target->name.c_str()}, {source->at(), "replaced"},
+                               to);
   }
 
   Status remove(const std::string& name) override {
@@ -307,9 +315,8 @@ class RealDirectory final : public Directory {
   Status assign(const std::string& name, UserId tenant, const std::string& folder,
                 uint64_t size) override {
     // This makes the folder's parent, and has the next sync cover the folder's own entry.
-    const Result<Entry> entry = find(folder, Intent::kMake);
+    const Result<Entry> entry = find_to_change(folder);
     if (!entry) return entry.error();
-    note_folder(*entry);
     return tenants_.assign(name, tenant, folder, size);
   }
 
@@ -359,6 +366,12 @@ class RealDirectory final : public Directory {
     return entry;
   }
 
+  Result<Entry> find_to_change(const std::string& name) {
+    Result<Entry> entry = find(name, Intent::kMake);
+    if (entry) note_folder(*entry);
+    return entry;
+  }
+
   void note_folder(const Entry& entry) { syncer_.note_folder(entry.folder); }
 
   fs::path directory_;
@@ -366,6 +379,7 @@ class RealDirectory final : public Directory {
   Status usable_;
   Syncer syncer_;
   TenantFolders tenants_;
+  GuardedRename guarded_rename_;
 };
 
 // One thread has the directory to itself, and passes syncs on to another so that writes go on.
