@@ -7,6 +7,7 @@
 #include "core/files/file_query.h"
 #include "core/files/incoming_file.h"
 #include "core/files/outgoing_file.h"
+#include "core/transport/transport.h"
 
 namespace weft {
 namespace {
@@ -121,6 +122,21 @@ Status FileService::send(FileRequest request, Instant now) {
     if (advance_sender(*file, now)) outgoing_.erase(request.id);
   }
   return {};
+}
+
+// A send that has resumed under its receiver's old number hears of the move only from the host that
+// has that number now, which may be down. It must not keep the identity from the new number.
+void FileService::end_if_moved(const FileRequest& request, Instant now) {
+  const auto file = outgoing_.find(request.id);
+  if (file == outgoing_.end() || file->second->receiver() == request.receiver) return;
+  const std::optional<HostKey> key = key_of(request.receiver);
+  if (!key || !file->second->end_if_meant_for(*key, now)) return;
+  advance_sender(*file->second, now);
+  outgoing_.erase(file);
+}
+
+std::optional<HostKey> FileService::key_of(HostId host) const {
+  return host < context_.settings.shape.hosts() ? context_.transport.key_of(host) : std::nullopt;
 }
 
 std::optional<FileCompletion> FileService::take_completion() {

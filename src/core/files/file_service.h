@@ -89,6 +89,11 @@ class FileService {
                      loader_.deadline(), failures_.deadline()});
   }
 
+  // Fails a send under this identity that is still addressed to an earlier number of the receiver.
+  void end_if_moved(const FileRequest& request, Instant now);
+
+  std::optional<HostKey> key_of(HostId host) const;  // By the present plan.
+
  private:
   using FileQueryKey = std::pair<TransferId, FileAction>;
 

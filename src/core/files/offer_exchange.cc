@@ -121,15 +121,17 @@ bool OfferExchange::has_plan_moved_receiver() {
                              last_answered_ == 0);
 }
 
+Error OfferExchange::loss_of_number() const {
+  return Error{ErrorCode::kRefused,
+               fmt::format("the number {} no longer belongs to the host that {} meant, since the "
+                           "cabling has changed, or the two differ in `salt` or `id`; see `weft "
+                           "status`, name the receiver afresh, and try again",
+                           receiver_, host_name(context_.self)),
+               receiver_};
+}
+
 Status OfferExchange::offer(files::Offer content, Instant now) {
-  if (has_met_other_host_ || has_plan_moved_receiver()) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("the number {} no longer belongs to the host that {} meant, since the "
-                             "cabling has changed, or the two differ in `salt` or `id`; see `weft "
-                             "status`, name the receiver afresh, and try again",
-                             receiver_, host_name(context_.self)),
-                 receiver_};
-  }
+  if (has_met_other_host_ || has_plan_moved_receiver()) return loss_of_number();
   // A receiver that has answered is a member, even if this host's path set came from an old disk
   // and lacks it.
   const Transport& transport = context_.transport;

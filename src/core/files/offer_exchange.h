@@ -75,6 +75,8 @@ class OfferExchange {
   // The error for a timeout that has run out without answers.
   Error silence(Instant now) const;
 
+  Error loss_of_number() const;
+
   UserId user() const { return user_; }
 
   // Known once an answer has been accepted.

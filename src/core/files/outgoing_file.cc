@@ -138,6 +138,11 @@ void OutgoingFile::make_way(Instant now) {
   finish(std::move(error), now);
 }
 
+bool OutgoingFile::end_if_meant_for(HostKey moved, Instant now) {
+  if (exchange_.receiver_key() == moved) finish(exchange_.loss_of_number(), now);
+  return completion_.has_value();
+}
+
 std::optional<FailedSend> OutgoingFile::failure() const {
   if (!completion_ || completion_->status) return std::nullopt;
   if (is_unwanted_ && completion_->status.error().code == ErrorCode::kAborted) return std::nullopt;

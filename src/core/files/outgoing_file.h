@@ -51,6 +51,9 @@ class OutgoingFile final : private Storage {
   // Ends it with an error, because another send needs its place.
   void make_way(Instant now);
 
+  // Ends it with an error if its receiver is that host, which has another number now.
+  bool end_if_meant_for(HostKey moved, Instant now);
+
   // Ends it with an error, after a cancellation that did not come too late.
   void abandon(const Status& cancellation, Instant now);
 

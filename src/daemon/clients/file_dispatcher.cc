@@ -421,6 +421,7 @@ void FileDispatcher::cancel_unbegun(const FileCompletion& cancellation) {
 }
 
 void FileDispatcher::submit(FileRequest request, Reply reply, Instant now) {
+  if (request.action != FileAction::kQuery) daemon_.host.files().end_if_moved(request, now);
   // An earlier order's outcome, still in the queue, must not be taken for this one's.
   hand_out_completions();
   request.caller = ++last_caller_;
