@@ -633,3 +633,6 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [The page and the metrics missed what `weft status` fails for](page-and-metrics-miss-problems.md)
 - [A message timed out while its receiver's copy advanced](an-advancing-copy-times-out.md)
 - [An accessor that blocked held up the senders of other receives](an-accessor-holds-up-other-senders.md)
+- [A partial file that was changed just before its rename replaced the saved one](a-changed-partial-file-takes-the-name.md)
+- [No check crashed a real send at every point](crashes-at-every-point-of-a-send.md)
+- [A resumed send kept its identity from its receiver's new number](a-resumed-send-to-a-moved-host-is-stuck.md)

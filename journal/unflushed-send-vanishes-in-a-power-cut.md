@@ -14,3 +14,15 @@ A reading of the code found it. Until the daemon had journaled a send, it was on
 **Cost.** Two syncs in each call. For 300 small files on a busy machine's ext4, a call went from 1.2 and 2.5 ms to 3.6 and 5.8, and an awaited send from 27 and 31 ms to 29 and 33. A hung state directory delays one call by up to 5 s. Each tenant has one more folder that it can write to.
 
 **Tests.** `test_a_send_is_listed_though_its_host_goes_down_as_the_call_returns` has a daemon that runs, is frozen, is then stopped as systemd does it, or is down. All four fail without the mend. `test_no_intent_outlasts_its_send` guards against false reports.
+
+## What an outside test of the intents found
+
+Each test fails without its mend.
+
+| fault | mend | test |
+|---|---|---|
+| A call that failed erased the intent of another under the same identity | each call has its own | `test_a_call_that_fails_leaves_the_intent_of_another_under_its_identity` |
+| A disk that was once full left a user without a folder until a restart | the daemon tries again four times a second | `test_the_folder_of_intents_is_made_once_it_can_be` |
+| A tenant's first send outran the making of its folder | the call waits for that, once, for up to 5 s | `test_a_first_send_waits_for_the_folder_of_its_intent` |
+| A lost send was listed as one to its receiver's successor | the intent holds the receiver's key if the application found it by name. Otherwise the daemon takes the plan's | `test_a_send_that_no_daemon_took_is_not_listed_as_one_to_its_receivers_successor` |
+| Files saved under a daemon that was rolled back were later listed as lost | each welcome says anew whether intents are kept | `test_no_intent_is_written_for_a_later_daemon_that_keeps_none` |

@@ -123,7 +123,7 @@ class Client final : private CallEngine::Driver {
   Result<Operation*> send_file(const FileOrder& order, const std::string& path,
                                std::string_view name, const std::function<bool()>& go_on);
   Result<Operation*> order_file(FileOrder order, std::string_view name = {}, Source source = {},
-                                bool is_late = false);
+                                bool is_late = false, uint64_t intent = 0);
 
   // Returns whether every send of a file has ended, or goes on without this client.
   bool await_delivery_of_files(Instant deadline);
@@ -183,7 +183,8 @@ class Client final : private CallEngine::Driver {
     std::thread::id caller = std::this_thread::get_id();
     std::optional<Result<Operation*>> ordered;
   };
-  bool write_intent(SendCall& send);
+  void await_folder_of_intents(Duration at_most);
+  LeftSend write_intent(const SendCall& send);
   void order_once_read(SendCall& send);
   std::optional<uint64_t> await_reading(const SendCall& send);
   void report_lost_sends_at_exit();
@@ -235,6 +236,7 @@ class Client final : private CallEngine::Driver {
   // Handing sends over.
   SendNotes& notes_of(const Operation& send) const { return arena_.table().sends[send.slot]; }
   void take_charge_of(std::span<Operation* const> operations);
+  void note_folder_of_intents();  // At each welcome.
   void reintroduce_sends();
   std::vector<Operation*> unsettled_sends() const;
   void log_sends(Instant ordered_by);

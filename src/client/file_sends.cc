@@ -76,23 +76,44 @@ Result<Operation*> Client::send_file(const FileOrder& order, const std::string& 
   return *send->ordered;
 }
 
-// A slow disk may take half of the send's timeout, which leaves the send time to get its turn.
-bool Client::write_intent(SendCall& send) {
-  std::unique_lock lock(mutex_);
-  const uint64_t user = arena_.table().intents_user;
+// A daemon of an earlier release sets nothing, and would never remove an intent.
+void Client::note_folder_of_intents() {
+  const uint64_t user = arena_.table().intents_user.exchange(0);
   intents_.keep_beside(link_.folder(), user == 0 ? std::nullopt : std::optional<UserId>(user - 1));
+}
+
+// If the daemon or its disk is stuck, later calls do not wait again.
+void Client::await_folder_of_intents(Duration at_most) {
+  std::atomic<uint32_t>& is_making = arena_.table().is_making_folder;
+  const Instant deadline = clock_now() + std::min(at_most, IntentWriter::kLongestWrite);
+  while (is_making != 0 && clock_now() < deadline) std::this_thread::sleep_for(kQueueGlance);
+  is_making = 0;
+}
+
+// A slow disk may take half of the send's timeout, which leaves the send time to get its turn.
+LeftSend Client::write_intent(const SendCall& send) {
+  LeftSend left = left_send_of(send.order, send.name);
+  std::unique_lock lock(mutex_);
+  if (keys_of_hosts_found_.contains(left.receiver)) {
+    left.receiver_key = keys_of_hosts_found_.at(left.receiver);
+  }
   lock.unlock();
-  return intents_.write(left_send_of(send.order, send.name), patience_of(send.order) / 2);
+  const Duration patience = patience_of(send.order) / 2;
+  const Instant deadline = clock_now() + patience;
+  await_folder_of_intents(patience / 2);
+  left.intent = intents_.write(left, std::max(deadline - clock_now(), patience / 2));
+  return left;
 }
 
 void Client::order_once_read(SendCall& send) {
   Result<Source> source = send.reader->take();
   send.turn_deadline.note_progress(clock_now());
-  const bool is_intent_new = source && write_intent(send);
+  const LeftSend left = source ? write_intent(send) : LeftSend();
   const bool is_late = send.turn_deadline.has_passed(clock_now());
   const Result<Operation*> ordered =
-      source ? order_file(send.order, send.name, std::move(*source), is_late) : source.error();
-  if (!ordered && is_intent_new) intents_.erase(left_send_of(send.order, send.name));
+      source ? order_file(send.order, send.name, std::move(*source), is_late, left.intent)
+             : source.error();
+  if (!ordered) intents_.erase(left);
   const std::lock_guard lock(mutex_);
   send.ordered = ordered;
 }
@@ -120,7 +141,7 @@ std::optional<uint64_t> Client::await_reading(const SendCall& send) {
 }
 
 Result<Operation*> Client::order_file(FileOrder order, std::string_view name, Source source,
-                                      bool is_late) {
+                                      bool is_late, uint64_t intent) {
   const std::lock_guard lock(mutex_);
   const Result<Operation*> taken =
       take_slot(Requests::Kind::kFile, std::chrono::milliseconds(order.timeout_ms));
@@ -135,6 +156,7 @@ Result<Operation*> Client::order_file(FileOrder order, std::string_view name, So
     each->is_overridden |= overrides(order, name, *each);
   }
   Operation& operation = **taken;
+  operation.intent = intent;
   notes_of(operation).clear();
   notes_of(operation).ordered_at = operation.started;
   notes_of(operation).turn_deadline =

@@ -1,6 +1,7 @@
 #include "client/intent_writer.h"
 
 #include <fcntl.h>
+#include <sys/random.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,7 +12,6 @@
 namespace weft::clients {
 namespace {
 
-constexpr Duration kLongestWrite = 5s;
 constexpr Duration kLongestErasure = 1s;
 
 // A side process that has not begun by then is stuck on another file: see Descriptors.
@@ -26,12 +26,15 @@ void IntentWriter::keep_beside(const std::filesystem::path& sockets_folder,
   user_ = sockets_folder.empty() ? std::nullopt : user;
 }
 
-bool IntentWriter::write(const LeftSend& send, Duration at_most) {
+uint64_t IntentWriter::write(LeftSend send, Duration at_most) {
+  std::ignore = getrandom(&send.intent, sizeof send.intent, 0);
+  send.intent |= 1;
   const std::filesystem::path path = path_of(send);
-  if (path.empty()) return false;
+  if (path.empty()) return 0;
   // By the job once the file is there, or else by this call as it goes on.
   const auto is_decided = std::make_shared<std::atomic<bool>>(false);
-  const auto job = [is_decided, path, folder = path.parent_path(), name = send.name] {
+  const auto job = [is_decided, path, folder = path.parent_path(),
+                    name = tagged_name(send.name, send.receiver_key)] {
     constexpr int kFlags = O_CLOEXEC | O_NOFOLLOW;
     const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | kFlags, 0644));
     if (!file.is_open()) return;
@@ -46,12 +49,12 @@ bool IntentWriter::write(const LeftSend& send, Duration at_most) {
     fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | kFlags)).get());
   };
   run(job, std::min(at_most, kLongestWrite));
-  return is_decided->exchange(true);
+  return is_decided->exchange(true) ? send.intent : 0;
 }
 
 void IntentWriter::erase(const LeftSend& send) {
   const std::filesystem::path path = path_of(send);
-  if (!path.empty()) run([path] { unlink(path.c_str()); }, kLongestErasure);
+  if (send.intent != 0 && !path.empty()) run([path] { unlink(path.c_str()); }, kLongestErasure);
 }
 
 std::filesystem::path IntentWriter::path_of(const LeftSend& send) {

@@ -22,8 +22,10 @@ class IntentWriter {
   // Until this is called, and without a user, it does nothing.
   void keep_beside(const std::filesystem::path& sockets_folder, std::optional<UserId> user);
 
-  // Returns whether the intent is new. If the disk fails it, only a flush vouches for the send.
-  bool write(const LeftSend& send, Duration at_most);
+  static constexpr Duration kLongestWrite = 5s;
+
+  // Returns the intent's number, or 0 if the disk fails it. Only a flush then vouches for the send.
+  uint64_t write(LeftSend send, Duration at_most);
   void erase(const LeftSend& send);
 
  private:

@@ -78,6 +78,7 @@ struct Operation {
   Status outcome;  // Once it is an error, the call copies nothing more, but to restore its input.
 
   // For a send of a file.
+  uint64_t intent = 0;             // As in LeftSend, or 0 if it has none.
   bool is_left_to_daemon = false;  // The application was told that it needs us no more.
   Instant awaited_until{};         // The latest deadline of any wait for it.
   bool is_loss_reported = false;

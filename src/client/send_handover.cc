@@ -27,7 +27,9 @@ constexpr size_t kMostUnsentNotices = 4096;
 LeftSend left_send_of(const Operation& send) {
   std::string_view name = send.message.bytes;
   const FileOrder order = *take<FileOrder>(name);
-  return clients::left_send_of(order, name);
+  LeftSend left = clients::left_send_of(order, name);
+  left.intent = send.intent;
+  return left;
 }
 
 std::string name_of(const Operation& send) {
@@ -68,6 +70,7 @@ void Client::take_charge_of(std::span<Operation* const> operations) {
 }
 
 void Client::reintroduce_sends() {
+  note_folder_of_intents();
   for (auto& [transfer, notice] : std::exchange(unsent_notices_, {})) link_.send({notice});
   take_charge_of(requests_.unfinished());
 }
@@ -118,7 +121,7 @@ void Client::tend_sends(Instant now) {
       send->is_failure_passed_on = true;
       notify_daemon(
           {MessageKind::kRecordFileFailure, send->slot, left.transfer, left.receiver, offset},
-          left.name);
+          left.intent == 0 ? left.name : tagged_name(left.name, left.intent));
     } else if (place == kPlaceOffered && link_.is_up()) {
       place = kPlaceClaimed;
       link_.send(send->message);

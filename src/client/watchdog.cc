@@ -132,6 +132,7 @@ void Client::declare_all_left() {
 
 void Client::accept(const Welcome& welcome) {
   welcome_ = welcome;
+  note_folder_of_intents();
   round_trip_ = arena_.table().round_trip;
   const auto& name = arena_.table().host_name;
   name_.assign(name.begin(), std::ranges::find(name, '\0'));

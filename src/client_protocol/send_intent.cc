@@ -4,11 +4,13 @@
 
 #include <charconv>
 
+#include "client_protocol/protocol.h"
+
 namespace weft::clients {
 namespace {
 
 std::string file_name_of(const LeftSend& send) {
-  return fmt::format("{:016x}-{}", send.transfer, send.receiver);
+  return fmt::format("{:016x}-{}-{:016x}", send.transfer, send.receiver, send.intent);
 }
 
 }  // namespace
@@ -21,6 +23,17 @@ std::string path_of_intent(UserId user, const LeftSend& send) {
   return folder_of_intents(user) + '/' + file_name_of(send);
 }
 
+std::string tagged_name(std::string name, std::optional<uint64_t> tag) {
+  if (tag) name += '\0' + encode(*tag);
+  return name;
+}
+
+std::pair<std::string, std::optional<uint64_t>> split_tagged_name(std::string_view bytes) {
+  const std::string name(bytes.substr(0, bytes.find('\0')));
+  bytes.remove_prefix(std::min(bytes.size(), name.size() + 1));
+  return {name, take<uint64_t>(bytes)};
+}
+
 std::optional<LeftSend> send_of_intent(const std::string& file_name) {
   const size_t dash = file_name.find('-');
   if (dash == std::string::npos) return std::nullopt;
@@ -28,6 +41,7 @@ std::optional<LeftSend> send_of_intent(const std::string& file_name) {
   const char* const text = file_name.data();
   std::from_chars(text, text + dash, send.transfer, 16);
   std::from_chars(text + dash + 1, text + file_name.size(), send.receiver);
+  std::from_chars(text + file_name.rfind('-') + 1, text + file_name.size(), send.intent, 16);
   return file_name_of(send) == file_name ? std::optional(send) : std::nullopt;
 }
 

@@ -6,9 +6,10 @@
 #include "client_protocol/slot.h"
 #include "core/base/users.h"
 
-// An intent is a small file in the state directory that a library syncs before it orders a send. It
-// holds the name that the file is sent to. The daemon removes it once its own disk tells of the
-// send, so an intent that a starting daemon finds is that of a send which would have left no trace.
+// An intent is a small file in the state directory that a library syncs before it orders a send.
+// Each call has its own, which holds the file's name, tagged with the receiver's key if known. The
+// daemon removes it once its own disk tells of the send, so an intent that a starting daemon finds
+// is that of a send which would have left no trace.
 namespace weft::clients {
 
 inline constexpr char kStateBesideSocket[] = "state";
@@ -18,7 +19,11 @@ inline constexpr char kIntentsFolder[] = "intents";
 std::string folder_of_intents(UserId user);
 std::string path_of_intent(UserId user, const LeftSend& send);
 
-// Without its name. Nothing for a file that somebody else has put there.
+// A name with a number behind it. Earlier releases wrote only the name.
+std::string tagged_name(std::string name, std::optional<uint64_t> tag);
+std::pair<std::string, std::optional<uint64_t>> split_tagged_name(std::string_view bytes);
+
+// Without its name and key. Nothing for a file that somebody else has put there.
 std::optional<LeftSend> send_of_intent(const std::string& file_name);
 
 }  // namespace weft::clients

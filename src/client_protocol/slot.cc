@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "client_protocol/protocol.h"
+#include "client_protocol/send_intent.h"
 
 namespace weft::clients {
 
@@ -106,12 +107,14 @@ void Slot::set_last_progress(uint64_t owner, const LastProgress& last) {
 LeftSend Slot::send() const {
   std::string_view bytes(message_.data(), message_.size());
   const FileOrder order = *take<FileOrder>(bytes);
-  return {order.transfer, static_cast<HostId>(order.receiver),
-          std::string(bytes.substr(0, bytes.find('\0')))};
+  const auto [name, intent] = split_tagged_name(bytes);
+  return {order.transfer, static_cast<HostId>(order.receiver), name, intent.value_or(0),
+          receiver_key()};
 }
 
 void Slot::set_send(const LeftSend& send) {
-  set_message(encode(FileOrder{.transfer = send.transfer, .receiver = send.receiver}, send.name));
+  set_message(encode(FileOrder{.transfer = send.transfer, .receiver = send.receiver},
+                     tagged_name(send.name, send.intent)));
 }
 
 bool Slot::claim_success() {

@@ -51,6 +51,8 @@ struct LeftSend {
   uint64_t transfer = 0;  // As in FileOrder.
   HostId receiver = 0;
   std::string name;
+  uint64_t intent = 0;  // Tells this call's intent from those of others under the same identity.
+  std::optional<uint64_t> receiver_key;
 };
 
 // A stalled operation asks after its peer several times in each timeout. With a short one that
@@ -287,11 +289,14 @@ struct SlotTable {
   std::atomic<uint32_t> file_slots_used;  // By the library. No later slot has ever held a send.
 
   // By the daemon, before its welcome: one more than the user whose folder takes this client's
-  // intents. 0 if it keeps none.
+  // intents. 0 if it keeps none. The library clears it as it reads it.
   std::atomic<uint64_t> intents_user;
 
   // By the daemon, as 1, before its welcome, if it cannot see memory freed: see MemoryLedger.
   std::atomic<uint32_t> loans_count_for_good;
+
+  // By the daemon, as 1, from before its welcome until it has tried to make the intents' folder.
+  std::atomic<uint32_t> is_making_folder;
 
   alignas(4096) std::array<Slot, kSlots> slots;
   MessageRing messages;

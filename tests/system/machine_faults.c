@@ -2,20 +2,52 @@
 //
 //   suspended       While it exists, the machine has been suspended for an hour.
 //   folders-fail    While it exists, syncs of the folder for received files fail.
+//   intents-lag     While it exists, making the folder of all intents takes two seconds.
+//   written-before, replaced-before, written-after
+//                   Each happens once, to a file as it is renamed to "latest", and is then removed.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
+static char* path_of(const char* fault, char path[PATH_MAX]) {
+  snprintf(path, PATH_MAX, "%s/%s", getenv("MACHINE_FAULTS"), fault);
+  return path;
+}
+
 static int is_on(const char* fault) {
   char path[PATH_MAX];
-  snprintf(path, sizeof path, "%s/%s", getenv("MACHINE_FAULTS"), fault);
-  return access(path, F_OK) == 0;
+  return access(path_of(fault, path), F_OK) == 0;
+}
+
+static void spoil_once(const char* fault, int folder, const char* name, int replaces) {
+  char path[PATH_MAX];
+  if (unlink(path_of(fault, path)) != 0) return;
+  if (replaces) unlinkat(folder, name, 0);
+  const int file = openat(folder, name, O_WRONLY | O_CREAT, 0644);
+  write(file, "spoilt", 6);
+  close(file);
+}
+
+int renameat(int from_folder, const char* from, int to_folder, const char* to) {
+  if (strcmp(to, "latest") != 0) return renameat2(from_folder, from, to_folder, to, 0);
+  spoil_once("written-before", from_folder, from, 0);
+  spoil_once("replaced-before", from_folder, from, 1);
+  const int result = renameat2(from_folder, from, to_folder, to, 0);
+  if (result == 0) spoil_once("written-after", to_folder, to, 0);
+  return result;
+}
+
+int mkdir(const char* path, mode_t mode) {
+  if (strcmp(basename(path), "intents") == 0 && is_on("intents-lag")) sleep(2);
+  return mkdirat(AT_FDCWD, path, mode);
 }
 
 int clock_gettime(clockid_t clock, struct timespec* time) {

@@ -3,12 +3,15 @@ longer than that must stay with the host, and not with the number."""
 import contextlib
 import os
 import shutil
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from c_api import FILE_SAVED, failure_of
+from c_api import FILE_SAVED, Library, failure_of
 from fabrics import wait_for
 from halls import SMALL_ROOM, Hall, loopback, split_off_switches, start, stop, wait_for_hosts
 from operating import Job, wait_for_status
@@ -262,3 +265,33 @@ def test_a_send_that_nobody_waits_for_is_listed_once_its_receiver_has_lost_its_n
     wait_for_status(site, lambda status: status["failed_sends"], "the failure")
     status = site.run("status", status=None).stdout
     assert "no longer belongs" in status and "to newcomer" not in status
+
+
+def test_a_resumed_send_gives_way_to_one_to_its_receivers_new_number(site: Site, library: Library, weights: Path) -> None:
+    begin_a_long_send(site, library, weights)
+    site.stop_host("store")
+    library.clients[-1].close()
+    site.stop_host("trainer")
+    site.run("cabling", "update", site.write_hosts({"newcomer": 0, "spare": 1, "store": 2, "trainer": 3}, {}))
+    site.start("cabling", "apply", "--timeout", "100s", "--force")
+    wait_for_status(site, lambda status: status["fabric"]["cabling_version"] == 2, "the new version")
+    site.daemons |= {name: start(site, "weftd", name) for name in ("newcomer", "store")}
+    wait_for(lambda: site.run("send", __file__, "--from", "spare", "--to", "newcomer", status=None).returncode == 0, "its joining")
+    site.stop_host("newcomer")
+    start(site, "weftd", "trainer")
+    wait_for(lambda: site.run("send", __file__, "--from", "trainer", "--to", "store", status=None).returncode == 0, "the sender")
+    site.command(weights, sender="trainer")
+
+
+def test_a_send_that_no_daemon_took_is_not_listed_as_one_to_its_receivers_successor(site: Site, program: Path) -> None:
+    code = ("import os, sys; from c_api import Library; client = Library(sys.argv[1]).connect(sys.argv[2]); "
+            "number = client.find_host('store'); print(flush=True); input(); "
+            "client.send_file('step9', number, os.__file__.encode(), 'step9'); os._exit(0)")
+    sender = site.spawn(sys.executable, "-c", code, program.with_name("libweft.so"), site.socket("trainer"),
+                        cwd=Path(__file__).parent, stdin=subprocess.PIPE)
+    assert sender.stdout.readline() == "\n"
+    site.stop_host("trainer")
+    sender.communicate("\n")
+    site.change(newcomer=0, spare=1, trainer=3)
+    wait_for_status(site, lambda status: status["failed_sends"], "the failure")
+    wait_for(lambda: "to (unknown)" in site.run("status", status=None).stdout, "its receiver to be shown as gone")

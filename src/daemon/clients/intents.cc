@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 constexpr size_t kMostOfAUser = 16384;
 constexpr size_t kMostInherited = 4 * kMostOfAUser;
 
+constexpr Duration kRetryPeriod = 250ms;
+
 Status make_folder(const fs::path& folder, mode_t mode) {
   const bool is_new = mkdir(folder.c_str(), 0700) == 0;
   if (chmod(folder.c_str(), mode) != 0) return system_error("cannot make " + folder.string());
@@ -25,15 +27,16 @@ Status make_folder(const fs::path& folder, mode_t mode) {
 }
 
 // The state directory may have been refused, and must then stay as it is.
-void prepare(Directory& directory, const fs::path& state, UserId user) {
+Status prepare(Directory& directory, const fs::path& state, UserId user) {
   const fs::path folder = state / folder_of_intents(user);
-  if (!directory.exists(folder_of_intents(user) + "/any")) return;
+  const Result<bool> is_usable = directory.exists(folder_of_intents(user) + "/any");
+  if (!is_usable) return is_usable.error();
   Status made = make_folder(folder.parent_path(), 0711);
   if (made && !has_access_list(folder)) made = make_folder(folder, 0700);
   if (made && user != kOperator) {
     made = set_access_list(folder, fmt::format("u::rwx,u:{}:rwx,g::---,m::rwx,o::---", user));
   }
-  if (!made) spdlog::warn("event=no_restart_notes error={:?}", made.error().message);
+  return made;
 }
 
 // It examines none of them, since a tenant's may lead anywhere.
@@ -50,9 +53,22 @@ std::vector<std::string> names_in(const fs::path& folder, size_t most) {
 std::string read_name(Directory& directory, const std::string& path) {
   const Result<std::unique_ptr<File>> file = directory.open_to_read(path);
   const Result<FileFacts> facts = file ? (*file)->facts() : file.error();
-  std::string name(facts ? std::min<uint64_t>(facts->size, kLongestFileName) : 0, '\0');
+  constexpr uint64_t kLongest = kLongestFileName + 1 + sizeof(HostKey);
+  std::string name(facts ? std::min(facts->size, kLongest) : 0, '\0');
   const bool is_read = !name.empty() && (*file)->read(0, std::as_writable_bytes(std::span(name)));
   return is_read ? name : "(unknown)";
+}
+
+// Without their names.
+std::vector<LeftSend> list_intents(Directory& directory, const fs::path& state, UserId user,
+                                   size_t most) {
+  const std::string folder = folder_of_intents(user);
+  if (!directory.exists(folder + "/any")) return {};  // Such as one that is mounted over.
+  std::vector<LeftSend> sends;
+  for (const std::string& name : names_in(state / folder, most)) {
+    if (const std::optional<LeftSend> send = send_of_intent(name)) sends.push_back(*send);
+  }
+  return sends;
 }
 
 Intents::Found read_all(Directory& directory, const fs::path& state) {
@@ -61,16 +77,12 @@ Intents::Found read_all(Directory& directory, const fs::path& state) {
     users.insert(std::strtoul(name.c_str(), nullptr, 10));
   }
   Intents::Found found;
-  size_t left = kMostInherited;
   for (const UserId user : users) {
-    const std::string folder = folder_of_intents(user);
-    if (!directory.exists(folder + "/any")) continue;  // Such as one that is mounted over.
-    for (const std::string& name : names_in(state / folder, std::min(left, kMostOfAUser))) {
-      --left;
-      std::optional<LeftSend> send = send_of_intent(name);
-      if (!send) continue;
-      send->name = read_name(directory, path_of_intent(user, *send));
-      found.emplace_back(user, std::move(*send));
+    const size_t most = std::min(kMostInherited - found.size(), kMostOfAUser);
+    for (LeftSend& send : list_intents(directory, state, user, most)) {
+      std::tie(send.name, send.receiver_key) =
+          split_tagged_name(read_name(directory, path_of_intent(user, send)));
+      found.emplace_back(user, std::move(send));
     }
   }
   return found;
@@ -80,35 +92,75 @@ Intents::Found read_all(Directory& directory, const fs::path& state) {
 
 void Intents::keep_in(const fs::path& state, Instant now) {
   state_ = state;
-  prepared_.insert(kOperator);
-  loading_ = disk_.run_at_start(now, [state](Directory& directory) -> Result<Found> {
-    prepare(directory, state, kOperator);
-    return read_all(directory, state);
-  });
+  make(kOperator, now);
+  loading_ = disk_.run_at_start(
+      now, [state](Directory& directory) -> Result<Found> { return read_all(directory, state); });
 }
 
-Intents::Found Intents::take_inherited(Instant now) {
-  Found found = *take_outcome(loading_, now).value_or(Found());
-  std::erase_if(found, [this](const auto& each) {
-    return heard_of_.contains(path_of_intent(each.first, each.second));
-  });
+std::vector<std::tuple<UserId, LeftSend, bool>> Intents::take_inherited(Instant now) {
+  const Found found = *take_outcome(loading_, now).value_or(Found());
+  std::vector<std::tuple<UserId, LeftSend, bool>> inherited;
+  for (const auto& [user, send] : found) {
+    inherited.emplace_back(user, send, heard_of_.contains({user, send.transfer, send.receiver}));
+  }
   if (!is_loading()) heard_of_.clear();
-  return found;
+  return inherited;
 }
 
-bool Intents::prepare_for(UserId user, Instant now) {
+bool Intents::welcome(UserId user, const std::shared_ptr<SlotTable>& client, Instant now) {
   if (state_.empty()) return false;
-  if (!prepared_.insert(user).second) return true;
-  jobs_.push_back(disk_.run(now, [state = state_, user](Directory& directory) {
-    prepare(directory, state, user);
-    return Status();
-  }));
+  client->intents_user = uint64_t{user} + 1;
+  client->is_making_folder = prepared_.contains(user) ? 0 : 1;
+  if (prepared_.contains(user)) return true;
+  make(user, now);
+  auto& waiting = unprepared_[user].waiting;
+  std::erase_if(waiting, [](const auto& each) { return each.expired(); });
+  waiting.push_back(client);
   return true;
+}
+
+void Intents::make(UserId user, Instant now) {
+  Folder& folder = unprepared_[user];
+  if (folder.making) return;
+  folder.retry_at = kNever;
+  folder.making = disk_.run(now, [state = state_, user](Directory& directory) {
+    return prepare(directory, state, user);
+  });
+}
+
+// Returns whether the disk is working on any.
+bool Intents::follow_folders(Instant now) {
+  bool is_busy = false;
+  for (auto& [user, folder] : unprepared_) {
+    if (now >= folder.retry_at) make(user, now);
+    const std::optional<Status> made = take_outcome(folder.making, now);
+    is_busy |= folder.making != nullptr;
+    if (!made) continue;
+    for (const auto& each : std::exchange(folder.waiting, {})) {
+      if (const auto client = each.lock()) client->is_making_folder = 0;
+    }
+    folder.retry_at = now + kRetryPeriod;
+    if (made->ok()) {
+      prepared_.insert(user);
+    } else if (!std::exchange(folder.has_failed, true)) {
+      spdlog::warn("event=no_restart_notes error={:?}", made->error().message);
+    }
+  }
+  std::erase_if(unprepared_, [this](const auto& each) { return prepared_.contains(each.first); });
+  return is_busy;
+}
+
+Instant Intents::next_retry() const {
+  Instant next = kNever;
+  for (const auto& [user, folder] : unprepared_) next = std::min(next, folder.retry_at);
+  return next;
 }
 
 void Intents::hold(UserId user, const LeftSend& send) {
   const std::string path = path_of_intent(user, send);
-  if (is_loading() && heard_of_.size() < kMostInherited) heard_of_.insert(path);
+  if (is_loading() && heard_of_.size() < kMostInherited) {
+    heard_of_.emplace(user, send.transfer, send.receiver);
+  }
   if (const auto own = released_.find(user); own != released_.end()) own->second.erase(path);
 }
 
@@ -120,13 +172,21 @@ void Intents::release(UserId user, const LeftSend& send, TransferId id) {
 
 void Intents::remove(UserId user, const LeftSend& send, Instant now) {
   if (state_.empty()) return;
-  jobs_.push_back(disk_.run(now, [path = path_of_intent(user, send)](Directory& directory) {
-    return directory.remove(path);
+  auto& listing = listings_[user];
+  if (!listing) listing = std::make_shared<std::optional<std::vector<LeftSend>>>();
+  jobs_.push_back(disk_.run(now, [state = state_, user, send, listing](Directory& directory) {
+    if (!*listing) *listing = list_intents(directory, state, user, kMostOfAUser);
+    std::erase_if(**listing, [&](const LeftSend& each) {
+      return each.transfer == send.transfer && each.receiver == send.receiver &&
+             directory.remove(path_of_intent(user, each)).ok();
+    });
+    return directory.remove(path_of_intent(user, send));
   }));
 }
 
 bool Intents::advance(const std::function<bool(TransferId)>& is_settled, Instant now) {
   while (!jobs_.empty() && jobs_.front()->poll(now)) jobs_.pop_front();
+  const bool is_making = follow_folders(now);
   std::ignore = take_outcome(sync_, now);
   if (sync_) return true;
   std::vector<std::string> paths;
@@ -145,7 +205,7 @@ bool Intents::advance(const std::function<bool(TransferId)>& is_settled, Instant
     }));
     sync_ = disk_.sync(now);
   }
-  return !jobs_.empty() || !released_.empty() || is_loading();
+  return is_making || !jobs_.empty() || !released_.empty() || is_loading();
 }
 
 }  // namespace weft::clients

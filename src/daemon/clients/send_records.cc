@@ -40,6 +40,10 @@ void SendRecords::take_over_intents(const std::filesystem::path& state, UserFind
   follow_intents(now);
 }
 
+void SendRecords::welcome(const User& user, const Account& account, Instant now) {
+  if (intents_.welcome(user.id(), {account.memory, &account.memory->table()}, now)) look_again(now);
+}
+
 // The intent must be gone before the journal is, or a restart would list a saved file as lost.
 void SendRecords::note_journaled(UserId user, const LeftSend& send, Instant now) {
   intents_.remove(user, send, now);
@@ -90,6 +94,7 @@ Error SendRecords::loss_of(const Slot& slot, std::string_view name) const {
 
 void SendRecords::collect_from(const User& user, const Account& account, Instant now) {
   SlotTable& table = account.memory->table();
+  intents_.note_departure(user.id());
   const uint32_t end = std::min<uint32_t>(table.file_slots_used, kFileSlots);
   for (uint32_t index = 0; index < end; ++index) {
     if (!table.sends[index].pass_to_daemon()) continue;
@@ -111,6 +116,9 @@ void SendRecords::record(const User& user, const LeftSend& send, Error error, In
   intents_.release(user.id(), send, id);
   if (daemon_.host.files().progress(id)) return;  // It was journaled just in time, or sent again.
   FailedSend failure{id, send.receiver, user.id(), send.name, std::move(error)};
+  // The number may be another host's by the time that anybody looks.
+  failure.receiver_key =
+      send.receiver_key ? send.receiver_key : daemon_.host.files().key_of(send.receiver);
   failure.client = client;
   failures().add(std::move(failure), now);
 }
@@ -126,9 +134,10 @@ void SendRecords::take_notice(const User& user, const Account& account, const Fa
   if (slot.is_taken_back() && slot.send().transfer == notice.transfer) {
     table.sends[notice.slot].pass_to_daemon();
   }
-  name = name.substr(0, kLongestFileName);
-  record(user, {notice.transfer, receiver, std::string(name)}, loss(name, kWasTakenBack), now,
-         &account);
+  const auto [whole_name, intent] = split_tagged_name(name);
+  const LeftSend send{notice.transfer, receiver, whole_name.substr(0, kLongestFileName),
+                      intent.value_or(0)};
+  record(user, send, loss(send.name, kWasTakenBack), now, &account);
   logs_.settle(user.id(), {notice.offset_in_log, notice.transfer});
 }
 
@@ -159,18 +168,21 @@ void SendRecords::follow_disk(Instant now) {
 
 void SendRecords::follow_intents(Instant now) {
   if (!failures().is_loaded()) return look_again(now);
-  for (const auto& [owner, send] : intents_.take_inherited(now)) {
+  for (const auto& [owner, send, is_heard_of] : intents_.take_inherited(now)) {
     const User* const user = user_with_(owner);
     if (user == nullptr) continue;
     const TransferId id = user->transfer_id(send.transfer);
     const FailedSend* const known = failures().find(id);
-    if (known == nullptr || known->receiver != send.receiver) record_loss(*user, send, now);
+    const bool is_listed = known != nullptr && known->receiver == send.receiver &&
+                           (!send.receiver_key || send.receiver_key == known->receiver_key);
+    if (known != nullptr ? !is_listed : !is_heard_of) record_loss(*user, send, now);
     intents_.release(owner, send, id);
   }
   const auto is_settled = [this](TransferId id) {
     return !daemon_.host.files().is_only_in_memory(id) && failures().is_saved(id);
   };
   if (intents_.advance(is_settled, now)) look_again(now);
+  if (!is_timer_set_ && intents_.next_retry() != kNever) timer_.set(intents_.next_retry());
 }
 
 void SendRecords::look_again(Instant now) {

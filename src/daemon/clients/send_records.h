@@ -28,6 +28,7 @@ class SendRecords {
   using UserFinder = std::function<const User*(UserId)>;
   void take_over_intents(const std::filesystem::path& state, UserFinder user_with, Instant now);
   Intents& intents() { return intents_; }
+  void welcome(const User& user, const Account& account, Instant now);  // See Intents::welcome.
 
   // See FileRequest::note_journaled.
   void note_journaled(UserId user, const LeftSend& send, Instant now);

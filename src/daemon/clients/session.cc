@@ -197,9 +197,7 @@ bool Session::greet(const Received& received, Instant now) {
   account_->memory->table().loans_count_for_good =
       loans_ != nullptr && !services_.holes->sees_holes() ? 1 : 0;
   account_->memory->table().is_crowded = services_.is_crowded ? 1 : 0;
-  if (services_.files.records().intents().prepare_for(user_.id(), now)) {
-    account_->memory->table().intents_user = uint64_t{user_.id()} + 1;
-  }
+  services_.files.records().welcome(user_, *account_, now);
   const Welcome welcome = make_welcome(services_.daemon.self, services_.daemon.settings);
   const std::shared_ptr<const Descriptor> log = services_.aborts.lend(user_.id());
   const bool may_pass = user_.unread_welcomes() < kMostUnreadWelcomes;
