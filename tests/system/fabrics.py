@@ -75,7 +75,8 @@ class Fabric:
         return json.loads(self.run(*arguments, "--json").stdout)
 
     def up(self, *options, under=()):
-        self.launcher = self.spawn(*under, self.program, "up", "--foreground", *options, stderr=None)
+        words = "up", "--foreground", *options
+        self.launcher = self.spawn(*under, self.program, *words, stderr=None) if under else self.start(*words, stderr=None)
         assert " is up" in self.launcher.stdout.readline(), "the fabric did not come up"
 
     def send_file(self, path, sender, receiver):
