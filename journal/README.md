@@ -636,3 +636,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A partial file that was changed just before its rename replaced the saved one](a-changed-partial-file-takes-the-name.md)
 - [No check crashed a real send at every point](crashes-at-every-point-of-a-send.md)
 - [A resumed send kept its identity from its receiver's new number](a-resumed-send-to-a-moved-host-is-stuck.md)
+- [Under `ElasticJob`, `new_group` waited out its timeout](new-group-hangs-under-elastic-job.md)

@@ -6,8 +6,8 @@
 
 **Cause.** An attempt counted as holding its gradients if its block raised nothing. But a callback can drop an error, as can a block that never waits, or that catches it.
 
-**Mend.** An attempt ends by waiting for the group's callbacks and collectives, and asks the backend whether the group is sound.
+**Mend.** The backend records the collectives that any group starts during an attempt, which ends by waiting for them. The first mend asked only the default group, and a second outside test committed a failed sum of another.
 
-**Cost.** One question to the daemon in each step.
+**Cost.** No collective that begins in an attempt can outlast it.
 
 **Reproducer and test.** The cases `failure_that_a_callback_hides` and `failure_that_nobody_waits_for` of `tests/python/test_torch_survivors.py`. It fails without the mend.

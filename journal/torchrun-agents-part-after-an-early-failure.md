@@ -6,7 +6,7 @@
 
 **Cause.** An agent that knows that its job uses Weft reads the store's address anew in each round. On rank 0 that also started a new store, of which an agent that did not know never heard.
 
-**Mend.** An agent starts at most one store, as it does without Weft.
+**Mend.** An agent starts a new store only if its last workers formed their group, since all agents then know. The first mend always kept the store, as PyTorch does. A second outside test showed that a Gloo group in the same job then read its predecessors' keys.
 
 **Cost.** None.
 

@@ -57,6 +57,7 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("failed_attempt", [0, 1, 2], [0, 1]),
     ("failure_that_a_callback_hides", [0, 1, 2], [0, 1]),
     ("failure_that_nobody_waits_for", [0, 1, 2], [0, 1]),
+    ("failure_in_another_group", [0, 1, 2], [0, 1, 2]),
     ("newcomer", [0, 1, 2], [0, 1, 2]),
     ("death_on_every_host", [0, 0], [0]),
     ("death_on_every_host", [0, 1, 0, 1], [0, 1]),
@@ -136,7 +137,7 @@ def test_a_host_that_is_cut_off_stays_out_of_torchruns_rendezvous(fabric: Fabric
 def test_torchrun_restarts_a_worker_that_failed_before_joining(fabric: Fabric, tmp_path: Path) -> None:
     job, port = Job(fabric, tmp_path / "job"), free_port()
     for host in 0, 2:
-        job.start(host, "-m", "torch.distributed.run", "--nnodes=2", "--max-restarts=1", "--rdzv-backend=c10d",
+        job.start(host, "-m", "torch.distributed.run", "--nnodes=2", "--max-restarts=3", "--rdzv-backend=c10d",
                   f"--rdzv-endpoint=127.0.0.1:{port}", "--local-addr=127.0.0.1", f"--rdzv-conf=is_host={int(host == 0)}",
                   HERE / "ranks/fails_once_before_joining.py", tmp_path, fabric.socket(host), WEFT_SOCKET="")
     wait_for(lambda: all("all have joined" in job.output(each) for each in range(2)), "both workers to join")

@@ -24,7 +24,8 @@ from torch.nn.parallel import DistributedDataParallel
 from .. import (AbortedError, Error, ExcludedError, InvalidError, MismatchError, PeerLostError, TimedOutError,
                 UnavailableError)
 from .._reach import spread
-from .groups import unreachable_timeout
+from . import extension
+from .groups import form_new_groups_without_store, unreachable_timeout
 from .lobby import Lobby, Offer, choose_founders
 from .states import Stateful, copy_gradients, from_rank, load_exactly, send_state, set_gradients
 
@@ -85,6 +86,7 @@ class ElasticJob:
         dist.init_process_group(
             "weft", store=dist.HashStore(), rank=0, world_size=1, timeout=timeout, enable_reconfigure=True)
         self._backend: Any = dist.distributed_c10d._get_default_group()._get_backend(torch.device("cpu"))
+        form_new_groups_without_store(self._backend)
         handle = dist._get_reconfigure_handle()
         founders = choose_founders(store, size, handle, timeout)
         self._is_founder = handle in founders
@@ -99,13 +101,16 @@ class ElasticJob:
         """For all of a step's collectives. If a host is lost meanwhile, the block just ends early."""
         parallel = self._settle()
         self._earlier_gradients = copy_gradients(self._model)
+        native = extension.load()
+        native.begin_recording()
         try:
             yield parallel
-            self._backend.await_collectives()  # The block may have hidden a failure, or not have waited.
-            self._has_gradients = True
-        except RuntimeError:  # backward() hides the error's class, so the group is asked.
-            if not self._has_failed():
+            self._backend.await_callbacks()
+        except RuntimeError:  # backward() hides the error's class, so the calls and the group are asked.
+            if not (self._finds_loss(lambda: native.end_recording(awaits=False)) or self._has_failed()):
                 raise
+        else:  # The block may have hidden a failure, or not have waited.
+            self._has_gradients = not self._finds_loss(lambda: native.end_recording(awaits=True))
 
     def commit(self) -> bool:
         """Whether to apply the gradients. If any rank hears yes, even one that is then lost, all that go on do."""
@@ -142,8 +147,11 @@ class ElasticJob:
                 self._backend.set_timeout(self._timeout)
 
     def _has_failed(self) -> bool:
+        return self._finds_loss(self._backend.raise_if_failed)
+
+    def _finds_loss(self, check: Callable[[], None]) -> bool:
         try:
-            self._backend.raise_if_failed()
+            check()
         except _LOSSES as error:
             _log.warning("weft: step %d was interrupted: %s", self.step, error)
             self._failure = error.with_traceback(None)

@@ -20,6 +20,7 @@ from .torchrun import has_restarts, tell_agent_of, tell_agent_of_hosts
 _UNREACHABLE_TIMEOUT = timedelta(seconds=30)
 
 _is_reconfigurable = False  # The default group, and so the job. PyTorch does not tell new_group().
+_world_without_store: Any = None  # The default group's backend, if its ranks share no store.
 
 _absolute_path_of = functools.cache(os.path.abspath)  # The script may change its folder between two groups.
 
@@ -27,12 +28,14 @@ _absolute_path_of = functools.cache(os.path.abspath)  # The script may change it
 def create(options: Any) -> Backend | dist.ProcessGroup:
     """For PyTorch, which from 2.16 on shows the group that the backend is for."""
     store, rank, size = options.store, options.group_rank, options.group_size
-    global _is_reconfigurable
+    global _is_reconfigurable, _world_without_store
     reconfigures = getattr(options, "enable_reconfigure", False)
     if not dist.is_initialized():
-        _is_reconfigurable = reconfigures
+        _is_reconfigurable, _world_without_store = reconfigures, None
     if reconfigures:
         backend = _connect(store, options.timeout, can_go_on=True).await_reconfiguring(rank, size)
+    elif _world_without_store is not None:
+        backend = _world_without_store.subset(options.global_ranks_in_group, options.timeout)
     else:
         backend = form_backend(store, rank, size, options.timeout, _is_reconfigurable or has_restarts(),
                                options.global_ranks_in_group)
@@ -45,6 +48,11 @@ def create(options: Any) -> Backend | dist.ProcessGroup:
     ours = group_around(backend, theirs.get_group_store())
     ours.bound_device_id = theirs.bound_device_id
     return ours
+
+
+def form_new_groups_without_store(world: Backend) -> None:
+    global _world_without_store
+    _world_without_store = world
 
 
 @functools.cache

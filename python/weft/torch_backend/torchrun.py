@@ -76,16 +76,13 @@ class _Note:
         self._file: IO[bytes] = io.BytesIO()
         atexit.register(self._close)
 
-    def read(self) -> bytes:
-        self._file.seek(0)
-        return self._file.read()
-
-    def offer_to_next_workers(self) -> None:
-        known = self.read()
+    def renew(self) -> bytes:
+        """For the next workers. Returns what the last ones wrote."""
+        written = self._file.read()
         self._close()
-        self._file = tempfile.NamedTemporaryFile(buffering=0, prefix="weft-torchrun-")
-        self._file.write(known)
+        self._file = tempfile.NamedTemporaryFile(prefix="weft-torchrun-")
         os.environ[self._variable] = self._file.name
+        return written
 
     def _close(self) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -96,20 +93,26 @@ class _Guard:
     def __init__(self, handler: Any) -> None:
         self._handler = handler
         self._join = handler.next_rendezvous
-        # An agent whose workers have yet to reach Weft keeps the store's address, so that must stay valid.
         handler._create_tcp_store_server = functools.cache(handler._create_tcp_store_server)
-        self._sockets, self._hosts = _Note(_SOCKETS_FILE), _Note(_HOSTS_FILE)
+        self._notes = _Note(_SOCKETS_FILE), _Note(_HOSTS_FILE)
+        self._sockets = {os.environ.get("WEFT_SOCKET", "")} - {""}
+        self._hosts: list[int] = []
 
     def next_rendezvous(self) -> Any:
-        self._sockets.offer_to_next_workers()
-        self._hosts.offer_to_next_workers()
+        sockets, hosts = (note.renew() for note in self._notes)
+        self._sockets |= set(map(os.fsdecode, sockets.split(b"\0"))) - {""}
+        # Other backends would read their predecessors' keys in an old store. But an agent whose workers
+        # have yet to reach Weft keeps the old address, so there is a new one only once all have met.
+        if hosts:
+            self._hosts = [int(host) for host in hosts.split()]
+            self._handler._create_tcp_store_server.cache_clear()
         if trouble := self._find_trouble():
             print(f"weft: {trouble.text}, so torchrun stays out of the rendezvous until that is mended",
                   file=sys.stderr, flush=True)
             self._stay_away()
         # PyTorch tells the address of the workers' store only in an agent's first round, so an agent
         # that comes later would wait for it in vain.
-        if self._own_sockets():
+        if self._sockets:
             self._handler._bootstrap_store_info = None
         joined = self._join()
         if joined.rank == 0:  # Also if its own workers have yet to show that the job uses Weft.
@@ -118,13 +121,9 @@ class _Guard:
             joined.store.set(address.MASTER_PORT_KEY, str(address.master_port))
         return joined
 
-    def _own_sockets(self) -> set[str]:
-        used = map(os.fsdecode, self._sockets.read().split(b"\0"))
-        return {*used, os.environ.get("WEFT_SOCKET", "")} - {""}
-
     def _find_trouble(self) -> _Trouble | None:
-        hosts = [int(host) for host in self._hosts.read().split()]
-        for socket in self._own_sockets():
+        hosts = self._hosts
+        for socket in self._sockets:
             try:
                 with connect(socket) as client:
                     if client.is_cut_off():

@@ -72,6 +72,20 @@ def failure_that_nobody_waits_for() -> None:
     survive_with(lambda total: dist.all_reduce(total, async_op=True))
 
 
+def failure_in_another_group() -> None:
+    job, has_aborted = ElasticJob(STORE, SIZE, Sum()), False
+    while job.step < 3:
+        with job.attempt():
+            group = dist.new_group()
+            if job.step == 1 and ME == 0 and not has_aborted:
+                has_aborted = True
+                group.abort()
+            else:
+                dist.all_reduce(total := torch.ones(1), group=group, async_op=True)
+        assert not job.commit() or total.item() == SIZE, "wrong answer"
+    job.close()
+
+
 def newcomer() -> None:
     meet("started", range(SIZE))
     if ME == SIZE - 1:

@@ -1,4 +1,4 @@
-"""A worker whose agent does not know its socket, which is the second argument. Rank 1 fails once, before it joins."""
+"""A worker whose agent does not know its socket, which is the second argument. Rank 1 fails once before it joins, and once after."""
 import os
 import signal
 import sys
@@ -22,6 +22,15 @@ elif not failed.exists():
         os.remove(os.environ[note])  # As a cleaner of old temporary files would.
     sys.exit("on purpose")
 dist.init_process_group("weft")
+store, failed_again = dist.distributed_c10d._get_default_store(), Path(sys.argv[1], "failed again")
+is_last_round = failed_again.exists()
+assert not store.check(["old key"]), "other backends would take such a key for their peer's"
 dist.barrier()
+if not is_last_round:
+    if dist.get_rank() == 0:
+        signal.pause()
+    store.set("old key", "")
+    failed_again.touch()
+    sys.exit("on purpose")
 print("all have joined the group", flush=True)
 signal.pause()  # Agents that are stopped in their last barrier take long to end.

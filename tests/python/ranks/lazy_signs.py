@@ -9,7 +9,7 @@ from torch import Tensor
 from this_rank import RANK, SIZE
 
 dist.init_process_group("weft")
-WORLD = dist.group.WORLD
+WORLD, FUNCTIONAL = dist.group.WORLD, torch.ops._c10d_functional
 
 # Each makes a tensor with the same values.
 Form = Callable[[Tensor], Tensor]
@@ -49,6 +49,8 @@ CALLS: list[Callable[[Tensor, Tensor], Any]] = [
     lambda a, b: ring(a, b, is_from_any=False),
     lambda a, b: ring(a, b, is_from_any=True),
     second_reads_what_the_first_writes,
+    lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_reduce_(a, "sum", WORLD.group_name)),
+    lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_gather_into_tensor_out(a.chunk(SIZE)[0], SIZE, WORLD.group_name, out=b)),
 ]
 
 

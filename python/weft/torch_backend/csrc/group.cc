@@ -46,6 +46,24 @@ class Registry {
   std::list<std::weak_ptr<Group>> groups_;
 };
 
+// The collectives that any of the process's groups start meanwhile.
+class Recording {
+ public:
+  void add(const std::shared_ptr<Task>& collective) {
+    const std::lock_guard lock(mutex_);
+    if (tasks_) tasks_->push_back(collective);
+  }
+
+  Tasks replace(std::optional<Tasks> next) {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(tasks_, std::move(next)).value_or(Tasks());
+  }
+
+ private:
+  std::mutex mutex_;
+  std::optional<Tasks> tasks_;
+};
+
 std::vector<int> hosts_of(const weft_group* group) {
   std::vector<int> hosts;
   for (int rank = 0; rank < weft_group_size(group); ++rank) {
@@ -225,11 +243,15 @@ void Group::await_writers_of(const Buffers& memory) {
   }
 }
 
-void Group::await_collectives() {
-  for (const std::shared_ptr<Task>& task : unfinished()) {
-    while (!task->is_message() && !advance_in_call(*task)) continue;
+void Group::begin_recording() {
+  of_this_process<Recording>().replace(Tasks());
+}
+
+void Group::end_recording(bool awaits) {
+  for (const std::shared_ptr<Task>& task : of_this_process<Recording>().replace(std::nullopt)) {
+    while (awaits && !advance_in_call(*task)) continue;
+    if (task->advance({})) task->throw_if_failed();
   }
-  throw_if_failed();
 }
 
 void Group::wait_before_call(const std::function<void()>& wait) {
@@ -251,7 +273,9 @@ std::shared_ptr<Task> Group::promise(Call call) {
 std::shared_ptr<Task> Group::make_task(Call& call, const std::shared_ptr<Task>& earlier) {
   if (call.timeout <= Seconds()) call.timeout = timeout_;
   if (call.is_message()) call.timeout = std::max(call.timeout, kShortestTimeoutOfMessages);
-  return std::make_shared<Task>(shared_from_this(), call, ++tasks_made_, earlier);
+  auto task = std::make_shared<Task>(shared_from_this(), call, ++tasks_made_, earlier);
+  if (!call.is_message()) of_this_process<Recording>().add(task);
+  return task;
 }
 
 bool Group::drain(Instant began, Instant deadline) {

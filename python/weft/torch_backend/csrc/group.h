@@ -42,8 +42,10 @@ class Group : public std::enable_shared_from_this<Group> {
   // For memory that the backend reads itself, so that the library cannot put that in order.
   void await_writers_of(const Buffers& memory);
 
-  // Throws unless all that have been started succeed, and the group is still sound.
-  void await_collectives();
+  // The second throws the failure of any collective, of any group, that has begun since the first.
+  // Unless it `awaits` them, it passes over those that are unfinished.
+  static void begin_recording();
+  static void end_recording(bool awaits);
 
   // Aborts the group if `wait` throws. The other ranks have started their part of the call, which
   // would meet this rank's next one instead.

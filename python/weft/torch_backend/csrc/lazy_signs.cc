@@ -3,6 +3,8 @@
 #include <ATen/native/MathBitsFallback.h>
 
 #include <bit>
+#include <list>
+#include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
 #include <torch/csrc/distributed/c10d/ProcessGroup.hpp>
 
 #include "backend.h"
@@ -10,14 +12,31 @@
 namespace weft::pytorch {
 namespace {
 
+// The functional calls name theirs. Null if the call has none.
+c10::intrusive_ptr<c10d::ProcessGroup> group_in(const c10::FunctionSchema& schema,
+                                                const torch::jit::Stack& stack) {
+  std::optional<int> index = schema.argumentIndexWithName("process_group");
+  if (!index) index = schema.argumentIndexWithName("group_name");
+  if (!index) return nullptr;
+  const c10::IValue& group = torch::jit::peek(stack, *index, schema.arguments().size());
+  return group.isString() ? c10d::resolve_process_group(group.toStringRef())
+                          : group.toCustomClass<c10d::ProcessGroup>();
+}
+
 // A group may have one backend for each type of device.
-bool is_for_this_backend(c10::ArrayRef<c10::IValue> arguments, c10::DispatchKeySet keys) {
+bool has_this_backend(c10d::ProcessGroup& group, c10::DispatchKeySet keys) {
   const c10::DeviceType device = c10::dispatchKeyToDeviceType(
       c10::toRuntimePerBackendFunctionalityKey(c10::DispatchKey::Dense, keys.highestBackendKey()));
-  const auto* const group = std::ranges::find_if(arguments, &c10::IValue::isCustomClass);
-  return group != arguments.end() &&
-         dynamic_cast<Backend*>(
-             group->toCustomClass<c10d::ProcessGroup>()->getBackend(device).get()) != nullptr;
+  return dynamic_cast<Backend*>(group.getBackend(device).get()) != nullptr;
+}
+
+// Functional calls that write only new tensors may as well read a copy. A wait finds its call by
+// the tensor's storage.
+bool needs_tensor_itself(const c10::OperatorName& call) {
+  return call.getNamespace() == "c10d" ||
+         (call.getNamespace() == "_c10d_functional" &&
+          (call.name.ends_with('_') || call.name.ends_with("_out") ||
+           call.name.ends_with("wait_tensor")));
 }
 
 // What PyTorch does by default.
@@ -29,7 +48,8 @@ struct Copying final : at::native::MathOpFallback {
 template <c10::DispatchKey kSign>
 void copy_for_other_backends(const c10::OperatorHandle& call, c10::DispatchKeySet keys,
                              torch::jit::Stack* stack) {
-  if (is_for_this_backend(torch::jit::last(*stack, call.schema().arguments().size()), keys)) {
+  if (const auto group = group_in(call.schema(), *stack);
+      !group || has_this_backend(*group, keys)) {
     call.redispatchBoxed(keys & c10::DispatchKeySet(c10::DispatchKeySet::FULL_AFTER, kSign), stack);
   } else {
     Copying(kSign, c10::toString(kSign)).fallback_impl(call, keys, stack);
@@ -39,10 +59,11 @@ void copy_for_other_backends(const c10::OperatorHandle& call, c10::DispatchKeySe
 template <c10::DispatchKey kSign>
 void intercept_lazy_sign() {
   // Never destroyed, since exit handlers may still make calls.
-  static auto& kernels =
-      *new torch::Library(torch::Library::IMPL, "c10d", kSign, __FILE__, __LINE__);
+  static auto& libraries = *new std::list<torch::Library>;
   for (const c10::OperatorName& call : c10::Dispatcher::singleton().getAllOpNames()) {
-    if (call.getNamespace() != "c10d") continue;
+    if (!needs_tensor_itself(call)) continue;
+    torch::Library& kernels = libraries.emplace_back(
+        torch::Library::IMPL, std::string(*call.getNamespace()), kSign, __FILE__, __LINE__);
     kernels.impl(c10::toString(call).c_str(),
                  torch::CppFunction::makeFromBoxedFunction<&copy_for_other_backends<kSign>>());
   }

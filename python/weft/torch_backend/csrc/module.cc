@@ -92,11 +92,15 @@ PYBIND11_MODULE(_weft_c10d, module) {
       .def_property_readonly("hosts", [](Backend& self) { return self.group()->hosts(); })
       .def(
           "raise_if_failed", [](Backend& self) { self.group()->throw_if_failed(); }, WithoutGil())
-      .def("await_collectives",
-           [](Backend& self) {
-             await_turn(*self.group(), {});
-             interpreter::without_gil([&] { self.group()->await_collectives(); });
-           })
+      .def("await_callbacks", [](Backend& self) { await_turn(*self.group(), {}); })
+      .def(
+          "subset",
+          [](Backend& self, const std::vector<int>& ranks, std::chrono::milliseconds timeout) {
+            return self.split(
+                nullptr, ranks,
+                c10::make_intrusive<Backend::Options>(self.getBackendName(), timeout));
+          },
+          WithoutGil())
       .def(
           "has_left", [](Backend& self, int rank) { return self.group()->has_left(rank); },
           WithoutGil())
@@ -132,6 +136,8 @@ PYBIND11_MODULE(_weft_c10d, module) {
                return c10::make_intrusive<NamedGroup>(std::move(store), rank, size);
              });
   module.def("end_profiler_events", &ProfilerEvent::end_all, WithoutGil());
+  module.def("begin_recording", &Group::begin_recording, WithoutGil());
+  module.def("end_recording", &Group::end_recording, pybind11::arg("awaits"), WithoutGil());
   module.def("close_all", &Group::close_all, WithoutGil());
 }
 
