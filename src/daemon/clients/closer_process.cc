@@ -43,28 +43,37 @@ class DaemonsEnd {
       : daemon_(daemon), process_(static_cast<int>(syscall(SYS_pidfd_open, daemon, 0))) {}
 
   void await() const {
-    // Where pidfd_open is forbidden this only sleeps. A child gets a new parent once the last
-    // thread of the old one has closed its files.
+    // Where pidfd_open is forbidden, the poll only sleeps.
     constexpr int kPauseMilliseconds = 5;
     pollfd end{.fd = process_.get(), .events = POLLIN};
-    while (getppid() == daemon_ &&
-           poll(&end, 1, process_.is_open() ? -1 : kPauseMilliseconds) <= 0) {
-      continue;
+    while (poll(&end, 1, process_.is_open() ? -1 : kPauseMilliseconds) <= 0) {
+      // A child gets a new parent once every thread has begun to end. One may still be closing
+      // files.
+      if (!process_.is_open() && getppid() != daemon_ && status_field(kThreads) <= 1) return;
     }
   }
 
   bool has_begun() const {
     constexpr uint64_t kExiting = 4;  // The kernel's PF_EXITING.
-    constexpr int kFieldsBeforeFlags = 6;
-    std::string text;
-    std::getline(std::ifstream("/proc/" + std::to_string(daemon_) + "/stat"), text);
-    std::istringstream fields(text.substr(text.rfind(')') + 1));
-    for (int count = 0; count < kFieldsBeforeFlags; ++count) fields >> text;
-    uint64_t flags = 0;
-    return fields >> flags && (flags & kExiting) != 0;
+    return (status_field(kFlags) & kExiting) != 0;
   }
 
  private:
+  // How many fields of /proc/PID/stat lie between the name and each of these.
+  static constexpr int kFlags = 6;
+  static constexpr int kThreads = 17;
+
+  // 0 if the process is gone.
+  uint64_t status_field(int skipped) const {
+    std::string text;
+    std::getline(std::ifstream("/proc/" + std::to_string(daemon_) + "/stat"), text);
+    std::istringstream fields(text.substr(text.rfind(')') + 1));
+    for (int count = 0; count < skipped; ++count) fields >> text;
+    uint64_t value = 0;
+    fields >> value;
+    return value;
+  }
+
   pid_t daemon_;
   Descriptor process_;
 };

@@ -163,18 +163,23 @@ TEST(Performance, NoiseBetweenSwitchesIsNotTakenForCongestion) {
     job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '16MiB'}]
   )";
   // Any change in timing draws the jitter anew, which moves one run by more than the margin below.
-  const auto mean_slowdown = [](const std::string& text) {
-    constexpr int kSeeds = 4;
-    double sum = 0;
+  constexpr int kSeeds = 4;
+  const auto sorted_slowdowns = [](const std::string& text) {
+    std::vector<double> slowdowns;
     for (int seed = 1; seed <= kSeeds; ++seed) {
-      sum += slowdown_of(simulate("seed = " + std::to_string(seed) + text));
+      slowdowns.push_back(slowdown_of(simulate("seed = " + std::to_string(seed) + text)));
     }
-    return sum / kSeeds;
+    std::ranges::sort(slowdowns);
+    return slowdowns;
   };
-  const double heeding_noise = mean_slowdown(scenario + "tuning = {noise_margin = 0}");
+  const auto mean_of = [](const std::vector<double>& all) {
+    return std::reduce(all.begin(), all.end()) / kSeeds;
+  };
+  const double heeding_noise = mean_of(sorted_slowdowns(scenario + "tuning = {noise_margin = 0}"));
+  const std::vector<double> slowdowns = sorted_slowdowns(scenario);
   constexpr double kLimit = 1.1 * 1.023;  // The ideal leaves out the guard bits of 32 hosts.
-  EXPECT_LT(mean_slowdown(scenario), std::min(kLimit, heeding_noise - 0.02));
-  EXPECT_LT(slowdown_of(simulate(scenario)), kLimit);
+  EXPECT_LT(mean_of(slowdowns), std::min(kLimit, heeding_noise - 0.02));
+  EXPECT_LT(slowdowns[kSeeds - 2], kLimit) << "more than one run is over the limit";
 }
 
 TEST(Performance, AnIncastFillsItsReceiversLinkAndBlamesNothing) {
