@@ -732,3 +732,10 @@ A model that had written none of them [has since read these](second-reading-for-
 | Seed 1256 of `--inexact` is among the failing seeds. | It blames a slow cable again. The rule behind that had never been mended. |
 | An open bug's script that fails an assertion counts as not set up. | Its assertions are about its set-up. Any other exception fails the tier. |
 | Two tests of `test_wrong_files.py` no longer let a controller with a new salt serve beside old hosts. | That was itself a bug. Their last assertions are the same. |
+
+## Two tests that depended on luck
+
+| test | why it was wrong | what replaces it |
+|---|---|---|
+| `NoiseBetweenSwitchesIsNotTakenForCongestion` | Beside the mean of four seeds, it held seed 1 alone to 1.1253, and any change of timing draws that run anew. The mends of probing made it 1.129. Of seeds 0 to 15, four were over the limit before them and two after, and the mean fell from 1.116 to 1.113. | The mean as before, and three of the four runs under the same limit. |
+| `test_it_waits_no_longer_than_their_timeout` | Its 400 sends had to begin before the first timed out, after 0.5 s. Each now syncs its record, and it failed once on a starved machine. | The timeout is 8 s, as in its neighbours. It still demands that closing returns while the daemon stays away. |

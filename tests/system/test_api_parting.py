@@ -37,9 +37,9 @@ def test_it_waits_no_longer_than_their_timeout(fabric, library, tmp_path, fault)
     (source := tmp_path / "source").write_bytes(b"x")
     client = library.connect(fabric.socket(0))
     fabric.run("fault", fault, "host0")
-    # All must be under way before the first times out, and each call waits for its source's reader.
+    # All must be under way before the first times out, and each call reads its source and syncs its record.
     with ThreadPoolExecutor(16) as pool:
-        list(pool.map(lambda name: client.send_file(name, 2, source, name, timeout=0.5), map(str, range(FILES))))
+        list(pool.map(lambda name: client.send_file(name, 2, source, name, timeout=8), map(str, range(FILES))))
     client.close()
     fabric.run("fault", "heal")
 
