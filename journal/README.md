@@ -638,3 +638,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A resumed send kept its identity from its receiver's new number](a-resumed-send-to-a-moved-host-is-stuck.md)
 - [Under `ElasticJob`, `new_group` waited out its timeout](new-group-hangs-under-elastic-job.md)
 - [The closer process let go of a tenant's descriptors before the daemon had ended](closer-lets-go-too-early.md)
+- [One job's many waiting messages delay another job](many-waiting-messages-delay-another-job.md)

@@ -6,7 +6,7 @@
 
 **Cause.** An attempt counted as holding its gradients if its block raised nothing. But a callback can drop an error, as can a block that never waits, or that catches it.
 
-**Mend.** The backend records the collectives that any group starts during an attempt, which ends by waiting for them. The first mend asked only the default group, and a second outside test committed a failed sum of another.
+**Mend.** The backend records the collectives that any group starts during an attempt, which ends by waiting for them. The first mend asked only the default group, and a second outside test committed a failed sum of another. Its question to the daemon also ignored Ctrl-C, and is gone.
 
 **Cost.** No collective that begins in an attempt can outlast it.
 

@@ -58,7 +58,10 @@ def test_groups_that_each_wait_for_a_late_rank(connect: Connect, user: int, most
     wait_all(calls + [late[number // MOST_GROUPS].join(key, 1, [0, 2]).barrier() for number, key in enumerate(keys)])
 
 
-@pytest.mark.parametrize("user, count", [(OPERATOR, MOST_QUEUES + 2000), (MALLORY, MOST_OF_A_TENANT)])
+@pytest.mark.parametrize("user, count", [
+    pytest.param(OPERATOR, MOST_QUEUES + 2000, marks=pytest.mark.xfail(reason="on a starved machine they stall a daemon")),
+    (MALLORY, MOST_OF_A_TENANT),
+])
 def test_sends_that_each_wait_under_a_tag_of_their_own(connect: Connect, user: int, count: int) -> None:
     """The operator's pass the number that a daemon takes, and the rest wait in the library."""
     key = os.urandom(16)

@@ -60,10 +60,10 @@ marked_only = pytest.mark.parametrize("used", ["marked"], indirect=True)
 @marked_only
 def test_a_send_that_no_daemon_took_stays_with_its_own_fabric(used: Fabric) -> None:
     [intents] = used.directory.glob("host0/state/intents/*")
-    (intents / f"{7:016x}-1").write_text("unsent")
+    (intents / f"{7:016x}-1-{9:016x}").write_text("unsent")
     used.up(*SHAPE)
     send(used, "later")
-    assert any(used.directory.glob(f"host0/state/other-fabrics/*/intents/*/{7:016x}-1"))
+    assert any(used.directory.glob(f"host0/state/other-fabrics/*/intents/*/{7:016x}-1-{9:016x}"))
     assert not status_of(used)["failed_sends"]
     used.run("down")
     bring_back_files(used)

@@ -30,7 +30,6 @@ soak 100 --clients
 soak 100 --clients --combined
 soak 100 --elastic
 build/weft soak --elastic --first 7101202 --seeds 1 # Proposers take turns beside late ranks.
-build/weft soak --first 820137008 --seeds 1 # A host whose own cable is dead names itself.
 soak 200 --survivor
 soak 20 --combined
 soak 200 --lossy

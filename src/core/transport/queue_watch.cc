@@ -491,13 +491,6 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
   }
   const Suspect& suspect = culprit->suspect;
   error.culprit = suspect.host;
-  // Behind a backlog no echo is sent, but every peer is silent to a host whose own cable is dead.
-  if (suspect.symptom == Symptom::kSilent && culprit->witness == self &&
-      context_->steering.is_held_to_be_mute(self) && context_->steering.is_held_to_be_deaf(self)) {
-    error.message += but_first(self, describe({self, Symptom::kNoEcho, suspect.lasted}, peer));
-    error.culprit = self;
-    return error;
-  }
   if (suspect.symptom == Symptom::kLost) {
     error.code = ErrorCode::kPeerLost;
   } else if (suspect.symptom == Symptom::kMismatch) {
