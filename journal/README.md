@@ -639,3 +639,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Under `ElasticJob`, `new_group` waited out its timeout](new-group-hangs-under-elastic-job.md)
 - [The closer process let go of a tenant's descriptors before the daemon had ended](closer-lets-go-too-early.md)
 - [One job's many waiting messages delay another job](many-waiting-messages-delay-another-job.md)
+- [What the mends of 0.4.1 cost the main job](cost-of-the-mends-of-0.4.1.md)
