@@ -99,3 +99,17 @@ Only system tests that are marked `sanitized` run under ASan and TSan. Of the ne
 | `test_full_limits.py` | The other job has a timeout of 4 s, while its daemon takes up to 34,768 sends. A stall uses half of that. |
 | `test_a_tenant_has_a_share_of_the_daemons_page_tables` | The clients that it needs grow with the machine's memory. From about 2 TiB they exceed a tenant's 128. |
 | the IPv6 case of `test_tenants_ports.py` | It picks its ports on `::1` by its process id, so two runs at the same moment collide one time in 200. |
+
+## From `2f2ca978` to `9487785f`
+
+A model that had written none of these read them, and built and ran none. The measurements are [the author's](replaced-tests.md#two-tests-that-depended-on-luck).
+
+| change | was the old one wrong? | is the new one as strict? | what would close the gap |
+|---|---|---|---|
+| `NoiseBetweenSwitchesIsNotTakenForCongestion` lets one run of four exceed its limit. | Yes: 4 of 16 seeds broke it before the mends. | No. It newly refuses two slow runs among seeds 2 to 4, but excuses the run that failed. Only the mean bounds that, at about 1.17. At the measured rates, 8 to 26% of new draws still fail. | Run seeds 0 to 15. Hold their mean under 1.12, and every run under a ceiling taken from the code before the mends. |
+| `test_it_waits_no_longer_than_their_timeout` has 8 s for 0.5. | Its set-up raced, though the new sync in each call also made that likelier. | No: a failing test's timing was changed, and nothing added. The 400 calls may be 16 times slower. Neither form times the closing, so both catch only a hang. | Assert that closing returns within 10 s of the last send. Add a case with one send of 0.5 s, and a limit of 2.5 s. Record what the sync costs a call. |
+| `test_torchrun_restarts_a_worker_that_failed_before_joining` has a second failure, and three restarts for one. | No. | No. It checks old keys too, but has a restart to spare where it had none, and its bug was wasted restarts. | `--max-restarts=2`. |
+| `renaming-a-file-changed-since-its-check` follows its line to `Directory`. | Out of date. | For the checker, yes. But real disks override that method, so the soak no longer runs their check. The new system test changes the file only after that check. | A test on a real disk: `rename_if_unchanged` with a stale version returns false, and leaves the target. |
+| `changed_partial_file_takes_the_name.py` also kills the daemon. | Its case is mended, and is now a system test. | Yes, for that case. But [two more are left](a-changed-partial-file-takes-the-name.md) that no script shows and the README omits: no watch to spare, and a file moved aside. | List both, and add them to the script. |
+
+The other changes only add cases, or mend a fixture (`Fabric.up`).
