@@ -6,16 +6,14 @@ stand-ins that use the NumPy API. For 2,048 hosts of eight ranks, set WEFT_TEST_
 import os
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from typing import Any, Callable
+from typing import Callable
 
-import numpy
 import pytest
 import torch
 import torch.distributed as dist
 
 import weft
 from fabrics import wait_for
-from weft._calls import Call, Kind
 
 RANKS = int(os.environ.get("WEFT_TEST_RANKS", "2048"))
 HOSTS = [rank // 512 for rank in range(RANKS)]
@@ -41,20 +39,6 @@ def join_the_others(fabric, store):
     return groups, clients.values()
 
 
-def twang_mix64(key: int) -> int:
-    """As in c10/util/hash.h."""
-    key = (key * (2**21 - 1) - 1) % 2**64
-    for shift, factor in (24, 265), (14, 21), (28, 2**31 + 1):
-        key = (key ^ key >> shift) * factor % 2**64
-    return key
-
-
-def balance_of(rank: int, count: int) -> numpy.ndarray:
-    """What the backend sums before an all-to-all, to compare the parts' sizes. Those between two stand-ins cancel."""
-    sent, received = (twang_mix64(twang_mix64(pair) + count) for pair in (rank << 32, rank))
-    return numpy.array([(sent - received) % 2**64], numpy.uint64)
-
-
 def test_a_rank_exchanges_with_thousands(make_fabric, monkeypatch):
     fabric = make_fabric(hosts_per_leaf=HOSTS[-1] // 2 + 1)
     monkeypatch.setenv("WEFT_SOCKET", str(fabric.socket(0)))
@@ -64,16 +48,6 @@ def test_a_rank_exchanges_with_thousands(make_fabric, monkeypatch):
                               world_size=RANKS, timeout=timedelta(seconds=SECONDS))
         groups, clients = join_the_others(fabric, store)
         forming.result()
-
-    # The backend labels its calls, and the NumPy API has no argument for that.
-    labels = {Kind.GATHER: b"parts of 10", Kind.SCATTER: b"parts of 10", Kind.ALLREDUCE: b"for an all-to-all of Float"}
-    unlabelled = weft.Group._start
-
-    def labelled(group: weft.Group, call: Call, *arguments: Any) -> weft.Request:
-        call.label = labels.get(call.kind)
-        return unlabelled(group, call, *arguments)
-
-    monkeypatch.setattr(weft.Group, "_start", labelled)
 
     def check(work: dist.Work, start: Callable[[weft.Group], weft.Request]) -> None:
         for request in [start(group) for group in groups]:
@@ -94,7 +68,6 @@ def test_a_rank_exchanges_with_thousands(make_fabric, monkeypatch):
     sent, received = inward.split(splits), at_others.split(splits)
 
     def exchange_with_the_root(group: weft.Group) -> weft.Request:
-        group.allreduce(balance_of(group.rank, splits[group.rank]))
         counts = [splits[group.rank]] + [0] * (RANKS - 1)
         return group.alltoall(sent[group.rank].numpy(), received[group.rank].numpy(),
                               counts=counts, out_counts=counts)
