@@ -640,3 +640,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [The closer process let go of a tenant's descriptors before the daemon had ended](closer-lets-go-too-early.md)
 - [One job's many waiting messages delay another job](many-waiting-messages-delay-another-job.md)
 - [What the mends of 0.4.1 cost the main job](cost-of-the-mends-of-0.4.1.md)
+- [A side process used its parent's thread-local storage while that still ran](side-process-races-its-parent.md)

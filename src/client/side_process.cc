@@ -23,6 +23,9 @@ struct Child {
   bool dies_with_parent = true;
   std::function<void()> job;
   std::promise<void> started;
+  const pid_t parent = getpid();
+  // No std::atomic: under ASan even a call of its members may use thread-local storage.
+  bool is_parent_idle = false;
   std::shared_ptr<ProcessEnd> end = std::make_shared<ProcessEnd>();
   alignas(std::max_align_t) std::array<std::byte, 256 << 10> stack;
 };
@@ -32,6 +35,9 @@ int run_child(void* argument) {
   if (child.descriptors == Descriptors::kNone) close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
   if (child.dies_with_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "weft-source");
+  while (!__atomic_load_n(&child.is_parent_idle, __ATOMIC_ACQUIRE) && getppid() == child.parent) {
+    sched_yield();
+  }
   child.job();
   return 0;
 }
@@ -42,6 +48,7 @@ void be_parent_of(Child& child) {
   std::byte* const top = child.stack.data() + child.stack.size();
   const pid_t id = may_clone ? clone(run_child, top, CLONE_VM | CLONE_FILES, &child) : -1;
   child.started.set_value();
+  __atomic_store_n(&child.is_parent_idle, true, __ATOMIC_RELEASE);
   if (id < 0) child.job();  // A sandbox may allow only threads.
   if (id > 0) TEMP_FAILURE_RETRY(waitpid(id, nullptr, __WALL));
   child.job = nullptr;
