@@ -13,7 +13,7 @@ A model checked every row against the documents of 0.4.1, by reading. "Listed" m
 | 6 | Are inputs written? | Only where an output lies over them, and then an error restores them, through an accessor too. The guide no longer says "never". P16 keeps its words, which already speak of calls in place. |
 | 7 | When may `auto`'s bits change? | For a slow cable, a lost port or a measured round trip. The guide, the docstring and the changelog name the lost port. `weft.h` counts it as a slow cable. |
 | 8 | Is the average of equal values exact? | Yes, but for a ring of thousands of hosts (P235). `accuracy_test.cc` demands that. The soak's page says only what the soak checks, which is less. |
-| 9 | How much may a named algorithm err? | As much as a balanced tree (P87). The soak still allows at least four roundings, so on up to 8 ranks it checks less than is promised. |
+| 9 | How much may a named algorithm err? | As much as a balanced tree (P87). The soak and the audit demand that. They allow four roundings only to `auto`, and where the tree itself could overflow. |
 | 10 | Does leaving with an unmatched receive abort the group? | No. NumPy's `Group.close()` did, and has been mended. `test_closing.py` shows that, and the changelog says so. |
 | 11 | What do others get from a rank that leaves with unfinished work? | `AbortedError`. The guide's table gives `PeerLostError` for one that "leaves while others need it", and its section on endings says that unfinished work aborts. |
 | 12 | Is a dead process noticed at once? | Yes, while its daemon runs. Otherwise within about a second of a call's waiting for it (P221). Only the API's guide now gives these times. |

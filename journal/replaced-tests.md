@@ -739,3 +739,13 @@ A model that had written none of them [has since read these](second-reading-for-
 |---|---|---|
 | `NoiseBetweenSwitchesIsNotTakenForCongestion` | Beside the mean of four seeds, it held seed 1 alone to 1.1253, and any change of timing draws that run anew. The mends of probing made it 1.129. Of seeds 0 to 15, four were over the limit before them and two after, and the mean fell from 1.116 to 1.113. | The mean as before, and three of the four runs under the same limit. |
 | `test_it_waits_no_longer_than_their_timeout` | Its 400 sends had to begin before the first timed out, after 0.5 s. Each now syncs its record, and it failed once on a starved machine. | The timeout is 8 s, as in its neighbours. It still demands that closing returns while the daemon stays away. |
+
+## Stricter after the second reading
+
+| check | what it now demands |
+|---|---|
+| `NoiseBetweenSwitchesIsNotTakenForCongestion` | Of seeds 0 to 15, a mean under 1.12, and every run under 1.14. The worst run before the mends of probing was 1.135. |
+| `test_it_waits_no_longer_than_their_timeout` | Closing returns within 4 s of the timeout, which leaves room for a stalled machine. One send with 0.5 s is a case again. |
+| the references for inexact sums | A named algorithm on up to 8 ranks has only a balanced tree's roundings, unless that tree could overflow. Without that exception 8 of 1,600 seeds of `--inexact` fail, each at such an element. |
+| the tier of open bugs | A script whose control fails runs again alone, and fails the tier if it does so again. It was skipped. |
+| the judge's tier | It runs `sim-survivors`, which it had skipped by name. |

@@ -70,7 +70,10 @@ class Reference {
 
   bool is_close(Kind kind, double got, long double exact, long double magnitude) const {
     if (!std::isfinite(exact)) return got == exact || (std::isnan(got) && std::isnan(exact));
-    long double tolerance = roundings() * (magnitude * unit_roundoff_ + limits_.least / 2.0L);
+    // Where a tree could overflow, partial sums give up some of their digits for a wider range.
+    const int allowed =
+        magnitude * divisor_ > limits_.greatest ? std::max(4, roundings()) : roundings();
+    long double tolerance = allowed * (magnitude * unit_roundoff_ + limits_.least / 2.0L);
     if (call_.reduction != Reduction::kAverage) {
       if (std::isinf(got)) return (got > 0 ? exact : -exact) + tolerance > limits_.greatest;
     } else if (kind == Kind::kEqual && exact != 0) {
@@ -88,18 +91,22 @@ class Reference {
     squares_of_one_rounding_ += (best - exact) * (best - exact);
   }
 
-  // Those of a balanced tree and a division, but at least the four that twice the RMS error allows.
+  bool is_auto() const {
+    return call_.kind != CollectiveKind::kAllReduce || call_.algorithm == Algorithm::kAuto ||
+           call_.algorithm == Algorithm::kAutoFixed;
+  }
+
+  // Those of a balanced tree, and of a division or of a factor and its product. `auto` is promised
+  // twice the RMS error of one rounding, which allows it four.
   int roundings() const {
-    const int depth = static_cast<int>(std::bit_width(ranks_ - 1U)) + (divisor_ > 1 ? 1 : 0);
-    return std::max(4, depth);
+    const int depth = static_cast<int>(std::bit_width(ranks_ - 1U)) + (divisor_ > 1 ? 1 : 0) +
+                      (call_.reduction == Reduction::kPremultipliedSum ? 2 : 0);
+    return std::max(is_auto() ? 4 : 1, depth);
   }
 
   double rms_limit() const {
-    const bool is_auto = call_.kind != CollectiveKind::kAllReduce ||
-                         call_.algorithm == Algorithm::kAuto ||
-                         call_.algorithm == Algorithm::kAutoFixed;
     // A tree itself must pass, so its limit is raised by six standard deviations of the estimate.
-    return is_auto && size_of(call_.element) == 2 ? 2 : 1.15 * std::sqrt(roundings());
+    return is_auto() && size_of(call_.element) == 2 ? 2 : 1.15 * std::sqrt(roundings());
   }
 
   const Collective& call_;

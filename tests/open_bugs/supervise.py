@@ -17,7 +17,7 @@ import traceback
 from contextlib import suppress
 from pathlib import Path
 
-MENDED, SHOWN, NOT_SET_UP, CRASHED, OUT_OF_TIME = range(5)
+MENDED, SHOWN, NOT_SET_UP, CRASHED, OUT_OF_TIME, CONTROL_FAILED = range(6)
 PR_SET_CHILD_SUBREAPER, CLONE_NEWNS = 36, 0x20000
 LIBC = ctypes.CDLL(None)
 
@@ -33,7 +33,7 @@ def run_script(script, checkout):
         print(end.code)
     except (AssertionError, subprocess.TimeoutExpired):  # What the script asked of Weft has failed, or taken too long.
         traceback.print_exc()
-        return NOT_SET_UP
+        return CONTROL_FAILED
     except BaseException:
         traceback.print_exc()
     return CRASHED
@@ -62,7 +62,7 @@ def wait_for(child, seconds):
         pid, status = os.waitpid(-1, os.WNOHANG)  # Orphans too: scripts look whether a process is gone.
         if pid == child:
             code = os.waitstatus_to_exitcode(status)
-            return code if code in (MENDED, SHOWN, NOT_SET_UP) else CRASHED
+            return code if code in (MENDED, SHOWN, NOT_SET_UP, CONTROL_FAILED) else CRASHED
         if pid == 0:
             time.sleep(0.02)
     return OUT_OF_TIME

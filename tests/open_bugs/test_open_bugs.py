@@ -45,6 +45,10 @@ class Cores:
                 self.changed.notify()
 
 
+def cores_for(name):
+    return SCRIPTS[name].get("cores", USUAL_CORES)
+
+
 def run(name, checkout, cores, seconds):
     """Returns a status of `supervise`, and the last of what the script printed."""
     if seconds <= 0:
@@ -72,13 +76,15 @@ def outcomes(request, program):
             return run(name, program.parents[1], taken, deadline - time.monotonic() if is_hurried else SECONDS)
 
     with ThreadPoolExecutor(len(names)) as pool:
-        return {name: pool.submit(run_on, cores.take(SCRIPTS[name].get("cores", USUAL_CORES)), name) for name in names}
+        return {name: pool.submit(run_on, cores.take(cores_for(name)), name) for name in names}
 
 
 @pytest.mark.timeout(0)
 @pytest.mark.parametrize("name", SCRIPTS, ids=lambda name: f"{SCRIPTS[name]['bug']}-{name}")
-def test_the_bug_is_gone(name, outcomes, request):
+def test_the_bug_is_gone(name, outcomes, program, request):
     status, output = outcomes[name].result()
+    if status == supervise.CONTROL_FAILED:  # The other scripts may have starved it. They have ended by now.
+        status, output = run(name, program.parents[1], sorted(os.sched_getaffinity(0))[:cores_for(name)], SECONDS)
     assert status in (supervise.MENDED, supervise.SHOWN, supervise.NOT_SET_UP, supervise.OUT_OF_TIME), f"{name} crashed: {output}"
     request.applymarker(pytest.mark.xfail(strict=False))
     if status == supervise.SHOWN:

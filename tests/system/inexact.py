@@ -84,13 +84,15 @@ class Inexact:
         digits, least, greatest_bits = FLOATS[self.type]
         divisor = self.ranks if self.is_average else 1
         exact, magnitude = sum(map(widen, inputs)) / divisor, sum(abs(widen(each)) for each in inputs) / divisor
-        roundings = max(4, (self.ranks - 1).bit_length() + self.is_average)
-        tolerance = roundings * (magnitude * 2.0 ** -digits + exact.dtype.type(least) / 2)
+        roundings = max(4 if self.is_auto else 1, (self.ranks - 1).bit_length() + self.is_average)
+        greatest = widen(np.array([greatest_bits], f"u{inputs[0].itemsize}").view(self.type))
+        # Where a tree could overflow, partial sums give up some of their digits for a wider range.
+        allowed = np.where(magnitude * divisor > greatest, max(4, roundings), roundings)
+        tolerance = allowed * (magnitude * 2.0 ** -digits + exact.dtype.type(least) / 2)
         if self.is_average:
             last_place = np.maximum(np.ldexp((exact != 0).astype(exact.dtype), np.frexp(exact)[1] - digits), least)
             is_close = abs(got - exact) <= np.where(kinds == EQUAL, last_place, tolerance)
         else:  # Only a total that may itself overflow excuses an infinity, and only one of its sign.
-            greatest = widen(np.array([greatest_bits], f"u{inputs[0].itemsize}").view(self.type))
             is_close = np.where(np.isinf(got), np.sign(got) * exact + tolerance > greatest, abs(got - exact) <= tolerance)
         is_same = (got == exact) | np.isnan(got) & np.isnan(exact)
         flaws = wrong_element(np.where(np.isfinite(exact), is_close, is_same), got, exact)

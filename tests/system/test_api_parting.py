@@ -5,6 +5,7 @@ import resource
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -32,16 +33,20 @@ def test_disconnecting_waits_until_the_daemon_has_the_sends(fabric, library, tmp
     await_files(fabric, FILES)
 
 
+# All must be under way before the first times out, and each call reads its source and syncs its record.
+@pytest.mark.parametrize("files, timeout", [(1, 0.5), (FILES, 8)])
 @pytest.mark.parametrize("fault", ["pause", "kill"])
-def test_it_waits_no_longer_than_their_timeout(fabric, library, tmp_path, fault):
+def test_it_waits_no_longer_than_their_timeout(fabric, library, tmp_path, fault, files, timeout):
     (source := tmp_path / "source").write_bytes(b"x")
     client = library.connect(fabric.socket(0))
     fabric.run("fault", fault, "host0")
-    # All must be under way before the first times out, and each call reads its source and syncs its record.
     with ThreadPoolExecutor(16) as pool:
-        list(pool.map(lambda name: client.send_file(name, 2, source, name, timeout=8), map(str, range(FILES))))
+        list(pool.map(lambda name: client.send_file(name, 2, source, name, timeout=timeout), map(str, range(files))))
+    began = time.monotonic()
     client.close()
+    took = time.monotonic() - began
     fabric.run("fault", "heal")
+    assert took < timeout + 4
 
 
 def test_a_hasty_send_takes_no_other_with_it_when_they_are_left_to_a_frozen_daemon(fabric, library, tmp_path):

@@ -11,9 +11,11 @@ cases() {
     printf '%s --aims\n' scenarios/wider/sim-{odd-shape,one-pair,two-paths,big-incast,slow-links,flapping}.toml
     return
   fi
+  echo scenarios/sim-survivors.toml
   for file in scenarios/sim-*.toml scenarios/wider/*.toml; do
     case $file in
-      *-full-size.toml | */sim-survivors.toml) ;;
+      *-full-size.toml) ;;
+      scenarios/sim-survivors.toml) ;; # It is the longest, and has been named first.
       # Its link in wider/ is held to its aims, with 5% more time for the ring's guard bits.
       scenarios/sim-controller-lost.toml) ;;
       # These have met their aims too, and are held to them.
@@ -28,7 +30,7 @@ cases() {
 # A simulation's threads wait for each other, so few each waste least. The judge has no such option.
 cat >build/weft-on-few-threads <<'END'
 #!/bin/sh
-case "$*" in *sim-planes-faults*) threads=16 ;; *) threads=4 ;; esac # That one is a quarter of all the work.
+case "$*" in *sim-planes-faults* | *sim-survivors.*) threads=16 ;; *) threads=4 ;; esac # Those are half of all the work.
 exec "$(dirname "$0")/weft" "$@" --threads $threads
 END
 chmod +x build/weft-on-few-threads

@@ -1,5 +1,7 @@
 #include "unit/sim/simulate.h"
 
+#include <future>
+
 // The promises about speed, on fabrics small enough to run in a second.
 namespace weft::sim {
 namespace {
@@ -162,24 +164,27 @@ TEST(Performance, NoiseBetweenSwitchesIsNotTakenForCongestion) {
     fabric = {leaves = 4, spines = 8, hosts_per_leaf = 8, link_rate = '250Mbps', switch_jitter = '3ms'}
     job = [{name = 'a', kind = 'allreduce', algorithm = 'ring', placement = 'striped', size = '16MiB'}]
   )";
-  // Any change in timing draws the jitter anew, which moves one run by more than the margin below.
-  constexpr int kSeeds = 4;
-  const auto sorted_slowdowns = [](const std::string& text) {
-    std::vector<double> slowdowns;
-    for (int seed = 1; seed <= kSeeds; ++seed) {
-      slowdowns.push_back(slowdown_of(simulate("seed = " + std::to_string(seed) + text)));
+  // Any change in timing draws the jitter anew, which moves one run by more than the mean's margin.
+  const auto slowdowns_of = [](const std::string& text, int seeds) {
+    std::vector<std::future<double>> runs;
+    runs.reserve(seeds);
+    for (int seed = 0; seed < seeds; ++seed) {
+      runs.push_back(std::async(std::launch::async, [&text, seed] {
+        return slowdown_of(simulate("seed = " + std::to_string(seed) + text));
+      }));
     }
-    std::ranges::sort(slowdowns);
+    std::vector<double> slowdowns(seeds);
+    std::ranges::transform(runs, slowdowns.begin(), [](auto& run) { return run.get(); });
     return slowdowns;
   };
   const auto mean_of = [](const std::vector<double>& all) {
-    return std::reduce(all.begin(), all.end()) / kSeeds;
+    return std::reduce(all.begin(), all.end()) / static_cast<double>(all.size());
   };
-  const double heeding_noise = mean_of(sorted_slowdowns(scenario + "tuning = {noise_margin = 0}"));
-  const std::vector<double> slowdowns = sorted_slowdowns(scenario);
-  constexpr double kLimit = 1.1 * 1.023;  // The ideal leaves out the guard bits of 32 hosts.
-  EXPECT_LT(mean_of(slowdowns), std::min(kLimit, heeding_noise - 0.02));
-  EXPECT_LT(slowdowns[kSeeds - 2], kLimit) << "more than one run is over the limit";
+  const double heeding_noise = mean_of(slowdowns_of(scenario + "tuning = {noise_margin = 0}", 4));
+  const std::vector<double> slowdowns = slowdowns_of(scenario, 16);
+  // The ideal leaves out the guard bits of 32 hosts, which are 2.3%.
+  EXPECT_LT(mean_of(slowdowns), std::min(1.12, heeding_noise - 0.02));
+  EXPECT_LT(std::ranges::max(slowdowns), 1.14);
 }
 
 TEST(Performance, AnIncastFillsItsReceiversLinkAndBlamesNothing) {
