@@ -103,6 +103,6 @@ A seed takes 0.3 s. The first to catch each planted bug:
   That missed a root that was the last rank. A rank that had moved on refused its number at once, fell a step behind, and got the others' second broadcast as its third. It now makes the empty step too.
 - A dead leaf costs two timeouts, since only one of its hosts is blamed. The proposer would need to know for how long each has been silent.
 - What a new proposer inherits caps the wait at the timeout. A shorter grace or unreachable timeout still begins again with each proposer.
-- `sim-survivors` ran whole at `65348d06`, and kept its limits: a p75 of 1.149 against 1.2, and a longest step of 25 ms against 45. It misses its aim of 1.12. It took 5,637 s of a busy processor, so CI leaves it out.
+- `sim-survivors` ran whole at `65348d06`, and kept its limits: a p75 of 1.149 against 1.2, and a longest step of 25 ms against 45. It misses its aim of 1.12. It took 5,637 s of a busy processor.
 - A lost *decided* is not repeated, so that host waits its turn to propose: up to 18 rounds.
 - A vote on real daemons has not been timed beyond some dozens of hosts. Rounds allow 10 us a member, which is a guess.
