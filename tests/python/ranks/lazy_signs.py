@@ -10,6 +10,7 @@ from this_rank import RANK, SIZE
 
 dist.init_process_group("weft")
 WORLD, FUNCTIONAL = dist.group.WORLD, torch.ops._c10d_functional
+NAME = WORLD.group_name
 
 # Each makes a tensor with the same values.
 Form = Callable[[Tensor], Tensor]
@@ -32,6 +33,16 @@ def second_reads_what_the_first_writes(first: Tensor, second: Tensor) -> None:
         work.wait()
 
 
+def functional_ring(mine: Tensor, other: Tensor) -> None:
+    FUNCTIONAL.wait_tensors([FUNCTIONAL.irecv(other, (RANK - 1) % SIZE, 0, NAME), FUNCTIONAL.isend(mine, (RANK + 1) % SIZE, 0, NAME)])
+
+
+def kept(results: Tensor | list[Tensor], tensor: Tensor) -> None:
+    """Puts the start of what a call has returned where it is compared."""
+    result = torch.cat(FUNCTIONAL.wait_tensors(results if isinstance(results, list) else [results]))[:len(tensor)]
+    tensor[:len(result)] = result
+
+
 # The group's own methods, since most of torch.distributed's functions refuse a conjugate themselves.
 CALLS: list[Callable[[Tensor, Tensor], Any]] = [
     lambda a, b: WORLD.allreduce([a]).wait(),
@@ -49,8 +60,24 @@ CALLS: list[Callable[[Tensor, Tensor], Any]] = [
     lambda a, b: ring(a, b, is_from_any=False),
     lambda a, b: ring(a, b, is_from_any=True),
     second_reads_what_the_first_writes,
-    lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_reduce_(a, "sum", WORLD.group_name)),
-    lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_gather_into_tensor_out(a.chunk(SIZE)[0], SIZE, WORLD.group_name, out=b)),
+    lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_reduce_(a, "sum", NAME)),
+    lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_gather_into_tensor_out(a.chunk(SIZE)[0], SIZE, NAME, out=b)),
+    lambda a, b: FUNCTIONAL.wait_tensors(FUNCTIONAL.all_reduce_coalesced_([a, b], "sum", NAME)),
+    # PyTorch itself refuses a conjugate in these two.
+    lambda a, b: a.is_complex() or FUNCTIONAL.wait_tensors([FUNCTIONAL.broadcast_(a, 1, NAME)]),
+    lambda a, b: a.is_complex() or FUNCTIONAL.wait_tensor(
+        FUNCTIONAL.reduce_scatter_tensor_out(a, "sum", SIZE, NAME, out=b.chunk(SIZE)[1])),
+    functional_ring,
+    lambda a, b: FUNCTIONAL.wait_tensors(
+        FUNCTIONAL.batch_p2p_ops(["irecv", "isend"], [(RANK - 1) % SIZE, (RANK + 1) % SIZE], [0, 0], [b, a], NAME)),
+    lambda a, b: kept(FUNCTIONAL.all_reduce(a, "sum", NAME), b),
+    lambda a, b: kept(FUNCTIONAL.all_reduce_coalesced([a], "sum", NAME), b),
+    lambda a, b: kept(FUNCTIONAL.broadcast(a, 1, NAME), b),
+    lambda a, b: kept(FUNCTIONAL.all_gather_into_tensor(a, SIZE, NAME), b),
+    lambda a, b: kept(FUNCTIONAL.all_gather_into_tensor_coalesced([a], SIZE, NAME), b),
+    lambda a, b: kept(FUNCTIONAL.reduce_scatter_tensor(a, "sum", SIZE, NAME), b),
+    lambda a, b: kept(FUNCTIONAL.reduce_scatter_tensor_coalesced([a], "sum", SIZE, NAME), b),
+    lambda a, b: kept(FUNCTIONAL.all_to_all_single(a, [len(a) // SIZE] * SIZE, [len(a) // SIZE] * SIZE, NAME), b),
 ]
 
 

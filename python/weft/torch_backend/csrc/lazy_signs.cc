@@ -30,13 +30,14 @@ bool has_this_backend(c10d::ProcessGroup& group, c10::DispatchKeySet keys) {
   return dynamic_cast<Backend*>(group.getBackend(device).get()) != nullptr;
 }
 
-// Functional calls that write only new tensors may as well read a copy. A wait finds its call by
-// the tensor's storage.
+// A functional collective that only reads its inputs gets a copy, since some take no conjugate. No
+// schema says of a receive that it writes, and a wait finds its call by the tensor's storage.
 bool needs_tensor_itself(const c10::OperatorName& call) {
-  return call.getNamespace() == "c10d" ||
-         (call.getNamespace() == "_c10d_functional" &&
-          (call.name.ends_with('_') || call.name.ends_with("_out") ||
-           call.name.ends_with("wait_tensor")));
+  if (call.getNamespace() != "_c10d_functional") return call.getNamespace() == "c10d";
+  const auto known = c10::Dispatcher::singleton().findSchema(call);
+  return known &&
+         (known->schema().is_mutable() || !(known->schema().argumentIndexWithName("input") ||
+                                            known->schema().argumentIndexWithName("inputs")));
 }
 
 // What PyTorch does by default.
