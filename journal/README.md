@@ -641,3 +641,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [One job's many waiting messages delay another job](many-waiting-messages-delay-another-job.md)
 - [What the mends of 0.4.1 cost the main job](cost-of-the-mends-of-0.4.1.md)
 - [A side process used its parent's thread-local storage while that still ran](side-process-races-its-parent.md)
+- [An earlier `salt` on some machines brought its fabric back](earlier-salt-revives-its-fabric.md)
+- [After a key was replaced by hand, a wrong `salt` moved a host's files](replaced-key-excuses-a-wrong-salt.md)

@@ -24,6 +24,8 @@ constexpr std::string_view kAdoption = "adopted-";
 constexpr std::string_view kLastFabric = "state-of-";
 constexpr std::string_view kLastKey = "state-under-";
 constexpr std::string_view kChange = "changed-to-";
+constexpr std::string_view kServed = "serves-";
+constexpr std::string_view kLeft = "has-left-";
 constexpr const char* kOthersFolder = "other-fabrics";
 constexpr const char* kUnmarked = "unmarked";
 
@@ -335,10 +337,11 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
     check(make_empty_file(mark_of(state, last.front())), "cannot mark", state);
   }
 
-  // Releases up to 0.4.0 noted no key.
-  const std::vector<std::string> last_key = fabrics_marked_in(beside, kLastKey);
-  const bool may_be_mistaken = last_key.empty() ? cluster.salts_id() != cluster.plan().id
-                                                : last_key.front() == name_of_key(*keys);
+  // Only `weft init` makes a new key, and a salt with its id. A key alone may have been replaced
+  // long ago, under the running node.
+  const bool may_be_mistaken =
+      cluster.salts_id() != cluster.plan().id ||
+      fabrics_marked_in(beside, kLastKey) == std::vector{name_of_key(*keys)};
   const auto may_take_over = [&]() -> Status {
     if (!may_be_mistaken) return {};
     if (!await_fabric) {
@@ -411,6 +414,24 @@ Bitmap hosts_that_must_agree(const Cluster& cluster) {
 
 fs::path mark_of_change(const Cluster& cluster, NodeId node, const KeyRing& keys) {
   return mark_of(cluster.state_directory(node), name_of_key_and_fabric(keys, cluster), kChange);
+}
+
+bool has_left_fabric(const fs::path& state, const std::string& fabric) {
+  return access(mark_of(state, fabric, kLeft).c_str(), F_OK) == 0;
+}
+
+Status note_fabric_is_served(const fs::path& state, const std::string& fabric) {
+  return claim(state, [&] {
+    const std::vector<std::string> served = fabrics_marked_in(state, kServed);
+    if (served == std::vector{fabric}) return Status();
+    for (const std::string& other : served) {
+      fs::rename(mark_of(state, other, kServed), mark_of(state, other, kLeft));
+    }
+    check(make_empty_file(mark_of(state, fabric, kServed)), "cannot mark", state);
+    fs::remove(mark_of(state, fabric, kLeft));
+    sync_folder(state);
+    return Status();
+  });
 }
 
 Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_marked,

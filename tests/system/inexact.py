@@ -86,8 +86,8 @@ class Inexact:
         exact, magnitude = sum(map(widen, inputs)) / divisor, sum(abs(widen(each)) for each in inputs) / divisor
         roundings = max(4 if self.is_auto else 1, (self.ranks - 1).bit_length() + self.is_average)
         greatest = widen(np.array([greatest_bits], f"u{inputs[0].itemsize}").view(self.type))
-        # Where a tree could overflow, partial sums give up some of their digits for a wider range.
-        allowed = np.where(magnitude * divisor > greatest, max(4, roundings), roundings)
+        # At the top of their range, partial sums give up their last bit for more range.
+        allowed = np.where(magnitude > greatest / 2 ** (self.ranks - 1).bit_length(), max(4, roundings), roundings)
         tolerance = allowed * (magnitude * 2.0 ** -digits + exact.dtype.type(least) / 2)
         if self.is_average:
             last_place = np.maximum(np.ldexp((exact != 0).astype(exact.dtype), np.frexp(exact)[1] - digits), least)

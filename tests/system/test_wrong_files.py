@@ -313,3 +313,50 @@ def test_a_daemon_whose_folder_is_refused_late_exits_and_says_why(machines: Mach
         machines.start(node)
     assert machines.processes["host1"].wait(PATIENCE) == 2
     assert "records of two fabrics" in machines.log("host1")
+
+
+def restart_with_salt(machines: Machines, salt: str, nodes: list[str]) -> None:
+    for node in nodes:
+        (machines.files(node) / "salt").touch(0o600)
+        (machines.files(node) / "salt").write_text(salt)
+        (machines.files(node) / "log").unlink(missing_ok=True)
+        machines.start(node)
+    for node in nodes:
+        wait_for(lambda: "event=started" in machines.log(node), "its start")  # noqa: B023
+
+
+def serves(machines: Machines) -> bool:
+    return wait_for(lambda: re.search("state=serving|starts no new fabric", machines.log("controller")), "its verdict")[0] == "state=serving"
+
+
+@pytest.mark.parametrize("others_run", [False, True])
+def test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it(machines: Machines, others_run: bool) -> None:
+    fabric, some, others = machines.fabric, NODES[:3], NODES[3:]
+    earlier = (fabric.directory / "salt").read_text()
+    for step, salt in ("first", earlier), ("second", "ab" * 32):
+        restart_with_salt(machines, salt, NODES)
+        assert wait_for(lambda: "state=serving" in machines.log("controller"), "the fabric")
+        send(fabric, step)
+    for node in [] if others_run else others:
+        stop(machines.processes[node])
+    restart_with_salt(machines, earlier, some)
+    assert not serves(machines)
+    send(fabric, "third", "500ms", status=1)
+    assert fabric.received(1, "weights").read_text() == "second"
+    restart_with_salt(machines, earlier, others)
+    wait_for(lambda: (path := fabric.received(1, "weights")).exists() and path.read_text() != "second", "the earlier fabric")
+    stop(machines.processes["host3"])
+    restart_with_salt(machines, earlier, ["controller"])
+    assert serves(machines)
+
+
+def test_a_key_that_was_replaced_under_running_nodes_excuses_no_wrong_salt(machines: Machines) -> None:
+    fabric = machines.fabric
+    restart_with_salt(machines, (fabric.directory / "salt").read_text(), NODES)
+    send(fabric, "first")
+    for node in NODES:
+        stop(machines.processes[node])
+        (machines.files(node) / "key").write_text("cd" * 32)  # No start has seen it, as if it had come while they ran.
+    restart_with_salt(machines, "ab" * 32, NODES[:3])
+    assert not serves(machines)
+    assert fabric.received(1, "weights").read_text() == "first"
