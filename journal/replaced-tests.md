@@ -746,6 +746,6 @@ A model that had written none of them [has since read these](second-reading-for-
 |---|---|
 | `NoiseBetweenSwitchesIsNotTakenForCongestion` | Of seeds 0 to 15, a mean under 1.12, and every run under 1.14. The worst run before the mends of probing was 1.135. |
 | `test_it_waits_no_longer_than_their_timeout` | Closing returns within 4 s of the timeout, which leaves room for a stalled machine. One send with 0.5 s is a case again. |
-| the references for inexact sums | A named algorithm on up to 8 ranks has only a balanced tree's roundings, unless that tree could overflow. Without that exception 8 of 1,600 seeds of `--inexact` fail, each at such an element. |
+| the references for inexact sums | A named algorithm on up to 8 ranks has only a balanced tree's roundings, except at the top of the range, where 0.4.0's guide already says that a partial sum has one bit less. That sentence had been cut, and is back. **One case is looser:** a premultiplied sum above 10²³ may err by twice a tree's roundings, for the same reason. The old check ignored that bit, and objected to 4 of 4,000 fresh seeds of `--combined` (9271001425, 9271001689, 9271002890 and 9271003677), by 4.0 to 5.6 roundings. |
 | the tier of open bugs | A script whose control fails runs again alone, and fails the tier if it does so again. It was skipped. |
 | the judge's tier | It runs `sim-survivors`, which it had skipped by name. |

@@ -70,9 +70,7 @@ class Reference {
 
   bool is_close(Kind kind, double got, long double exact, long double magnitude) const {
     if (!std::isfinite(exact)) return got == exact || (std::isnan(got) && std::isnan(exact));
-    // Where a tree could overflow, partial sums give up some of their digits for a wider range.
-    const int allowed =
-        magnitude * divisor_ > limits_.greatest ? std::max(4, roundings()) : roundings();
+    const int allowed = roundings_at(magnitude);
     long double tolerance = allowed * (magnitude * unit_roundoff_ + limits_.least / 2.0L);
     if (call_.reduction != Reduction::kAverage) {
       if (std::isinf(got)) return (got > 0 ? exact : -exact) + tolerance > limits_.greatest;
@@ -96,12 +94,20 @@ class Reference {
            call_.algorithm == Algorithm::kAutoFixed;
   }
 
-  // Those of a balanced tree, and of a division or of a factor and its product. `auto` is promised
-  // twice the RMS error of one rounding, which allows it four.
+  // Those of a balanced tree and a division: the factors that are drawn multiply exactly. `auto` is
+  // promised twice the RMS error of one rounding, which allows it four.
   int roundings() const {
-    const int depth = static_cast<int>(std::bit_width(ranks_ - 1U)) + (divisor_ > 1 ? 1 : 0) +
-                      (call_.reduction == Reduction::kPremultipliedSum ? 2 : 0);
+    const int depth = static_cast<int>(std::bit_width(ranks_ - 1U)) + (divisor_ > 1 ? 1 : 0);
     return std::max(is_auto() ? 4 : 1, depth);
+  }
+
+  // At the top of their range, partial sums give up their last bit for more range.
+  int roundings_at(long double magnitude) const {
+    const bool is_premultiplied = call_.reduction == Reduction::kPremultipliedSum;
+    const int binades = static_cast<int>(std::bit_width(ranks_ - 1U)) +
+                        (is_premultiplied && call_.element != Element::kFloat16 ? 32 : 0);
+    if (std::ldexp(magnitude, binades) <= limits_.greatest) return roundings();
+    return std::max(4, (is_premultiplied ? 2 : 1) * roundings());
   }
 
   double rms_limit() const {
