@@ -13,7 +13,7 @@ A model checked every row against the documents of 0.4.1, by reading. "Listed" m
 | 6 | Are inputs written? | Only where an output lies over them, and then an error restores them, through an accessor too. The guide no longer says "never". P16 keeps its words, which already speak of calls in place. |
 | 7 | When may `auto`'s bits change? | For a slow cable, a lost port or a measured round trip. The guide, the docstring and the changelog name the lost port. `weft.h` counts it as a slow cable. |
 | 8 | Is the average of equal values exact? | Yes, but for a ring of thousands of hosts (P235). `accuracy_test.cc` demands that. The soak's page says only what the soak checks, which is less. |
-| 9 | How much may a named algorithm err? | As much as a balanced tree (P87). The soak and the audit demand that. They allow four roundings only to `auto`, and where the tree itself could overflow. |
+| 9 | How much may a named algorithm err? | As much as a balanced tree (P87). The soak and the audit demand that. They allow four roundings only to `auto`, and at the top of the range, where a partial sum has one bit less. |
 | 10 | Does leaving with an unmatched receive abort the group? | No. NumPy's `Group.close()` did, and has been mended. `test_closing.py` shows that, and the changelog says so. |
 | 11 | What do others get from a rank that leaves with unfinished work? | `AbortedError`. The guide's table gives `PeerLostError` for one that "leaves while others need it", and its section on endings says that unfinished work aborts. |
 | 12 | Is a dead process noticed at once? | Yes, while its daemon runs. Otherwise within about a second of a call's waiting for it (P221). Only the API's guide now gives these times. |
@@ -40,4 +40,4 @@ P15, P25, P33, P37, P39, P72, P84, P108, P109 and P252 stay narrower than in 0.3
 P49, P65, P71, P80, P91, P100, P214, P255, P258, P283, P306 and P307 have their stronger words back in [the list](../tests/promises/list.md).
 Of those, P214 is known not to hold: addresses are handed out in turn for 1 GiB, not 4. That is listed. P91 does not shorten the day for which a send that nobody waits for keeps trying (P285).
 
-The bugs of rows 4, 13 and 19 have no script in `tests/open_bugs`.
+The bugs of rows 4 and 13 have no script in `tests/open_bugs`.
