@@ -4,7 +4,7 @@
 
 **The cause.** Probes and path checks use only the priority class, and a suspended path outranks a drained one.
 
-**The fix.** The [path search](f17-a-clean-path-unused.md) tries drained paths too. `ScoutWatch` notices a path that returns no scouts while others deliver, and the host reports it to the controller.
+**The fix.** The [path search](f17-a-clean-path-unused.md) tries drained paths too. `Silence` notices a path that returns no scouts while others deliver, and the host reports it to the controller.
 
 **The tests** are `test_a_stuck_data_queue_is_avoided_and_named` and `SurvivingPath.IsUsedThoughLabelledFailedIfTheOtherDropsTheDataClass`.
 

@@ -112,6 +112,20 @@ def test_a_stuck_data_queue_is_avoided_and_named(make_fabric, is_other_drained):
 
 
 @needs_root
+@pytest.mark.parametrize("planes, count, switch, port, path, other", [
+    (1, 1 << 11, "leaf0", "spine0", "leaf0>spine0>leaf1", "spine1"),
+    (2, 1 << 11, "leaf3", "host1", "host0>leaf2>spine2>leaf3>host1", "plane0"),
+    (2, 1 << 20, "leaf3", "host1", "host0>leaf2>spine2>leaf3>host1", "plane0")])
+def test_no_drain_leaves_only_a_stuck_data_queue(make_fabric, planes, count, switch, port, path, other):
+    fabric = make_fabric("--switches", "kernel", "--planes", planes, hosts_per_leaf=1)
+    namespace_of(fabric, switch).run(f"tc qdisc replace dev {port} parent 1:3 bfifo limit 1")
+    with Job(fabric, [0, 1], count=count):
+        wait_for_status(fabric, lambda status: any(
+            problem["subject"].replace("spine3", "spine2") == path for problem in status["problems"]), "the path")
+        assert "would take away" in fabric.run("drain", other, status=1).stderr
+
+
+@needs_root
 def test_status_names_a_dead_spine_though_no_switch_answers(make_fabric):
     fabric = make_fabric("--switches", "kernel", spines=3)
     assert "4 of 4 hosts answer; switches are not polled" in fabric.run("status", status=None).stdout

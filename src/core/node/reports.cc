@@ -76,16 +76,18 @@ void report_losses(const std::vector<TroubledPath>& paths, size_t most, pb::Tele
 }
 
 // Probes get `patience` to name the link itself.
-void report_silent_paths(const std::vector<TroubledPath>& paths, Duration patience, Instant now,
-                         pb::Telemetry& telemetry) {
-  for (const auto& [path, lost_packets, silence] : paths) {
+void report_silent_paths(HostId self, const std::vector<TroubledPath>& paths, Duration patience,
+                         Instant now, pb::Telemetry& telemetry) {
+  for (const auto& [path, lost_packets, silence, to_host] : paths) {
     if (!silence || now - silence->first_seen < patience ||
         now - silence->last_seen > kSilenceIsNewsFor) {
       continue;
     }
     if (telemetry.silent_paths_size() == kMostSilentPaths) return;
     pb::Telemetry::SilentPath& out = *telemetry.add_silent_paths();
+    if (to_host) out.add_switches(NodeId::host(self).bits());
     for (size_t hop = 0; hop < path.length(); ++hop) out.add_switches(path.switches[hop].bits());
+    if (to_host) out.add_switches(NodeId::host(*to_host).bits());
   }
 }
 
@@ -161,7 +163,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) {
     if (!telemetry.scope().is_brief()) {
       report_losses(troubled, kMostLossyLinks / steering_.size(), telemetry);
     }
-    report_silent_paths(troubled, timing_.idle_check, now, telemetry);
+    report_silent_paths(self_, troubled, timing_.idle_check, now, telemetry);
   }
   report_counters(all, telemetry);
   report_settings(settings_, telemetry);

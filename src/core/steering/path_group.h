@@ -71,8 +71,11 @@ class PathGroup {
     return has_set_aside_ ? take_turn_of_retries() : std::nullopt;
   }
 
-  // Scouts keep vanishing on this path. It is reported so until one arrives or it is labelled.
-  void note_silence(PathId path, Instant now);
+  const Path& first_path() const { return path(order_.front()); }
+
+  // See Silence. It ends when anything arrives by the path, or that is labelled.
+  void note_missing_scout(PathId path, Instant now);
+  void end_silence(PathId path) { silences_.erase(path); }
 
   // False only when the path set has no path.
   bool is_reachable() const { return !in_use_.empty(); }

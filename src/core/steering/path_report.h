@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
 #include "core/base/time.h"
+#include "core/settings/timing.h"
 #include "core/topology/path.h"
 
 namespace weft {
@@ -17,10 +19,27 @@ enum class PathStatus : uint8_t {
   kDrained,
 };
 
-// When a path whose links are all labelled healthy was seen to deliver no scouts.
+// Scouts that have not come back from a way whose links are all labelled healthy, although data
+// that their streams sent another way has arrived. If probes find no fault there, only this can
+// tell the operator of it. It outlasts streams, since a short one sends a single scout.
 struct Silence {
+  // A short stream can also end before its scout's receipt comes, so a few prove nothing.
+  static constexpr int kScoutsOfProof = 32;
+
+  void note_scout(Instant now) {
+    if (scouts == 0) first_seen = now;
+    scouts = std::min(scouts + 1, kScoutsOfProof);
+    last_seen = now;
+  }
+
+  bool is_proved(const Timing& timing) const {
+    return scouts == kScoutsOfProof &&
+           last_seen - first_seen >= timing.probe_return + 2 * timing.full_queue;
+  }
+
   Instant first_seen;
   Instant last_seen;
+  int scouts = 0;
 };
 
 // One path to one leaf, as its host sees it.
@@ -38,6 +57,8 @@ struct TroubledPath {
   Path path;
   uint64_t lost_packets = 0;
   std::optional<Silence> silence;
+  std::optional<HostId>
+      to_host;  // If the whole plane is silent, so that a host's cable may be why.
 };
 
 }  // namespace weft

@@ -43,6 +43,7 @@ void PathTable::install(PathSet paths) {
     }
     groups_[leaf]->review(links_, paths_.drained, &changes);
   });
+  forget_explained_silences();
 }
 
 std::unique_ptr<PathGroup> PathTable::make_group(LeafId leaf, uint64_t phase) const {
@@ -103,6 +104,16 @@ void PathTable::follow(std::span<const LinkState> changes) {
   for (size_t leaf = 0; leaf < groups_.size(); ++leaf) {
     if (touched[leaf] && groups_[leaf]) groups_[leaf]->review(links_, paths_.drained);
   }
+  forget_explained_silences();
+}
+
+void PathTable::note_missing_scout(HostId peer, Instant now) {
+  if (grade(peer) <= Grade::kDrained) silent_hosts_[peer].note_scout(now);
+}
+
+// This also makes the group of each host that is left.
+void PathTable::forget_explained_silences() {
+  std::erase_if(silent_hosts_, [this](auto& each) { return grade(each.first) > Grade::kDrained; });
 }
 
 void PathTable::learn_of_overflow(Link link) {
@@ -163,6 +174,13 @@ std::vector<TroubledPath> PathTable::troubled_paths() const {
   std::vector<TroubledPath> troubled;
   for (const std::unique_ptr<PathGroup>& group : groups_) {
     if (group) group->list_troubled(troubled);
+  }
+  for (const auto& [peer, silence] : silent_hosts_) {
+    if (!silence.is_proved(timing_)) continue;
+    const LeafId leaf = paths_.leaf_of[peer];
+    const Path path =
+        leaf == own_leaf_ ? Path{.switches = {own_leaf()}} : groups_[leaf]->first_path();
+    troubled.push_back({.path = path, .silence = silence, .to_host = peer});
   }
   return troubled;
 }

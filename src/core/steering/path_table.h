@@ -74,6 +74,10 @@ class PathTable {
 
   void prefetch() const { policy_->prefetch(); }
 
+  // See Silence. These are for the whole of this plane's way to a host.
+  void note_missing_scout(HostId peer, Instant now);
+  void note_delivery(HostId peer) { silent_hosts_.erase(peer); }
+
   std::vector<PathReport> report(LeafId leaf) const;
   std::vector<TroubledPath> troubled_paths() const;
 
@@ -91,6 +95,7 @@ class PathTable {
     return {NodeId::host(host), NodeId::leaf(paths_.leaf_of[host])};
   }
   void learn_of_overflow(Link link);
+  void forget_explained_silences();
   Grade grade_over(Link cable) const;
 
   const Settings& settings_;
@@ -108,6 +113,7 @@ class PathTable {
   PathSet paths_;
   bool has_path_set_ = false;
   std::map<Link, LinkState> host_cables_;  // A copy, which a lane's own thread may read.
+  std::map<HostId, Silence> silent_hosts_;
   std::unique_ptr<PathPolicy> policy_;
   std::vector<std::unique_ptr<PathGroup>> groups_;  // By leaf, made on first use.
 };

@@ -66,7 +66,8 @@ void Way::start_by_ticket(Instant now) {
 
 void Way::restart() {
   charge_windows(0);
-  scout_watch_ = {};
+  scouted_path_ = kNoPath;
+  has_scouted_plane_ = false;
   // Where messages are dear, a new base would be a fifth of what a small operation costs.
   const bool keeps_base =
       context_.driver.packets_per_message > 1 && !is_reference_stale(context_.arrived_at);
@@ -230,11 +231,11 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
   }
   if (paths_ == nullptr) return false;
   if (const std::optional<PathId> path = paths_->take_scout(now)) {
-    if (paths_->is_suspended(*path)) scout_watch_.scout_sent(*path, now);
+    if (paths_->is_suspended(*path)) scouted_path_ = *path;
     packet.kind = PacketKind::kScout;
     table_.address(packet, peer_, *path);
   } else if (const std::optional<PathId> again = paths_->take_retry()) {
-    scout_watch_.scout_sent(*again, now);
+    scouted_path_ = *again;
     packet = make_search_scout(*again, PathSearch::kFull, context_.start);
     wait_for_scout(*again, slots_unsent, now);
   } else {
@@ -297,8 +298,10 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
   }
   if (is_sending_ && !ack.receipts.empty()) destination_.window.follow_contenders(contenders());
   if (outcome.has_data_arrived) {
-    if (const auto silent = scout_watch_.take_silent_path(context_.timing, now)) {
-      paths_->note_silence(*silent, now);
+    const PathId path = std::exchange(scouted_path_, kNoPath);
+    if (path != kNoPath && paths_->contains(path)) paths_->note_missing_scout(path, now);
+    if (std::exchange(has_scouted_plane_, false) && silent_since() != kNever) {
+      table_.note_missing_scout(peer_, now);
     }
   }
   if (outcome.delivered > 0 && paths_ != nullptr) {
@@ -318,13 +321,13 @@ void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant n
   if (receipt.of == Receipt::Of::kData ||
       (receipt.of == Receipt::Of::kScout && receipt.attempt == PathSearch::kFull)) {
     destination_.lost_in_a_row = 0;
-    destination_.silent_since = kNever;
+    if (std::exchange(destination_.silent_since, kNever) != kNever) table_.note_delivery(peer_);
   }
   if (receipt.of == Receipt::Of::kData && paths_ != nullptr) {
     destination_.delivered_by = receipt.path;
   }
   if (receipt.of == Receipt::Of::kScout) {
-    scout_watch_.scout_arrived(receipt.path);
+    if (paths_ != nullptr) paths_->end_silence(receipt.path);
     if (receipt.attempt > 0) return learn_search_scout(receipt, now - stalled_since);
   }
   const Duration extra_length = paths_ != nullptr ? paths_->extra_length(receipt.path) : Duration();
@@ -435,6 +438,7 @@ Packet Way::take_scout(Instant now) {
     steering_.report_delay(peer_, path_within_rack(port_), now);
     steering_.report_delay(peer_, path, now);
   }
+  has_scouted_plane_ = true;
   return make_search_scout(path, PathSearch::kFull, context_.start);
 }
 

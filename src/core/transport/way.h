@@ -7,7 +7,6 @@
 #include "core/transport/crawl_watch.h"
 #include "core/transport/path_search.h"
 #include "core/transport/scoreboard.h"
-#include "core/transport/scout_watch.h"
 #include "core/wire/burst.h"
 
 namespace weft {
@@ -168,7 +167,8 @@ class Way {
   int charged_ = 0;  // Of the packets in flight, those that count against the windows.
 
   CrawlWatch crawl_;
-  ScoutWatch scout_watch_;
+  PathId scouted_path_ = kNoPath;  // One that is out of use, since data last arrived.
+  bool has_scouted_plane_ = false;
   std::optional<PathSearch> search_;
 };
 

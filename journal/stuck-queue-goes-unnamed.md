@@ -1,0 +1,14 @@
+# A stuck data queue went unnamed, and a drain took the last path
+
+**Found by** an outside test of the core. It breaks P65, P294 and P307.
+
+**How it showed.** A link dropped the data class only. With calls of 800 KB or less, `weft status` exited with 0, and `weft drain` called the only working spine safe to work on. With several planes it did so for the only working plane, whatever the size, if the stuck link was a host's cable.
+
+**Cause.** Each stream counted its own missing scouts, and a short one never reached eight. Scouts of a whole silent plane were not counted at all.
+
+**Mend.** One `Silence` counts them, for a path or for a plane's way to a host, and outlasts streams. A scout counts only once data of its stream has arrived another way. A short stream can end before a receipt comes, so it takes 32 in a row.
+A silent plane is reported as one of its paths with both hosts, so that the check for a last path suspects their cables too.
+
+**Cost.** Beside long streams, a path is named after 32 scouts, for 8. No packet has changed.
+
+**Reproducer and test.** `test_no_drain_leaves_only_a_stuck_data_queue`, in `tests/system/test_kernel_switches.py`. Its three cases fail without the mend.
