@@ -62,6 +62,7 @@ CALLS: list[Callable[[Tensor, Tensor], Any]] = [
     second_reads_what_the_first_writes,
     lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_reduce_(a, "sum", NAME)),
     lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_gather_into_tensor_out(a.chunk(SIZE)[0], SIZE, NAME, out=b)),
+    lambda a, b: FUNCTIONAL.wait_tensor(FUNCTIONAL.all_reduce_(a, "sum", WORLD)),
     lambda a, b: FUNCTIONAL.wait_tensors(FUNCTIONAL.all_reduce_coalesced_([a, b], "sum", NAME)),
     # PyTorch itself refuses a conjugate in these two.
     lambda a, b: a.is_complex() or FUNCTIONAL.wait_tensors([FUNCTIONAL.broadcast_(a, 1, NAME)]),

@@ -19,8 +19,10 @@ c10::intrusive_ptr<c10d::ProcessGroup> group_in(const c10::FunctionSchema& schem
   if (!index) index = schema.argumentIndexWithName("group_name");
   if (!index) return nullptr;
   const c10::IValue& group = torch::jit::peek(stack, *index, schema.arguments().size());
-  return group.isString() ? c10d::resolve_process_group(group.toStringRef())
-                          : group.toCustomClass<c10d::ProcessGroup>();
+  if (group.isString()) return c10d::resolve_process_group(group.toStringRef());
+  return group.isCapsule()
+             ? c10::static_intrusive_pointer_cast<c10d::ProcessGroup>(group.toCapsule())
+             : group.toCustomClass<c10d::ProcessGroup>();
 }
 
 // A group may have one backend for each type of device.
