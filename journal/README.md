@@ -643,3 +643,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A side process used its parent's thread-local storage while that still ran](side-process-races-its-parent.md)
 - [An earlier `salt` on some machines brought its fabric back](earlier-salt-revives-its-fabric.md)
 - [After a key was replaced by hand, a wrong `salt` moved a host's files](replaced-key-excuses-a-wrong-salt.md)
+- [A stuck data queue went unnamed, and a drain took the last path](stuck-queue-goes-unnamed.md)
+- [After a change of `salt`, hosts waited for ever for one that had been removed](new-salt-waits-for-a-removed-host.md)

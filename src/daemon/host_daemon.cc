@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/topology/planner.h"
 #include "daemon/sharing.h"
@@ -95,8 +96,13 @@ Instant HostDaemon::poll() {
     if (devices_.nics[port]->is_backed_up()) host_.note_link_backed_up(port, loop_.now());
     if (devices_.nics[port]->is_dark()) host_.note_darkness(port, loop_.now());
   }
+  const auto is_cabled = [this](HostId host) {
+    return std::ranges::any_of(
+        std::views::iota(0, static_cast<int>(devices_.nics.size())),
+        [&](int plane) { return host_.path_set(plane).leaf_of[host] != kNoLeaf; });
+  };
   if (devices_.joining != nullptr && host_.is_ready() &&
-      devices_.joining->note_members(host_.path_set().members)) {
+      devices_.joining->note_members(host_.path_set().members, is_cabled)) {
     devices_.joining = nullptr;
   }
   clients_->deliver_completions(loop_.now());

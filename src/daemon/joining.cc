@@ -28,8 +28,12 @@ void Joining::note_message(const ControlMessage& message) {
       !envelope || envelope->fabric_id() != fabric_id_ || !envelope->poll().has_config();
 }
 
-bool Joining::note_members(const Bitmap& members) {
-  if (awaits_controller_ || !awaited_hosts_.is_subset_of(members)) return false;
+bool Joining::note_members(const Bitmap& members, const std::function<bool(HostId)>& is_cabled) {
+  if (awaits_controller_) return false;
+  for (size_t host = 0; host < awaited_hosts_.size(); ++host) {
+    const bool has_joined = host < members.size() && members[host];
+    if (awaited_hosts_[host] && !has_joined && is_cabled(static_cast<HostId>(host))) return false;
+  }
   joined_.set_value();
   return true;
 }

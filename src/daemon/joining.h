@@ -19,8 +19,8 @@ class Joining {
   void note_message(const ControlMessage& message);
 
   // Those of the host's path set. Returns whether the wait is over, after which it must not be
-  // called.
-  bool note_members(const Bitmap& members);
+  // called. This machine's plan may list hosts that the cabling in force no longer has.
+  bool note_members(const Bitmap& members, const std::function<bool(HostId)>& is_cabled);
 
  private:
   Bitmap awaited_hosts_;

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from fabrics import PATIENCE, Fabric, wait_for
-from halls import Hall, stop
+from halls import SMALL_ROOM, Hall, loopback, split_off_switches, start, stop, wait_for_hosts
 from operating import status_of
 from test_controller import etcd, run_etcd  # noqa: F401
 from test_keys_and_upgrades import NODES, Machines, machines  # noqa: F401
@@ -360,3 +360,21 @@ def test_a_key_that_was_replaced_under_running_nodes_excuses_no_wrong_salt(machi
     restart_with_salt(machines, "ab" * 32, NODES[:3])
     assert not serves(machines)
     assert fabric.received(1, "weights").read_text() == "first"
+
+
+def test_a_new_salt_waits_for_no_host_that_has_left_the_cabling(hall: Hall) -> None:
+    hosts, stale = {"gpu-1": "leaf-a:swp1", "gpu-2": "leaf-b:swp1"}, hall.directory.with_name("old")
+    plan = hall.write_plan(cables(hosts | {"gpu-3": "leaf-b:swp2"}))
+    hall.run("init", "--cabling", plan, *SMALL_ROOM, "--port", 17000, loopback())
+    split_off_switches(hall)
+    (stale / "cluster.toml").write_text((stale / "cluster.toml").read_text().replace("[fabric]", f'state_root = "{hall.directory}"\n[fabric]'))
+    hall.update(cables(hosts))
+    hall.start("start", "--machine", 0, stderr=None)
+    for step in "first", "second":
+        nodes = [start(hall, "weft-controller"), *(start(hall, "weftd", host, "--fabric", stale) for host in hosts)]
+        wait_for_hosts(hall, 2)
+        send(hall, step, "20s", sender="gpu-1", to="gpu-2")
+        for node in nodes:
+            stop(node)
+        for files in hall.directory, stale:
+            give_another_salt(files)
