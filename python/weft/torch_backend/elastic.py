@@ -28,6 +28,7 @@ from . import extension
 from .groups import form_new_groups_without_store, unreachable_timeout
 from .lobby import Lobby, Offer, choose_founders
 from .states import Stateful, copy_gradients, from_rank, load_exactly, send_state, set_gradients
+from .subgroups import Subgroups
 
 _log = logging.getLogger("weft")
 
@@ -80,6 +81,7 @@ class ElasticJob:
         self._is_vote_open = False  # It has found no majority, and only the first word in it counts.
         self._kept_gradients: list[torch.Tensor | None] | None = None  # Of a step that such a vote has let stand.
         self._earlier_gradients: list[torch.Tensor | None] = []  # As they were when the attempt began.
+        self._subgroups = Subgroups()
         self._fruitless_votes = 0
         self._failure: Error | None = None  # That the next vote is about.
 
@@ -129,6 +131,9 @@ class ElasticJob:
     def close(self) -> None:
         """In place of destroy_process_group. Others may still need this rank's vote on the last step."""
         with contextlib.suppress(Error):  # A mismatch shows that others go on.
+            self._subgroups.leave()
+            if self._offers:  # The others may be voting on those, and a vote meets no collective.
+                self._vote(self.step)
             self._wait_for_all_to_close()
             if dist.get_rank() == 0 and not self._is_excluded:
                 self._lobby.close()
@@ -176,6 +181,7 @@ class ElasticJob:
         They keep the offers if all have them, since one may have passed the barrier and be admitting.
         """
         self._unwrap()
+        self._subgroups.abort()
         size = dist.get_world_size()
         failure, self._failure = self._failure, None
         try:
@@ -250,7 +256,9 @@ class ElasticJob:
                 if dist.get_rank() == 0:
                     self._lobby.lead(self._backend.hosts)
             except RuntimeError as error:
-                if self._offers or (not isinstance(error, ExcludedError) and not self._has_failed()):
+                # It may be a subgroup's, which a rank aborts just before it votes.
+                is_loss = isinstance(error, (ExcludedError, AbortedError, PeerLostError)) or self._has_failed()
+                if self._offers or not is_loss:
                     raise
                 self._vote(self.step)
         return self._parallel
@@ -285,9 +293,13 @@ class ElasticJob:
         """The first rank that has come furthest gives its state to those behind it."""
         rank, size = dist.get_rank(), dist.get_world_size()
         own = self.step if self._has_state else _FOUNDER if self._is_founder else _NEWCOMER
-        dist.all_reduce(extremes := torch.tensor([rank - own * size, own, secrets.randbits(63)]), op=dist.ReduceOp.MIN)
-        first, least, group_name = extremes.tolist()
+        extremes = torch.tensor([rank - own * size, own, secrets.randbits(63), not self._subgroups.need_forming])
+        dist.all_reduce(extremes, op=dist.ReduceOp.MIN)
+        first, least, group_name, are_subgroups_whole = extremes.tolist()
         self._note_group(group_name)
+        self._subgroups.note_new_parent(group_name)
+        if not are_subgroups_whole:
+            self._subgroups.form_again()
         furthest, source = -(first // size), first % size
         if least == furthest > _FOUNDER:
             return

@@ -151,6 +151,58 @@ def early_close() -> None:
     job.close()
 
 
+def train_in_subgroups(leave: Callable[[ElasticJob], object]) -> None:
+    """Rank 3 leaves a grid. Rank 1 learns that in its column, and rank 0 waits for rank 1 in their row."""
+    def wrap(model: torch.nn.Module) -> DistributedDataParallel:
+        rank, size = dist.get_rank(), dist.get_world_size()
+        columns = [dist.new_group(list(range(first, size, 2))) for first in range(2)]
+        rows = [dist.new_group(list(range(size))[first:first + 2]) for first in range(0, size, 2)]
+        grid[:] = columns[rank % 2], rows[rank // 2]
+        return DistributedDataParallel(model, init_sync=False)
+
+    grid: list[dist.ProcessGroup] = []
+    job = ElasticJob(STORE, SIZE, Sum(), wrap=wrap)
+    lasting = dist.new_group([0, 1])
+    has_lasting = dist.get_rank() < 2
+    while job.step < 4:
+        if job.step == 2 and dist.get_rank() == 3:
+            leave(job)
+            return
+        with job.attempt():
+            for group in grid:
+                dist.all_reduce(torch.ones(1), group=group)
+            if has_lasting:
+                dist.all_reduce(total := torch.tensor([job.step]), group=lasting)
+                assert total.item() == 2 * job.step, "wrong answer"
+        job.commit()
+    assert dist.get_world_size() == 3
+    job.close()
+
+
+def death_among_subgroups() -> None:
+    train_in_subgroups(lambda _: os._exit(0))
+
+
+def close_among_subgroups() -> None:
+    train_in_subgroups(ElasticJob.close)
+
+
+def close_beside_an_admission() -> None:
+    """The first rank closes after the very commit that has spread the newcomer's offer."""
+    meet("started", range(SIZE))
+    if ME == SIZE - 1:
+        STORE.wait(["founded"])
+    job = ElasticJob(STORE, SIZE - 1, Sum())
+    STORE.set("founded", "")
+    present = torch.zeros(SIZE)
+    while present.tolist() != [0] + [1] * (SIZE - 1) and not (ME == 0 and job._offers):
+        with job.attempt():
+            dist.all_reduce(present.copy_(torch.eye(SIZE)[ME]))
+        if not job.commit():
+            present.zero_()
+    job.close()
+
+
 def different_calls() -> None:
     job = ElasticJob(STORE, SIZE, Sum())
     with pytest.raises(weft.MismatchError, match="float32"):
