@@ -1,6 +1,8 @@
 """PyTorch jobs that lose ranks and hosts, and go on."""
 import os
 import signal
+import subprocess
+import sys
 from datetime import timedelta
 from pathlib import Path
 
@@ -65,6 +67,9 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("long_step_without_a_host", [0, 1, 2, 2], [0, 1, 2]),
     ("newcomer_that_dies", [0, 1, 1], [0, 1]),
     ("early_close", [0, 0, 1, 2], [0, 1, 2, 3]),
+    ("death_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),
+    ("close_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),
+    ("close_beside_an_admission", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("different_calls", [0, 1], [0, 1]),
 ])
 def test_an_elastic_job_with_lasting_gradients(
@@ -137,10 +142,32 @@ def test_a_host_that_is_cut_off_stays_out_of_torchruns_rendezvous(fabric: Fabric
 def test_torchrun_restarts_a_worker_that_failed_before_joining(fabric: Fabric, tmp_path: Path) -> None:
     job, port = Job(fabric, tmp_path / "job"), free_port()
     for host in 0, 2:
-        job.start(host, "-m", "torch.distributed.run", "--nnodes=2", "--max-restarts=3", "--rdzv-backend=c10d",
+        job.start(host, "-m", "torch.distributed.run", "--nnodes=2", "--max-restarts=2", "--rdzv-backend=c10d",
                   f"--rdzv-endpoint=127.0.0.1:{port}", "--local-addr=127.0.0.1", f"--rdzv-conf=is_host={int(host == 0)}",
                   HERE / "ranks/fails_once_before_joining.py", tmp_path, fabric.socket(host), WEFT_SOCKET="")
     wait_for(lambda: all("all have joined" in job.output(each) for each in range(2)), "both workers to join")
+
+
+NOTE_ON_A_FULL_DISK = """
+import errno, os, tempfile
+from weft.torch_backend import torchrun
+
+def fail(*_, **__):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+note = torchrun._Note("WEFT_TORCHRUN_SOCKETS")
+tempfile.tempdir = "/dev/full"
+note.renew()
+torchrun.tell_agent_of("socket")
+os.pwrite = fail
+assert note.renew() == b"socket\\0"
+torchrun.tell_agent_of("socket")
+assert note.renew() == b""
+"""
+
+
+def test_torchruns_agent_outlasts_a_temporary_folder_that_takes_no_file() -> None:
+    subprocess.run([sys.executable, "-c", NOTE_ON_A_FULL_DISK], check=True)
 
 
 def test_ddp_loses_hosts_and_takes_them_back(fabric: Fabric, tmp_path: Path) -> None:

@@ -68,6 +68,15 @@ class _Trouble(NamedTuple):
     is_here: bool = True  # Otherwise it may as well be the other hosts that are lost.
 
 
+def _file_with_room_in(folder: str | None) -> IO[bytes]:
+    with contextlib.ExitStack() as on_failure:
+        file = on_failure.enter_context(tempfile.NamedTemporaryFile(prefix="weft-torchrun-", dir=folder))
+        os.pwrite(file.fileno(), b" ", 0)  # A full disk may still take an empty file.
+        file.truncate(0)
+        on_failure.pop_all()
+    return file
+
+
 class _Note:
     """A file in which workers tell their agent something. A cleaner of old files may take its name away."""
 
@@ -80,8 +89,13 @@ class _Note:
         """For the next workers. Returns what the last ones wrote."""
         written = self._file.read()
         self._close()
-        self._file = tempfile.NamedTemporaryFile(prefix="weft-torchrun-")
-        os.environ[self._variable] = self._file.name
+        os.environ.pop(self._variable, None)
+        self._file = io.BytesIO()  # With no room anywhere, the agent goes by what it knew before.
+        for folder in None, "/dev/shm":
+            with contextlib.suppress(OSError):
+                self._file = _file_with_room_in(folder)
+                os.environ[self._variable] = self._file.name
+                break
         return written
 
     def _close(self) -> None:
