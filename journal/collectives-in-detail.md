@@ -123,7 +123,7 @@ It is one decree of Paxos among the group's hosts (`src/core/membership/`). Its 
 - **The first question and its answer are full packets,** so a host behind a wrong MTU is left out.
 - **If a step times out twice although all answer,** as when two hosts lose only each other, the host that most of them blame is left out.
 - **Each question says who has been absent, and for how long,** and every host keeps that with its vote. So a new proposer does not begin the wait again.
-- **A successor answers for the 32 groups before it,** and fails at once if a rank dies between its promise and joining.
+- **A successor answers for all the groups before it,** and fails at once if a rank dies between its promise and joining.
 
 | simulated, at 400 Gb/s a port, with no time for processors | | command |
 |---|---|---|

@@ -182,7 +182,8 @@ WEFT_API weft_status weft_group_set_unreachable_timeout(weft_group* group, doubl
 
 /* Whether this host knows that `rank` has left, for those who wait for it in some other way. Asking
  * makes the daemon find out, so ask again. Returns the group's error if it has failed, and sets
- * `has_left` even then. It does not fail the group, and waits only for this host's daemon. */
+ * `has_left` even then. It does not fail the group, and waits only for this host's daemon. A rank
+ * whose host has rebooted has left once it has been asked after for the group's shorter timeout. */
 WEFT_API weft_status weft_group_has_left(weft_group* group, int rank, int* has_left);
 
 /* Fails the group on every rank with WEFT_ABORTED, quoting `reason`, which may be NULL. Requests
@@ -481,8 +482,7 @@ WEFT_API weft_status weft_start_awaited(weft_group* group, const weft_call* call
  * has the group's timeouts and weight. See docs/survivors.md.
  *
  * A rank that was left out gets WEFT_EXCLUDED. One that finds no majority gets WEFT_TIMED_OUT, and
- * may call again. weft_group_abort from another thread ends a wait. Ranks can vote only once they
- * have met in a collective, of this group or of one that it was made from. */
+ * may call again. weft_group_abort from another thread ends a wait. */
 
 typedef enum weft_fate {
   WEFT_STAYED = 0,

@@ -312,12 +312,14 @@ void Client::reuse_records() {
 }
 
 template <typename Question>
-Result<int> Client::ask(Question question, Duration timeout, std::string_view tail) {
+Result<int> Client::ask(Question question, Duration timeout, std::string_view tail,
+                        Duration unreachable_timeout) {
   std::unique_lock lock(mutex_);
   const Result<Operation*> taken = take_slot(Requests::Kind::kQuestion, timeout);
   if (!taken) return taken.error();
   Operation& operation = **taken;
   question.slot = operation.slot;
+  slot_of(operation).limit_unreachable_timeout(unreachable_timeout);
   launch(operation, {encode(question, tail)});
   lock.unlock();
 
@@ -365,8 +367,12 @@ Result<bool> Client::is_cut_off(Duration timeout, std::optional<HostId> from) {
 }
 
 Result<bool> Client::has_left(const Membership& membership, int rank) {
-  const Result<int> answer = ask(FindSender{.member = membership.number}, timeout_of(membership),
-                                 encode(AskAfter{.rank = rank}));
+  std::unique_lock lock(mutex_);
+  const Duration timeout = membership.timeout;
+  const Duration patience = std::min(timeout, membership.unreachable_timeout);
+  lock.unlock();
+  const Result<int> answer = ask(FindSender{.member = membership.number}, timeout,
+                                 encode(AskAfter{.rank = rank}), patience);
   if (!answer) return answer.error();
   return *answer == AskAfter::kHasLeft;
 }

@@ -100,6 +100,7 @@ class Client final : private CallEngine::Driver {
   void leave(Membership& membership);
 
   // Waits for the successor to be decided. To end that, set `is_interrupted` and call the second.
+  // If the call's barrier has passed elsewhere, the result may tell only that all hold as much.
   Result<membership::Successor> vote(Membership& membership, const membership::Call& call,
                                      const std::atomic<bool>& is_interrupted);
   void interrupt_vote(Membership& membership);
@@ -155,7 +156,8 @@ class Client final : private CallEngine::Driver {
   Client(Arena arena, const std::filesystem::path& socket, Surroundings surroundings);
 
   template <typename Question>
-  Result<int> ask(Question question, Duration timeout, std::string_view tail = {});
+  Result<int> ask(Question question, Duration timeout, std::string_view tail = {},
+                  Duration unreachable_timeout = Duration::max());
 
   // A call of find_sender(). If that ends before its answer, the next with its tag inherits it.
   struct SenderSearch {

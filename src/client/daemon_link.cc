@@ -106,6 +106,17 @@ void DaemonLink::show_presence() {
   presence_ = *presence;
 }
 
+std::optional<Incarnation> DaemonLink::draw_ticket() {
+  if (!presence_file_.is_open()) return std::nullopt;
+  if (!lock_of_tickets_ || lock_of_tickets_->file != presence_.file ||
+      tickets_drawn_ == kTicketsForEachLock) {
+    lock_of_tickets_ = lock_for_tickets(presence_file_);
+    tickets_drawn_ = 0;
+  }
+  if (!lock_of_tickets_) return std::nullopt;
+  return ticket_under(*lock_of_tickets_, tickets_drawn_++);
+}
+
 void DaemonLink::close_for_good() {
   close();
   const std::lock_guard lock(open_sockets().mutex);

@@ -52,6 +52,9 @@ class DaemonLink {
   const Descriptor& abort_log() const { return *abort_log_; }
   const std::shared_ptr<const Descriptor>& shared_abort_log() const { return abort_log_; }
 
+  // One that a daemon can tell to be of a client that has gone, if there is a presence file.
+  std::optional<Incarnation> draw_ticket();
+
   // Closes the link on an error, which includes the daemon having gone.
   Result<std::optional<Welcome>> read();
   // Why the last daemon that answered has turned this client away, if it has.
@@ -91,6 +94,8 @@ class DaemonLink {
   std::shared_ptr<const Descriptor> abort_log_ = std::make_shared<Descriptor>();
   Descriptor presence_file_;
   Presence presence_;
+  std::optional<Presence> lock_of_tickets_;
+  uint32_t tickets_drawn_ = 0;  // Under that lock.
   std::optional<uid_t> daemon_user_;
   const uid_t own_user_ = geteuid();
   bool is_up_ = false;

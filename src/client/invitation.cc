@@ -21,7 +21,7 @@ constexpr size_t kBytesPerRank = sizeof(HostId) + sizeof(Incarnation) + sizeof(i
 
 size_t Invitation::bytes_for(const Roster& roster) {
   return sizeof(uint64_t) + sizeof(Heading) + roster.ranks() * kBytesPerRank +
-         membership::VoteRecord::bytes_of_vote(roster);
+         membership::VoteRecord::bytes_of_admission(roster);
 }
 
 std::string Invitation::encoded() const {

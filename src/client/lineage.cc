@@ -24,11 +24,12 @@ Duration timeout_for_admitting(Duration timeout) {
 }  // namespace
 
 Status pass_barrier(Client& client, const std::shared_ptr<Membership>& membership,
-                    const char* label) {
+                    const char* label, std::optional<Sequence>* sequence) {
   Result<Call> call = make_call(weft_call{.kind = WEFT_BARRIER, .label = label}, {}, *membership);
   const Result<Operation*> barrier = client.start(membership, std::move(*call));
   if (!barrier) return barrier.error();
   client.wait(**barrier, kNever);
+  if (sequence != nullptr) *sequence = (*barrier)->sequence;
   return client.release(**barrier);
 }
 
@@ -189,10 +190,10 @@ Result<membership::Successor> Lineage::vote_to_admit(
     Change& change, const std::vector<membership::Newcomer>& newcomers) {
   if (std::optional<Error> abort = change.own_abort()) return *abort;
   const std::shared_ptr<Membership> group = latest();
-  // Only ranks that have met can vote. Should this fail, the vote finds who is missing.
+  // The newcomers are then told who all the others are. Should this fail, the vote finds who is
+  // missing.
   if (!client_.has_started_a_collective(*group)) {
-    const Status met = pass_barrier(client_, group, "(admission)");
-    if (!met && group->roll().empty()) return met.error();
+    std::ignore = pass_barrier(client_, group, "(admission)");
   }
   doubt_.is_admitting = true;
   return change.vote({.held = kHoldsAll,

@@ -118,6 +118,6 @@ class Lineage::Change {
 
 // Waits for it. It meets only barriers with the same label.
 Status pass_barrier(Client& client, const std::shared_ptr<Membership>& membership,
-                    const char* label = nullptr);
+                    const char* label = nullptr, std::optional<Sequence>* sequence = nullptr);
 
 }  // namespace weft::clients

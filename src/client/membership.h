@@ -33,7 +33,8 @@ struct Membership {
   uint64_t steps_before = 0;  // Of its predecessors.
 
   // For the one thread that is in a step.
-  uint64_t steps = 0;  // With those before.
+  uint64_t steps = 0;               // With those before.
+  std::optional<Sequence> barrier;  // Of the next, once this rank has called it.
 
   // Every rank's incarnation. Empty until this one has met them all.
   std::vector<Incarnation> roll() const;

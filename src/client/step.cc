@@ -45,14 +45,10 @@ class Step {
     find_roots();
     const Status results = calls_.run_in(membership);
     if (results) client_.set_standing_call(*membership, number);
-    const Status passed = results ? pass_barrier(client_, membership, kStepLabel) : results;
-    if (passed) {
-      membership->steps = number;
-      return true;
-    }
+    const Status passed = results ? pass_own_barrier(membership) : results;
+    if (passed) return let_stand(*membership);
     if (std::optional<Error> abort = change_.own_abort()) return *abort;
     client_.abort(*membership, could_not("make a step", passed.error()));
-    if (membership->roster.members() > 1 && membership->roll().empty()) return passed.error();
 
     const Result<membership::Successor> decided = vote(*membership, results.ok());
     if (!decided) return decided.error();
@@ -60,8 +56,7 @@ class Step {
     if (decided->least_held == number) {
       if (Status held = take_kept_results(results.ok()); !held) return held.error();
       // Ranks that have passed the barrier know of no vote. So all move on in their next call.
-      membership->steps = number;
-      return true;
+      return let_stand(*membership);
     }
     calls_.await_earlier_calls();
     if (Status moved = change_.move_on(*decided); !moved) return moved.error();
@@ -73,14 +68,29 @@ class Step {
     return (roots_ ? passed : roots_).error();
   }
 
+  Status pass_own_barrier(const std::shared_ptr<Membership>& membership) {
+    std::optional<Sequence> sequence;
+    Status passed = pass_barrier(client_, membership, kStepLabel, &sequence);
+    if (!membership->barrier) membership->barrier = sequence;  // A repeat finds the group failed.
+    return passed;
+  }
+
+  static bool let_stand(Membership& membership) {
+    ++membership.steps;
+    membership.barrier.reset();
+    return true;
+  }
+
   Result<membership::Successor> vote(Membership& membership, bool has_results) {
     // The step may yet stand, and the application may use its outputs before it calls again.
     Undo keep_for_next_call([&] {
       std::optional<StepInDoubt>& kept = change_.step_in_doubt();
       if (has_results && !kept) kept = StepInDoubt{calls_.copy_results(), std::move(roots_)};
     });
-    Result<membership::Successor> decided = change_.vote(
-        {.held = membership.record.standing_call->held, .timeout = client_.timeout_of(membership)});
+    Result<membership::Successor> decided =
+        change_.vote({.held = membership.record.standing_call->held,
+                      .timeout = client_.timeout_of(membership),
+                      .barrier = membership.barrier});
     if (decided) keep_for_next_call.cancel();
     return decided;
   }

@@ -18,8 +18,8 @@ uint64_t first_step_after(const membership::Successor& decided) {
   return decided.newcomers.empty() && decided.least_held <= INT64_MAX ? decided.least_held : 0;
 }
 
-std::span<char> admission_in(const Membership& group) {
-  return membership::VoteRecord(group.record.voter.votes, group.roster).encoded_parents();
+membership::VoteRecord votes_in(const Membership& group) {
+  return {group.record.voter.votes, group.roster};
 }
 
 }  // namespace
@@ -42,6 +42,7 @@ Result<membership::Successor> Client::vote(Membership& membership, const members
   for (const auto& [host, incarnation] : call.newcomers) {
     message += encode(Ticket{incarnation, host});
   }
+  if (call.barrier) message += encode(static_cast<uint64_t>(*call.barrier));
   launch(request, {std::move(message)});
   give_slot_back.cancel();
   membership.vote_request = &request;
@@ -51,10 +52,12 @@ Result<membership::Successor> Client::vote(Membership& membership, const members
   lock.lock();
   membership.vote_request = nullptr;
   lock.unlock();
+  const bool is_passed = call.barrier && slot_of(request).found == AskForVote::kBarrierPassed;
   if (const Status ended = release(request); !ended) return ended.error();
-  std::optional<membership::Successor> decided =
-      membership::VoteRecord(membership.record.voter.votes, membership.roster).decision();
-  if (decided) return std::move(*decided);
+  if (std::optional<membership::Successor> decided = votes_in(membership).decision()) {
+    return std::move(*decided);
+  }
+  if (is_passed) return membership::Successor{.least_held = call.held};
   return invalid("the record of the vote has been overwritten; look for a stray write");
 }
 
@@ -127,7 +130,8 @@ Result<std::shared_ptr<Membership>> Client::join_successor(const Membership& par
 // holder as it would any rank, and can tell a group that waits for the newcomer.
 Ticket Client::draw_ticket() {
   const std::lock_guard lock(mutex_);
-  const Incarnation drawn = *unused_tickets_.insert(draw_incarnation() & ~kKnowsUs).first;
+  const Incarnation drawn = link_.draw_ticket().value_or(draw_incarnation() & ~kKnowsUs);
+  unused_tickets_.insert(drawn);
   if (!broken_ && groups_of_tickets_.size() < kMostTicketsWithGroups) {
     const Join join{.member = ++members_made_, .key = {drawn, mix(drawn)}, .incarnation = drawn};
     join_alone(groups_of_tickets_[drawn] = join);
@@ -141,12 +145,15 @@ void Client::join_alone(const Join& join) {
 
 Invitation Client::invitation_to(const Membership& membership) {
   const std::lock_guard lock(mutex_);
-  std::vector<Incarnation> roll = membership.roll();
-  roll.resize(membership.hosts.size());  // If there is none yet, it invites nobody.
+  std::vector<Incarnation> roll(
+      membership.hosts.size());  // With gaps, if its ranks have yet to meet.
+  for (int rank = 0; rank < std::ssize(roll); ++rank) {
+    roll[rank] =
+        incarnation_known_to(membership.record.voter.record, membership.roster, rank) & ~kKnowsUs;
+  }
   Invitation invitation{membership.key,    membership.timeout, membership.unreachable_timeout,
                         membership.weight, membership.hosts,   std::move(roll)};
-  const std::span<const char> admission = admission_in(membership);
-  invitation.admission.assign(admission.begin(), admission.end());
+  invitation.admission = votes_in(membership).admission();
   return invitation;
 }
 
@@ -168,8 +175,7 @@ Result<std::shared_ptr<Membership>> Client::join_as_newcomer(const Invitation& i
     unused_tickets_.insert(std::move(ticket));
   });
   const auto hand_down = [&](Membership& newcomer) {
-    const std::span<char> admission = admission_in(newcomer);
-    invitation.admission.copy(admission.data(), admission.size());
+    votes_in(newcomer).keep_admission(invitation.admission);
     newcomer.weight = invitation.weight;
     newcomer.set_unreachable_timeout(invitation.unreachable_timeout);
     copy_roll(newcomer.roster, newcomer.record.voter.record, invitation.roll);

@@ -26,6 +26,13 @@ uint64_t identity_of(const Descriptor& file);
 // Until `file` is closed.
 std::optional<Presence> lock_a_byte(const Descriptor& file);
 
+// A ticket may be drawn while no daemon runs, and its holder may die before one does. So it names a
+// byte that its client has locked, in a way that only a daemon with the same file can read.
+inline constexpr uint32_t kTicketsForEachLock = 256;
+std::optional<Presence> lock_for_tickets(const Descriptor& file);
+uint64_t ticket_under(const Presence& lock, uint32_t serial);
+std::optional<uint64_t> byte_named_by(uint64_t ticket, uint64_t file);
+
 // True only when that is certain.
 bool is_unlocked(const Descriptor& file, uint64_t byte);
 

@@ -145,10 +145,13 @@ struct Ticket {
 };
 
 // Asks for the group's successor to be decided. After a success it is in the MemberRecord.
-// Tail: a Ticket for each newcomer.
+// Tail: a Ticket for each newcomer, and then 64 bits for the number of the step's barrier among
+// the group's collectives, if the rank has called one.
 struct AskForVote {
   // As the slot's `found`: the application waits no longer. The message with kNoSlot says to look.
   static constexpr int32_t kInterrupted = -2;
+  // Likewise, with a success: nothing is decided, but a rank that has left had passed that barrier.
+  static constexpr int32_t kBarrierPassed = -3;
   static Error interruption() { return {ErrorCode::kAborted, "the wait for the vote was ended"}; }
 
   MessageKind kind = MessageKind::kAskForVote;

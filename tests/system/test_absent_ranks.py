@@ -1,6 +1,12 @@
 """Ranks that never join, or that their daemons forget. None may cost the whole timeout, or the job."""
 import ctypes
+import os
+import signal
+import subprocess
+import sys
 import time
+from concurrent.futures import Future
+from pathlib import Path
 
 import pytest
 
@@ -73,6 +79,57 @@ def test_a_newcomer_that_has_gone_is_not_waited_for(fabric: Fabric, job: Job, ho
     assert job.step([Player(each.group) for each in players], 1) == tuple(range(len(hosts)))
 
 
+def test_a_ticket_that_no_daemon_has_heard_of_is_missed_only_once_its_holder_has_gone(fabric: Fabric, job: Job) -> None:
+    players, gone, living = job.form(fabric, [0, 1], NEVER), job.connect(fabric.socket(2)), job.connect(fabric.socket(3))
+    fabric.run("fault", "kill", "host2")
+    wait_for(lambda: fabric.pid("host2") is None)
+    tickets = [gone.draw_ticket()]
+    gone.close()
+    fabric.run("fault", "heal")
+    job.on_each(players, lambda each: each.group.admit(tickets))
+    assert job.step([Player(each.group) for each in players], 1) == (0, 1)
+
+    tickets = [living.draw_ticket() for _ in range(300)][-1:]  # Too many for each to have a group.
+    (invitation,) = set(job.on_each(players, lambda each: each.group.admit(tickets)))
+    barriers = [each.group.barrier() for each in players]
+    time.sleep(3)  # Long enough for several searches.
+    for barrier in [*barriers, living.accept(invitation).barrier()]:
+        barrier.wait(PATIENCE)
+
+
+PAUSED_RANK = """
+import os, signal, sys, weft
+library = weft._library.load(sys.argv[3])
+weft._library.load = lambda _: library
+client = weft.connect(sys.argv[1])
+group = client.join(bytes.fromhex(sys.argv[2]), 1, [0, 2])
+group.barrier().wait()
+os.kill(os.getpid(), signal.SIGSTOP)
+group.subset([0, 1]).barrier().wait()
+"""
+
+
+def test_a_paused_rank_hides_no_other_after_a_restart(fabric: Fabric, job: Job, program: Path) -> None:
+    player, _ = job.form(fabric, [0, 2], NEVER)
+    group_id = job.clients[0].draw_group_id()
+    paths = {"PYTHONPATH": str(Path(weft.__file__).parents[1])}
+    arguments = fabric.socket(2), group_id.hex(), program.with_name("libweft.so")
+    with subprocess.Popen([sys.executable, "-c", PAUSED_RANK, *arguments], env=os.environ | paths) as paused:
+        try:
+            with_paused = job.clients[0].join(group_id, 0, [0, 2], timeout=NEVER)
+            with_paused.barrier().wait(PATIENCE)
+            os.waitpid(paused.pid, os.WUNTRACED)
+            go_during("no daemon", fabric, job.clients[1])
+            late = with_paused.subset([0, 1]).barrier()
+            with pytest.raises(weft.PeerLostError, match="rank 1"):
+                player.group.subset([0, 1]).barrier().wait(PATIENCE)
+            time.sleep(1.5)  # For another search.
+            paused.send_signal(signal.SIGCONT)
+            late.wait(PATIENCE)
+        finally:
+            paused.kill()
+
+
 def test_ranks_that_are_only_late_after_a_restart_are_waited_for(fabric: Fabric, job: Job) -> None:
     players, newcomer = job.form(fabric, [0, 2], NEVER), job.connect(fabric.socket(2))
     tickets = [newcomer.draw_ticket()]
@@ -99,15 +156,20 @@ def test_a_failed_group_still_tells_who_has_left(fabric: Fabric, job: Job, libra
     wait_for(lambda: list(filter(has_left, range(5))) == [1, 3, 4])
 
 
-def test_a_host_that_has_forgotten_its_rank_counts_as_unreachable(fabric: Fabric, job: Job, library: Library) -> None:
-    player, _ = job.form(fabric, [0, 2], NEVER)
+def reboot_host2(fabric: Fabric, job: Job) -> None:
+    """It has the last rank."""
     fabric.run("fault", "kill", "host2")
-    job.clients[1].close()
+    job.clients[-1].close()
     for name in "memberships", "presence", "aborts":
         path = fabric.socket(2).with_name(name)
         path.rename(path.with_suffix(".lost"))
     fabric.run("fault", "heal")
     wait_for(lambda: not job.clients[0].is_cut_off_from(2))
+
+
+def test_a_host_that_has_forgotten_its_rank_counts_as_unreachable(fabric: Fabric, job: Job, library: Library) -> None:
+    player, _ = job.form(fabric, [0, 2], NEVER)
+    reboot_host2(fabric, job)
     give_up_after(library, player, 2)
     assert job.step([player], 1) == (0,)
 
@@ -143,6 +205,14 @@ def test_a_vote_names_the_host_that_it_waits_for(fabric: Fabric, job: Job, capfd
     assert all(each.exception(PATIENCE) for each in shrinks)
 
 
+def restart_until_done(fabric: Fabric, call: Future) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not call.done():
+        assert time.monotonic() < deadline
+        time.sleep(2)
+        restart(fabric, 0)
+
+
 @pytest.mark.parametrize("waits_in", ["a vote", "a barrier"])
 def test_restarts_put_off_no_timeout(fabric: Fabric, job: Job, library: Library, waits_in: str) -> None:
     _, player = job.form(fabric, [2, 0], NEVER)
@@ -153,12 +223,28 @@ def test_restarts_put_off_no_timeout(fabric: Fabric, job: Job, library: Library,
     else:
         give_up_after(library, player, 3)
         call = job.pool.submit(player.group.barrier().wait)
-    deadline = time.monotonic() + PATIENCE
-    while not call.done():
-        assert time.monotonic() < deadline
-        time.sleep(2)
-        restart(fabric, 0)
+    restart_until_done(fabric, call)
     assert isinstance(call.exception(), (weft.TimedOutError, weft.UnavailableError))
+
+
+@pytest.mark.parametrize("peer, waits_in", [("dead", "a search"), ("rebooted", "a search"), ("rebooted", "a barrier"),
+                                            ("rebooted", "an unused subset"), ("rebooted", "has_left")])
+def test_restarts_put_off_no_unreachable_timeout(fabric: Fabric, job: Job, library: Library, peer: str, waits_in: str) -> None:
+    def has_left() -> bool:
+        library.call("group_has_left", player.group._handle, 1, ctypes.byref(answer := ctypes.c_int()))
+        return bool(answer.value)
+
+    player, _ = job.form(fabric, [0, 2], NEVER)
+    reboot_host2(fabric, job) if peer == "rebooted" else fabric.run("fault", "kill", "host2")
+    give_up_after(library, player, 3)
+    waits = {"a search": lambda: wait_for(player.group.find_sender), "has_left": lambda: wait_for(has_left),
+             "a barrier": lambda: player.group.barrier().wait(),
+             "an unused subset": lambda: player.group.subset([0, 1]).barrier().wait()}
+    began, call = time.monotonic(), job.pool.submit(waits[waits_in])
+    restart_until_done(fabric, call)
+    assert time.monotonic() - began >= 3
+    failure = weft.TimedOutError if peer == "dead" else weft.PeerLostError
+    assert call.result() if waits_in == "has_left" else isinstance(call.exception(), failure)
 
 
 def test_a_rack_behind_a_wrong_mtu_is_given_up(fabric: Fabric, job: Job, library: Library) -> None:

@@ -223,15 +223,6 @@ def test_an_interrupt_ends_the_wait_for_a_vote(fabric: Fabric, job: Job) -> None
     signal.signal(signal.SIGUSR1, previous)
 
 
-def test_ranks_that_have_never_met_cannot_vote(fabric: Fabric, job: Job) -> None:
-    client = job.connect(fabric.socket(0))
-    group = client.join(client.draw_group_id(), 0, [0, 2], timeout=1)
-    with pytest.raises(weft.TimedOutError, match="never met"):
-        group.step(np.zeros(1))
-    with pytest.raises(weft.ExcludedError, match="before its first collective"):
-        group.shrink()
-
-
 def test_wrong_calls_harm_no_group(fabric: Fabric, job: Job, library: Library) -> None:
     (player,) = job.form(fabric, [0])
     group, newcomer, stranger = player.group, job.connect(fabric.socket(1)), job.connect(fabric.socket(1))

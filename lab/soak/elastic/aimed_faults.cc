@@ -31,8 +31,10 @@ AimedFaults::AimedFaults(const Plan& plan, History& history, Hooks hooks)
                     {Style::kMixed, Style::kMixed, Style::kMixed, Style::kDeaths, Style::kRivals})),
       faults_left_(between(random_, style_ == Style::kRivals ? 2 : 1, kMostFaults)) {}
 
-void AimedFaults::begin(Instant now) {
-  aim(now, /*expects_vote=*/false);
+void AimedFaults::begin(Instant now, bool is_in_roll_call) {
+  if (!is_in_roll_call) return aim(now, /*expects_vote=*/false);
+  trigger_ = {std::nullopt, between(random_, 0, 3 * plan_.shape().hosts()),
+              now + (random_.chance(0.2) ? 0s : plan_.timeout)};
 }
 
 void AimedFaults::aim(Instant now, bool expects_vote) {

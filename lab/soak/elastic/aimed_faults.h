@@ -25,7 +25,7 @@ class AimedFaults final : public sim::Watcher {
 
   AimedFaults(const Plan& plan, History& history, Hooks hooks);
 
-  void begin(Instant now);
+  void begin(Instant now, bool is_in_roll_call);
   void look(sim::Fabric& fabric);  // After every window.
 
   bool kills_only_ranks() const { return style_ == Style::kDeaths; }

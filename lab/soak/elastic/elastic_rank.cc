@@ -44,7 +44,6 @@ void ElasticRank::take_turn() {
 void ElasticRank::kill() {
   if (is_over()) return;
   excuse();
-  if (!is_member()) world_.history.note_absentee(name_);
   is_dead_ = true;
   world_.trace("is killed");
   if (client_->has_socket()) shutdown(socket_, SHUT_RDWR);
@@ -67,8 +66,15 @@ void ElasticRank::live(std::optional<int> first_rank) {
   if (!joined) return world_.trace("cannot join: " + joined.error().message);
   name_ = (*joined)->incarnation | 1;
   group_ = std::make_unique<clients::Lineage>(*client_, clients::GroupPlace{*joined});
-  if (first_rank && !timed([&] { return pass_barrier(*client_, *joined); })) return;
+  if (first_rank) {
+    world_.history.note_founder(**joined);
+    for (++job.founders_joined; job.founders_joined < job.first_hosts.size();) fiber_.yield();
+  }
   world_.history.note_group(**joined);
+  if (first_rank && job.begins_with_barrier &&
+      !timed([&] { return pass_barrier(*client_, *joined); })) {
+    return;
+  }
   while (true) {
     job.steps_begun = std::max(job.steps_begun, step_ + 1);
     if (!persist([this] { return make_step(); })) return;
@@ -189,7 +195,7 @@ clients::Call ElasticRank::sum_of(std::span<const float> input, float* output) c
 
 // In place, and in two parts, of which one may end while the other fails.
 Result<StepResult> ElasticRank::step_by_library() {
-  const std::vector<RankName> ranks = names_in(*group_->membership());
+  const std::vector<RankName> ranks = world_.history.names_in(*group_->membership());
   const std::span head = std::span(tensor_).first(1 + tensor_.size() / 8);
   const std::span tail = std::span(tensor_).subspan(head.size());
   std::vector calls{sum_of(head, head.data()), sum_of(tail, tail.data())};
@@ -205,7 +211,7 @@ Result<StepResult> ElasticRank::step_by_library() {
   }
   const std::vector<float> input = tensor_;
   const auto fates = clients::make_step(*group_, std::move(calls));
-  result.ranks_after = names_in(*group_->membership());
+  result.ranks_after = world_.history.names_in(*group_->membership());
   if (!fates) {
     if (copy_ != name_ || tensor_ != input) {
       world_.history.report("one outcome", "a step that failed has changed its inputs");
@@ -224,7 +230,7 @@ Result<StepResult> ElasticRank::step_by_library() {
 Result<StepResult> ElasticRank::step_by_hand() {
   while (true) {
     const std::shared_ptr<clients::Membership> group = group_->membership();
-    const std::vector<RankName> ranks = names_in(*group);
+    const std::vector<RankName> ranks = world_.history.names_in(*group);
     sum_.resize(tensor_.size());
     if (const auto call = client_->start(group, sum_of(tensor_, sum_.data()))) {
       client_->wait(**call, kNever);

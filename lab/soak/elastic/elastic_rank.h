@@ -26,6 +26,9 @@ struct ElasticJob {
   bool has_plain_calls = false;   // Between its steps, and after its errors.
   bool admits_absentees = false;  // Beside its own ranks. They never accept.
 
+  bool begins_with_barrier = true;
+
+  size_t founders_joined = 0;
   uint64_t steps_begun = 0;
   uint64_t steps = UINT64_MAX;
 

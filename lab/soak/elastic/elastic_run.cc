@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLongestTurn = 5ms;
 constexpr Duration kBetweenLooks = 20ms;
+constexpr Duration kBetweenEarlyLooks = 100us;
 
 // A stall and a vote in each of three groups, of which the last leaves out a host that answers.
 constexpr Duration kLongestCall = 8 * kTimeout;
@@ -63,9 +64,13 @@ class ElasticRun final : private sim::Watcher {
     add_job(plan_.shape().hosts());
     if (random_.chance(0.3)) add_job(between(random_, 2, plan_.shape().hosts()));
 
-    // Only ranks that have met can vote.
-    run_until([this] { return std::ranges::all_of(ranks_, &ElasticRank::steps_made); });
-    faults_.begin(fabric_.now());
+    run_until(
+        [this] {
+          return strikes_early_ ? std::ranges::all_of(ranks_, &ElasticRank::is_member)
+                                : std::ranges::all_of(ranks_, &ElasticRank::steps_made);
+        },
+        strikes_early_ ? kBetweenEarlyLooks : kBetweenLooks);
+    faults_.begin(fabric_.now(), strikes_early_);
     run_until([this] { return faults_.is_over(fabric_.now()) || has_no_members(); });
     for (ElasticJob& job : jobs_) job.steps = job.steps_begun + 3;
     run_until([this] { return has_no_members(); });
@@ -95,8 +100,9 @@ class ElasticRun final : private sim::Watcher {
       known = std::max(known, open->relief);
     }
     if (trace_.detail == Detail::kPackets && packet.kind == PacketKind::kMembership) {
-      constexpr std::array kNames{"prepare", "promise",  "wait",   "gone",    "accept", "accepted",
-                                  "decided", "outdated", "search", "unknown", "ping",   "pong"};
+      constexpr std::array kNames{"prepare",  "promise", "wait",     "gone",        "accept",
+                                  "accepted", "decided", "outdated", "search",      "unknown",
+                                  "ping",     "pong",    "known",    "ask outcome", "succeeded"};
       const auto piece = membership::Piece::from(packet).value_or(membership::Piece{});
       trace(fmt::format("{} > {}: {} {}.{} in {:x}", link.from.name(), packet.destination.name(),
                         kNames[static_cast<int>(piece.message.kind)], piece.message.ballot.number,
@@ -118,6 +124,7 @@ class ElasticRun final : private sim::Watcher {
     job.timeout = kTimeout;
     job.longest_pause = kTimeout / one_of(random_, {4, 10});
     if (random_.chance(0.3)) job.grace = kTimeout / one_of(random_, {1, 5, 5});
+    job.begins_with_barrier = !strikes_early_;
     job.has_broadcasts = job.key[0] % 2 == 0;
     job.has_plain_calls = job.key[0] % 3 == 0;
     job.admits_absentees = job.key[0] % 5 == 0;
@@ -196,9 +203,9 @@ class ElasticRun final : private sim::Watcher {
   }
 
   template <typename Condition>
-  void run_until(const Condition& is_met) {
+  void run_until(const Condition& is_met, Duration between_looks = kBetweenLooks) {
     while (!history_.violation() && !is_met()) {
-      for (const Instant end = fabric_.now() + kBetweenLooks; fabric_.now() < end;) {
+      for (const Instant end = fabric_.now() + between_looks; fabric_.now() < end;) {
         fabric_.run_window();
         faults_.look(fabric_);
       }
@@ -213,6 +220,7 @@ class ElasticRun final : private sim::Watcher {
   const TraceOptions& trace_;
   const Settings settings_;
   Random random_;
+  const bool strikes_early_ = mix(plan_.scenario.seed, 3) % 4 == 0;  // As the ranks first meet.
   History history_;
   AimedFaults faults_{
       plan_,

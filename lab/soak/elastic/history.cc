@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "client_protocol/group_key.h"
+#include "core/membership/succession.h"
 
 namespace weft::soak {
 namespace {
@@ -19,18 +20,38 @@ bool is_majority(const std::vector<RankName>& hosts, Predicate counts) {
 
 }  // namespace
 
-std::vector<RankName> names_in(const clients::Membership& group) {
-  std::vector<RankName> names = group.roll();
-  for (RankName& name : names) name |= 1;
-  return names;
-}
-
 float input_of(RankName rank, uint64_t step, size_t index) {
   return static_cast<float>(1 + Random(mix(rank + step, index)).unit());
 }
 
 void History::report(std::string promise, std::string what) {
   if (!violation_) violation_ = {std::move(promise), std::move(what)};
+}
+
+void History::note_founder(const clients::Membership& group) {
+  std::vector<RankName>& names = founders_[group.key];
+  names.resize(group.hosts.size());
+  names[group.rank] = group.incarnation | 1;
+}
+
+std::vector<RankName> History::names_in(const clients::Membership& group) const {
+  std::vector<RankName> names = group.roll();
+  for (RankName& name : names) name |= 1;
+  if (!names.empty()) return names;
+  if (const auto first = founders_.find(group.key); first != founders_.end()) {
+    return std::ranges::count(first->second, 0) == 0 ? first->second : names;
+  }
+  const KnownGroup& parent = groups_.at(parents_.at(group.key));
+  const membership::Successor decided =
+      membership::VoteRecord(group.record.voter.votes, group.roster)
+          .parents()
+          .value_or(membership::SavedVote())
+          .vote.accepted.successor;
+  for (int rank = 0; rank < parent.roster.ranks(); ++rank) {
+    if (keeps_rank(decided, parent.roster, rank)) names.push_back(parent.ranks[rank]);
+  }
+  for (const membership::Newcomer& each : decided.newcomers) names.push_back(each.incarnation | 1);
+  return names;
 }
 
 void History::note_decision(const membership::Piece& decided, HostId sender) {
@@ -40,7 +61,7 @@ void History::note_decision(const membership::Piece& decided, HostId sender) {
 }
 
 void History::note_group(const clients::Membership& group) {
-  KnownGroup seen{names_in(group)};
+  KnownGroup seen{.ranks = names_in(group), .roster = group.roster};
   if (seen.ranks.empty()) return;
   for (int member = 0; member < group.roster.members(); ++member) {
     seen.first_of_each_host.push_back(seen.ranks[group.roster.ranks_of(member).front()]);
@@ -51,7 +72,8 @@ void History::note_group(const clients::Membership& group) {
   parents_[clients::key_of_successor(group.key)] = group.key;
   const auto parent = parents_.find(group.key);
   const auto stays = [&](RankName rank) { return std::ranges::count(seen.ranks, rank) > 0; };
-  if (parent != parents_.end() && !is_majority(groups_[parent->second].first_of_each_host, stays)) {
+  if (parent != parents_.end() &&
+      !is_majority(groups_.at(parent->second).first_of_each_host, stays)) {
     report("only a majority", fmt::format("hosts {} have gone on", fmt::join(group.hosts, ", ")));
   }
 }
@@ -88,7 +110,7 @@ bool History::has_absentee(const clients::Membership& group) const {
 bool History::may_fail(const clients::Membership& group) {
   note_group(group);
   if (!groups_.contains(group.key)) return false;
-  const auto& [ranks, hosts] = groups_.at(group.key);
+  const auto& [ranks, hosts, roster] = groups_.at(group.key);
   std::set<RankName> lost = absentees_;  // Hosts go by the names of their first ranks.
   for (int rank = 0; rank < std::ssize(ranks); ++rank) {
     if (unsound_.contains(ranks[rank])) lost.insert(hosts[group.roster.member_of(rank)]);

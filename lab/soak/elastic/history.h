@@ -14,7 +14,6 @@ namespace weft::soak {
 
 // A rank, in whichever group: its incarnation, without the bit that rolls do not keep.
 using RankName = uint64_t;
-std::vector<RankName> names_in(const clients::Membership& group);
 
 // From 1 to 2, so that sums are inexact, yet show every rank that is missing.
 float input_of(RankName rank, uint64_t step, size_t index);
@@ -43,6 +42,10 @@ class History {
   // It will never accept its invitation. So a host that has no older rank takes part in no vote.
   void note_absentee(RankName rank) { absentees_.insert(rank); }
 
+  // Ranks that have yet to meet do not know one another, but the checker must.
+  void note_founder(const clients::Membership& group);
+  std::vector<RankName> names_in(const clients::Membership& group) const;
+
   void note_decision(const membership::Piece& decided, HostId sender);
   void note_group(const clients::Membership& group);
   void note_step(const clients::GroupKey& job, uint64_t step, RankName rank,
@@ -58,12 +61,14 @@ class History {
   struct KnownGroup {
     std::vector<RankName> ranks;
     std::vector<RankName> first_of_each_host;
+    Roster roster;
   };
 
   std::optional<Violation> violation_;
   std::set<RankName> unsound_;
   std::set<RankName> absentees_;
   std::map<GroupId, uint64_t> decisions_;
+  std::map<clients::GroupKey, std::vector<RankName>> founders_;
   std::map<clients::GroupKey, KnownGroup> groups_;
   std::map<clients::GroupKey, clients::GroupKey> parents_;
   std::map<std::pair<clients::GroupKey, uint64_t>, StepResult> steps_;

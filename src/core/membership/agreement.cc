@@ -51,6 +51,9 @@ std::optional<Message> Agreement::receive(Member from, const Message& message, I
     case Kind::kUnknown:
     case Kind::kPing:
     case Kind::kPong:
+    case Kind::kKnown:
+    case Kind::kAskOutcome:
+    case Kind::kSucceeded:
       break;
     case Kind::kPromise:
     case Kind::kWait:

@@ -31,6 +31,7 @@ struct LocalRank {
 struct Round {
   bool has_quorum = false;
   std::optional<HostId> unreachable;
+  std::optional<Sequence> passed_barrier;  // See Service::watch_barrier().
 };
 
 struct Call {
@@ -48,6 +49,9 @@ struct Call {
   // They join only if every rank that stays gives the same list.
   std::vector<Newcomer> newcomers;
 
+  // The rank's last collective, if its step stands once any host has passed that.
+  std::optional<Sequence> barrier;
+
   // Hears of each round while the call is open. It must not call the service.
   std::function<void(const Round&, Instant now)> on_round;
 };
@@ -62,7 +66,8 @@ struct Outcome {
   GroupId group = 0;
   int rank = 0;
   Verdict verdict = Verdict::kStays;
-  std::string reason;  // For the rank's error, unless it stays.
+  std::string reason;        // For the rank's error, unless it stays.
+  bool is_stranger = false;  // It is excluded for not being the rank that the others know.
 };
 
 }  // namespace weft::membership

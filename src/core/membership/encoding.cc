@@ -71,7 +71,7 @@ std::optional<Piece> Piece::from(const Packet& packet) {
   }
   const bool needs_proposal =
       message.kind == Message::Kind::kAccept || message.kind == Message::Kind::kDecided;
-  if (message.kind > Message::Kind::kPong || (needs_proposal && !message.proposal.exists()) ||
+  if (message.kind > Message::Kind::kSucceeded || (needs_proposal && !message.proposal.exists()) ||
       piece.bytes.size() != header.length || piece.index >= piece.count ||
       piece.count * piece.bytes.size() > kMostBytesInPieces) {
     return std::nullopt;

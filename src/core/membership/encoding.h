@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "core/base/random.h"
 #include "core/membership/messages.h"
 #include "core/transport/request.h"
 #include "core/wire/bytes.h"
@@ -23,9 +22,8 @@ namespace weft::membership {
 // cannot vote in place of their predecessors, whose promises they do not know.
 struct Heading {
   GroupId group = 0;
-  uint64_t roll = 0;  // See digest_of_roll().
+  uint64_t roll = 0;  // See credentials.h.
 
-  uint64_t digest() const { return mix(group, roll); }
   bool operator==(const Heading&) const = default;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/membership/credentials.h"
 #include "core/membership/succession.h"
 
 namespace weft::membership {
@@ -68,20 +69,32 @@ bool GroupVote::has_lost(Incarnation rank) const {
   return std::ranges::any_of(departed_, [&](int each) { return incarnation_of(each) == rank; });
 }
 
+void GroupVote::keep_wait(int subject, const Wait& wait) {
+  for (const auto& [number, rank] : ranks_) record_of(rank).keep_wait(subject, wait);
+}
+
+std::optional<Wait> GroupVote::wait_for(int subject, Instant now) const {
+  for (const auto& [number, rank] : ranks_) {
+    if (const auto wait = record_of(rank).wait_for(subject, now)) return wait;
+  }
+  return std::nullopt;
+}
+
 void GroupVote::attach(const LocalRank& rank) {
   Vote highest = agreement_.vote();
   // Another process has taken its place, so this may be a new job under the old id.
   if (departed_.erase(rank.record.rank) > 0 && ranks_.empty()) {
     highest = {};
     roll_ = 0;
-    is_outdated_ = false;
+    is_outdated_ = is_stranger_ = false;
+    passed_barrier_.reset();
     deserters_.clear();
   }
   Rank& added = ranks_[rank.record.rank] = {rank};
   const VoteRecord record = record_of(added);
   added.has_joined_successor = record.has_joined_successor();
   if (!parent_) parent_ = record.parents();
-  if (ancestors_.empty()) ancestors_ = record.ancestors();
+  if (!generation_) generation_ = record.generation(group_.id);
   if (const auto own = record.load(); own && progress_of(own->vote) > progress_of(highest)) {
     highest = own->vote;
     roll_ = own->heading.roll;
@@ -117,25 +130,68 @@ std::optional<int> GroupVote::take_deserter() {
   return deserters_.extract(deserters_.begin()).value();
 }
 
-// A group on one host has no roll call, and needs none: can_vote() shows its ranks to one another.
-bool GroupVote::has_read_roll(int rank) {
-  Rank& reader = ranks_.at(rank);
-  if (reader.roll == 0) reader.roll = digest_of_roll(reader.memory.record, *group_.roster);
-  return reader.roll != 0 || group_.roster->members() == 1;
+uint64_t GroupVote::roll_of(Rank& rank) const {
+  if (rank.roll == 0) rank.roll = digest_of_roll(rank.memory.record, *group_.roster);
+  return rank.roll;
 }
 
+uint64_t GroupVote::name_of(const Rank& rank) const {
+  return membership::name_of(rank.memory.record.incarnation, *group_.roster);
+}
+
+bool GroupVote::disowns(HostId host, uint64_t credential) const {
+  const int member = group_.roster->member_at(host);
+  if (!is_name(credential) || member == Roster::kNoMember) return false;
+  return std::ranges::any_of(ranks_, [&](const auto& each) {
+    return !may_be_on(member, credential, each.second.memory.record, *group_.roster);
+  });
+}
+
+// An answer has the credential of its question, unless the host that gives it has only a name.
+bool GroupVote::is_fellow(Member from, uint64_t credential) {
+  if (credential == roll_) return true;
+  if (credential == 0 || roll_ == 0) return false;
+  const auto any_rank = [this](const auto& holds) {
+    return std::ranges::any_of(ranks_, [&](auto& each) { return holds(each.second); });
+  };
+  if (!is_name(credential)) {
+    return is_name(roll_) &&
+           !any_rank([&](Rank& rank) { return roll_of(rank) != 0 && rank.roll != credential; });
+  }
+  return any_rank([&](const Rank& rank) { return name_of(rank) == credential; }) ||
+         (is_of_roster(credential, *group_.roster) &&
+          !disowns(group_.roster->hosts()[from], credential));
+}
+
+// One of this host's ranks that has read no roll, and whose predecessor another has known.
+std::optional<int> GroupVote::find_impostor() {
+  for (auto& [number, rank] : ranks_) {
+    if (roll_of(rank) != 0) continue;
+    for (const auto& [other, reader] : ranks_) {
+      const Incarnation known = incarnation_known_to(reader.memory.record, *group_.roster, number);
+      if (known != 0 && (known | kKnowsUs) != (rank.memory.record.incarnation | kKnowsUs)) {
+        return number;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// A group on one host has no roll call, and needs none: this shows its ranks to one another.
 bool GroupVote::can_vote() {
-  if (is_voting_ || !(has_all_ranks() || is_without_newcomers_)) return is_voting_;
+  if (is_voting_ || ranks_.empty() || !(has_all_ranks() || is_without_newcomers_)) {
+    return is_voting_;
+  }
   if (group_.roster->members() == 1) {
     std::vector<RankRecord> records;
     for (const auto& [number, rank] : ranks_) records.push_back(rank.memory.record);
     if (!recognize_one_another(*group_.roster, records)) return false;
   }
-  const Rank& first = ranks_.begin()->second;
-  for (const auto& [number, rank] : ranks_) {
-    if (!has_read_roll(number) || rank.roll != first.roll) return false;
-  }
-  roll_ = first.roll;
+  std::set<uint64_t> rolls;
+  for (auto& [number, rank] : ranks_) rolls.insert(roll_of(rank));
+  const bool lacks_roll = rolls.erase(0) > 0;
+  if (rolls.size() > 1 || find_impostor()) return false;
+  roll_ = lacks_roll ? name_of(ranks_.begin()->second) : *rolls.begin();
   return is_voting_ = true;
 }
 
@@ -168,14 +224,14 @@ void GroupVote::stand_by(const Vote& vote) {
 
 void GroupVote::call(int rank, const Call& call, Terms terms, Instant now) {
   Rank& caller = ranks_.at(rank);
-  if (!has_read_roll(rank)) {
-    end(rank, Verdict::kExcluded,
-        "cannot vote, since the group failed there before its first collective; form a new group, "
-        "or rejoin as a newcomer");
-    departed_.insert(rank);
+  if (const std::optional<int> impostor = find_impostor()) {
+    is_stranger_ = true;
+    departed_.insert(*impostor);
     agreement_.withdraw();
-  } else if (!caller.call) {
-    if (roll_ == 0) roll_ = caller.roll;  // For its questions, should it be unable to vote.
+  }
+  if (!caller.call) {
+    // For its questions, should it be unable to vote.
+    if (roll_ == 0) roll_ = roll_of(caller) != 0 ? caller.roll : name_of(caller);
     next_round_at_ = std::min(next_round_at_, now + terms.period);
     // An admission has no number, and must not hide that of a later call.
     VoteRecord record = record_of(caller);
@@ -219,8 +275,14 @@ std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Mess
   silence_.note_heard(from);
   const bool is_verdict = message.kind == Kind::kDecided || message.kind == Kind::kOutdated;
   if (!knows_answer && !is_verdict) return message.reply(Kind::kWait);
-  if (roll != roll_) return message.reply(Kind::kGone);
+  if (!is_fellow(from, roll)) {
+    if (!is_name(roll) || roll_ == 0) return message.reply(Kind::kGone);
+    // Strangers that had not met anybody could otherwise be a majority among themselves.
+    if (message.is_question() || is_verdict) return message.refusal();
+    return receive(from, roll_, {.kind = Kind::kGone, .ballot = message.ballot}, now);
+  }
   is_outdated_ |= message.kind == Kind::kOutdated;
+  is_stranger_ |= message.is_refusal();
   if (message.has_quorum && has_recent_call(ranks_, rounds_)) last_round_with_quorum_ = rounds_;
   std::optional<Message> answer = agreement_.receive(from, message, now);
   if (answer && answer->kind == Kind::kWait && message.ballot.number > 0) {
@@ -234,7 +296,8 @@ std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Mess
 void GroupVote::hear_from_newcomer(HostId host, uint64_t roll, const Message& decided,
                                    Instant now) {
   const std::vector<Newcomer>& admitted = decided.proposal.successor.newcomers;
-  if (roll != roll_ || std::ranges::count(admitted, host, &Newcomer::host) == 0) return;
+  if (roll != roll_ || roll == 0 || std::ranges::count(admitted, host, &Newcomer::host) == 0)
+    return;
   agreement_.receive(self_ == 0 ? 1 : 0, decided, now);
   settle();
 }
@@ -258,7 +321,8 @@ bool GroupVote::has_run_out(const OpenCall& call) const {
 void GroupVote::report_round(Instant now) {
   for (const auto& [number, rank] : ranks_) {
     if (!rank.call || !rank.call->on_round) continue;
-    Round round{.has_quorum = last_round_with_quorum_ == rounds_ && rounds_ > 0};
+    Round round{.has_quorum = last_round_with_quorum_ == rounds_ && rounds_ > 0,
+                .passed_barrier = passed_barrier_};
     if (const auto silent = silence_.silent_for(rank.call->terms.rounds_in(kUntilUnreachable))) {
       round.unreachable = group_.roster->hosts()[*silent];
     }
@@ -295,7 +359,9 @@ void GroupVote::expire(Instant now) {
 }
 
 void GroupVote::settle() {
-  const auto is_voter = [&](int rank) { return has_read_roll(rank) && ranks_[rank].roll == roll_; };
+  const auto is_voter = [&](int rank) {
+    return is_name(roll_) || (roll_ != 0 && roll_of(ranks_.at(rank)) == roll_);
+  };
   if (agreement_.vote() != saved_) {
     // These change only while a majority is ready to go on.
     if (agreement_.vote().absence.rounds > saved_.absence.rounds ||
@@ -310,7 +376,11 @@ void GroupVote::settle() {
   if (successor() == nullptr && departed_.empty() && !is_outdated_) return;
   for (const auto& [number, rank] : ranks_) {
     if (!rank.call) continue;
-    if (successor() == nullptr && !is_outdated_) {
+    if (successor() == nullptr && is_stranger_) {
+      end(number, Verdict::kExcluded,
+          "has a rank that joined with an old group id, or with another list of hosts: give all "
+          "ranks the same, and draw a new id for every group");
+    } else if (successor() == nullptr && !is_outdated_) {
       end(number, Verdict::kExcluded,
           fmt::format("has lost rank {}, and a host stays only with all its ranks; rejoin as a "
                       "newcomer",
@@ -328,7 +398,8 @@ void GroupVote::settle() {
 void GroupVote::end(int rank, Verdict verdict, const std::string& reason) {
   ranks_.at(rank).call.reset();
   const std::string host = host_name(group_.roster->hosts()[self_]);
-  outcomes_.push({group_.id, rank, verdict, reason.empty() ? "" : host + " " + reason});
+  outcomes_.push({group_.id, rank, verdict, reason.empty() ? "" : host + " " + reason,
+                  is_stranger_ && successor() == nullptr});
 }
 
 }  // namespace weft::membership

@@ -15,7 +15,7 @@ namespace weft::membership {
 // Joins one group's Agreement to its ranks on this host: gathers their calls, keeps the vote in
 // their memory, and gives each call its outcome.
 //
-// The host votes only while all its ranks are attached and have read one roll, and saves the vote
+// The host votes only while all its ranks are attached and none disowns another, and saves the vote
 // in each before it answers. So after a restart any one of them knows all that was promised. It can
 // do without newcomers that have been in no collective, since it never votes without its old ranks.
 class GroupVote {
@@ -25,16 +25,23 @@ class GroupVote {
   const Group& group() const { return group_; }
   Heading heading() const { return {group_.id, roll_}; }
   const std::optional<SavedVote>& parent() const { return parent_; }
-  const std::vector<uint64_t>& ancestors() const { return ancestors_; }
+  std::optional<uint64_t> generation() const { return generation_; }
   bool has_ranks() const { return !ranks_.empty(); }
   bool has(int rank) const { return ranks_.contains(rank); }
-  bool has_read_roll(int rank);
   bool is_excluded() const;
 
   // As this host's ranks know. The first is 0 if they do not.
   Incarnation incarnation_of(int rank) const;
   bool has_met(int rank) const;  // It has had a part in an operation of this group.
   bool has_lost(Incarnation rank) const;
+  bool is_fellow(Member from, uint64_t credential);  // See credentials.h.
+  bool disowns(HostId host, uint64_t credential) const;
+
+  // In the ranks' memory.
+  void keep_wait(int subject, const Wait& wait);
+  std::optional<Wait> wait_for(int subject, Instant now) const;
+
+  void note_passed_barrier(Sequence barrier) { passed_barrier_ = barrier; }
 
   void attach(const LocalRank& rank);
   void detach(int rank);
@@ -70,6 +77,9 @@ class GroupVote {
 
   VoteRecord record_of(const Rank& rank) const { return {rank.memory.votes, *group_.roster}; }
   bool has_all_ranks() const { return ranks_.size() == group_.roster->ranks_of(self_).size(); }
+  uint64_t roll_of(Rank& rank) const;  // 0 if it has read none.
+  uint64_t name_of(const Rank& rank) const;
+  std::optional<int> find_impostor();
   bool can_vote();
   int first_newcomer() const;
   bool can_stay_without_newcomers() const;
@@ -87,13 +97,15 @@ class GroupVote {
   std::map<int, Rank> ranks_;
   std::set<int> departed_;
   std::set<int> deserters_;  // Those of them that had not joined the successor.
-  uint64_t roll_ = 0;        // Until it is known.
+  uint64_t roll_ = 0;        // This host's credential, once it is known.
   bool is_voting_ = false;
   bool is_outdated_ = false;
+  bool is_stranger_ = false;
   bool has_lost_a_newcomer_ = false;  // Before it joined.
   bool is_without_newcomers_ = false;
   std::optional<SavedVote> parent_;
-  std::vector<uint64_t> ancestors_;
+  std::optional<uint64_t> generation_;
+  std::optional<Sequence> passed_barrier_;
 
   Agreement agreement_;
   Vote saved_;                       // In every attached rank.

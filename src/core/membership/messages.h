@@ -90,13 +90,16 @@ struct Message {
     kUnknown,  // It has never heard of that rank.
     kPing,
     kPong,
+    kKnown,       // To a search: the rank is there, or is late, or has been found gone.
+    kAskOutcome,  // Of the group's collective number `held`.
+    kSucceeded,   // It has, on the sender.
   };
 
   Kind kind = Kind::kPrepare;
   Ballot ballot;
   Proposal proposal;
-  uint64_t held = 0;
-  Member suspect = kNobody;  // In a promise: as in the sender's Terms.
+  uint64_t held = 0;         // In a question, the asker's VoteRecord::generation().
+  Member suspect = kNobody;  // In a promise: as in the sender's Terms. See refusal() too.
   uint64_t newcomers = 0;    // In a question too: the digest of those in its Terms.
 
   // The proposer has lately heard from a majority that may yet vote, so nobody need take over.
@@ -118,6 +121,14 @@ struct Message {
   std::optional<Message> reply(Kind answer) const {
     return is_question() ? std::optional(Message{.kind = answer, .ballot = ballot}) : std::nullopt;
   }
+
+  // For an asker that has no part in this group, under whatever number.
+  std::optional<Message> refusal() const {
+    std::optional<Message> answer = reply(Kind::kOutdated);
+    if (answer) answer->suspect = 0;
+    return answer;
+  }
+  bool is_refusal() const { return kind == Kind::kOutdated && suspect != kNobody; }
 
   auto operator<=>(const Message&) const = default;
 };

@@ -12,7 +12,7 @@ using Kind = Message::Kind;
 constexpr Duration kBetweenSearches = 200ms;
 
 // A stalled operation searches once a second. After a longer gap, the rank may have been back.
-constexpr Duration kLongestGapInAnswers = 3500ms;
+constexpr Duration kLongestGapInSearches = 3500ms;
 
 // Pings are full packets in the control class, which no user's clients may fill.
 constexpr Duration kPingPeriod = 40ms;
@@ -25,18 +25,63 @@ bool may_be_newcomer(const GroupVote& parent, Incarnation sought, HostId self) {
                               [&](int rank) { return parent.incarnation_of(rank) == sought; });
 }
 
+void forget_wait(GroupVote& vote, int rank, std::optional<Wait>& wait) {
+  if (std::exchange(wait, std::nullopt)) vote.keep_wait(rank, {});
+}
+
 }  // namespace
 
-void Service::search_for(GroupId group, int rank, Duration unreachable_timeout, Instant now) {
+Service::Search* Service::begin_search(GroupId group, int rank, Instant now) {
   const auto found = groups_.find(group);
-  if (found == groups_.end() || found->second.vote.incarnation_of(rank) == 0) return;
+  if (found == groups_.end() || found->second.vote.incarnation_of(rank) == 0) return nullptr;
+  const auto [place, is_new] = found->second.searches.try_emplace(rank);
+  Search& search = place->second;
+  if (is_new) search.unknown = found->second.vote.wait_for(rank, now);
+  if (now >= search.next_at) {
+    search.next_at = now + kBetweenSearches;
+    searches_due_.push_back({group, rank});
+  }
+  return &search;
+}
+
+void Service::search_for(GroupId group, int rank, Duration unreachable_timeout, Instant now) {
   // Its own host misses a rank that has once joined, unless that host has forgotten all.
+  const auto found = groups_.find(group);
+  if (found == groups_.end()) return;
   if (unreachable_timeout == Duration::max() && found->second.vote.has_met(rank)) return;
-  Search& search = found->second.searches[rank];
-  search.patience = unreachable_timeout;
-  if (now < search.next_at) return;
-  search.next_at = now + kBetweenSearches;
-  searches_due_.push_back({group, rank});
+  if (Search* const search = begin_search(group, rank, now)) {
+    search->patience = unreachable_timeout;
+    if (now > std::exchange(search->needed_at, now).value_or(now) + kLongestGapInSearches) {
+      forget_wait(found->second.vote, rank, search->unknown);
+    }
+  }
+}
+
+void Service::search_in_passing(GroupId group, int rank, Instant now) {
+  begin_search(group, rank, now);
+}
+
+Duration Service::unknown_for(GroupId group, int rank) const {
+  const auto found = groups_.find(group);
+  if (found == groups_.end() || !found->second.searches.contains(rank)) return {};
+  return found->second.searches.at(rank).unknown.value_or(Wait()).lasted;
+}
+
+void Service::watch_barrier(GroupId group, Sequence barrier) {
+  if (const auto found = groups_.find(group); found != groups_.end()) {
+    found->second.barrier = barrier;
+  }
+}
+
+void Service::keep_wait(GroupId group, int subject, const Wait& wait) {
+  if (const auto found = groups_.find(group); found != groups_.end()) {
+    found->second.vote.keep_wait(subject, wait);
+  }
+}
+
+std::optional<Wait> Service::wait_for(GroupId group, int subject, Instant now) const {
+  const auto found = groups_.find(group);
+  return found != groups_.end() ? found->second.vote.wait_for(subject, now) : std::nullopt;
 }
 
 void Service::send_searches(Instant now) {
@@ -48,8 +93,8 @@ void Service::send_searches(Instant now) {
     const HostId host = vote.group().roster->host_of(rank);
     if (host != self_) {
       send({id}, question, host, vote.group().user, /*checks_path=*/false, now);
-    } else if (is_unknown(id, question)) {
-      note_unknown({id, rank}, host, now);
+    } else {
+      note_answer({id, rank}, host, is_unknown(id, question), now);
     }
   }
 }
@@ -63,27 +108,35 @@ bool Service::is_unknown(GroupId group, const Message& search) {
   // lost with it.
   if (parent != parent_of_.end() && !groups_.contains(group) &&
       may_be_newcomer(groups_.at(parent->second).vote, search.held, self_)) {
-    return true;
+    return false;
   }
   return !look_for_rank_({group, search.rank}, search.held, was_here);
 }
 
 // A rank that is paused while its daemon loses its files looks the same. So this counts only as
-// being unreachable.
-void Service::note_unknown(const GroupRank& rank, HostId from, Instant now) {
+// being unreachable. The time between two such answers counts too, whichever daemon was down then.
+void Service::note_answer(const GroupRank& rank, HostId from, bool is_unknown, Instant now) {
   const auto entry = groups_.find(rank.group);
   if (entry == groups_.end() || !entry->second.searches.contains(rank.rank)) return;
-  const Group& group = entry->second.vote.group();
-  if (group.roster->host_of(rank.rank) != from || !entry->second.vote.has_met(rank.rank)) return;
+  GroupVote& vote = entry->second.vote;
+  if (vote.group().roster->host_of(rank.rank) != from) return;
   Search& search = entry->second.searches.at(rank.rank);
-  if (now - kLongestGapInAnswers > std::exchange(search.last_unknown, now)) {
-    search.first_unknown = now;
+  if (!is_unknown) return forget_wait(vote, rank.rank, search.unknown);
+  const Wait last = search.unknown.value_or(Wait{.at = now});
+  search.unknown = {last.lasted + (now - last.at), now};
+  vote.keep_wait(rank.rank, *search.unknown);
+  const bool is_needed = search.needed_at && now <= *search.needed_at + kLongestGapInSearches;
+  if (is_needed && search.unknown->lasted >= search.patience) {
+    give_up(vote.group(), rank.rank, search.unknown->lasted, now);
   }
-  if (now - search.first_unknown < search.patience) return;
+}
+
+void Service::give_up(const Group& group, int rank, Duration waited, Instant now) {
+  const HostId host = group.roster->host_of(rank);
   const std::string reason =
       fmt::format("{} has restarted, and rank {} has not come back to it in {:.3g} s",
-                  host_name(from), rank.rank, to_seconds(now - search.first_unknown));
-  transport_.abort(group.id, group.roster->hosts(), {ErrorCode::kPeerLost, reason, from}, now,
+                  host_name(host), rank, to_seconds(waited));
+  transport_.abort(group.id, group.roster->hosts(), {ErrorCode::kPeerLost, reason, host}, now,
                    group.user);
 }
 
@@ -101,15 +154,23 @@ uint32_t Service::ping(HostId host, UserId user, Instant now) {
 
 void Service::receive_check(const Piece& piece, HostId from, Instant now) {
   const Message& message = piece.message;
+  const GroupId group = piece.heading.group;
   std::optional<Message> answer;
   if (message.kind == Kind::kPing) {
     answer = {.kind = Kind::kPong, .full_size = true};
   } else if (message.kind == Kind::kPong && pongs_.contains(from)) {
     ++pongs_[from];
-  } else if (message.kind == Kind::kSearch && is_unknown(piece.heading.group, message)) {
-    answer = {.kind = Kind::kUnknown, .rank = message.rank};
-  } else if (message.kind == Kind::kUnknown) {
-    note_unknown({piece.heading.group, message.rank}, from, now);
+  } else if (message.kind == Kind::kSearch) {
+    answer = {.kind = is_unknown(group, message) ? Kind::kUnknown : Kind::kKnown,
+              .rank = message.rank};
+  } else if (message.kind == Kind::kUnknown || message.kind == Kind::kKnown) {
+    note_answer({group, message.rank}, from, message.kind == Kind::kUnknown, now);
+  } else if (message.kind == Kind::kAskOutcome &&
+             transport_.outcomes().succeeded_for({group, message.held})) {
+    answer = {.kind = Kind::kSucceeded, .held = message.held};
+  } else if (message.kind == Kind::kSucceeded && groups_.contains(group)) {
+    Entry& entry = groups_.at(group);
+    if (entry.barrier == message.held) entry.vote.note_passed_barrier(message.held);
   }
   if (answer) send(piece.heading, *answer, from, kOperator, /*checks_path=*/false, now);
 }

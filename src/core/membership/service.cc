@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/invalid.h"
+#include "core/membership/credentials.h"
 #include "core/membership/succession.h"
 
 namespace weft::membership {
@@ -23,6 +24,9 @@ constexpr Duration kLongestLastChance = 250ms;
 // To forget a group costs those who still ask about it a wait, and nothing else.
 constexpr size_t kMostDesertedGroups = 1024;
 constexpr int64_t kMostRanksOfDeserted = 1 << 17;
+
+// Of the 2^63, so that one lineage is not taken for another.
+constexpr uint64_t kMostGenerations = 1 << 24;
 
 Member suspect_in(const Error* failure, const Roster& roster) {
   if (failure == nullptr || !failure->culprit) return kNobody;
@@ -83,10 +87,10 @@ Service::Entry& Service::entry_for(const Group& group) {
 void Service::forget(GroupId group) {
   const Entry& entry = groups_.at(group);
   timers_.erase({entry.timer_at, group});
-  if (entry.is_asking) std::erase(asking_, group);
+  if (entry.is_asking) std::erase(asking_[entry.vote.group().user], group);
   parent_of_.erase(entry.vote.group().successor);
   if (const auto& parent = entry.vote.parent()) successor_of_.erase(parent->heading.group);
-  for (const uint64_t ancestor : entry.vote.ancestors()) descendants_.erase({ancestor, group});
+  if (const auto generation = entry.vote.generation()) generations_.erase({*generation, group});
   groups_.erase(group);
 }
 
@@ -94,7 +98,7 @@ void Service::attach(const Group& group, const LocalRank& rank) {
   GroupVote& vote = entry_for(group).vote;
   vote.attach(rank);
   if (const auto& parent = vote.parent()) successor_of_.emplace(parent->heading.group, group.id);
-  for (const uint64_t ancestor : vote.ancestors()) descendants_.emplace(ancestor, group.id);
+  if (const auto generation = vote.generation()) generations_.emplace(*generation, group.id);
   if (const auto parent = parent_of_.find(group.id); parent != parent_of_.end()) {
     groups_.at(parent->second).vote.note_joined_successor(rank.record.incarnation);
   }
@@ -132,8 +136,6 @@ Status Service::call(GroupId group, int rank, const Call& call, Instant now) {
   if (Status fits = check_newcomers(call.newcomers, roster, settings_.shape); !fits) return fits;
   if (call.newcomers.empty()) {
     transport_.abort(group, roster.hosts(), shrinking_on(self_), now, vote.group().user);
-  } else if (!vote.has_read_roll(rank)) {
-    return invalid("a group takes in newcomers only after its first collective; run a barrier");
   }
   vote.call(rank, call, terms_for(vote.group(), call), now);
   follow_up(found->second, now);
@@ -190,11 +192,20 @@ void Service::receive(const Packet& packet, Instant now) {
     entry.vote.hear_from_newcomer(from, piece->heading.roll, *message, now);
   } else if (const std::optional<Message> answer = entry.vote.receive(
                  static_cast<Member>(member), piece->heading.roll, *message, now)) {
-    send(piece->heading, *answer, from, group.user, /*checks_path=*/false, now);
+    const Heading own = entry.vote.heading();
+    const bool shows_name = is_name(own.roll) && entry.vote.is_fellow(member, piece->heading.roll);
+    send(shows_name ? own : piece->heading, *answer, from, group.user, /*checks_path=*/false, now);
+  }
+  if (message->kind == Message::Kind::kGone && entry.barrier) {
+    send({group.id},
+         {.kind = Message::Kind::kAskOutcome, .held = static_cast<uint64_t>(*entry.barrier)}, from,
+         group.user,
+         /*checks_path=*/false, now);
   }
   // Ranks that have missed the group's failure would never call. The first round is spared, since
   // it may overtake the news, which has the cause.
-  if (message->has_quorum && message->newcomers == 0 && piece->heading == entry.vote.heading()) {
+  if (message->has_quorum && message->newcomers == 0 && member != Roster::kNoMember &&
+      entry.vote.is_fellow(member, piece->heading.roll)) {
     transport_.abort(group.id, {}, shrinking_on(from), now, group.user);
   }
   follow_up(entry, now);
@@ -205,8 +216,14 @@ bool Service::answer_for_parent(const Piece& piece, HostId from, Instant now) {
   if (found == successor_of_.end() || !piece.message.is_question()) return false;
   const GroupVote& heir = groups_.at(found->second).vote;
   const std::optional<SavedVote>& parent = heir.parent();
-  if (!parent || parent->heading != piece.heading) return false;
-  send(piece.heading, {.kind = Message::Kind::kDecided, .proposal = parent->vote.accepted}, from,
+  const uint64_t roll = piece.heading.roll;
+  if (!parent ||
+      (parent->heading.roll != roll && !is_name(parent->heading.roll) && !is_name(roll))) {
+    return false;
+  }
+  const Message decided{.kind = Message::Kind::kDecided, .proposal = parent->vote.accepted};
+  send(piece.heading,
+       heir.disowns(from, roll) ? piece.message.refusal().value_or(decided) : decided, from,
        heir.group().user, /*checks_path=*/false, now);
   return true;
 }
@@ -214,8 +231,10 @@ bool Service::answer_for_parent(const Piece& piece, HostId from, Instant now) {
 // The asker has not joined its group's successor, so it has had no part in any later vote.
 bool Service::answer_for_ancestor(const Piece& piece, HostId from, Instant now) {
   const std::optional<Message> answer = piece.message.reply(Message::Kind::kOutdated);
-  const auto heir = descendants_.lower_bound({piece.heading.digest(), 0});
-  if (!answer || heir == descendants_.end() || heir->first != piece.heading.digest()) return false;
+  const uint64_t grandchild = piece.message.held + 2;
+  const auto heir = generations_.lower_bound({grandchild, 0});
+  if (!answer || heir == generations_.end() || heir->first - grandchild > kMostGenerations)
+    return false;
   send(piece.heading, *answer, from, groups_.at(heir->second).vote.group().user,
        /*checks_path=*/false, now);
   return true;
@@ -240,8 +259,7 @@ void Service::answer_for_successor(const Piece& piece, HostId from, Instant now)
   // This host has missed the decision, and it asks only members, but the asker may be a newcomer.
   if (may_join && parent.successor() == nullptr &&
       parent.group().roster->member_at(from) == Roster::kNoMember) {
-    send(parent.heading(), SilenceWatch::question(), from, parent.group().user,
-         /*checks_path=*/false, now);
+    send_from(parent, SilenceWatch::question(), from, /*checks_path=*/false, now);
   }
   // Ranks that have left only the parent may be on their way back to a restarted daemon.
   if (!may_join && entry.missing_in_successor.empty()) return;
@@ -254,27 +272,41 @@ void Service::answer_for_successor(const Piece& piece, HostId from, Instant now)
 bool Service::ask_next(Instant now) {
   bool has_asked = !searches_due_.empty();
   send_searches(now);
-  while (!asking_.empty()) {
-    Entry& entry = groups_.at(asking_.front());
+  for (auto each = asking_.begin(); each != asking_.end();) {
+    has_asked |= ask_in_turn(each->first, each->second, now);
+    each = each->second.empty() ? asking_.erase(each) : std::next(each);
+  }
+  return has_asked;
+}
+
+bool Service::ask_in_turn(UserId user, std::deque<GroupId>& groups, Instant now) {
+  bool has_asked = false;
+  while (!groups.empty()) {
+    Entry& entry = groups_.at(groups.front());
     const Group& group = entry.vote.group();
-    if (transport_.packets_waiting(group.user) >= kMostPacketsWaiting) {
-      asking_.pop_front();
-      asking_.push_back(group.id);
+    if (transport_.packets_waiting(user) >= kMostPacketsWaiting) {
+      groups.pop_front();
+      groups.push_back(group.id);
       break;
     }
     if (const std::optional<Outgoing> next = entry.vote.transmit()) {
       // A check takes every path, and half of the fabric may be silent.
       const bool checks_path = next->is_repeat && now >= entry.next_path_check_at;
       if (checks_path) entry.next_path_check_at = now + timing_.probe_return;
-      send(entry.vote.heading(), next->message, group.roster->hosts()[next->to], group.user,
-           checks_path, now);
+      send_from(entry.vote, next->message, group.roster->hosts()[next->to], checks_path, now);
       has_asked = true;
     } else {
       entry.is_asking = false;
-      asking_.pop_front();
+      groups.pop_front();
     }
   }
   return has_asked;
+}
+
+void Service::send_from(const GroupVote& vote, Message message, HostId to, bool checks_path,
+                        Instant now) {
+  if (message.is_question()) message.held = vote.generation().value_or(0);
+  send(vote.heading(), message, to, vote.group().user, checks_path, now);
 }
 
 void Service::send(const Heading& heading, const Message& message, HostId to, UserId user,
@@ -310,7 +342,7 @@ Service::Entry* Service::fail_useless_groups(Entry& entry, Instant now) {
 
 void Service::schedule(Entry& entry) {
   const Group& group = entry.vote.group();
-  if (!std::exchange(entry.is_asking, true)) asking_.push_back(group.id);
+  if (!std::exchange(entry.is_asking, true)) asking_[group.user].push_back(group.id);
   if (const Instant at = entry.vote.deadline(); at != entry.timer_at) {
     timers_.erase({std::exchange(entry.timer_at, at), group.id});
     if (at != kNever) timers_.emplace(at, group.id);

@@ -42,6 +42,20 @@ class Service {
   using LookForRank = std::function<bool(const GroupRank&, Incarnation, bool was_here)>;
   void on_search(LookForRank look) { look_for_rank_ = std::move(look); }
 
+  // For a rank that no operation waits for, so this fails no group.
+  void search_in_passing(GroupId group, int rank, Instant now);
+
+  // For how long its host has answered searches that it does not know it, as after a reboot.
+  Duration unknown_for(GroupId group, int rank) const;
+
+  // Hosts whose ranks have left cannot vote. So they are asked whether they had passed this
+  // barrier, and the open calls hear of a yes in their rounds.
+  void watch_barrier(GroupId group, Sequence barrier);
+
+  // A group's ranks keep these for the next daemon: see VoteRecord.
+  void keep_wait(GroupId group, int subject, const Wait& wait);
+  std::optional<Wait> wait_for(GroupId group, int subject, Instant now) const;
+
   // Asks another host to return a full packet, and says how many it has returned so far.
   uint32_t ping(HostId host, UserId user, Instant now);
 
@@ -56,10 +70,10 @@ class Service {
 
  private:
   struct Search {
-    Duration patience{};
+    Duration patience = Duration::max();
+    std::optional<Instant> needed_at;  // When an operation last waited, with that patience.
     Instant next_at = Instant::min();
-    Instant first_unknown;
-    Instant last_unknown = Instant::min();
+    std::optional<Wait> unknown;  // Since its host last knew it.
   };
 
   struct Entry {
@@ -70,6 +84,7 @@ class Service {
     bool is_asking = false;
     std::vector<int> missing_in_successor;  // Ranks of that group.
     std::map<int, Search> searches;         // By rank.
+    std::optional<Sequence> barrier;
   };
 
   // Groups with no rank left here.
@@ -87,6 +102,8 @@ class Service {
   bool answer_for_lost_rank(const Piece& piece, HostId from, Instant now);
   void answer_for_successor(const Piece& piece, HostId from, Instant now);
   bool ask_next(Instant now);
+  bool ask_in_turn(UserId user, std::deque<GroupId>& groups, Instant now);
+  void send_from(const GroupVote& vote, Message message, HostId to, bool checks_path, Instant now);
   void send(const Heading& heading, const Message& message, HostId to, UserId user,
             bool checks_path, Instant now);
   void follow_up(Entry& entry, Instant now);
@@ -95,9 +112,11 @@ class Service {
   Entry* fail_successor(const GroupVote& parent, int departed_rank, Instant now);
 
   // In peer_checks.cc.
+  Search* begin_search(GroupId group, int rank, Instant now);
   void send_searches(Instant now);
   bool is_unknown(GroupId group, const Message& search);
-  void note_unknown(const GroupRank& rank, HostId from, Instant now);
+  void note_answer(const GroupRank& rank, HostId from, bool is_unknown, Instant now);
+  void give_up(const Group& group, int rank, Duration waited, Instant now);
   void receive_check(const Piece& piece, HostId from, Instant now);
 
   const Settings& settings_;
@@ -110,8 +129,8 @@ class Service {
   std::map<GroupId, GroupId> parent_of_;     // The values are in `groups_`, but the keys
   std::map<GroupId, GroupId> successor_of_;  // need not be.
   std::map<UserId, Deserted> deserted_;      // Apart, so that no user pushes out another's.
-  std::set<std::pair<uint64_t, GroupId>> descendants_;  // By the digest of each ancestor.
-  std::deque<GroupId> asking_;
+  std::set<std::pair<uint64_t, GroupId>> generations_;
+  std::map<UserId, std::deque<GroupId>> asking_;  // Apart, so that none waits for another's room.
   std::set<std::pair<Instant, GroupId>> timers_;
   Ring<Outcome> outcomes_;
 

@@ -104,13 +104,9 @@ Status inherit(const Roster& parent, const LocalRank& rank, const Roster& succes
   if (std::ssize(roll) != successor.ranks() || parent.members() > 2 * successor.members()) {
     return invalid("the group has chosen another successor");
   }
-  std::vector<uint64_t> ancestors = old_record.ancestors();
-  if (const std::optional<SavedVote> before = old_record.parents()) {
-    ancestors.insert(ancestors.begin(), before->heading.digest());
-  }
   VoteRecord record(heir.votes, successor);
   record.keep_parents(*saved);
-  record.keep_ancestors(ancestors);
+  record.keep_generation(old_record.generation(saved->heading.group) + 1);
   copy_roll(successor, heir.record, roll);
   return {};
 }

@@ -2,13 +2,25 @@
 
 #include <algorithm>
 #include <atomic>
+#include <vector>
 
+#include "core/base/random.h"
 #include "core/membership/succession.h"
 
 namespace weft::membership {
 namespace {
 
-constexpr size_t kMostAncestors = 31;
+// Each is two words: its subject above its milliseconds, and its date.
+constexpr size_t kMostWaits = 15;
+constexpr int kSubjectShift = 32;
+constexpr uint64_t kMillisecondsMask = (uint64_t{1} << kSubjectShift) - 1;
+
+// An older wait is taken to have ended, and not to have been cut short by a restart.
+constexpr Duration kLongestRestart = 5min;
+
+uint64_t key_of(int subject) {
+  return static_cast<uint64_t>(subject + 1) << kSubjectShift;
+}
 
 // Three slots follow these words: two for this group's vote, in turn, and one for its parent's.
 enum Word : size_t {
@@ -16,8 +28,9 @@ enum Word : size_t {
   kHasHeld,
   kHeld,
   kHasJoinedSuccessor,
-  kFirstAncestor,
-  kFirstSlot = kFirstAncestor + kMostAncestors
+  kGeneration,
+  kFirstWait,
+  kFirstSlot = kFirstWait + 2 * kMostWaits
 };
 constexpr uint64_t kParentsSlot = 2;
 
@@ -114,22 +127,60 @@ std::optional<SavedVote> VoteRecord::parents() const {
   return read_slot(slot(kParentsSlot));
 }
 
-size_t VoteRecord::bytes_of_vote(const Roster& roster) {
-  return words_in_slot(roster) * sizeof(uint64_t);
+void VoteRecord::keep_generation(uint64_t generation) {
+  words_[kGeneration] = generation;
 }
 
-std::span<char> VoteRecord::encoded_parents() const {
-  return {reinterpret_cast<char*>(slot(kParentsSlot).data()), bytes_of_vote(roster_)};
+uint64_t VoteRecord::generation(GroupId own) const {
+  return words_[kGeneration] != 0 ? words_[kGeneration] : mix(own) >> 1;
 }
 
-void VoteRecord::keep_ancestors(std::span<const uint64_t> digests) {
-  std::copy_n(digests.begin(), std::min(digests.size(), kMostAncestors), &words_[kFirstAncestor]);
+size_t VoteRecord::bytes_of_admission(const Roster& roster) {
+  return (words_in_slot(roster) + 1) * sizeof(uint64_t);
 }
 
-std::vector<uint64_t> VoteRecord::ancestors() const {
-  std::vector<uint64_t> digests(&words_[kFirstAncestor], &words_[kFirstSlot]);
-  std::erase(digests, uint64_t{0});
-  return digests;
+std::string VoteRecord::admission() const {
+  std::vector<uint64_t> words(slot(kParentsSlot).begin(), slot(kParentsSlot).end());
+  words.push_back(words_[kGeneration]);
+  return {reinterpret_cast<const char*>(words.data()), bytes_of_admission(roster_)};
+}
+
+void VoteRecord::keep_admission(std::string_view admission) {
+  std::vector<uint64_t> words(words_in_slot(roster_) + 1);
+  admission.copy(reinterpret_cast<char*>(words.data()), bytes_of_admission(roster_));
+  std::copy(words.begin(), words.end() - 1, slot(kParentsSlot).begin());
+  keep_generation(words.back());
+}
+
+// Its own, or else the oldest.
+std::span<uint64_t> VoteRecord::place_of_wait(int subject) const {
+  std::span<uint64_t> oldest = words_.subspan(kFirstWait, 2);
+  for (size_t word = kFirstWait; word < kFirstSlot; word += 2) {
+    const std::span<uint64_t> place = words_.subspan(word, 2);
+    if ((place[0] & ~kMillisecondsMask) == key_of(subject)) return place;
+    if (place[1] < oldest[1]) oldest = place;
+  }
+  return oldest;
+}
+
+// It has no date while it is half written.
+void VoteRecord::keep_wait(int subject, const Wait& wait) {
+  const std::span<uint64_t> place = place_of_wait(subject);
+  std::atomic_ref(place[1]).store(0);
+  std::atomic_ref(place[0]).store(key_of(subject) |
+                                  std::min<uint64_t>(wait.lasted / 1ms, kMillisecondsMask));
+  std::atomic_ref(place[1]).store(wait.at.time_since_epoch().count());
+}
+
+std::optional<Wait> VoteRecord::wait_for(int subject, Instant now) const {
+  const std::span<uint64_t> place = place_of_wait(subject);
+  const uint64_t word = place[0];
+  const Instant at{Duration(static_cast<int64_t>(place[1]))};
+  if ((word & ~kMillisecondsMask) != key_of(subject) || at == Instant() || at > now ||
+      at < now - kLongestRestart) {
+    return std::nullopt;
+  }
+  return Wait{static_cast<int64_t>(word & kMillisecondsMask) * 1ms, at};
 }
 
 std::optional<uint64_t> VoteRecord::held() const {

@@ -3,7 +3,8 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
+#include <string>
+#include <string_view>
 
 #include "core/collective/roster.h"
 #include "core/membership/agreement.h"
@@ -14,6 +15,12 @@ namespace weft::membership {
 struct SavedVote {
   Heading heading;
   Vote vote;
+};
+
+// For how long something had been unreachable, and as of when.
+struct Wait {
+  Duration lasted{};
+  Instant at;
 };
 
 // A view of the memory in which a rank keeps its host's vote in one group. It is all zeros when the
@@ -34,13 +41,21 @@ class VoteRecord {
   void keep_parents(const SavedVote& vote);
   std::optional<SavedVote> parents() const;
 
-  // The same as it lies here, for a newcomer's record.
-  static size_t bytes_of_vote(const Roster& roster);
-  std::span<char> encoded_parents() const;
+  // One more than the parent's. A first group draws it from its id, so a host that has missed any
+  // number of votes can be told so from this one word.
+  void keep_generation(uint64_t generation);
+  uint64_t generation(GroupId own) const;
 
-  // Digests of the headings of the votes before that one, latest first, for as many as fit.
-  void keep_ancestors(std::span<const uint64_t> digests);
-  std::vector<uint64_t> ancestors() const;
+  // Both of those, for a newcomer's record.
+  static size_t bytes_of_admission(const Roster& roster);
+  std::string admission() const;
+  void keep_admission(std::string_view admission);
+
+  // For the next daemon. `subject` is a rank or kAllSenders, and only the latest few are kept.
+  // One without a date is none.
+  static constexpr int kAllSenders = -2;
+  void keep_wait(int subject, const Wait& wait);
+  std::optional<Wait> wait_for(int subject, Instant now) const;
 
   // Returns the first number that it was ever given.
   uint64_t fix_held(uint64_t held);
@@ -51,6 +66,7 @@ class VoteRecord {
 
  private:
   std::span<uint64_t> slot(uint64_t index) const;
+  std::span<uint64_t> place_of_wait(int subject) const;
 
   std::span<uint64_t> words_;
   const Roster& roster_;

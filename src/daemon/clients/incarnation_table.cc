@@ -12,16 +12,20 @@ IncarnationTable::IncarnationTable(RecordTable& table, size_t most_gone)
   std::ranges::sort(inherited_, {}, &Inherited::incarnation);
 }
 
-void IncarnationTable::note_join(Incarnation incarnation, UserId user, bool is_on_record) {
+void IncarnationTable::note_join(Incarnation incarnation, UserId user, OwnerKey owner,
+                                 bool is_on_record) {
   Process& process = processes_.try_emplace(incarnation, Process{.user = user}).first->second;
-  if (process.groups++ == 0) process.row = row_for({incarnation, user});
+  if (process.groups++ == 0) process.row = row_for({incarnation, user, owner});
   if (!is_on_record) table_.erase(std::exchange(process.row, RecordTable::kNoRow));
 }
 
 RecordTable::Row IncarnationTable::row_for(const Record& record) {
   auto old = std::ranges::lower_bound(inherited_, record.incarnation, {}, &Inherited::incarnation);
   for (; old != inherited_.end() && old->incarnation == record.incarnation; ++old) {
-    if (old->row != RecordTable::kNoRow) return std::exchange(old->row, RecordTable::kNoRow);
+    if (old->row == RecordTable::kNoRow) continue;
+    const RecordTable::Row row = std::exchange(old->row, RecordTable::kNoRow);
+    if (old->check == record.check) return row;
+    table_.erase(row);
   }
   return table_.add(record);
 }
@@ -57,6 +61,15 @@ Whereabouts IncarnationTable::look_for(Incarnation incarnation) const {
   if (found == processes_.end()) return {Whereabouts::Kind::kUnknown};
   if (found->second.groups > 0) return {};
   return {Whereabouts::Kind::kGone, found->second.user};
+}
+
+std::optional<std::pair<OwnerKey, UserId>> IncarnationTable::earlier_owner_of(
+    Incarnation incarnation) const {
+  const auto rows = std::ranges::equal_range(inherited_, incarnation, {}, &Inherited::incarnation);
+  if (rows.empty()) return std::nullopt;
+  const Inherited& last = *std::ranges::max_element(rows, {}, &Inherited::place_by_age);
+  if (last.check != mix(incarnation, last.owner)) return std::nullopt;
+  return std::pair(last.owner, last.user);
 }
 
 }  // namespace weft::clients

@@ -1,13 +1,18 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
+#include "core/base/random.h"
 #include "core/base/record_table.h"
 #include "core/base/ring.h"
 #include "core/transport/request.h"
 
 namespace weft::clients {
+
+// Stands for a client, under any daemon. Clients that cannot be told apart share one.
+using OwnerKey = uint64_t;
 
 struct Whereabouts {
   enum class Kind { kHereOrLate, kGone, kUnknown } kind = Kind::kHereOrLate;
@@ -25,7 +30,7 @@ class IncarnationTable {
   IncarnationTable(RecordTable& table, size_t most_gone);
 
   // Unless the membership `is_on_record`, the next daemon will not wait for it to come back.
-  void note_join(Incarnation incarnation, UserId user, bool is_on_record);
+  void note_join(Incarnation incarnation, UserId user, OwnerKey owner, bool is_on_record);
   void note_departure(Incarnation incarnation);
 
   // For when each rank of an earlier daemon has come back, or is known to have gone.
@@ -33,12 +38,17 @@ class IncarnationTable {
 
   Whereabouts look_for(Incarnation incarnation) const;
 
+  // Until give_up_inherited(), for one that an earlier daemon knew.
+  std::optional<std::pair<OwnerKey, UserId>> earlier_owner_of(Incarnation incarnation) const;
+
  private:
   // It has been in a group on this host.
   struct Record {
     static constexpr RecordTable::Kind kKind = RecordTable::Kind::kIncarnation;
     Incarnation incarnation = 0;
     UserId user = kOperator;
+    OwnerKey owner = 0;
+    uint64_t check = mix(incarnation, owner);  // A shorter record has any bytes in these two.
   };
   struct Process {
     int groups = 0;

@@ -79,8 +79,9 @@ class LocalGroup {
   Result<bool> offer_send(Sequence sequence, bool announces, Instant now);
 
   // As far as this host knows. If it does not, it asks the rank's own host, on behalf of `asker`.
-  // A group that has failed gives its error in place of a no.
-  Result<bool> has_left(int rank, int asker, Instant now);
+  // A group that has failed gives its error in place of a no. A rank that its host has not known
+  // for `patience`, as after a reboot, counts as having left.
+  Result<bool> has_left(int rank, int asker, Duration patience, Instant now);
 
   // Tells every host. Operations that are running end when the transport has let go of them.
   void fail(const Error& error, Instant now);
@@ -151,6 +152,7 @@ class LocalGroup {
   Status check_a_sender_remains(int receiver, Duration unreachable_timeout, SlotTable& asker,
                                 Instant now);
   void answer_offer(Sequence sequence, Instant now);
+  void watch_senders(int receiver, Duration unreachable_timeout, Instant now);
   void ask_in_turn(int rank, int asker, Instant now);
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
@@ -173,6 +175,7 @@ class LocalGroup {
   // By queue, when the last ended of the operations that an earlier daemon had. After a restart
   // that can be before the next has been read again from its client.
   std::map<Sequence, Instant> resumed_ended_at_;
+  bool has_watched_senders_ = false;
   int questions_left_ = 0;  // That has_left() may send until they are renewed.
   Instant questions_renewed_at_{};
   LruMap<int, int> unsent_questions_;  // The asker, by the rank that it asks after.

@@ -9,13 +9,24 @@
 namespace weft::clients {
 
 // The hosts' answers also bring any news of a failure that this one has missed.
-Status LocalGroup::check_a_sender_remains(int receiver, Duration unreachable_timeout,
-                                          SlotTable& asker, Instant now) {
-  for (const int other : senders_.advance(now)) {
+void LocalGroup::watch_senders(int receiver, Duration unreachable_timeout, Instant now) {
+  constexpr int kAllSenders = membership::VoteRecord::kAllSenders;
+  membership::Service& service = daemon_.host.membership();
+  if (!std::exchange(has_watched_senders_, true)) {
+    if (const auto kept = service.wait_for(id_, kAllSenders, now)) senders_.resume(kept->lasted);
+  }
+  const std::vector<int> asked = senders_.advance(now);
+  if (!asked.empty()) service.keep_wait(id_, kAllSenders, {senders_.unanswered_for(), now});
+  for (const int other : asked) {
     ask_after(other, receiver, now);
     // A host that has rebooted answers too.
-    daemon_.host.membership().search_for(id_, other, unreachable_timeout, now);
+    service.search_for(id_, other, unreachable_timeout, now);
   }
+}
+
+Status LocalGroup::check_a_sender_remains(int receiver, Duration unreachable_timeout,
+                                          SlotTable& asker, Instant now) {
+  watch_senders(receiver, unreachable_timeout, now);
   const auto remains = [&](int rank) { return rank != receiver && !has_gone(rank); };
   if (roster_->ranks() == 1 ||
       std::ranges::any_of(roster_->ranks_of(roster_->member_at(daemon_.self)), remains)) {
@@ -72,11 +83,12 @@ void LocalGroup::answer_offer(Sequence sequence, Instant now) {
   daemon_.host.ask_whether_departed({id_, sequence}, sender, now, share_);
 }
 
-Result<bool> LocalGroup::has_left(int rank, int asker, Instant now) {
+Result<bool> LocalGroup::has_left(int rank, int asker, Duration patience, Instant now) {
   hear_of_failure(now);
   const bool is_here = roster_->host_of(rank) == daemon_.self;
   if (is_here ? has_gone(rank) : senders_.has_departed(rank)) return true;
-  if (!is_here) ask_in_turn(rank, asker, now);
+  if (!has(rank)) ask_in_turn(rank, asker, now);
+  if (!has(rank) && daemon_.host.membership().unknown_for(id_, rank) >= patience) return true;
   if (failure_) return *failure_;
   return false;
 }
@@ -92,7 +104,9 @@ void LocalGroup::ask_in_turn(int rank, int asker, Instant now) {
   unsent_questions_[rank] = asker;
   for (; questions_left_ > 0 && unsent_questions_.size() > 0; --questions_left_) {
     const int next = unsent_questions_.oldest();
-    ask_after(next, *unsent_questions_.take(next), now);
+    const int its_asker = *unsent_questions_.take(next);
+    if (roster_->host_of(next) != daemon_.self) ask_after(next, its_asker, now);
+    daemon_.host.membership().search_in_passing(id_, next, now);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <limits>
 
 #include "io/process.h"
 
@@ -21,6 +22,13 @@ constexpr size_t kMostGoneRanks = 8 * kMostGone;
 // No host has so many in a group, but a client could claim that they had left, to slow each search.
 constexpr size_t kMostRanksHere = 2048;
 
+// Charged for the tickets that no daemon has heard of, so that they push out no user's records.
+constexpr UserId kUnknownUser = std::numeric_limits<UserId>::max();
+
+OwnerKey key_of(pid_t process, const Presence& presence) {
+  return mix(process, presence.byte);
+}
+
 }  // namespace
 
 MembershipTable::MembershipTable(RecordTable& table, std::unique_ptr<PresenceWatch> presences,
@@ -31,11 +39,11 @@ MembershipTable::MembershipTable(RecordTable& table, std::unique_ptr<PresenceWat
       incarnations_(table, kMostGone),
       awaited_(table.read<Record>()),
       next_look_(now + kBetweenLooks) {
-  for (auto& [row, record] : awaited_) {
-    if (record.has_gone != 0) rows_of_gone_.push(row);
-    if (record.pid_namespace != pid_namespace_) record.process = 0;
-    if (presences_ == nullptr || record.presence.file != presences_->identity()) {
-      record.presence = {};
+  for (const auto& [row, record] : awaited_) {
+    if (record.has_gone != 0) {
+      rows_of_gone_.push(row);
+    } else {
+      ++ranks_awaited_of_[key_of(record.process, record.presence)];
     }
   }
   std::ranges::sort(awaited_, {}, [](const auto& each) { return each.second.name(); });
@@ -56,7 +64,8 @@ MembershipTable::Admission MembershipTable::join(const GroupRank& rank, uint64_t
       Record{rank.group, rank.rank, user, 0, owner.process, pid_namespace_, owner.presence});
   member.incarnation = incarnation & ~kKnowsUs;
   if (member.incarnation != 0) {
-    incarnations_.note_join(member.incarnation, user, member.row != RecordTable::kNoRow);
+    incarnations_.note_join(member.incarnation, user, key_of(owner.process, owner.presence),
+                            member.row != RecordTable::kNoRow);
   }
   stop_awaiting(rank);
   return Admission::kAdmitted;
@@ -97,10 +106,21 @@ void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
   }
 }
 
-Whereabouts MembershipTable::look_for(const GroupRank& rank, Incarnation incarnation) const {
-  // While an earlier daemon's ranks are awaited, this may be one of them.
-  if (members_.contains(rank) || !awaited_.empty()) return {};
-  return incarnations_.look_for(incarnation);
+Whereabouts MembershipTable::look_for(const GroupRank& rank, Incarnation incarnation) {
+  using enum Whereabouts::Kind;
+  if (members_.contains(rank)) return {};
+  const Whereabouts known = incarnations_.look_for(incarnation);
+  if (known.kind == kHereOrLate) return known;
+  // An earlier daemon's rank comes back with its client, whatever other clients do.
+  if (const auto earlier = incarnations_.earlier_owner_of(incarnation)) {
+    const auto [owner, user] = *earlier;
+    return {ranks_awaited_of_.contains(owner) ? kHereOrLate : kGone, user};
+  }
+  if (known.kind == kGone) return known;
+  const auto byte =
+      presences_ != nullptr ? byte_named_by(incarnation, presences_->identity()) : std::nullopt;
+  if (byte) return {presences_->has_found_unlocked(*byte) ? kGone : kHereOrLate, kUnknownUser};
+  return ranks_awaited_of_.empty() ? known : Whereabouts();
 }
 
 size_t MembershipTable::first_awaited_from(const GroupRank& rank) const {
@@ -111,7 +131,11 @@ size_t MembershipTable::first_awaited_from(const GroupRank& rank) const {
 void MembershipTable::stop_awaiting(const GroupRank& rank) {
   for (auto& [row, record] : std::span(awaited_).subspan(first_awaited_from(rank))) {
     if (record.name() != rank) break;
-    if (record.has_gone == 0) table_.erase(row);
+    if (record.has_gone == 0 && row != RecordTable::kNoRow) {
+      table_.erase(row);
+      const auto owner = ranks_awaited_of_.find(key_of(record.process, record.presence));
+      if (--owner->second == 0) ranks_awaited_of_.erase(owner);
+    }
     row = RecordTable::kNoRow;
   }
 }
@@ -153,19 +177,25 @@ std::vector<MembershipTable::Record> MembershipTable::look_for_gone(Instant now)
   const std::set<uint64_t> unlocked = test_locks();
   std::map<pid_t, bool> has_ended{{0, false}};
   for (const auto& [row, record] : awaited_) {
-    const auto [verdict, is_new] = has_ended.try_emplace(record.process);
-    if (is_new) verdict->second = has_process_ended(record.process);
-    if (record.has_gone != 0 || verdict->second || unlocked.contains(record.presence.byte)) {
+    const pid_t process = record.pid_namespace == pid_namespace_ ? record.process : 0;
+    const auto [verdict, is_new] = has_ended.try_emplace(process);
+    if (is_new) verdict->second = has_process_ended(process);
+    if (record.has_gone != 0 || verdict->second || unlocked.contains(byte_of(record))) {
       gone.push_back(record);
     }
   }
   return gone;
 }
 
+uint64_t MembershipTable::byte_of(const Record& record) const {
+  const bool is_ours = presences_ != nullptr && record.presence.file == presences_->identity();
+  return is_ours ? record.presence.byte : 0;
+}
+
 std::set<uint64_t> MembershipTable::test_locks() {
   std::set<uint64_t> bytes;
   for (const auto& [row, record] : awaited_) {
-    if (record.presence.byte != 0) bytes.insert(record.presence.byte);
+    if (const uint64_t byte = byte_of(record); byte != 0) bytes.insert(byte);
   }
   return presences_ != nullptr ? presences_->test(std::move(bytes)) : bytes;
 }

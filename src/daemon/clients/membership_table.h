@@ -52,7 +52,7 @@ class MembershipTable {
   bool has_ranks(GroupId group) const;                        // That are here, or may come back.
 
   // For a rank that may never have joined.
-  Whereabouts look_for(const GroupRank& rank, Incarnation incarnation) const;
+  Whereabouts look_for(const GroupRank& rank, Incarnation incarnation);
 
   // Earlier daemons' ranks that will never come back, until note_gone() has been told of each.
   std::vector<Record> look_for_gone(Instant now);
@@ -74,6 +74,7 @@ class MembershipTable {
   size_t count_ranks(GroupId group) const;
   size_t first_awaited_from(const GroupRank& rank) const;
   void stop_awaiting(const GroupRank& rank);
+  uint64_t byte_of(const Record& record) const;  // 0 if it lies in another file, or none.
   std::set<uint64_t> test_locks();
 
   RecordTable& table_;
@@ -86,6 +87,7 @@ class MembershipTable {
 
   // Earlier daemons' ranks, sorted. There may be a million, and a map would take seconds to build.
   Awaited awaited_;
+  std::map<OwnerKey, size_t> ranks_awaited_of_;  // That may come back.
   Instant next_look_;
 };
 

@@ -5,6 +5,16 @@
 #include <sys/stat.h>
 
 namespace weft::clients {
+namespace {
+
+constexpr size_t kMostSingleTests = 4096;
+
+template <typename Value>
+bool is_ready(const std::future<Value>& test) {
+  return test.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
+}  // namespace
 
 std::unique_ptr<PresenceWatch> PresenceWatch::open(const std::filesystem::path& directory) {
   constexpr mode_t kReadableByAll = 0644;  // Who can reach it is up to the folder.
@@ -21,7 +31,7 @@ std::unique_ptr<PresenceWatch> PresenceWatch::open(const std::filesystem::path& 
 std::set<uint64_t> PresenceWatch::test(std::set<uint64_t> bytes) {
   std::set<uint64_t> unlocked;
   if (unlocked_.valid()) {
-    if (unlocked_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return {};
+    if (!is_ready(unlocked_)) return {};
     unlocked = unlocked_.get();
   }
   if (bytes.empty()) return unlocked;
@@ -32,6 +42,23 @@ std::set<uint64_t> PresenceWatch::test(std::set<uint64_t> bytes) {
     answer->set_value(std::move(bytes));
   });
   return unlocked;
+}
+
+bool PresenceWatch::has_found_unlocked(uint64_t byte) {
+  if (const auto earlier = single_tests_.find(byte); earlier != single_tests_.end()) {
+    if (!is_ready(earlier->second)) return false;
+    if (single_tests_.extract(earlier).mapped().get()) return true;
+  }
+  if (single_tests_.size() == kMostSingleTests) {
+    const auto victim = single_tests_.lower_bound(byte);
+    const auto other = victim != single_tests_.end() ? victim : single_tests_.begin();
+    if (!is_ready(other->second)) return false;
+    single_tests_.erase(other);
+  }
+  const auto answer = std::make_shared<std::promise<bool>>();
+  single_tests_[byte] = answer->get_future();
+  tester_.run_once([this, answer, byte] { answer->set_value(is_unlocked(file_, byte)); });
+  return false;
 }
 
 }  // namespace weft::clients

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <future>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -23,12 +24,16 @@ class PresenceWatch {
   // one found unlocked. No client locks its byte a second time, so that stays true.
   std::set<uint64_t> test(std::set<uint64_t> bytes);
 
+  // The same for one byte, beside those. The first call begins the test, and a later one answers.
+  bool has_found_unlocked(uint64_t byte);
+
  private:
   explicit PresenceWatch(Descriptor file) : file_(std::move(file)), identity_(identity_of(file_)) {}
 
   Descriptor file_;
   uint64_t identity_;
   std::future<std::set<uint64_t>> unlocked_;
+  std::map<uint64_t, std::future<bool>> single_tests_;
   Worker tester_{true};
 };
 

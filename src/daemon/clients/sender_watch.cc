@@ -47,7 +47,15 @@ std::vector<int> SenderWatch::advance(Instant now) {
     next_asked_ = 0;
     sweeps_ = 0;
     told_.clear();
-    return {answering != remaining.end() ? *answering : remaining.front()};
+    const Duration resumed = std::exchange(resumed_, {});
+    if (answering != remaining.end()) return {*answering};
+    if (resumed == 0s) return {remaining.front()};
+    // It goes on round the hosts, and a host that is back gets one more chance.
+    const size_t turns = resumed / kAskingPeriod;
+    const size_t turns_in_sweep = (remaining.size() - 1) / kMostAskedAtOnce + 1;
+    silence_ = resumed;
+    next_asked_ = turns % turns_in_sweep * kMostAskedAtOnce;
+    sweeps_ = static_cast<int>(std::min<size_t>(turns / turns_in_sweep, kLeastSweeps - 2));
   }
   silence_ += std::exchange(uncounted_, {});
   (gap > kLongestGap ? uncounted_ : silence_) += std::min(gap, kLongestGap);

@@ -19,6 +19,10 @@ class SenderWatch {
   void note_departure(int rank);
   bool has_departed(int rank) const { return departed_.contains(rank); }
 
+  // Before the first advance(): an earlier daemon's unanswered_for().
+  void resume(Duration silence) { resumed_ = silence; }
+  Duration unanswered_for() const { return silence_; }
+
   // The ranks whose hosts must be asked after them now. One that answers is reason enough to wait,
   // so the others are asked only while none does.
   std::vector<int> advance(Instant now);
@@ -45,6 +49,7 @@ class SenderWatch {
   std::optional<Instant> asked_at_;
   Instant unanswered_since_{};
   Duration silence_{};
+  Duration resumed_{};
   Duration uncounted_{};  // Of a long gap before the last questions.
   size_t next_asked_ = 0;
   int sweeps_ = 0;

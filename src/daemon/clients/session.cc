@@ -434,6 +434,7 @@ bool Session::ask_for_vote(std::string_view message, Instant now) {
   while (const std::optional<Ticket> ticket = take<Ticket>(message)) {
     call.newcomers.push_back({static_cast<HostId>(ticket->host), ticket->incarnation});
   }
+  if (const std::optional<uint64_t> barrier = take<uint64_t>(message)) call.barrier = *barrier;
   std::optional<Reply> reply = open_reply(asked->slot);
   if (!reply || asked->timeout_ms == 0) return false;
   if (member == members_.end()) {
@@ -473,7 +474,8 @@ Session::Answer Session::answer_to(const Asked<FindSender>& asked) const {
                                  account_->memory->table(), asked.now);
   }
   if (other->rank < 0 || other->rank >= group->roster().ranks()) return std::nullopt;
-  const Result<bool> has_left = group->has_left(other->rank, rank, asked.now);
+  const Result<bool> has_left =
+      group->has_left(other->rank, rank, asked.slot.unreachable_timeout(), asked.now);
   if (!has_left) return has_left.error();
   return *has_left ? AskAfter::kHasLeft : -1;
 }

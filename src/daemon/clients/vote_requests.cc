@@ -13,6 +13,7 @@ uint64_t owner_of_vote(const GroupRank& rank) {
 
 Status status_of(const membership::Outcome& outcome) {
   if (outcome.verdict == Verdict::kStays) return {};
+  if (outcome.is_stranger) return Error{ErrorCode::kMismatch, outcome.reason};
   const bool is_excluded = outcome.verdict == Verdict::kExcluded;
   return Error{is_excluded ? ErrorCode::kExcluded : ErrorCode::kTimedOut, outcome.reason};
 }
@@ -50,6 +51,9 @@ void VoteRequests::ask(const GroupRank& rank, membership::Call call, Reply reply
   request.progress = kept.value_or(LastProgress{now});
   request.has_restarted_again = kept && !request.progress.note_restart(now);
   request.reply.slot().set_last_progress(owner_of_vote(rank), request.progress);
+  if (const auto barrier = request.call.barrier) {
+    daemon_.host.membership().watch_barrier(rank.group, *barrier);
+  }
   pass_on(rank, voter->second, now);
   end_if_interrupted(rank);
 }
@@ -67,16 +71,23 @@ Status VoteRequests::make_call(const GroupRank& rank, Voter& voter, membership::
     call.unreachable_timeout = limit;
   }
   call.on_round = std::bind_front(&VoteRequests::note_round, this, rank);
+  voter.open_timeout = call.timeout;
   Status made = daemon_.host.membership().call(rank.group, rank.rank, std::move(call), now);
   voter.has_open_call = made.ok();
   return made;
 }
 
-// The service counts a call's timeout from when this daemon made it.
+// The service counts a call's timeout from when this daemon made it, and an earlier call that is
+// still open keeps its own.
 void VoteRequests::note_round(const GroupRank& rank, const membership::Round& round, Instant now) {
   const auto voter = voters_.find(rank);
   if (voter == voters_.end() || !voter->second.request) return;
   Request& request = *voter->second.request;
+  // The call stays open, as a standing one would.
+  if (round.passed_barrier && round.passed_barrier == request.call.barrier) {
+    request.reply.slot().found = AskForVote::kBarrierPassed;
+    return std::exchange(voter->second.request, {})->reply.conclude({});
+  }
   if (round.has_quorum) {
     request.progress.follow({now});
     request.has_restarted_again = false;
@@ -87,13 +98,14 @@ void VoteRequests::note_round(const GroupRank& rank, const membership::Round& ro
         "the vote on who is left waits for a host that is unreachable: " +
         describe(Suspect{*round.unreachable, Symptom::kSilent}));
   }
-  if (request.has_restarted_again &&
+  if ((request.has_restarted_again || request.call.timeout < voter->second.open_timeout) &&
       now >= request.progress.counted_from() + request.call.timeout) {
     const Error error{
         ErrorCode::kTimedOut,
-        fmt::format("{} found no majority for {:.3g} s ({}); call again when the others are back",
-                    daemon_.name(), to_seconds(now - request.progress.at),
-                    keeps_restarting(daemon_.self))};
+        fmt::format(
+            "{} found no majority for {:.3g} s{}; call again when the others are back",
+            daemon_.name(), to_seconds(now - request.progress.at),
+            request.has_restarted_again ? " (" + keeps_restarting(daemon_.self) + ")" : "")};
     std::exchange(voter->second.request, {})->reply.conclude(error);
   }
 }

@@ -40,6 +40,7 @@ class VoteRequests {
   };
   struct Voter {
     StandingCall* standing_call = nullptr;
+    Duration open_timeout{};
     bool has_open_call = false;
     std::unique_ptr<Request> request;
   };

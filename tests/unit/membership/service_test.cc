@@ -19,10 +19,11 @@ constexpr Duration kAtOnce = 10ms;  // Less than a round.
 // The ranks of one group, with their memory.
 class Ranks {
  public:
-  Ranks(BareHosts& fabric, GroupId id, const std::vector<HostId>& hosts)
+  Ranks(BareHosts& fabric, GroupId id, const std::vector<HostId>& hosts, UserId user = kOperator)
       : fabric_(fabric),
         group_{id, id + 1,
-               std::make_shared<const Roster>(*Roster::make(hosts, fabric.settings().shape))} {
+               std::make_shared<const Roster>(*Roster::make(hosts, fabric.settings().shape)),
+               user} {
     for (int rank = 0; rank < size(); ++rank) memories_.push_back(fresh_memory(mix(id, rank)));
   }
 
@@ -90,8 +91,8 @@ class Ranks {
     next.attach(heir);
   }
   void invite(int newcomer, int by) {
-    std::ranges::copy(VoteRecord(memories_[by].votes, roster()).encoded_parents(),
-                      VoteRecord(memories_[newcomer].votes, roster()).encoded_parents().begin());
+    VoteRecord(memories_[newcomer].votes, roster())
+        .keep_admission(VoteRecord(memories_[by].votes, roster()).admission());
     ASSERT_TRUE(read(newcomer));
     attach(newcomer);
   }
@@ -218,6 +219,67 @@ TEST_F(Votes, AProcessThatHasTakenARanksPlaceCannotVote) {
   }
 }
 
+TEST_F(Votes, RanksGoOnWhicheverOfThemHadReadTheRoll) {
+  for (unsigned readers = 0; readers < 16; ++readers) {
+    Ranks ranks(fabric, 1000 + 10 * readers, {0, 1, 1, 2, 3});
+    for (int rank = 0; rank < 4; ++rank) {
+      ranks.attach(rank);
+      ASSERT_TRUE((readers >> rank & 1) == 0 || ranks.read(rank));
+    }
+    ranks.call_all({0, 1, 2, 3}, {.held = 4, .grace = 0s});
+    fabric.run_for(200ms);
+    for (const int rank : {0, 1, 2, 3}) ASSERT_EQ(ranks.decision(rank), (Successor{{3}, 4}));
+    Ranks next = ranks.successor({0, 1, 2, 3});
+    next.detach(3);
+    next.call_all({0, 1, 2});
+    fabric.run_for(200ms);
+    for (const int rank : {0, 1, 2}) EXPECT_THAT(next.decision(rank).lost, ElementsAre(2));
+  }
+}
+
+TEST_F(Votes, RanksThatHaveNotMetStandByTheirVoteAfterARestart) {
+  Ranks ranks(fabric, 70, {0, 1, 2});
+  for (const int rank : {0, 1, 2}) ranks.attach(rank);
+  cut_off({2});
+  ranks.call_all({0, 1}, {.grace = 0s});
+  while (!ranks.verdict(0)) fabric.run_for(BareHosts::kTick);
+  cut_off({0});
+  fabric.restart(1);
+  ranks.attach(1);
+  ranks.call_all({1, 2}, {.grace = 0s});
+  fabric.run_for(1s);
+  EXPECT_EQ(ranks.decision(1), ranks.decision(0));
+  EXPECT_EQ(ranks.verdict(2), Verdict::kExcluded);
+}
+
+TEST_F(Votes, AMajorityOfStrangersIsKeptOutByOneHostThatKnewTheirPredecessors) {
+  Ranks ranks = form({0, 1, 2});
+  for (const int rank : {0, 1}) {
+    fabric.restart(rank);
+    ranks.replace(rank, 1234 + 2 * rank);
+    ranks.attach(rank);
+  }
+  ranks.call_all({0, 1, 2});
+  fabric.run_for(3 * kTimeout);
+  for (const int rank : {0, 1}) EXPECT_EQ(ranks.verdict(rank), Verdict::kExcluded);
+  EXPECT_EQ(ranks.verdict(2), Verdict::kNoMajority);
+}
+
+TEST_F(Votes, AUsersWaitingVotesHoldUpNoOthers) {
+  std::deque<Ranks> waiting;
+  for (GroupId id = 1000; id < 9000; id += 2) {
+    waiting.emplace_back(fabric, id, std::vector<HostId>{0, 1, 2}, 1001).form();
+    waiting.back().call_all({0});
+  }
+  Ranks ranks(fabric, 70, {0, 1, 2, 3}, 1002);
+  ranks.form();
+  fabric.run_for(50ms);
+  ranks.detach(3);
+  ranks.call_all({0, 1, 2});
+  fabric.run_for(50ms);
+  EXPECT_THAT(ranks.decision(0).lost, ElementsAre(3));
+}
+
 TEST_F(Votes, HostsThatMissedAnAdmissionLearnItFromTheNewcomerAndAreAMajorityWithIt) {
   Ranks ranks = form({0, 1, 2, 3});
   fabric.loses = [](const Packet& packet) {
@@ -261,7 +323,7 @@ TEST_F(Votes, AHostThatMissedManyVotesIsToldAlsoByRestartedDaemons) {
   Ranks ranks = form({0, 1, 2});
   cut_off({2});
   std::deque<Ranks> generations;
-  for (Ranks* last = &ranks; generations.size() < 32; last = &generations.back()) {
+  for (Ranks* last = &ranks; generations.size() < 100; last = &generations.back()) {
     last->call_all({0, 1}, {.grace = 0s});
     fabric.run_for(100ms);
     generations.push_back(last->successor({0, 1}));
