@@ -36,8 +36,7 @@ void IncarnationTable::note_departure(Incarnation incarnation) {
 }
 
 void IncarnationTable::note_gone(Incarnation incarnation, Process& process) {
-  rows_of_gone_.push(std::exchange(process.row, RecordTable::kNoRow));
-  if (rows_of_gone_.size() > most_gone_) table_.erase(rows_of_gone_.pop());
+  rows_of_gone_.add(process.user, std::exchange(process.row, RecordTable::kNoRow));
   Ring<Incarnation>& gone = gone_[process.user];
   gone.push(incarnation);
   if (gone.size() <= most_gone_) return;

@@ -8,6 +8,7 @@
 #include "core/base/record_table.h"
 #include "core/base/ring.h"
 #include "core/transport/request.h"
+#include "daemon/clients/gone_rows.h"
 
 namespace weft::clients {
 
@@ -67,7 +68,7 @@ class IncarnationTable {
   size_t most_gone_;
   std::map<Incarnation, Process> processes_;
   std::map<UserId, Ring<Incarnation>> gone_;
-  Ring<RecordTable::Row> rows_of_gone_;
+  GoneRows rows_of_gone_{table_, most_gone_};
   std::vector<Inherited> inherited_;  // Sorted. A map of a million would delay the start.
 };
 

@@ -36,12 +36,13 @@ MembershipTable::MembershipTable(RecordTable& table, std::unique_ptr<PresenceWat
     : table_(table),
       presences_(std::move(presences)),
       pid_namespace_(own_pid_namespace()),
+      rows_of_gone_(table, kMostGone),
       incarnations_(table, kMostGone),
       awaited_(table.read<Record>()),
       next_look_(now + kBetweenLooks) {
   for (const auto& [row, record] : awaited_) {
     if (record.has_gone != 0) {
-      rows_of_gone_.push(row);
+      rows_of_gone_.add(record.user, row);
     } else {
       ++ranks_awaited_of_[key_of(record.process, record.presence)];
     }
@@ -85,9 +86,8 @@ void MembershipTable::note_gone(const GroupRank& rank, UserId user) {
                             awaited_[place].second.has_gone != 0;
   const bool is_news = !std::exchange(member.has_gone, true);
   if (is_news && !is_on_record) {
-    rows_of_gone_.push(table_.add(Record{rank.group, rank.rank, user, /*has_gone=*/1}));
+    rows_of_gone_.add(user, table_.add(Record{rank.group, rank.rank, user, /*has_gone=*/1}));
   }
-  while (rows_of_gone_.size() > kMostGone) table_.erase(rows_of_gone_.pop());
   table_.erase(std::exchange(member.row, RecordTable::kNoRow));
   if (member.incarnation != 0) incarnations_.note_departure(std::exchange(member.incarnation, 0));
   stop_awaiting(rank);

@@ -82,7 +82,7 @@ class MembershipTable {
   uint64_t pid_namespace_;
   std::map<GroupRank, Member> members_;
   std::map<UserId, VacantGroups> vacant_;  // Kept apart, so that no user pushes out another's.
-  Ring<RecordTable::Row> rows_of_gone_;
+  GoneRows rows_of_gone_;
   IncarnationTable incarnations_;
 
   // Earlier daemons' ranks, sorted. There may be a million, and a map would take seconds to build.

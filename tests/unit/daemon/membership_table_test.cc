@@ -172,6 +172,16 @@ TEST_F(NextDaemon, HasFewRowsToReadHoweverLongATenantsReasons) {
   EXPECT_NE(failure_of(kMany), nullptr);
 }
 
+TEST_F(NextDaemon, HearsOfADepartureHoweverManyOfAnotherUsersFollowed) {
+  constexpr GroupId kGroups = 70'000;
+  leave(kGroups + 1);
+  for (GroupId group = 1; group <= kGroups; ++group) ranks_->note_gone({group, 0}, 1000);
+  restart();
+  const auto gone = ranks_->look_for_gone(now_ + 1min);
+  EXPECT_EQ(std::ranges::count(gone, kGroups + 1, &MembershipTable::Record::group), 1);
+  EXPECT_LT(gone.size(), kGroups);
+}
+
 TEST_F(NextDaemon, ATenantsLargeGroupsAreForgottenSooner) {
   constexpr GroupId kGroups = 20'000;
   constexpr int kRanks = 32;
