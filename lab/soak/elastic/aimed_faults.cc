@@ -29,7 +29,18 @@ AimedFaults::AimedFaults(const Plan& plan, History& history, Hooks hooks)
       random_(mix(plan.scenario.seed, 2)),
       style_(one_of(random_,
                     {Style::kMixed, Style::kMixed, Style::kMixed, Style::kDeaths, Style::kRivals})),
-      faults_left_(between(random_, style_ == Style::kRivals ? 2 : 1, kMostFaults)) {}
+      faults_left_(between(random_, style_ == Style::kRivals ? 2 : 1, kMostFaults)) {
+  if (random_.chance(0.4)) {
+    fatal_stage_ = static_cast<Stage>(between(random_, 0, static_cast<int>(Stage::kAccepted)));
+  }
+}
+
+bool AimedFaults::strikes_at(Stage stage, Instant now) {
+  if (stage != fatal_stage_ || !random_.chance(0.4)) return false;
+  fatal_stage_.reset();
+  last_strike_ = now;
+  return true;
+}
 
 void AimedFaults::begin(Instant now, bool is_in_roll_call) {
   if (!is_in_roll_call) return aim(now, /*expects_vote=*/false);

@@ -12,6 +12,9 @@
 
 namespace weft::soak {
 
+// Of forming a group, by founders and by an admission. The stages of a vote are its packets.
+enum class Stage : uint8_t { kStarted, kJoined, kHasTicket, kHasAdmitted, kInvited, kAccepted };
+
 // Aims faults at hosts while they vote. A vote takes a few milliseconds among seconds of waiting,
 // so faults at drawn times would hardly ever meet one. Each waits for a drawn packet instead.
 class AimedFaults final : public sim::Watcher {
@@ -27,6 +30,9 @@ class AimedFaults final : public sim::Watcher {
 
   void begin(Instant now, bool is_in_roll_call);
   void look(sim::Fabric& fabric);  // After every window.
+
+  // Whether the rank that has just reached this stage dies there. At most one does.
+  bool strikes_at(Stage stage, Instant now);
 
   bool kills_only_ranks() const { return style_ == Style::kDeaths; }
   Instant last_strike() const { return last_strike_; }
@@ -72,6 +78,7 @@ class AimedFaults final : public sim::Watcher {
   Random random_;
   Style style_;
   int faults_left_;
+  std::optional<Stage> fatal_stage_;
   int injected_ = 0;
   std::optional<Trigger> trigger_;
   std::optional<HostId> victim_;  // The trigger has fired.

@@ -5,6 +5,7 @@
 
 #include "client/step.h"
 #include "core/membership/succession.h"
+#include "lab/soak/draws.h"
 
 namespace weft::soak {
 
@@ -59,21 +60,38 @@ void ElasticRank::pause(Duration longest) {
   while (world_.node.now() < end) fiber_.yield();
 }
 
+void ElasticRank::reach(Stage stage) {
+  if (!world_.faults.strikes_at(stage, world_.node.now())) return;
+  if (stage == Stage::kStarted) world_.history.note_absentee(name_);
+  kill();
+  fiber_.yield();
+}
+
+// It goes on only once the checker knows all the founders' names.
+Result<std::shared_ptr<clients::Membership>> ElasticRank::found(int rank) {
+  ElasticJob& job = world_.job;
+  const Incarnation own = random_.next() | uint64_t{1} << 63;
+  name_ = own | 1;
+  if (is_excused_) excuse();
+  world_.history.note_founder(job.key, job.first_hosts.size(), rank, name_);
+  ++job.founders_started;
+  reach(Stage::kStarted);
+  auto joined = client_->join(job.key, rank, job.first_hosts, job.timeout,
+                              {{own, [](clients::Membership&) { return Status(); }}});
+  reach(Stage::kJoined);
+  while (job.founders_started < job.first_hosts.size()) fiber_.yield();
+  return joined;
+}
+
 void ElasticRank::live(std::optional<int> first_rank) {
   ElasticJob& job = world_.job;
-  const auto joined =
-      first_rank ? client_->join(job.key, *first_rank, job.first_hosts, job.timeout) : rejoin();
+  const auto joined = first_rank ? found(*first_rank) : rejoin();
   if (!joined) return world_.trace("cannot join: " + joined.error().message);
-  name_ = (*joined)->incarnation | 1;
   group_ = std::make_unique<clients::Lineage>(*client_, clients::GroupPlace{*joined});
-  if (first_rank) {
-    world_.history.note_founder(**joined);
-    for (++job.founders_joined; job.founders_joined < job.first_hosts.size();) fiber_.yield();
-  }
   world_.history.note_group(**joined);
-  if (first_rank && job.begins_with_barrier &&
-      !timed([&] { return pass_barrier(*client_, *joined); })) {
-    return;
+  if (first_rank && job.begins_with_barrier) {
+    called_at_ = world_.node.now();
+    std::ignore = pass_barrier(*client_, *joined);  // The first step makes up for a failure.
   }
   while (true) {
     job.steps_begun = std::max(job.steps_begun, step_ + 1);
@@ -90,10 +108,31 @@ void ElasticRank::live(std::optional<int> first_rank) {
 Status ElasticRank::persist(const std::function<Status()>& call) {
   while (true) {
     Status status = timed(call);
-    if (status || status.error().code != ErrorCode::kTimedOut || !random_.chance(0.7)) {
-      return status;
-    }
+    if (status) return status;
+    if (random_.chance(0.5)) call_otherwise_after(status.error());
+    if (status.error().code != ErrorCode::kTimedOut || !random_.chance(0.7)) return status;
     if (world_.job.has_plain_calls && group_->membership()->failure) make_plain_call();
+  }
+}
+
+// A rank whose step may yet count must be refused any other vote. One that is out may call what it
+// likes, and the others' checks show that this harms nobody.
+void ElasticRank::call_otherwise_after(const Error& error) {
+  const bool is_out = error.code == ErrorCode::kExcluded;
+  if (!is_out && !group_->begin_change()->step_in_doubt()) return;
+  const auto shrink = [this]() -> Status {
+    uint64_t least_held = 0;
+    const auto place = group_->shrink(step_, {}, least_held);
+    return place ? Status() : place.error();
+  };
+  const auto admit = [this] { return group_->admit({{host(), random_.next() & ~kKnowsUs}}); };
+  const int choice = between(random_, 0, is_out ? 3 : 1);
+  if (choice == 2) return make_plain_call();
+  called_at_ = world_.node.now();
+  const Status status = choice == 0 ? shrink() : choice == 1 ? admit() : make_step();
+  called_at_ = kNever;
+  if (!is_out && (status || status.error().code != ErrorCode::kInvalid)) {
+    world_.history.report("one outcome", fmt::format("step {} was passed over in doubt", step_));
   }
 }
 
@@ -118,11 +157,15 @@ Result<std::shared_ptr<clients::Membership>> ElasticRank::rejoin() {
   name_ = ticket | 1;
   if (is_excused_) excuse();
   job.applicants[host()].push_back({host(), ticket});
+  reach(Stage::kHasTicket);
   while (!job.answers.contains(ticket)) fiber_.yield();
   const ElasticJob::Answer& answer = job.answers.at(ticket);
   if (!answer.invitation) return Error{ErrorCode::kRefused, "the group has had no room"};
   step_ = answer.step;
-  return client_->join_as_newcomer(*answer.invitation);
+  reach(Stage::kInvited);
+  auto joined = client_->join_as_newcomer(*answer.invitation);
+  reach(Stage::kAccepted);
+  return joined;
 }
 
 // The first rank to come fixes the list: all ranks of as many hosts as the group can take.
@@ -154,6 +197,7 @@ bool ElasticRank::admit_applicants() {
     return goes_on ? Status() : admitted;
   });
   if (!stays) return false;
+  reach(Stage::kHasAdmitted);
   ElasticJob::Answer answer{.step = step_};
   if (admitted) answer.invitation = group_->invitation();
   for (const membership::Newcomer& each : list) job.answers.emplace(each.incarnation, answer);

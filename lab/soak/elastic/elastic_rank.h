@@ -8,6 +8,7 @@
 
 #include "client/lineage.h"
 #include "lab/soak/clients/served_host.h"
+#include "lab/soak/elastic/aimed_faults.h"
 #include "lab/soak/elastic/fiber.h"
 #include "lab/soak/elastic/history.h"
 
@@ -28,7 +29,7 @@ struct ElasticJob {
 
   bool begins_with_barrier = true;
 
-  size_t founders_joined = 0;
+  size_t founders_started = 0;
   uint64_t steps_begun = 0;
   uint64_t steps = UINT64_MAX;
 
@@ -50,6 +51,7 @@ class ElasticRank {
     ServedHost& daemon;
     ElasticJob& job;
     History& history;
+    AimedFaults& faults;
     std::function<void(const std::string&)> trace;
   };
 
@@ -76,7 +78,10 @@ class ElasticRank {
 
  private:
   void live(std::optional<int> first_rank);
+  void reach(Stage stage);
+  Result<std::shared_ptr<clients::Membership>> found(int rank);
   Result<std::shared_ptr<clients::Membership>> rejoin();
+  void call_otherwise_after(const Error& error);
   bool admit_applicants();
   void make_plain_call();
   Status make_step();

@@ -64,12 +64,12 @@ class ElasticRun final : private sim::Watcher {
     add_job(plan_.shape().hosts());
     if (random_.chance(0.3)) add_job(between(random_, 2, plan_.shape().hosts()));
 
-    run_until(
-        [this] {
-          return strikes_early_ ? std::ranges::all_of(ranks_, &ElasticRank::is_member)
-                                : std::ranges::all_of(ranks_, &ElasticRank::steps_made);
-        },
-        strikes_early_ ? kBetweenEarlyLooks : kBetweenLooks);
+    const auto has_begun = [this](const ElasticRank& rank) {
+      return rank.is_over() || (strikes_early_ ? rank.is_member() : rank.steps_made() > 0);
+    };
+    const size_t founders = ranks_.size();
+    run_until([&] { return std::all_of(ranks_.begin(), ranks_.begin() + founders, has_begun); },
+              strikes_early_ ? kBetweenEarlyLooks : kBetweenLooks);
     faults_.begin(fabric_.now(), strikes_early_);
     run_until([this] { return faults_.is_over(fabric_.now()) || has_no_members(); });
     for (ElasticJob& job : jobs_) job.steps = job.steps_begun + 3;
@@ -136,8 +136,8 @@ class ElasticRun final : private sim::Watcher {
       trace(fmt::format("job{} host{} {}", number, host, event));
     };
     ElasticRank& rank = ranks_.emplace_back(
-        ElasticRank::World{fabric_.host(host), daemons_[host], job, history_, tell}, first_rank,
-        random_.next());
+        ElasticRank::World{fabric_.host(host), daemons_[host], job, history_, faults_, tell},
+        first_rank, random_.next());
     if (fabric_.now() < excused_until_[{&job, host}]) rank.excuse();
   }
 

@@ -28,19 +28,16 @@ void History::report(std::string promise, std::string what) {
   if (!violation_) violation_ = {std::move(promise), std::move(what)};
 }
 
-void History::note_founder(const clients::Membership& group) {
-  std::vector<RankName>& names = founders_[group.key];
-  names.resize(group.hosts.size());
-  names[group.rank] = group.incarnation | 1;
+void History::note_founder(const clients::GroupKey& group, size_t size, int rank, RankName name) {
+  founders_[group].resize(size);
+  founders_[group][rank] = name;
 }
 
 std::vector<RankName> History::names_in(const clients::Membership& group) const {
   std::vector<RankName> names = group.roll();
   for (RankName& name : names) name |= 1;
   if (!names.empty()) return names;
-  if (const auto first = founders_.find(group.key); first != founders_.end()) {
-    return std::ranges::count(first->second, 0) == 0 ? first->second : names;
-  }
+  if (founders_.contains(group.key)) return founders_.at(group.key);
   const KnownGroup& parent = groups_.at(parents_.at(group.key));
   const membership::Successor decided =
       membership::VoteRecord(group.record.voter.votes, group.roster)

@@ -43,7 +43,7 @@ class History {
   void note_absentee(RankName rank) { absentees_.insert(rank); }
 
   // Ranks that have yet to meet do not know one another, but the checker must.
-  void note_founder(const clients::Membership& group);
+  void note_founder(const clients::GroupKey& group, size_t size, int rank, RankName name);
   std::vector<RankName> names_in(const clients::Membership& group) const;
 
   void note_decision(const membership::Piece& decided, HostId sender);
