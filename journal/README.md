@@ -645,3 +645,12 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [After a key was replaced by hand, a wrong `salt` moved a host's files](replaced-key-excuses-a-wrong-salt.md)
 - [A stuck data queue went unnamed, and a drain took the last path](stuck-queue-goes-unnamed.md)
 - [After a change of `salt`, hosts waited for ever for one that had been removed](new-salt-waits-for-a-removed-host.md)
+- [Survivors could not go on if a host was lost before their first collective](loss-before-the-first-collective.md)
+- [A rank found no majority for a last step that the others had finished](loss-in-the-last-barrier.md)
+- [A host that had missed more than 32 votes was never told that it was out](host-that-missed-33-votes-is-not-told.md)
+- [Restarts began the unreachable timeout again for `weft_find_sender`, and for a peer that had rebooted](restarts-put-off-a-search-for-senders.md)
+- [Two kinds of death still cost a group its whole timeout](unheard-ticket-costs-a-timeout.md)
+- [One tenant's waiting votes made another tenant's step fail](tenants-votes-hold-up-anothers.md)
+- [One death ended an `ElasticJob` that had subgroups](death-ends-an-elastic-job-with-subgroups.md)
+- [A `close()` just as a newcomer was admitted stalled an `ElasticJob` for its timeout](close-beside-an-admission-stalls.md)
+- [A full temporary folder made torchrun's agent crash at its next round](full-tmp-kills-torchrun.md)

@@ -4,7 +4,7 @@
 
 **The cause.** A daemon finds such a rank by its incarnation, and knew only those that had joined some group under itself. So a death just before a restart was forgotten too.
 
-**The mend.** `IncarnationTable` keeps a row for each in the table that outlives the daemon. One that is in no group, once all earlier ranks have come back or gone, has gone. While a paused process has yet to come back, that host therefore still calls the rank late.
+**The mend.** `IncarnationTable` keeps a row for each in the table that outlives the daemon. One that is in no group, once [its own client's ranks](unheard-ticket-costs-a-timeout.md) have come back or gone, has gone.
 
 **The cost.** A new kind of row, of 64 bytes, for each incarnation that is in a group and the last 65,536 that are not. Older daemons do not read it.
 

@@ -48,4 +48,8 @@ the same state whether its rank has left or has yet to come. They must answer bo
 - *Call a rank gone if the asker has met it and its host does not know it.* After a restart with an empty disk, that is also true of a rank whose process is merely stopped.
 - *Drop the records of one-host groups first.* The script would pass, and the bug would stay.
 
+**Narrowed for 0.4.1.** The ledger's 65,536 rows were shared, so any user could push out another's before a restart. Now the user with the most loses its oldest (`NextDaemon.HearsOfADepartureHoweverManyOfAnotherUsersFollowed`).
+A peer that has the rank's incarnation, from this group or its parent, also hears "unknown", which [counts as unreachable](restarts-put-off-a-search-for-senders.md). What is left is the case of the proof above.
+To count it out: n groups have 2^n sets of departures, and each two sets need different answers for some id, so n groups take n bits. An application may choose its ids, so they have no order or date by which a host could call all older ones gone.
+
 **A second tester** tried for a false departure: 556 groups of ranks with both libraries, among 64 restarts that drew a daemon of 0.3.0 or 0.3.1, with a rank stopped through each and `presence` removed in a quarter. None failed.

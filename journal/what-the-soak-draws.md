@@ -187,3 +187,8 @@ A million seeds were last run at `794c509`, where 75 failed. Most of those have 
 
 [journal/soak-on-plain-switches.md](soak-on-plain-switches.md) has the causes of earlier failures, and
 [journal/soak.md](soak.md) the runs of the first design.
+
+## Forming groups, and calls after errors
+
+`--elastic` began its faults once every rank had made a step, and a rank that had an error only repeated its call. Now a quarter of its seeds strike in the first roll call. In two of five, a rank dies at a drawn stage:
+before or after it joins, with its ticket, after an admission, with its invitation, or after it accepts. A rank whose step is in doubt also tries to shrink and to admit, and must be refused. One that is out makes any call.
