@@ -654,3 +654,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [One death ended an `ElasticJob` that had subgroups](death-ends-an-elastic-job-with-subgroups.md)
 - [A `close()` just as a newcomer was admitted stalled an `ElasticJob` for its timeout](close-beside-an-admission-stalls.md)
 - [A full temporary folder made torchrun's agent crash at its next round](full-tmp-kills-torchrun.md)
+- [A vote waited its whole timeout for a newcomer that had died](vote-waits-for-a-dead-newcomer.md)
+- [A short restart cost a host its place while it waited for its newcomer](restart-beside-an-absent-newcomer.md)

@@ -28,7 +28,7 @@ Ballot some_ballot(Input& input) {
 }
 
 Message some_message(Input& input) {
-  Message message{.kind = static_cast<Message::Kind>(input.below(13)),
+  Message message{.kind = static_cast<Message::Kind>(input.below(16)),
                   .ballot = some_ballot(input),
                   .proposal = {some_ballot(input)},
                   .held = input.below(3),

@@ -79,6 +79,15 @@ def test_a_newcomer_that_has_gone_is_not_waited_for(fabric: Fabric, job: Job, ho
     assert job.step([Player(each.group) for each in players], 1) == tuple(range(len(hosts)))
 
 
+@pytest.mark.parametrize("hosts", [[0, 1], [0, 2], [2]], ids=["alone", "beside an old rank", "one host"])
+def test_a_vote_misses_a_newcomer_that_no_call_has_waited_for(fabric: Fabric, job: Job, hosts: list[int]) -> None:
+    players, newcomer = job.form(fabric, hosts, NEVER), job.connect(fabric.socket(2))
+    tickets = [newcomer.draw_ticket()]
+    newcomer.close()
+    job.on_each(players, lambda each: each.group.admit(tickets))
+    assert job.on_each(players, lambda each: each.group.shrink()[0].hosts) == [hosts] * len(hosts)
+
+
 def test_a_ticket_that_no_daemon_has_heard_of_is_missed_only_once_its_holder_has_gone(fabric: Fabric, job: Job) -> None:
     players, gone, living = job.form(fabric, [0, 1], NEVER), job.connect(fabric.socket(2)), job.connect(fabric.socket(3))
     fabric.run("fault", "kill", "host2")

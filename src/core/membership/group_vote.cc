@@ -205,6 +205,16 @@ bool GroupVote::can_stay_without_newcomers() const {
   return !has_all_ranks() && !has_met(first) && first < first_newcomer();
 }
 
+// Since the first call, under any daemon. The other hosts' wait for this one runs on through a
+// restart, so this one must too.
+Duration GroupVote::count_wait_for_newcomers(Instant now) {
+  if (!can_stay_without_newcomers()) return {};
+  const Wait last = wait_for(VoteRecord::kNewcomers, now).value_or(Wait{.at = now});
+  const Wait wait{last.lasted + (now - last.at) / 1ms * 1ms, now - (now - last.at) % 1ms};
+  keep_wait(VoteRecord::kNewcomers, wait);
+  return wait.lasted;
+}
+
 bool GroupVote::has_waited_for_newcomers() const {
   if (!can_stay_without_newcomers()) return false;
   return std::ranges::all_of(group_.roster->ranks_of(self_), [&](int number) {
@@ -233,6 +243,7 @@ void GroupVote::call(int rank, const Call& call, Terms terms, Instant now) {
     // For its questions, should it be unable to vote.
     if (roll_ == 0) roll_ = roll_of(caller) != 0 ? caller.roll : name_of(caller);
     next_round_at_ = std::min(next_round_at_, now + terms.period);
+    terms.newcomer_rounds -= count_wait_for_newcomers(now) / terms.period;
     // An admission has no number, and must not hide that of a later call.
     VoteRecord record = record_of(caller);
     const uint64_t held =
@@ -296,8 +307,7 @@ std::optional<Message> GroupVote::receive(Member from, uint64_t roll, const Mess
 void GroupVote::hear_from_newcomer(HostId host, uint64_t roll, const Message& decided,
                                    Instant now) {
   const std::vector<Newcomer>& admitted = decided.proposal.successor.newcomers;
-  if (roll != roll_ || roll == 0 || std::ranges::count(admitted, host, &Newcomer::host) == 0)
-    return;
+  if (roll != roll_ || std::ranges::count(admitted, host, &Newcomer::host) == 0) return;
   agreement_.receive(self_ == 0 ? 1 : 0, decided, now);
   settle();
 }
@@ -335,6 +345,7 @@ void GroupVote::expire(Instant now) {
   settle();
   if (now < next_round_at_) return;
   report_round(now);
+  count_wait_for_newcomers(now);
   ++rounds_;
   const std::optional<Member> due = silence_.end_round(agreement_.vote().absence);
   if (!agreement_.is_proposing() && successor() == nullptr) to_check_ = due;

@@ -83,6 +83,7 @@ class GroupVote {
   bool can_vote();
   int first_newcomer() const;
   bool can_stay_without_newcomers() const;
+  Duration count_wait_for_newcomers(Instant now);
   bool has_waited_for_newcomers() const;
   void report_round(Instant now);
   void stand_by(const Vote& vote);

@@ -61,6 +61,14 @@ void Service::search_in_passing(GroupId group, int rank, Instant now) {
   begin_search(group, rank, now);
 }
 
+// A group may fail before any operation has missed a rank that went without joining it. Its host
+// would then say nothing in the vote, or "wait".
+void Service::search_for_unjoined(const GroupVote& vote, int member, Instant now) {
+  for (const int rank : vote.group().roster->ranks_of(member)) {
+    if (!vote.has(rank) && !vote.has_met(rank)) begin_search(vote.group().id, rank, now);
+  }
+}
+
 Duration Service::unknown_for(GroupId group, int rank) const {
   const auto found = groups_.find(group);
   if (found == groups_.end() || !found->second.searches.contains(rank)) return {};

@@ -25,7 +25,7 @@ constexpr Duration kLongestLastChance = 250ms;
 constexpr size_t kMostDesertedGroups = 1024;
 constexpr int64_t kMostRanksOfDeserted = 1 << 17;
 
-// Of the 2^63, so that one lineage is not taken for another.
+// Of 2^61, so that one lineage is not taken for another.
 constexpr uint64_t kMostGenerations = 1 << 24;
 
 Member suspect_in(const Error* failure, const Roster& roster) {
@@ -233,8 +233,9 @@ bool Service::answer_for_ancestor(const Piece& piece, HostId from, Instant now) 
   const std::optional<Message> answer = piece.message.reply(Message::Kind::kOutdated);
   const uint64_t grandchild = piece.message.held + 2;
   const auto heir = generations_.lower_bound({grandchild, 0});
-  if (!answer || heir == generations_.end() || heir->first - grandchild > kMostGenerations)
+  if (!answer || heir == generations_.end() || heir->first - grandchild > kMostGenerations) {
     return false;
+  }
   send(piece.heading, *answer, from, groups_.at(heir->second).vote.group().user,
        /*checks_path=*/false, now);
   return true;
@@ -294,6 +295,7 @@ bool Service::ask_in_turn(UserId user, std::deque<GroupId>& groups, Instant now)
       const bool checks_path = next->is_repeat && now >= entry.next_path_check_at;
       if (checks_path) entry.next_path_check_at = now + timing_.probe_return;
       send_from(entry.vote, next->message, group.roster->hosts()[next->to], checks_path, now);
+      if (next->is_repeat) search_for_unjoined(entry.vote, next->to, now);
       has_asked = true;
     } else {
       entry.is_asking = false;
@@ -369,6 +371,7 @@ void Service::expire(Instant now) {
   while (deadline() <= now) {
     Entry& entry = groups_.at(timers_.begin()->second);
     entry.vote.expire(now);
+    search_for_unjoined(entry.vote, entry.vote.group().roster->member_at(self_), now);
     follow_up(entry, now);
   }
 }

@@ -113,6 +113,7 @@ class Service {
 
   // In peer_checks.cc.
   Search* begin_search(GroupId group, int rank, Instant now);
+  void search_for_unjoined(const GroupVote& vote, int member, Instant now);
   void send_searches(Instant now);
   bool is_unknown(GroupId group, const Message& search);
   void note_answer(const GroupRank& rank, HostId from, bool is_unknown, Instant now);

@@ -18,6 +18,9 @@ constexpr uint64_t kMillisecondsMask = (uint64_t{1} << kSubjectShift) - 1;
 // An older wait is taken to have ended, and not to have been cut short by a restart.
 constexpr Duration kLongestRestart = 5min;
 
+// The bit above these marks a word as a generation.
+constexpr int kGenerationBits = 62;
+
 uint64_t key_of(int subject) {
   return static_cast<uint64_t>(subject + 1) << kSubjectShift;
 }
@@ -132,7 +135,8 @@ void VoteRecord::keep_generation(uint64_t generation) {
 }
 
 uint64_t VoteRecord::generation(GroupId own) const {
-  return words_[kGeneration] != 0 ? words_[kGeneration] : mix(own) >> 1;
+  const uint64_t kept = words_[kGeneration];
+  return kept >> kGenerationBits == 1 ? kept : uint64_t{1} << kGenerationBits | mix(own) >> 3;
 }
 
 size_t VoteRecord::bytes_of_admission(const Roster& roster) {

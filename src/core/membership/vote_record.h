@@ -51,9 +51,10 @@ class VoteRecord {
   std::string admission() const;
   void keep_admission(std::string_view admission);
 
-  // For the next daemon. `subject` is a rank or kAllSenders, and only the latest few are kept.
+  // For the next daemon. `subject` is a rank or one of these, and only the latest few are kept.
   // One without a date is none.
   static constexpr int kAllSenders = -2;
+  static constexpr int kNewcomers = -3;
   void keep_wait(int subject, const Wait& wait);
   std::optional<Wait> wait_for(int subject, Instant now) const;
 

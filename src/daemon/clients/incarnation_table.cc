@@ -9,7 +9,7 @@ IncarnationTable::IncarnationTable(RecordTable& table, size_t most_gone)
   for (const auto& [row, record] : table.read<Record>()) {
     inherited_.push_back({record, row, inherited_.size()});
   }
-  std::ranges::sort(inherited_, {}, &Inherited::incarnation);
+  std::ranges::stable_sort(inherited_, {}, &Inherited::incarnation);
 }
 
 void IncarnationTable::note_join(Incarnation incarnation, UserId user, OwnerKey owner,
@@ -64,9 +64,9 @@ Whereabouts IncarnationTable::look_for(Incarnation incarnation) const {
 
 std::optional<std::pair<OwnerKey, UserId>> IncarnationTable::earlier_owner_of(
     Incarnation incarnation) const {
-  const auto rows = std::ranges::equal_range(inherited_, incarnation, {}, &Inherited::incarnation);
-  if (rows.empty()) return std::nullopt;
-  const Inherited& last = *std::ranges::max_element(rows, {}, &Inherited::place_by_age);
+  const auto end = std::ranges::upper_bound(inherited_, incarnation, {}, &Inherited::incarnation);
+  if (end == inherited_.begin() || std::prev(end)->incarnation != incarnation) return std::nullopt;
+  const Inherited& last = *std::prev(end);
   if (last.check != mix(incarnation, last.owner)) return std::nullopt;
   return std::pair(last.owner, last.user);
 }

@@ -443,6 +443,22 @@ TEST_F(Votes, NewcomersJoinASoundGroupUnderTheIncarnationsThatAllHaveNamed) {
   EXPECT_THAT(next.decision(3).lost, ElementsAre(0));
 }
 
+TEST_F(Votes, ARestartCostsNoHostItsPlaceWhileItWaitsForItsNewcomer) {
+  Ranks ranks = form({0, 1, 2});
+  ranks.call_all({0, 1, 2}, {.newcomers = {{2, 1000}}});
+  fabric.run_for(kAtOnce);
+  Ranks next = ranks.successor({0, 1, 2});
+  next.call_all({0, 1, 2});
+  fabric.run_for(kTimeout / 2);
+  fabric.restart(2);
+  next.attach(2);
+  next.call_all({2});
+  fabric.run_for(kTimeout / 8);
+  EXPECT_EQ(next.verdict(0), std::nullopt);
+  fabric.run_for(kTimeout);
+  EXPECT_EQ(next.decision(2), (Successor{.trims = {{2, 1}}}));
+}
+
 TEST_F(Votes, NobodyJoinsIfTheListsDiffer) {
   Ranks ranks = form({0, 1, 2});
   ranks.call_all({0, 1}, {.newcomers = {{4, 1000}}});
