@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/topology/planner.h"
 #include "daemon/sharing.h"
@@ -97,9 +96,10 @@ Instant HostDaemon::poll() {
     if (devices_.nics[port]->is_dark()) host_.note_darkness(port, loop_.now());
   }
   const auto is_cabled = [this](HostId host) {
-    return std::ranges::any_of(
-        std::views::iota(0, static_cast<int>(devices_.nics.size())),
-        [&](int plane) { return host_.path_set(plane).leaf_of[host] != kNoLeaf; });
+    for (Port port = 0; port < std::ssize(devices_.nics); ++port) {
+      if (host_.path_set(port).leaf_of[host] != kNoLeaf) return true;
+    }
+    return false;
   };
   if (devices_.joining != nullptr && host_.is_ready() &&
       devices_.joining->note_members(host_.path_set().members, is_cabled)) {
