@@ -13,7 +13,8 @@ namespace weft {
 // the port cannot be had, and errno then says why.
 Descriptor hold_port(const Address& local, int type);
 
-// As bind(), but a port that this user only holds counts as free, and may be held afterwards.
+// As bind(), and for a stream listen(). But a port that this user only holds counts as free, and
+// may be held afterwards. After a failure the socket must be closed.
 bool bind_beside_holder(const Descriptor& socket, const sockaddr* local, socklen_t size);
 
 }  // namespace weft

@@ -67,8 +67,7 @@ Result<Descriptor> Server::listen(const Address& address) {
   const int yes = 1;
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
   setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof kSendBufferBytes);
-  if (!bind_beside_holder(socket, address.raw(), address.size()) ||
-      ::listen(socket.get(), SOMAXCONN) != 0) {
+  if (!bind_beside_holder(socket, address.raw(), address.size())) {
     return system_error(address.text());
   }
   return socket;
