@@ -14,15 +14,17 @@ namespace {
 Status hold_ports(const std::string& directory) {
   const Result<Cluster> cluster = Cluster::load(directory);
   if (!cluster) return cluster.error();
-  if (!cluster->plan().is_shared) {
-    fmt::print("The fabric is not shared, so no port is held.\n");
-    return {};
-  }
   const std::vector<int> machines = cluster->machines_here();
-  if (machines.empty()) return invalid("{} puts no node at an address of this machine", directory);
+  if (machines.empty() && cluster->plan().is_shared) {
+    return invalid("{} puts no node at an address of this machine", directory);
+  }
   EventLoop loop;
   const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
   PortHolder holder(loop, *cluster, machines);
+  if (!holder.has_ports()) {
+    fmt::print("The fabric is not shared and has no controller here, so no port is held.\n");
+    return {};
+  }
   fmt::print("Holding the ports of this machine's nodes.\n");
   std::fflush(stdout);
   loop.run();
@@ -39,7 +41,8 @@ Action declare(CLI::App& command) {
   };
 }
 
-const Command command("hold-ports", "Keep tenants from the ports of this machine's nodes", declare);
+const Command command("hold-ports", "Keep other users from the ports of this machine's nodes",
+                      declare);
 
 }  // namespace
 }  // namespace weft::cli

@@ -19,7 +19,7 @@ PortHolder::PortHolder(EventLoop& loop, const Cluster& cluster, std::span<const 
     : loop_(loop), retry_(loop, [this] { hold(); }) {
   raise_descriptor_limit();
   for (const int machine : machines) add_ports_of(cluster, cluster.machines()[machine]);
-  if (cluster.plan().switches == SwitchKind::kExternal) {
+  if (cluster.plan().is_shared && cluster.plan().switches == SwitchKind::kExternal) {
     for (int port = kCheckPort; port < port_of_lane(kMostLanes); ++port) {
       if (const auto any = Address::resolve("::", port)) ports_.push_back({*any, SOCK_DGRAM});
     }
@@ -28,9 +28,11 @@ PortHolder::PortHolder(EventLoop& loop, const Cluster& cluster, std::span<const 
 }
 
 void PortHolder::add_ports_of(const Cluster& cluster, const Machine& machine) {
-  for (int index = 0; index < machine.ports_needed(cluster.settings().shape); ++index) {
+  const int count = cluster.plan().is_shared ? machine.ports_needed(cluster.settings().shape) : 0;
+  for (int index = 0; index < count; ++index) {
     ports_.push_back({machine.address.with_port(machine.address.port() + index), SOCK_DGRAM});
   }
+  // On any fabric, since a script may send the token to whoever listens there.
   for (const NodeId node : machine.nodes) {
     if (node.is_controller()) ports_.push_back({cluster.api_address(node), SOCK_STREAM});
   }

@@ -9,10 +9,13 @@
 namespace weft {
 
 // Keeps other users from the ports of some machines' nodes for as long as it exists, whether or not
-// those run. It must belong to the nodes' user.
+// those run. It must belong to the nodes' user. Of a fabric that is not shared, it holds only the
+// controllers' HTTP ports.
 class PortHolder {
  public:
   PortHolder(EventLoop& loop, const Cluster& cluster, std::span<const int> machines);
+
+  bool has_ports() const { return !ports_.empty(); }
 
  private:
   struct HeldPort {

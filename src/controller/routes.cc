@@ -122,10 +122,9 @@ http::Response answer(const http::Request& request, OperatorApi& api) {
   }
   http::Response response =
       refusal(401,
-              "changes need the operator's token. Use `weft drain --json` and the like. Unless the "
-              "fabric is shared, you may instead send 'Authorization: Bearer TOKEN', with the "
-              "token from its directory");
-  response.headers["www-authenticate"] = "Bearer";
+              "changes must be signed with the operator's token. Use `weft drain --json` and the "
+              "like");
+  response.headers["www-authenticate"] = "Weft";
   return response;
 }
 

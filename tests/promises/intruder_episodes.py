@@ -270,7 +270,7 @@ def http_api(checkout, rng, tally):
         fabric.fault("kill", "controller")
         time.sleep(0.3)
         heard = []
-        with socket.create_server(address) as listener:
+        with socket.create_server(address, reuse_port=True) as listener:
 
             def impersonate():
                 with contextlib.suppress(TimeoutError), listener.accept()[0] as peer:

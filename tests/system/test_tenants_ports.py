@@ -5,7 +5,9 @@ import itertools
 import os
 import re
 import socket
+import subprocess
 from pathlib import Path
+from typing import Callable, Iterator
 
 import pytest
 
@@ -53,15 +55,45 @@ def test_the_testbed_holds_the_ports_of_a_node_that_is_down(fabric: Fabric, node
     check_works(fabric)
 
 
+def test_no_other_user_can_listen_for_the_token_of_a_fabric_that_is_not_shared(make_fabric: Callable[..., Fabric]) -> None:
+    fabric = make_fabric()
+    old = fabric.pid("controller")
+    assert "Holding" in fabric.spawn(fabric.program, "hold-ports").stdout.readline()
+    fabric.run("down")
+    wait_for(lambda: not Path(f"/proc/{old}/exe").exists(), "the controller to end")
+    check_cannot_take(*address_of(fabric, "controller"), socket.SOCK_STREAM)
+    fabric.up()
+    fabric.run("drain", "spine1")
+
+
+@contextlib.contextmanager
+def unused_ipv6_ports() -> Iterator[int]:
+    """Gives the first of 40. All fabrics on ::1 share its ports, so the last stays bound against other runs of this test."""
+    for first in range(23_000, 31_000, 40):
+        with contextlib.ExitStack() as probes, socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as last:
+            try:
+                last.bind(("::", first + 39))
+                for port, kind in itertools.product(range(first, first + 39), [socket.SOCK_DGRAM, socket.SOCK_STREAM]):
+                    probe = probes.enter_context(socket.socket(socket.AF_INET6, kind))
+                    probe.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
+                    probe.bind(("::", port))
+            except OSError:
+                continue
+            probes.close()
+            yield first
+            return
+    pytest.fail("no ports are free")
+
+
 @pytest.mark.parametrize("is_ipv6", [False, True])
 def test_a_holder_that_starts_beside_the_nodes_outlasts_them_and_lets_them_return(program: Path, folder: Path, is_ipv6: bool) -> None:
-    with contextlib.closing(Fabric(program, folder / "fabric")) as fabric:
+    with unused_ipv6_ports() as first_port, contextlib.closing(Fabric(program, folder / "fabric")) as fabric:
         fabric.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
         if is_ipv6:
             fabric.run("down")
             plan = fabric.directory / "cluster.toml"
             text = plan.read_text().replace(address_of(fabric, "host0")[0], "::1")
-            plan.write_text(text.replace("17000", str(23000 + os.getpid() % 200 * 40)))
+            plan.write_text(text.replace("17000", str(first_port)))
             fabric.up()
         assert "Holding" in fabric.spawn(program, "hold-ports").stdout.readline()
         fabric.run("down")
@@ -80,3 +112,10 @@ def test_two_nodes_of_one_user_do_not_share_a_held_port(fabric: Fabric, folder: 
         (copy / file).write_bytes((fabric.directory / file).read_bytes())
     second = fabric.spawn(fabric.program.with_name(name), "--fabric", copy, node)
     assert re.search("is in use|is using that port", second.communicate(timeout=PATIENCE)[1])
+
+
+@pytest.mark.parametrize("action, stops", [("upgrade 0.4.0", True), ("upgrade 0.4.1", False), ("upgrade 0.5.0", False)])
+def test_the_package_stops_the_holder_before_it_goes_back_to_a_release_that_shares_no_port(tmp_path: Path, action: str, stops: bool) -> None:
+    script = (Path(__file__).parents[2] / "deploy/debian/prerm").read_text().replace("/run/systemd/system", str(tmp_path))
+    calls = subprocess.check_output(["sh", "-c", 'systemctl() { echo "$@"; }\n' + script, "prerm", *action.split()], text=True)
+    assert calls == ("stop weft-ports.service\n" if stops else "")

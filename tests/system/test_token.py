@@ -45,7 +45,10 @@ def listening(address, answer):
         def log_message(self, *_):
             pass
 
-    with ThreadingHTTPServer(address, Listener) as server:
+    class BesideTheHolder(ThreadingHTTPServer):
+        allow_reuse_port = True
+
+    with BesideTheHolder(address, Listener) as server:
         threading.Thread(target=server.serve_forever).start()
         try:
             yield heard

@@ -99,7 +99,7 @@ Status MachineAgent::listen() {
         "cluster.toml",
         address.text()));
   }
-  if (cluster_.plan().is_shared) ports_.emplace(loop_, cluster_, std::span(&machine_, 1));
+  ports_.emplace(loop_, cluster_, std::span(&machine_, 1));
   listening_.emplace(loop_, listener_.get(), [this](uint32_t) { accept(); });
   return {};
 }
