@@ -53,6 +53,7 @@ Result<std::unique_ptr<HostDaemon>> HostDaemon::start(EventLoop& loop, const Clu
   daemon->records_ =
       open_record_file(cluster.node_directory(NodeId::host(self)) / "memberships", self);
   host.keep_successes_in(daemon->records_);
+  host.keep_dates_in(daemon->records_);
   host.keep_dead_links_in(daemon->records_, daemon->loop_.now());
 
   std::optional<FabricKey> salt;

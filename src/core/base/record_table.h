@@ -24,7 +24,8 @@ class RecordTable {
     kClient,
     kFilledPiece,
     kDeadLink,
-    kIncarnation
+    kIncarnation,
+    kLatestDate
   };
   using Row = uint32_t;
   static constexpr Row kNoRow = UINT32_MAX;

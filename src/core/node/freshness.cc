@@ -86,7 +86,25 @@ Freshness::Ruling Freshness::receive(const Packet& packet, Instant now) {
   return {.reply = challenge(packet.source.index(), now)};
 }
 
+void Freshness::keep_dates_in(RecordTable& table) {
+  table_ = &table;
+  for (const auto& [row, record] : table.read<LatestDate>()) {
+    table.erase(std::exchange(kept_dates_[record.host], {row, record.date, record.date}).row);
+  }
+}
+
 bool Freshness::admit(const Packet& packet, Instant now) {
+  if (!is_fresh(packet, now)) return false;
+  if (table_ == nullptr) return true;
+  const HostId host = packet.source.index();
+  if (KeptDate& kept = kept_dates_[host]; date_in(packet) > kept.latest) {
+    kept.latest = date_in(packet);
+    table_->replace(kept.row, LatestDate{host, kept.latest});
+  }
+  return true;
+}
+
+bool Freshness::is_fresh(const Packet& packet, Instant now) {
   const HostId host = packet.source.index();
   const Date date = date_in(packet);
   // A clock may be set between two runs, so what a response has shown holds for its own run alone.
@@ -95,6 +113,8 @@ bool Freshness::admit(const Packet& packet, Instant now) {
     return is_of_run(packet, clock.its_start) && date >= clock.our_start &&
            is_recent(date, now, clock.lead);
   }
+  const auto kept = kept_dates_.find(host);
+  if (kept != kept_dates_.end() && date <= kept->second.of_last_run) return false;
   Date& latest_start = latest_starts_[host];
   if (date < calendar_.date_of(started_) || !is_recent(date, now)) return false;
   if (sender_started_before(packet, latest_start)) return false;

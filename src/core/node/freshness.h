@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/calendar.h"
+#include "core/base/record_table.h"
 #include "core/base/sparse_table.h"
 #include "core/settings/timing.h"
 #include "core/wire/packet.h"
@@ -39,6 +40,11 @@ class Freshness {
     return kind != PacketKind::kData && kind != PacketKind::kAck && kind != PacketKind::kScout &&
            kind != PacketKind::kReference && kind != PacketKind::kProbe;
   }
+
+  // If a sender's clock is ahead, or this one is set back, what the last run has accepted can bear
+  // a date after this run's start. So each run keeps the latest date that it has accepted from each
+  // host, and the next challenges a packet that is no later.
+  void keep_dates_in(RecordTable& table);
 
   // Writes the date into a packet that is about to leave.
   void stamp(Packet& packet, Instant now) const;
@@ -75,7 +81,19 @@ class Freshness {
     Instant next_response_at = Instant::min();  // By every path.
   };
 
+  struct LatestDate {
+    static constexpr auto kKind = RecordTable::Kind::kLatestDate;
+    HostId host = 0;
+    Date date = Date::min();
+  };
+  struct KeptDate {
+    RecordTable::Row row = RecordTable::kNoRow;
+    Date of_last_run = Date::min();
+    Date latest = Date::min();
+  };
+
   bool admit(const Packet& packet, Instant now);
+  bool is_fresh(const Packet& packet, Instant now);
   void hold(const Packet& packet);
   std::optional<Message> challenge(HostId host, Instant now);
   std::optional<Message> respond(const Packet& challenge, Instant now);
@@ -89,6 +107,8 @@ class Freshness {
 
   SparseTable<Date> latest_starts_{Date::min()};  // By host.
   std::map<HostId, Peer> peers_;
+  RecordTable* table_ = nullptr;
+  std::map<HostId, KeptDate> kept_dates_;
   // Oldest first. To a daemon that has fallen behind every packet is stale, and if holding one cost
   // more than serving it, the daemon would never catch up.
   std::deque<Packet> held_;

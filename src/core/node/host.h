@@ -139,6 +139,7 @@ class Host : private Reporter {
 
   // See DeadLinkLog.
   void keep_dead_links_in(RecordTable& table, Instant now);
+  void keep_dates_in(RecordTable& table) { freshness_.keep_dates_in(table); }
   std::vector<LinkState> links_dead_before_restart() const;
 
   // For a group that has ranks here, which must not be forgotten however many others there are.

@@ -57,6 +57,30 @@ TEST_F(FreshnessTest, AFirstPacketNeedsNoHandshake) {
   EXPECT_TRUE(deliver(from(1)).is_fresh);
 }
 
+TEST_F(FreshnessTest, NoWrongClockLetsARestartedHostAcceptAPacketAgain) {
+  struct Errors {
+    Date::duration of_sender;
+    Date::duration of_next_run;
+    Duration until_replay;
+  };
+  for (const auto& errors : {Errors{100ms, 0s, 1ms}, {1h, 0s, 1h}, {0s, -100ms, 1ms}}) {
+    std::array<uint64_t, 4 * RecordTable::kRowWords> words{};
+    RecordTable table(words, 0);
+    start(1, errors.of_sender);
+    start(0);
+    hosts_[0]->keep_dates_in(table);
+    now_ += 1ms;
+    const Packet recorded = from(1);
+    ASSERT_TRUE(is_believed(recorded));
+    now_ += 1ms;
+    start(0, errors.of_next_run);
+    hosts_[0]->keep_dates_in(table);
+    now_ += errors.until_replay;
+    EXPECT_FALSE(is_believed(recorded));
+    EXPECT_TRUE(is_believed(from(1)));
+  }
+}
+
 TEST_F(FreshnessTest, AWrongClockCostsOneRoundTripAndNoPacket) {
   for (const Date::duration error : {-500000h, -1h, 1h, 500000h}) {
     start(1, error);
