@@ -2,12 +2,15 @@
 import os
 import socket
 import struct
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from typing import Callable
 
 import pytest
 
 import local_protocol as protocol
-from fabrics import PATIENCE, wait_for
+from fabrics import PATIENCE, Fabric, wait_for
 from test_api_faults import restart
 from test_tenants import ALICE, MALLORY, PING, fabric, folder  # Fixtures.
 from test_tenants_places import connection_of, many_descriptors  # A fixture too.
@@ -79,3 +82,31 @@ def test_an_idle_client_asks_a_new_daemon_for_the_answer_that_ends_the_outage(fa
         with greet() as second:
             while (message := second.recv(1024)) != PING:
                 assert message
+
+
+@pytest.mark.parametrize("options", [(), ("--shared",)])
+def test_a_new_process_does_not_get_the_place_of_one_that_has_yet_to_return(make_fabric: Callable[..., Fabric], options: tuple[str, ...]) -> None:
+    fabric = make_fabric(*options)
+    connect = f"""import socket, sys
+for _ in sys.stdin:
+    client = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    client.connect({str(fabric.socket(1))!r})
+    socket.send_fds(client, [{struct.pack("II", protocol.HELLO, protocol.VERSION)!r}], [int(sys.argv[1])])
+    print(len(client.recv(1024)), flush=True)"""
+    with protocol.make_memory() as memory:
+        slow = fabric.spawn(sys.executable, "-c", connect, str(memory.fileno()), stdin=subprocess.PIPE, pass_fds=[memory.fileno()])
+
+    def is_slow_one_welcome() -> bool:
+        print(file=slow.stdin, flush=True)
+        return slow.stdout.readline().strip() == str(len(protocol.welcome()))
+
+    def fill() -> list[socket.socket]:
+        connections = [connection_of(0, fabric, 1) for _ in range(256)]
+        assert b"256 clients" in connections[-1].recv(1024)
+        return connections
+
+    assert is_slow_one_welcome()
+    connections = fill()
+    restart_host1(fabric)
+    connections += fill()
+    assert is_slow_one_welcome()

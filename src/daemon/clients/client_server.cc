@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "io/clock.h"
+#include "io/process.h"
 
 namespace weft::clients {
 namespace {
@@ -88,7 +89,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& r
       listener_rest_(loop, [this] { listener_watch_.change(EPOLLIN); }),
       resumption_(loop, [this] { resume_clients(); }),
       salt_(salt),
-      places_(records),
+      places_(records, has_process_ended),
       end_of_reservations_(loop, [this] { places_.stop_reserving(); }),
       access_(loop, path_),
       groups_(daemon_, records, std::move(presences), loop.refresh_now()),
@@ -162,14 +163,16 @@ bool ClientServer::accept_client() {
     return false;
   }
   const Result<User*> user = identify(socket.get());
-  if (const Status room = user ? check_room_for(**user) : user.error(); !room) {
+  const pid_t process = process_of_peer(socket.get());
+  if (const Status room = user ? check_room_for(**user, process) : user.error(); !room) {
     turn_away(socket.get(), room.error().message);
     hang_up(std::move(socket), user ? *user : nullptr);
     if (user && (*user)->is_tenant()) access_.bar_if_stuck(**user);
     return false;
   }
-  if (salt_) places_.note_arrival((*user)->share_id());
   Connection& connection = connections_[socket.get()];
+  connection.holder = {(*user)->share_id(), process};
+  places_.note_arrival(connection.holder);
   if ((*user)->is_tenant()) connection.kept = Kept((*user)->id(), socket, Kept::Kind::kOwnSocket);
   // A tenant may take half of the places that are free, so this is about half of its share.
   const size_t taken = connections_.size() + ((*user)->is_tenant() ? (*user)->places() : 0);
@@ -207,27 +210,29 @@ std::shared_ptr<Share> ClientServer::share_of(UserId tenant) {
   return share;
 }
 
-Status ClientServer::check_room_for(const User& user) const {
-  if (user.places() < places_.reserved_for(user.share_id())) return {};
+Status ClientServer::check_room_for(const User& user, pid_t process) const {
+  // Its connections that have yet to be closed count too, or it could pile those up.
+  if (places_.awaits({user.share_id(), process}) && user.places() < kMostClients) return {};
+  const size_t own = user.places() + places_.vacant_of(user.share_id());
   const size_t taken = connections_.size() + places_.vacant();
   const auto fits_in = [&](size_t places) {
-    return is_within_share(user.id(), user.places(), places - std::min(places, taken));
+    return is_within_share(user.id(), own, places - std::min(places, taken));
   };
   if (fits_in(kMostClients)) return {};
   if (salt_) {
     const size_t places = count_shared_places();
-    if (!user.is_tenant() && user.places() < kMostClients && fits_in(places)) return {};
+    if (!user.is_tenant() && own < kMostClients && fits_in(places)) return {};
     // Of half of the places a tenant gets only one, so that the most users find one.
     const size_t for_jobs =
         std::max(places / 2, kMostClients + kLeastReservedClients - kOperatorsClients);
-    if (user.is_tenant() && user.places() < kFirstClients &&
-        fits_in(user.places() == 0 ? places - kOperatorsClients : for_jobs)) {
+    if (user.is_tenant() && own < kFirstClients &&
+        fits_in(own == 0 ? places - kOperatorsClients : for_jobs)) {
       return {};
     }
   }
   return Error{ErrorCode::kUnavailable,
                user.is_tenant() ? fmt::format("user {} has {} clients already, which is its share",
-                                              user.id(), user.places())
+                                              user.id(), own)
                                 : fmt::format("it has {} clients already", kMostClients)};
 }
 
@@ -332,11 +337,11 @@ void ClientServer::resume_clients() {
 
 void ClientServer::drop(Session& session) {
   session.close(loop_.now());
-  if (salt_) places_.note_departure(session.user().share_id());
   Descriptor socket = session.take_socket();
   polled_.erase(socket.get());
   auto connection = connections_.extract(socket.get());
   connection.mapped().watch.reset();
+  places_.note_departure(connection.mapped().holder);
   hang_up(std::move(socket), &session.user(), std::move(connection.mapped().kept), session.place());
 }
 

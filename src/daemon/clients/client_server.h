@@ -37,6 +37,7 @@ class ClientServer {
  private:
   struct Connection {
     Kept kept;  // Of a tenant's socket. First, so that it goes last.
+    ReservedPlaces::Holder holder;
     std::unique_ptr<Session> session;
     std::unique_ptr<Watch> watch;  // None while the client is paused.
     uint32_t events = 0;           // That it is watched for.
@@ -52,7 +53,7 @@ class ClientServer {
   Result<User*> identify(int socket);
   User& user_with(UserId id);
   std::shared_ptr<Share> share_of(UserId tenant);
-  Status check_room_for(const User& user) const;
+  Status check_room_for(const User& user, pid_t process) const;
   void watch(Connection& connection);
   bool poll_rings();
   void stop_polling();

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <sys/types.h>
+
+#include <compare>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -9,51 +13,70 @@
 namespace weft::clients {
 
 // A share of the daemon's clients depends on who came first, and after a restart they come in
-// another order. So each client has a record, and the next daemon reserves its place for a while.
+// another order. So each client has a record, and the next daemon reserves its place for a while,
+// for the process that had it.
 class ReservedPlaces {
  public:
-  explicit ReservedPlaces(RecordTable& table) : table_(table) {
-    for (const auto& [row, record] : table.read<Record>()) {
-      shares_[record.share].rows.push_back(row);
-      ++shares_[record.share].reserved;
-      ++vacant_;
+  struct Holder {
+    static constexpr RecordTable::Kind kKind = RecordTable::Kind::kClient;
+    UserId share = kOperator;
+    pid_t process = 0;  // All that the daemon cannot see count as one.
+
+    auto operator<=>(const Holder&) const = default;
+  };
+
+  ReservedPlaces(RecordTable& table, const std::function<bool(pid_t)>& has_ended) : table_(table) {
+    for (const auto& [row, holder] : table.read<Holder>()) {
+      if (holder.process != 0 && has_ended(holder.process)) {
+        table.erase(row);
+        continue;
+      }
+      holders_[holder].rows.push_back(row);
+      ++holders_[holder].reserved;
+      ++vacant_[holder.share];
     }
   }
 
-  void note_arrival(UserId share) {
-    Places& own = shares_[share];
+  void note_arrival(const Holder& holder) {
+    Places& own = holders_[holder];
     if (own.taken++ < own.reserved) {
-      --vacant_;
+      --vacant_[holder.share];
     } else {
-      own.rows.push_back(table_.add(Record{share}));
+      own.rows.push_back(table_.add(holder));
     }
   }
 
-  void note_departure(UserId share) {
-    Places& own = shares_[share];
-    if (--own.taken < own.reserved) ++vacant_;
+  // A reserved place stays so, since its process may have been dropped and be coming back.
+  void note_departure(const Holder& holder) {
+    Places& own = holders_[holder];
+    if (--own.taken < own.reserved) ++vacant_[holder.share];
     trim(own);
+    if (own.rows.empty()) holders_.erase(holder);
   }
 
   void stop_reserving() {
-    vacant_ = 0;
-    for (auto& [share, own] : shares_) {
+    vacant_.clear();
+    for (auto& [holder, own] : holders_) {
       own.reserved = 0;
       trim(own);
     }
+    std::erase_if(holders_, [](const auto& each) { return each.second.rows.empty(); });
   }
 
-  size_t reserved_for(UserId share) const {
-    return shares_.contains(share) ? shares_.at(share).reserved : 0;
+  bool awaits(const Holder& holder) const {
+    const auto found = holders_.find(holder);
+    return found != holders_.end() && found->second.taken < found->second.reserved;
   }
-  size_t vacant() const { return vacant_; }  // Of all that are reserved.
+
+  // Of all that are reserved.
+  size_t vacant_of(UserId share) const { return vacant_.contains(share) ? vacant_.at(share) : 0; }
+  size_t vacant() const {
+    size_t all = 0;
+    for (const auto& [share, count] : vacant_) all += count;
+    return all;
+  }
 
  private:
-  struct Record {
-    static constexpr RecordTable::Kind kKind = RecordTable::Kind::kClient;
-    UserId share = kOperator;
-  };
-
   struct Places {
     size_t taken = 0;
     size_t reserved = 0;
@@ -67,8 +90,8 @@ class ReservedPlaces {
   }
 
   RecordTable& table_;
-  std::map<UserId, Places> shares_;
-  size_t vacant_ = 0;
+  std::map<Holder, Places> holders_;
+  std::map<UserId, size_t> vacant_;
 };
 
 }  // namespace weft::clients

@@ -7,17 +7,22 @@
 namespace weft::clients {
 namespace {
 
-constexpr UserId kTenant = 2001;
+constexpr ReservedPlaces::Holder kTenant{2001, 100};
+constexpr ReservedPlaces::Holder kOwn{kOperator, 101};
+
+bool none_has_ended(pid_t) {
+  return false;
+}
 
 TEST(ReservedPlacesTest, APlaceIsKeptUntilTheTimeIsUpAndThenOnlyItsClientPassesItOn) {
   std::array<uint64_t, 8 * RecordTable::kRowWords> words{};
   RecordTable table(words, 0);
-  ReservedPlaces first(table);
-  for (const UserId user : {kTenant, kTenant, kTenant, kOperator}) first.note_arrival(user);
+  ReservedPlaces first(table, none_has_ended);
+  for (const auto& holder : {kTenant, kTenant, kTenant, kOwn}) first.note_arrival(holder);
   first.note_departure(kTenant);
 
-  ReservedPlaces second(table);
-  EXPECT_EQ(second.reserved_for(kTenant), 2);
+  ReservedPlaces second(table, none_has_ended);
+  EXPECT_EQ(second.vacant_of(kTenant.share), 2);
   EXPECT_EQ(second.vacant(), 3);
   second.note_arrival(kTenant);
   EXPECT_EQ(second.vacant(), 2);
@@ -25,12 +30,25 @@ TEST(ReservedPlacesTest, APlaceIsKeptUntilTheTimeIsUpAndThenOnlyItsClientPassesI
   EXPECT_EQ(second.vacant(), 3);
   second.note_arrival(kTenant);
   second.stop_reserving();
-  EXPECT_EQ(second.reserved_for(kTenant), 0);
+  EXPECT_EQ(second.vacant_of(kTenant.share), 0);
   EXPECT_EQ(second.vacant(), 0);
 
-  const ReservedPlaces third(table);
-  EXPECT_EQ(third.reserved_for(kTenant), 1);
+  const ReservedPlaces third(table, none_has_ended);
+  EXPECT_EQ(third.vacant_of(kTenant.share), 1);
   EXPECT_EQ(third.vacant(), 1);
+}
+
+TEST(ReservedPlacesTest, APlaceIsKeptOnlyForItsProcessAndOnlyIfThatLives) {
+  std::array<uint64_t, 8 * RecordTable::kRowWords> words{};
+  RecordTable table(words, 0);
+  ReservedPlaces first(table, none_has_ended);
+  for (const auto& holder : {kTenant, kOwn}) first.note_arrival(holder);
+
+  const ReservedPlaces second(table, [](pid_t process) { return process == kOwn.process; });
+  EXPECT_TRUE(second.awaits(kTenant));
+  EXPECT_FALSE(second.awaits({kTenant.share, kTenant.process + 2}));
+  EXPECT_FALSE(second.awaits(kOwn));
+  EXPECT_EQ(second.vacant(), 1);
 }
 
 }  // namespace
