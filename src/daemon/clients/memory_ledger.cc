@@ -193,6 +193,7 @@ Result<std::shared_ptr<File>> MemoryLedger::add_mapping(uint64_t base, int descr
     return system_error("cannot watch for holes in the client's memory");
   }
   const std::lock_guard lock(mutex_);
+  watch_the_unwatched();
   forget_ended_files();
   if (shares_[share].overdrawn_files > 0) return overdraft(share);
   most_bytes_ = std::min(most_resident_bytes(faults_.is_open()), limit_of_group_) / 2;
@@ -202,19 +203,41 @@ Result<std::shared_ptr<File>> MemoryLedger::add_mapping(uint64_t base, int descr
   if (shares_[share].inherited > most_bytes_ && !inherited_.contains(identity)) {
     return overdraft(share);
   }
-  const int watch = inotify_add_watch(
-      inotify_.get(), fmt::format("/proc/self/fd/{}", descriptor).c_str(), IN_DELETE_SELF);
-  std::shared_ptr<File> file = watched_.contains(watch) ? watched_[watch] : nullptr;
+  const int watch = unwatched_.contains(identity) ? -1 : watch_for_end(descriptor);
+  std::shared_ptr<File> file = watched_.contains(watch)        ? watched_[watch]
+                               : unwatched_.contains(identity) ? unwatched_[identity]
+                                                               : nullptr;
   if (file != nullptr && file->is_overdrawn) return overdraft(share);
   if (file == nullptr) {
     file = take_inherited(identity);
     if (file == nullptr) file = make_file(identity, share);
     file->watch = watch;
-    if (watch >= 0) watched_[watch] = file;
+    if (watch >= 0) {
+      watched_[watch] = file;
+    } else if (inotify_.is_open()) {
+      file->unwatched = closer_.share(Descriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)));
+      unwatched_[identity] = file;
+    }
   }
   ++file->mappings;
   mappings_[base] = {file, share};
   return file;
+}
+
+int MemoryLedger::watch_for_end(int descriptor) const {
+  return inotify_add_watch(inotify_.get(), fmt::format("/proc/self/fd/{}", descriptor).c_str(),
+                           IN_DELETE_SELF);
+}
+
+// The daemon's user may have run out of watches, for a while.
+void MemoryLedger::watch_the_unwatched() {
+  for (auto next = unwatched_.begin(); next != unwatched_.end(); next = unwatched_.erase(next)) {
+    File& file = *next->second;
+    file.watch = watch_for_end(file.unwatched->get());
+    if (file.watch < 0 && errno == ENOSPC) return;
+    file.unwatched = nullptr;
+    if (file.watch >= 0) watched_[file.watch] = next->second;
+  }
 }
 
 void MemoryLedger::remove_mapping(uint64_t base) {
@@ -224,10 +247,9 @@ void MemoryLedger::remove_mapping(uint64_t base) {
   page_tables_ -= gone.page_tables;
   File& file = *gone.file;
   std::erase_if(recent_, [base](const RecentPiece& each) { return each.base == base; });
-  if (--file.mappings > 0) return;
-  if (file.bytes == 0 && watched_.erase(file.watch) > 0) {
-    inotify_rm_watch(inotify_.get(), file.watch);
-  }
+  if (--file.mappings > 0 || file.bytes > 0) return;
+  if (watched_.erase(file.watch) > 0) inotify_rm_watch(inotify_.get(), file.watch);
+  if (std::exchange(file.unwatched, nullptr) != nullptr) unwatched_.erase(file.identity);
 }
 
 Status MemoryLedger::lend_within_share(uint64_t base, std::span<const uint32_t> regions) {

@@ -10,6 +10,7 @@
 
 #include "client_protocol/client_memory.h"
 #include "core/base/record_table.h"
+#include "daemon/clients/closer.h"
 #include "io/descriptor.h"
 
 namespace weft::clients {
@@ -31,7 +32,8 @@ class MemoryLedger {
     std::atomic<bool> is_overdrawn = false;
     uint64_t identity = 0;
     UserId share = kOperator;
-    int watch = -1;  // Without one its end goes unseen, and it counts for good.
+    int watch = -1;
+    std::shared_ptr<Descriptor> unwatched;  // Kept open until a watch can be had, to see its end.
     int mappings = 0;
     uint64_t bytes = 0;
     std::map<uint64_t, RecordTable::Row> pieces;  // By their offsets.
@@ -97,6 +99,8 @@ class MemoryLedger {
   };
 
   bool watch_for_holes(uint64_t address, uint64_t bytes) const;
+  int watch_for_end(int descriptor) const;
+  void watch_the_unwatched();
   std::shared_ptr<File> take_inherited(uint64_t identity);
   void note_recent(const RecentPiece& piece);
   uint64_t cost_of_lending(const File& file, std::span<const uint32_t> regions) const;
@@ -109,6 +113,7 @@ class MemoryLedger {
   Descriptor faults_;
   const Descriptor inotify_;
   const Descriptor overdrafts_;
+  const Closer closer_;
   const uint64_t limit_of_group_;
   const uint64_t most_page_tables_;  // For all tenants together.
   std::mutex mutex_;
@@ -118,6 +123,7 @@ class MemoryLedger {
   std::map<UserId, Share> shares_;
   std::map<uint64_t, Mapping> mappings_;  // By their first addresses.
   std::map<int, std::shared_ptr<File>> watched_;
+  std::map<uint64_t, std::shared_ptr<File>> unwatched_;  // By identity.
   // By identity. An earlier daemon has filled them, and they have not been lent to this one.
   std::map<uint64_t, std::shared_ptr<File>> inherited_;
   RecordTable records_;
