@@ -9,7 +9,7 @@ from typing import Callable, Iterator
 import numpy as np
 import pytest
 
-from c_api import LONG, PENDING, Client, check_sum, failure_of, wait_all
+from c_api import PENDING, Client, check_sum, failure_of, wait_all
 from fabrics import Fabric
 from test_api_lists import Kind, start
 from test_many_groups import MOST_GROUPS
@@ -58,10 +58,7 @@ def test_groups_that_each_wait_for_a_late_rank(connect: Connect, user: int, most
     wait_all(calls + [late[number // MOST_GROUPS].join(key, 1, [0, 2]).barrier() for number, key in enumerate(keys)])
 
 
-@pytest.mark.parametrize("user, count", [
-    pytest.param(OPERATOR, MOST_QUEUES + 2000, marks=pytest.mark.xfail(reason="on a starved machine they stall a daemon")),
-    (MALLORY, MOST_OF_A_TENANT),
-])
+@pytest.mark.parametrize("user, count", [(OPERATOR, MOST_QUEUES + 2000), (MALLORY, MOST_OF_A_TENANT)])
 def test_sends_that_each_wait_under_a_tag_of_their_own(connect: Connect, user: int, count: int) -> None:
     """The operator's pass the number that a daemon takes, and the rest wait in the library."""
     key = os.urandom(16)
@@ -74,13 +71,15 @@ def test_sends_that_each_wait_under_a_tag_of_their_own(connect: Connect, user: i
     assert (received == sent).all()
 
 
-def test_one_request_more_than_a_tenant_may_have(connect: Connect) -> None:
-    rank, word = connect(MALLORY, 0).join(os.urandom(16), 0, [0, 2]), np.ones(1, np.int32)
-    calls = [start(rank, Kind.SEND, [word], [], rank=1, tag=tag) for tag in range(MOST_OF_A_TENANT)]
-    rank.client.find_host("host0")
-    other = connect(MALLORY, 0).join(os.urandom(16), 0, [0, 2])
-    assert "too many operations in flight" in str(failure_of(lambda: other.send(word, 1).wait(LONG / 2)))
+def test_a_tenants_calls_beyond_its_share_wait_their_turn(connect: Connect) -> None:
+    keys, word, received = [os.urandom(16) for _ in range(2)], np.ones(1, np.int32), np.zeros(MOST_OF_A_TENANT + 1, np.int32)
+    (busy, other), (peer, others_peer) = ([connect(MALLORY, host).join(key, rank, [0, 2]) for key in keys] for rank, host in enumerate([0, 2]))
+    calls = [start(busy, Kind.SEND, [word], [], rank=1, tag=tag) for tag in range(MOST_OF_A_TENANT)]
+    busy.client.find_host("host0")
+    wait_all([other.send(word, 1), start(others_peer, Kind.RECEIVE, [], [received[-1:]], tag=0)])
     assert calls[0].wait(0) == PENDING
+    wait_all(calls + [start(peer, Kind.RECEIVE, [], [received[tag:tag + 1]], tag=tag) for tag in range(MOST_OF_A_TENANT)])
+    assert received.all()
 
 
 @pytest.mark.parametrize("user", [OPERATOR, MALLORY])

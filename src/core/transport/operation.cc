@@ -31,6 +31,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
       streams_(streams),
       outbox_(outbox),
       request_(std::move(request)),
+      in_crowd_(context.crowd, request_.client, Crowd::kOperations),
       saved_(request_.schedule.incoming.size()),
       senders_(saved_.size()),
       progress_(request_.timeout, request_.last_progress.value_or(LastProgress{now})),
@@ -49,6 +50,10 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
   for (int index = 0; index < std::ssize(saved_); ++index) {
     receivers_.emplace_back(context, request_, index, saved_);
   }
+  queries_in_crowd_.emplace(
+      context.crowd, request_.client, Crowd::kQueriesInRound,
+      std::clamp<size_t>(std::min(receivers_.size(), request_.hosts.size() - 1), 1,
+                         QueueWatch::kMostAskedAtOnce));
 }
 
 Operation::~Operation() {
@@ -146,7 +151,8 @@ void Operation::open_sender(int index, Instant now) {
   holder.sender = sender.get();
   if (ticket) sender->use_ticket(*ticket, now);
   if (needs_open) {
-    outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
+    outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id,
+                        request_.client);
     deadline_ = std::min(deadline_, sender->open_due_at());
   }
   senders_.add(std::move(sender));
@@ -392,13 +398,15 @@ void Operation::expire(Instant now) {
 
   // On a link that control packets fill, an open is unanswered because it has not left yet. To
   // repeat it would lengthen the queue without end, and keep all data behind it.
-  const Duration pause = std::max(context_.timing.round_trip,
-                                  std::min(context_.crowd.between_looks(), between_retries() / 4));
+  const Duration pause =
+      std::max(context_.timing.round_trip,
+               std::min(context_.crowd.between_looks(request_.client), between_retries() / 4));
   const Instant repeat_at = outbox_.is_backlogged(now) ? now + pause : now;
   for (const auto& sender : senders_) {
     const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
     if ((is_retry && sender->pause_in_a_crowd() == 0s) || now >= due_at()) {
-      outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id);
+      outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id,
+                          request_.client);
       if (!outbox_.is_backlogged(now)) {
         for (Packet& scout : sender->take_round_of_search(now)) outbox_.push(std::move(scout));
       }
@@ -406,11 +414,6 @@ void Operation::expire(Instant now) {
     deadline_ = std::min(deadline_, due_at());
   }
   open_more_senders(now);
-}
-
-size_t Operation::queries_in_round() const {
-  return std::clamp<size_t>(std::min(receivers_.size(), request_.hosts.size() - 1), 1,
-                            QueueWatch::kMostAskedAtOnce);
 }
 
 // A peer that asks long before this host would have has a shorter timeout, which must be met too.
@@ -428,7 +431,8 @@ bool Operation::reopen_to(HostId peer, Instant now) {
         sender->open_due_at() < now + context_.timing.probe_patience) {
       continue;
     }
-    outbox_.push_latest(sender->make_open(/*is_backlogged=*/false, now), request_.id);
+    outbox_.push_latest(sender->make_open(/*is_backlogged=*/false, now), request_.id,
+                        request_.client);
     has_reopened = true;
   }
   return has_reopened;
@@ -440,7 +444,7 @@ void Operation::answer_opens_again(Instant now) {
   if (outbox_.is_backlogged(now)) return;
   for (Receiver& receiver : receivers_) {
     if (receiver.may_have_lost_answer() && receiver.heard_at < now - between_retries()) {
-      outbox_.push_latest(receiver.make_ack(now), request_.id);
+      outbox_.push_latest(receiver.make_ack(now), request_.id, request_.client);
     }
   }
 }
@@ -460,7 +464,7 @@ void Operation::skip_waits() {
 
 void Operation::send(Packet packet, HostId peer, const OperationId& subject) {
   context_.steering.address_control(packet, peer);
-  outbox_.push_latest(std::move(packet), subject);
+  outbox_.push_latest(std::move(packet), subject, request_.client);
 }
 
 AwaitedPeers Operation::awaited_peers() const {
@@ -524,7 +528,8 @@ void Operation::report_progress(Instant now, bool is_last) {
 
 void Operation::flush_acks(Instant now) {
   for (Receiver& receiver : receivers_) {
-    if (receiver.arranged != AckNeed::kNone) outbox_.for_acks().push_last_ack(receiver, now);
+    if (receiver.arranged != AckNeed::kNone)
+      outbox_.for_acks().push_last_ack(receiver, request_.client, now);
   }
 }
 

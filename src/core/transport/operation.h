@@ -46,7 +46,8 @@ class Operation {
   Use why_it_declined(Instant now);
 
   Instant deadline() const { return deadline_; }
-  Instant timer_at = kNever;  // The deadline under which the transport has filed it.
+  Instant timer_at = kNever;               // The deadline under which the transport has filed it.
+  Instant overdue_since = Instant::min();  // When it last began to wait its turn in a crowd.
 
   void wake_by(Instant at) { deadline_ = std::min(deadline_, at); }
   void expire(Instant now);
@@ -67,8 +68,7 @@ class Operation {
   // Whether it has bytes to send and has got nowhere for a good part of its timeout, or of a
   // peer's. Each such spell is reported once.
   bool take_starvation() { return std::exchange(is_starved_, false); }
-  size_t queries_in_round() const;  // Roughly, while it is idle. It never changes.
-  bool note_query(Instant now);     // False if the query cannot matter to any slice.
+  bool note_query(Instant now);  // False if the query cannot matter to any slice.
   void skip_waits();
 
   // Sends the opens that `peer` has not accepted, if their next turn is far off. False if none is.
@@ -138,13 +138,17 @@ class Operation {
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
   void answer_opens_again(Instant now);
-  Duration between_retries() const { return QueueWatch::round_for(timeout_, context_); }
+  Duration between_retries() const {
+    return QueueWatch::round_for(timeout_, request_.client, context_);
+  }
   Receiver* find_receiver(HostId peer, uint16_t ordinal);
 
   Context& context_;
   StreamTable& streams_;
   Outbox& outbox_;
   Request request_;
+  Crowd::Member in_crowd_;
+  std::optional<Crowd::Member> queries_in_crowd_;
   std::unique_ptr<JointClaim> joint_claim_;  // Null unless side lanes have slices of it.
   uint64_t bytes_in_all_ = 0;                // On all lanes.
   bool started_ = false;

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/base/fair_queue.h"
 #include "core/base/ring.h"
 #include "core/transport/receiver.h"
 #include "core/transport/stream_table.h"
@@ -31,32 +32,35 @@ class Outbox {
         common_(&common),
         ask_for_turns_(std::move(ask_for_turns)) {}
 
+  // Told of each acknowledgement that leaves for an operation which is still here.
+  std::function<void(const Operation&, int link_bytes)> on_ack;
+
   Outbox& for_acks() { return common_ != nullptr ? *common_ : *this; }
 
   // Drops the packet if the queue is full. Everything that matters is sent again.
-  void push(Packet packet) {
-    if (packets_.size() < kMostPackets) append({std::move(packet), std::nullopt});
+  void push(Packet packet, uint64_t client = 0) {
+    if (packets_.size() < kMostPackets) append({std::move(packet), std::nullopt, client});
   }
 
   // The same, but it takes the place of a packet of its kind that still waits to tell the same host
   // about the same subject. So repeats neither lengthen the queue of a slow link nor grow stale in
   // it.
-  void push_latest(Packet packet, const OperationId& subject) {
+  void push_latest(Packet packet, const OperationId& subject, uint64_t client = 0) {
     const Topic topic{packet.kind, packet.destination, packet.stream_id, subject};
     if (const auto found = positions_.find(topic); found != positions_.end()) {
       packets_[found->second - packets_popped_].packet = std::move(packet);
     } else if (packets_.size() < kMostPackets) {
       positions_[topic] = packets_popped_ + packets_.size();
-      append({std::move(packet), topic});
+      append({std::move(packet), topic, client});
     }
   }
 
   // For a receiver that is about to go. On a backlogged link it leaves out of turn, or its sender
   // would wait for every open that is queued here, with nothing else to show progress.
-  void push_last_ack(Receiver& receiver, Instant now) {
+  void push_last_ack(Receiver& receiver, uint64_t client, Instant now) {
     if (packets_.size() >= kMostPackets) return;
     if (is_backlogged(now)) hurried_.insert(packets_popped_ + packets_.size());
-    push(receiver.make_ack(now));
+    push(receiver.make_ack(now), client);
   }
 
   // Lets that open, if it waits here, leave out of turn. Such opens get every other turn, since the
@@ -105,10 +109,8 @@ class Outbox {
     while (!acks_.empty()) {
       const StreamTable::Holder* holder = streams_.find(acks_.pop());
       if (holder == nullptr) continue;
-      Packet ack = holder->receiver->make_ack(now);
-      drop_overtaken();
       ack_was_last_ = true;
-      return ack;
+      return make_ack(*holder, now);
     }
     return pop_packet();
   }
@@ -118,9 +120,7 @@ class Outbox {
     const StreamTable::Holder* holder = acks_.empty() ? nullptr : streams_.find(acks_.front());
     if (holder == nullptr || !holder->receiver->has_news()) return std::nullopt;
     acks_.pop();
-    Packet ack = holder->receiver->make_ack(now);
-    drop_overtaken();
-    return ack;
+    return make_ack(*holder, now);
   }
 
   // Whether control packets have been waiting for the link for a whole round trip.
@@ -150,6 +150,7 @@ class Outbox {
   struct Queued {
     Packet packet;
     std::optional<Topic> topic;
+    uint64_t client = 0;
     bool has_left = false;         // Out of turn. Never true of the first.
     Outbox* stands_for = nullptr;  // Then the next packet of that one leaves instead.
   };
@@ -167,8 +168,19 @@ class Outbox {
 
   bool is_itself_backlogged(Instant now) const { return busy_since_ <= now - timing_.round_trip; }
 
+  Packet make_ack(const StreamTable::Holder& holder, Instant now) {
+    Packet ack = holder.receiver->make_ack(now);
+    drop_overtaken();
+    if (on_ack) on_ack(*holder.operation, ack.link_bytes());
+    return ack;
+  }
+
   void append(Queued queued) {
     if (packets_.empty() && ask_for_turns_) ask_for_turns_();
+    if (packets_.size() > Crowd::kFew && queued.client != 0 &&
+        queued.client != packets_.front().client) {
+      overtaking_.push(queued.client, packets_popped_ + packets_.size());
+    }
     packets_.push(std::move(queued));
   }
 
@@ -182,9 +194,21 @@ class Outbox {
     return std::move(served.packet);
   }
 
-  Queued take_next() {
+  uint64_t choose_next() {
+    if (!std::exchange(has_overtaken_, false)) {
+      while (!overtaking_.empty()) {
+        const uint64_t position = overtaking_.pop();
+        has_overtaken_ =
+            position >= packets_popped_ && !packets_[position - packets_popped_].has_left;
+        if (has_overtaken_) return position;
+      }
+    }
     hurried_was_last_ = !hurried_was_last_ && !hurried_.empty();
-    const uint64_t position = hurried_was_last_ ? *hurried_.begin() : packets_popped_;
+    return hurried_was_last_ ? *hurried_.begin() : packets_popped_;
+  }
+
+  Queued take_next() {
+    const uint64_t position = choose_next();
     hurried_.erase(position);
     Queued& next = packets_[position - packets_popped_];
     if (next.topic) positions_.erase(*next.topic);
@@ -218,6 +242,10 @@ class Outbox {
   std::map<Topic, uint64_t> positions_;  // Counted from the first packet ever queued.
   std::set<uint64_t> hurried_;           // Positions too.
   bool hurried_was_last_ = false;
+  // By client, the positions of packets that have come behind another's crowd. They get every other
+  // turn.
+  FairQueue<uint64_t, uint64_t> overtaking_;
+  bool has_overtaken_ = false;
   Ring<uint64_t> acks_;
   Ring<Delayed> delayed_;
 };

@@ -40,9 +40,9 @@ std::string but_first(HostId held_up, std::string_view why) {
 
 }  // namespace
 
-Duration QueueWatch::round_for(Duration timeout, const Context& context) {
+Duration QueueWatch::round_for(Duration timeout, uint64_t client, const Context& context) {
   // Hosts that stall together must not all warn at once.
-  const Duration longest = std::max(kLongestRound, context.crowd.between_queries()) -
+  const Duration longest = std::max(kLongestRound, context.crowd.between_queries(client)) -
                            static_cast<int>(mix(context.self) % 10'000) * 1us;
   return std::max(std::min(timeout / kRoundsPerTimeout, longest), context.timing.fabric_return());
 }
@@ -51,7 +51,7 @@ Duration QueueWatch::round_for(Duration timeout, const Context& context) {
 Duration QueueWatch::round() const {
   Duration timeout = std::min({timeout_, unreachable_timeout_, askers_timeout_});
   if (peers_asked_ == 0) timeout = std::min(timeout, kRoundsPerTimeout * kLongestRound);
-  return round_for(timeout, *context_);
+  return round_for(timeout, client_, *context_);
 }
 
 Duration QueueWatch::shortened(Duration timeout, double part) {
@@ -62,6 +62,7 @@ Duration QueueWatch::shortened(Duration timeout, double part) {
 QueueWatch::QueueWatch(Context& context, StallNews& news, const Request& request, Instant now)
     : context_(&context),
       news_(&news),
+      client_(request.client),
       timeout_(request.timeout),
       unreachable_timeout_(request.unreachable_timeout),
       resumed_at_(now),
@@ -164,7 +165,9 @@ bool QueueWatch::is_silent(const Operation& first, HostId host, Instant now) con
 // Charges the time since the last look to each host that now shows a symptom.
 void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, Instant now) {
   const HostId self = context_->self;
-  const Duration late = now - std::min(first.timer_at, now);
+  // A daemon that was serving others' timers was not stopped.
+  const Instant noticed_at = first.overdue_since >= first.timer_at ? first.overdue_since : now;
+  const Duration late = noticed_at - std::min(first.timer_at, noticed_at);
   const Duration stopped = late > between_queries() ? late : Duration();
   const Duration time =
       std::clamp<Duration>(now - std::exchange(looked_at_, now) - stopped, 1ns, round());

@@ -60,7 +60,7 @@ class QueueWatch {
   bool blame_unreachable_host(Error& timeout) const;
 
   // An idle operation asks and tries again this often.
-  static Duration round_for(Duration timeout, const Context& context);
+  static Duration round_for(Duration timeout, uint64_t client, const Context& context);
 
   // Cuts a timeout to this part of it, but never by minutes because it is long.
   static Duration shortened(Duration timeout, double part);
@@ -102,6 +102,7 @@ class QueueWatch {
 
   Context* context_;
   StallNews* news_;
+  uint64_t client_;
   Duration timeout_;
   Duration unreachable_timeout_;
   Duration askers_timeout_ = Duration::max();

@@ -127,6 +127,7 @@ struct Request {
   Duration unreachable_timeout = Duration::max();  // For a host that holds it up.
   Weight weight = kDefaultWeight;
   UserId user = kOperator;  // Whose share of the link it uses: see Turns.
+  uint64_t client = 0;      // Tells applications apart, so that none waits behind another's crowd.
 
   // Which plan the schedule is a part of, for a call that has several.
   std::optional<Relief> relief;

@@ -176,7 +176,7 @@ class Sender {
   // An early open is denied, and accepted when its operation starts. The denial may arrive last.
   bool is_denial_stale_ = false;
   uint64_t accepted_serial_ = 0;
-  Crowd::Member in_crowd_{&context_.crowd.unanswered_senders};
+  Crowd::Member in_crowd_{context_.crowd, request_.client, Crowd::kUnansweredSenders};
 
   uint32_t serial_ = 0;
   uint32_t serial_at_start_ = 0;

@@ -69,7 +69,7 @@ void Transport::submit(Request request, Instant now) {
   if (!request.last_progress) request.last_progress = {now};
   if (const Operation* first = first_in_queue(id);
       first != nullptr && request.timeout < first->request().timeout) {
-    const Duration round = QueueWatch::round_for(request.timeout, context_);
+    const Duration round = QueueWatch::round_for(request.timeout, request.client, context_);
     look_at_queue_by(id, std::max(now, request.last_progress->at + round));
   }
   if (!superseded_.contains(id) && must_queue(request)) {
@@ -86,10 +86,8 @@ void Transport::admit(Request request, Instant now) {
   if (earlier) request.last_progress = earlier.mapped().first.last();
   Outbox& outbox = outbox_of(request.user);
   auto& operation = operations_[id];
-  context_.crowd.operations = operations_.size();
   operation = std::make_unique<Operation>(context_, streams_, outbox, news_[id.group],
                                           std::move(request), now);
-  context_.crowd.queries += operation->queries_in_round();
   if (earlier) std::tie(operation->progress(), operation->watch()) = earlier.mapped();
   set_timer(*operation);
   if (is_ready()) return start(*operation, now);
@@ -195,9 +193,7 @@ void Transport::remove(const Operation& operation) {
                       [](Transport& lane, const Operation& slice, Instant) { lane.remove(slice); });
   if (!operation.has_started()) std::erase(waiting_, id);
   timers_.erase({operation.timer_at, id});
-  context_.crowd.queries -= operation.queries_in_round();
   operations_.erase(id);
-  context_.crowd.operations = operations_.size();
   drop_unused_news(id.group);
 }
 
@@ -329,6 +325,12 @@ UserId Transport::user_of(GroupId group) const {
 // tenant's many files would hold up everybody else's. So tenants' answers take turns there.
 Outbox& Transport::outbox_of(UserId user, bool for_answers) {
   if (user == kOperator) return outbox_;
+  if (!outbox_.on_ack) {
+    outbox_.on_ack = [this](const Operation& operation, int bytes) {
+      turns_.charge_for_ack(operation.request().user,
+                            bytes / static_cast<double>(context_.slot_bytes));
+    };
+  }
   const auto ask_for_turns = [this, user, for_answers] {
     for_answers ? outbox_.serve(tenants_answers_.at(user)) : turns_.enlist(user);
   };

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "core/base/fair_queue.h"
 #include "core/transport/early_opens.h"
 #include "core/transport/operation.h"
 #include "core/transport/outcomes.h"
@@ -221,8 +222,9 @@ class Transport {
   void remove(const Operation& operation);
   void fail(GroupId group, const Error& error, UserId user);
   void drop_unused_news(GroupId group);
-  std::vector<OperationId> due_in_this_pass(Instant now) const;
-  void share_out_local_work(Instant now);
+  std::vector<OperationId> due_in_this_pass(Instant now);
+  std::vector<OperationId> take_turns_of_crowd(Instant now);
+  void share_out_local_work(const std::vector<OperationId>& due, Instant now);
   void announce(Instant now);
   void receive_warning(const StallWarning& warning, HostId witness, Instant now);
   void receive_query(const ProgressQuery& query, HostId asker, Instant now);
@@ -246,7 +248,10 @@ class Transport {
 
   std::map<GroupId, StallNews> news_;  // While the group has operations, or superseded ones.
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
-  std::set<std::pair<Instant, OperationId>> timers_;
+  using Timer = std::pair<Instant, OperationId>;
+  std::set<Timer> timers_;
+  // Taken from those, by user, client and group. Some may since have been set anew.
+  FairQueue<Timer, UserId, uint64_t, GroupId> overdue_;
   std::function<void(GroupId)> on_failure_;
   RankService* ranks_ = nullptr;
   std::map<OperationId, Request> queued_;  // Too far back in their queues to be operations yet.

@@ -91,25 +91,45 @@ void Transport::set_timer(Operation& operation) {
   if (at != kNever) timers_.emplace(at, id);
 }
 
-// No packet moves during a pass, and a driver sends only some dozens between two. So of a crowd it
-// serves fewer than that, those that are longest overdue first.
-std::vector<OperationId> Transport::due_in_this_pass(Instant now) const {
-  constexpr size_t kMostOfACrowd = 16;
-  const size_t most = operations_.size() > Crowd::kFew ? kMostOfACrowd : Crowd::kFew;
+std::vector<OperationId> Transport::due_in_this_pass(Instant now) {
+  if (operations_.size() > Crowd::kFew || !overdue_.empty()) return take_turns_of_crowd(now);
   std::vector<OperationId> due;
   for (const auto& [at, id] : timers_) {
-    if (at > now || due.size() == most) break;
+    if (at > now) break;
     due.push_back(id);
+  }
+  return due;
+}
+
+// No packet moves during a pass, and a driver sends only some dozens between two. So of a crowd it
+// serves fewer than that. A crowd can then be seconds behind, which must delay nobody else.
+std::vector<OperationId> Transport::take_turns_of_crowd(Instant now) {
+  constexpr size_t kMostServed = 16;
+  constexpr int kMostSorted = 1024;
+  for (int left = kMostSorted; left > 0 && !timers_.empty() && timers_.begin()->first <= now;
+       --left) {
+    const Timer timer = timers_.extract(timers_.begin()).value();
+    Operation& operation = *find(timer.second);
+    operation.overdue_since = now;
+    overdue_.push(operation.request().user, operation.request().client, timer.second.group, timer);
+  }
+  std::vector<OperationId> due;
+  for (int left = kMostSorted; left > 0 && !overdue_.empty() && due.size() < kMostServed; --left) {
+    const auto [at, id] = overdue_.pop();
+    const Operation* operation = find(id);
+    if (operation != nullptr && operation->timer_at == at && timers_.emplace(at, id).second) {
+      due.push_back(id);
+    }
   }
   return due;
 }
 
 // No packet moves meanwhile, so however many operations have local work, only a few get a turn.
 // Those that have any are always due.
-void Transport::share_out_local_work(Instant now) {
+void Transport::share_out_local_work(const std::vector<OperationId>& due, Instant now) {
   constexpr size_t kMostTurns = 4;
   std::set<OperationId> working;
-  for (const OperationId& id : due_in_this_pass(now)) {
+  for (const OperationId& id : due) {
     if (find(id)->has_local_work()) working.insert(id);
   }
   for (size_t turn = 0; turn < std::min(kMostTurns, working.size()); ++turn) {
@@ -129,15 +149,14 @@ void Transport::expire(Instant now) {
   const LanePass pass = begin_pass();
   review_plans(now);
   dequeue(now);
-  share_out_local_work(now);
+  const std::vector<OperationId> due = due_in_this_pass(now);
+  share_out_local_work(due, now);
   std::set<OperationId> queues;
-  for (const OperationId& id : due_in_this_pass(now)) {
-    queues.insert(start_of_queue(id));
-  }
+  for (const OperationId& id : due) queues.insert(start_of_queue(id));
   for (const OperationId& first : queues) expire_queue(first, now);
 
   deadline_ = std::min(timers_.empty() ? kNever : timers_.begin()->first, review_plans_at_);
-  if (!ended_.empty()) deadline_ = now;
+  if (!ended_.empty() || !overdue_.empty()) deadline_ = now;
   announce(now);
 }
 

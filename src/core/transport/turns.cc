@@ -130,8 +130,18 @@ bool Turns::offer_to_control(Classes::iterator tenant, const SendControl& send_c
 // A class that has been waiting goes first, but has saved up nothing meanwhile.
 void Turns::charge(Classes::iterator sender, int packets) {
   virtual_time_ = std::max(virtual_time_, sender->due);
-  sender->due_at_best = virtual_time_ + packets * kTenantsTimePerPacket;
-  put_off(sender, packets * time_per_packet(*sender));
+  const auto owed =
+      static_cast<uint64_t>(std::exchange(sender->acks_owed, 0) * kTenantsTimePerPacket);
+  sender->due_at_best = virtual_time_ + packets * kTenantsTimePerPacket + owed;
+  put_off(sender, packets * time_per_packet(*sender) + owed);
+}
+
+// The debt is bounded, or a tenant's own data could be starved by what its peers send.
+void Turns::charge_for_ack(UserId tenant, double packets) {
+  constexpr double kMostOwed = 8;
+  const auto found = tenants_.find(tenant);
+  if (found == tenants_.end()) return;
+  found->second->acks_owed = std::min(found->second->acks_owed + packets, kMostOwed);
 }
 
 // It may be one packet ahead.

@@ -46,6 +46,10 @@ class Turns {
   // The tenant has control packets to send.
   void enlist(UserId tenant) { class_of_tenant(tenant); }
 
+  // Acknowledgements cannot wait for a turn, since they open windows that all users share. So their
+  // tenant pays for them afterwards, in parts of a full packet.
+  void charge_for_ack(UserId tenant, double packets);
+
   // Offers the link to operations until `transmit(operation)` takes it. Those that decline keep
   // their place in line. Otherwise one that always comes right after another to the same host would
   // always find their shared window just closed.
@@ -76,6 +80,7 @@ class Turns {
     UserId tenant = kOperator;
     std::unique_ptr<Turns> groups;
     double control_sent = 0;   // Since its last data, in full packets.
+    double acks_owed = 0;      // Likewise.
     uint64_t due_at_best = 0;  // What `due` would be if its groups had the default weight.
   };
   using Classes = std::list<Class>;

@@ -155,12 +155,17 @@ std::optional<HostId> GroupTable::caller_of(const User& user, const GroupKey& ke
 Instant GroupTable::add(LocalGroup& group, const Submit& submit, Finish finish, Part part,
                         Instant now) {
   busy_.insert(group.id());
-  return timers_.look_by(group.id(), group.share(),
-                         group.add(submit, finish, std::move(part), now));
+  return look_by(group, group.add(submit, finish, std::move(part), now));
+}
+
+Instant GroupTable::look_by(LocalGroup& group, Instant at) {
+  group.look_again_by(at);
+  return timers_.look_by(group.id(), group.share(), at);
 }
 
 Instant GroupTable::review_timeouts(LocalGroup& group, Instant now) {
-  return timers_.look_by(group.id(), group.share(), group.review_timeouts(now));
+  group.note_mixed_timeouts();
+  return look_by(group, now);
 }
 
 void GroupTable::keep_successes(const User& user, const PastSuccesses& past) {
@@ -180,7 +185,7 @@ Instant GroupTable::complete(const Completion& completion, Instant now) {
   LocalGroup& group = *entry->second.group;
   const Instant again = group.complete(completion, now);
   if (!group.has_operations()) busy_.erase(group.id());
-  return timers_.look_by(group.id(), group.share(), again);
+  return look_by(group, again);
 }
 
 void GroupTable::note_failure(GroupId id) {
@@ -250,9 +255,9 @@ Instant GroupTable::expire(Instant now, const OnVanished& on_vanished) {
   votes_.make_standing_calls(now);
   const Instant next_look = timers_.expire(now, [&](GroupId id) {
     LocalGroup& group = *groups_.at(id).group;
-    const Instant again = group.expire(now);
+    const GroupTimers::Look look = group.expire(now);
     if (!group.has_operations()) busy_.erase(id);
-    return GroupTimers::Look{again, group.count_operations()};
+    return look;
   });
   return std::min({next_look, memberships_.deadline(), failures_.deadline()});
 }

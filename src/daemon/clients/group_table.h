@@ -38,6 +38,7 @@ class GroupTable : public RankDirectory, private RankService {
   // The first keeps a success for the ranks that ask later. The second ends what waits for it now.
   void keep_successes(const User& user, const PastSuccesses& past);
   void restore(const User& user, const PastSuccesses& past, Instant now);
+  Instant look_by(LocalGroup& group, Instant at);
   Instant complete(const Completion& completion, Instant now);
 
   // All that the host has, and the failures of groups that have no operation in the transport.

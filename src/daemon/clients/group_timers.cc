@@ -3,8 +3,7 @@
 namespace weft::clients {
 namespace {
 
-// For each share. A look at one takes about 1 us, so a tenant's get a fifth of the thread.
-constexpr size_t kOperationsPerPass = 256;
+// A look at one takes about 1 us, so a tenant's get a fifth of the thread.
 constexpr Duration kRestPerOperation = 5us;
 constexpr Duration kMostRestSaved = 50ms;
 

@@ -14,6 +14,8 @@ namespace weft::clients {
 // amount of work, and a tenant with thousands of such calls has its own looked at less often.
 class GroupTimers {
  public:
+  static constexpr size_t kOperationsPerPass = 256;  // For each share.
+
   // Only ever brings the look forward. Returns when expire() is due for it.
   Instant look_by(GroupId group, UserId share, Instant at);
   void cancel(GroupId group, UserId share);

@@ -276,56 +276,63 @@ void LocalGroup::record_failure(const Error& error, Instant now) {
   }
 }
 
-Instant LocalGroup::review_timeouts(Instant now) {
-  has_mixed_timeouts_ = true;
-  return expire(now);
+GroupTimers::Look LocalGroup::expire(Instant now) {
+  hear_of_failure(now);
+  if (sweep_.next == 0) sweep_.again_at = kNever;
+  size_t looked_at = 0;
+  std::optional<Sequence> previous_queue;
+  for (auto each = operations_.lower_bound(std::exchange(sweep_.next, 0));
+       each != operations_.end(); ++each, ++looked_at) {
+    const Sequence queue = queue_of(each->first);
+    // A rank that is busy with an earlier operation is not late for this one.
+    const bool is_first = std::exchange(previous_queue, queue) != queue;
+    if (is_first && looked_at >= GroupTimers::kOperationsPerPass) {
+      sweep_.next = start_of_queue({id_, each->first}).sequence;
+      return {now, looked_at};
+    }
+    const Result<Instant> again = look_at(each, is_first, now);
+    if (!again) {
+      fail(again.error(), now);
+      return {kNever, looked_at};
+    }
+    look_again_by(*again);
+  }
+  return {sweep_.again_at, looked_at};
 }
 
-Instant LocalGroup::expire(Instant now) {
-  hear_of_failure(now);
-  Instant next = kNever;
-  std::optional<Sequence> previous_queue;
-  for (auto each = operations_.begin(); each != operations_.end(); ++each) {
-    const auto& [sequence, entry] = *each;
-    // A rank that is busy with an earlier operation is not late for this one.
-    const bool is_first = std::exchange(previous_queue, queue_of(sequence)) != queue_of(sequence);
-    LocalOperation& operation = *entry.operation;
-    if (is_first) watch_waiting_calls(sequence, now);
-    if (operation.is_running()) continue;
-    if (operation.is_gathered()) {
-      const Result<Instant> again = try_to_start(each, now);
-      // The roll call that it may wait for is in the transport, which times it out.
-      const bool waits = again && is_first && !operation.is_running() && !awaits_opening(sequence);
-      const Result<Instant> deadline = waits ? watch_wait_to_start(each, now) : again;
-      if (!deadline) {
-        fail(deadline.error(), now);
-        return kNever;
-      }
-      next = std::min({next, *again, *deadline});
-      if (operation.is_running()) watch_waiting_calls(sequence, now);
-      continue;
-    }
-    if (is_first) next = std::min(next, follow_dependency(sequence, operation, now));
-    const Instant deadline =
-        is_first ? deadline_of_queue(sequence, now).at() + time_for_dependency(sequence)
-                 : now + operation.timeout();
-    if (is_first && deadline <= now) {
-      const Error late{
-          ErrorCode::kTimedOut,
-          fmt::format("rank {} on {} did not start \"{}\" within {:.3g} s of the others there: it "
-                      "is stuck, dead, or was never started",
-                      fmt::join(operation.missing_ranks(), ", "), daemon_.name(),
-                      operation.description(),
-                      to_seconds(deadline - operation.last_progress().counted_from()))};
-      fail(daemon_.host.with_first_cause(id_, late), now);
-      return kNever;
-    }
-    if (is_first && now >= operation.last_progress().at + kGatheringCheckPeriod) {
-      search_on(daemon_.self, sequence, now);
-    }
-    next = std::min({next, deadline, now + kGatheringCheckPeriod});
+// Returns when to look again.
+Result<Instant> LocalGroup::look_at(Operations::iterator each, bool is_first, Instant now) {
+  const Sequence sequence = each->first;
+  LocalOperation& operation = *each->second.operation;
+  if (is_first) watch_waiting_calls(sequence, now);
+  if (operation.is_running()) return kNever;
+  if (operation.is_gathered()) {
+    const Result<Instant> again = try_to_start(each, now);
+    // The roll call that it may wait for is in the transport, which times it out.
+    const bool waits = again && is_first && !operation.is_running() && !awaits_opening(sequence);
+    const Result<Instant> deadline = waits ? watch_wait_to_start(each, now) : again;
+    if (!deadline) return deadline.error();
+    if (operation.is_running()) watch_waiting_calls(sequence, now);
+    return std::min(*again, *deadline);
   }
-  return next;
+  const Instant next = is_first ? follow_dependency(sequence, operation, now) : kNever;
+  const Instant deadline =
+      is_first ? deadline_of_queue(sequence, now).at() + time_for_dependency(sequence)
+               : now + operation.timeout();
+  if (is_first && deadline <= now) {
+    const Error late{
+        ErrorCode::kTimedOut,
+        fmt::format("rank {} on {} did not start \"{}\" within {:.3g} s of the others there: it "
+                    "is stuck, dead, or was never started",
+                    fmt::join(operation.missing_ranks(), ", "), daemon_.name(),
+                    operation.description(),
+                    to_seconds(deadline - operation.last_progress().counted_from()))};
+    return daemon_.host.with_first_cause(id_, late);
+  }
+  if (is_first && now >= operation.last_progress().at + kGatheringCheckPeriod) {
+    search_on(daemon_.self, sequence, now);
+  }
+  return std::min({next, deadline, now + kGatheringCheckPeriod});
 }
 
 void LocalGroup::list_gatherings(std::vector<Gathering>& gatherings, Instant now) const {

@@ -8,6 +8,7 @@
 
 #include "core/node/host.h"
 #include "daemon/clients/dependencies.h"
+#include "daemon/clients/group_timers.h"
 #include "daemon/clients/local_operation.h"
 #include "daemon/clients/membership_table.h"
 #include "daemon/clients/sender_watch.h"
@@ -93,10 +94,12 @@ class LocalGroup {
   void hear_of_failure(Instant now);
 
   // Starts operations whose turn has come, and fails the group if one has waited too long for a
-  // local rank, a plan or room. Returns when to ask next.
-  Instant expire(Instant now);
-  // The same, when a call with a timeout of its own has begun or ceased to wait in a client.
-  Instant review_timeouts(Instant now);
+  // local rank, a plan or room. Of many queues it looks at only some, and goes on when next called.
+  GroupTimers::Look expire(Instant now);
+  // The queues that it has already looked at must have another look by then.
+  void look_again_by(Instant at) { sweep_.again_at = std::min(sweep_.again_at, at); }
+  // A call with a timeout of its own has begun or ceased to wait in a client. expire() is then due.
+  void note_mixed_timeouts() { has_mixed_timeouts_ = true; }
 
   // If `id`, or the first of its queue, waits for room behind work that advances.
   std::optional<RankService::WaitForRoom> wait_for_room(const OperationId& id, Instant now);
@@ -115,7 +118,6 @@ class LocalGroup {
 
   bool has_ranks() const { return !present_.empty(); }
   bool has_operations() const { return !operations_.empty(); }
-  size_t count_operations() const { return operations_.size(); }
 
   // Operations that have not reached the transport yet, for an operator.
   void list_gatherings(std::vector<Gathering>& gatherings, Instant now) const;
@@ -130,6 +132,7 @@ class LocalGroup {
   };
   using Operations = std::map<Sequence, Entry>;
 
+  Result<Instant> look_at(Operations::iterator each, bool is_first, Instant now);
   std::vector<int> ranks_missing_from(Sequence sequence) const;
   std::optional<Awaited> direct_dependency_of(Sequence sequence) const;
   std::optional<Instant> progress_ahead_in_clients(Sequence sequence, Instant now) const;
@@ -171,6 +174,10 @@ class LocalGroup {
   std::set<int> present_;
   SenderWatch senders_{*roster_, daemon_.self, daemon_.host.liveness()};
   Operations operations_;
+  struct {
+    Sequence next = 0;
+    Instant again_at = kNever;
+  } sweep_;  // Of expire() over the operations.
   Dependencies dependencies_;
   // By queue, when the last ended of the operations that an earlier daemon had. After a restart
   // that can be before the next has been read again from its client.

@@ -12,6 +12,7 @@ namespace weft::clients {
 namespace {
 
 constexpr size_t kCacheLine = 64;
+constexpr int64_t kMostSchedulesOfATenant = 16'384;
 
 int64_t ranges_in(const Schedule& schedule) {
   int64_t ranges = 0;
@@ -251,6 +252,7 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .timeout = timeout_in_transport(timeout_),
                  .unreachable_timeout = unreachable_timeout(),
                  .weight = weight_,
+                 .client = reinterpret_cast<uintptr_t>(&first_part().reply.account()),
                  .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
                  .advise_relief = advise_relief_,
                  .participants = participants_.get(),
@@ -283,9 +285,8 @@ Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
 
 // A host that put off the first operation of a queue could wait for ever: its peers may be putting
 // off the very ones that hold its room. So the operator's clients may overdraw for those. A tenant
-// has a reserve for them instead. It may overdraw only their number, which its requests still
-// bound, and only for those that another host has too, or that need none. The last of its ranges
-// are for those too.
+// has a reserve for them instead. It may overdraw only their number, within a bound, and only for
+// those that another host has too, or that need none. The last of its ranges are for those too.
 bool LocalOperation::has_room(Claim claim) {
   const Account& account = first_part().reply.account();
   const Budget& budget = *account.budget;
@@ -295,7 +296,8 @@ bool LocalOperation::has_room(Claim claim) {
   }
   // With nothing to wait for, it is refused instead.
   if (account.user == kOperator || budget.schedules == 0) return true;
-  if (claim == Claim::kAwaited) return *ranges_ <= budget.planned_ranges;
+  if (claim == Claim::kAwaited)
+    return *ranges_ <= budget.planned_ranges && budget.schedules < kMostSchedulesOfATenant;
   return *ranges_ <= budget.planned_ranges - budget.ranges_for_awaited && budget.operations > 0;
 }
 

@@ -19,12 +19,11 @@ constexpr Budget kClientBudget{.members = 4096,
 // Two all-to-alls of 16,384 ranks.
 constexpr int64_t kRangesForAwaited = 1 << 19;
 
-// Enough for a job with eight ranks on the host. Those share their groups and schedules. The
-// transport looks at every operation for each packet, so with more of them, even if they only
-// waited, other users' packets would leave late.
+// Enough for a job with eight ranks on the host. Those share their groups and schedules. Each can
+// have all its slots in use: a request that waits for room takes only about 1 KB.
 constexpr Budget kTenantBudget{.members = 8192,
                                .roster_ranks = 1 << 24,
-                               .requests = 8192,
+                               .requests = int64_t{8} * kSlots,
                                .operations = 2048,
                                .past_successes = 1 << 20,
                                .planned_ranges = (1 << 22) + kRangesForAwaited,

@@ -73,6 +73,22 @@ TEST_F(TenantsLink, AbortsGetOneShare) {
   });
 }
 
+TEST_F(TenantsLink, AcknowledgementsArePaidForFromTheirTenantsShare) {
+  send_as(kMallory, {2, 0}, 100s, 100'000);
+  expect_alice_gets_half([&] {
+    for (int count = 0; count < 50; ++count) {
+      const OperationId id{++last_group_, 0};
+      for (const HostId host : {kSender, kReceiver}) {
+        Request request = hosts_.request(id, {kSender, kReceiver}, 100s);
+        request.user = kMallory;
+        (host == kSender ? request.schedule.incoming : request.schedule.outgoing) =
+            hosts_.streams(host == kSender ? kReceiver : kSender);
+        hosts_.host(host).submit(std::move(request), hosts_.now());
+      }
+    }
+  });
+}
+
 TEST_F(TenantsLink, ALightGroupWithAShortTimeoutIsStillFedBesideAHeavyOne) {
   send_as(kOperator, {2, 0}, 100s, 100'000, kGreatestWeight);
   while (last_group_ < 110)
