@@ -656,3 +656,8 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A full temporary folder made torchrun's agent crash at its next round](full-tmp-kills-torchrun.md)
 - [A vote waited its whole timeout for a newcomer that had died](vote-waits-for-a-dead-newcomer.md)
 - [A short restart cost a host its place while it waited for its newcomer](restart-beside-an-absent-newcomer.md)
+- [With a wrong clock, a restarted host accepted a recorded packet once more](wrong-clock-admits-a-replay.md)
+- [A tenant's memory counted for good if inotify had refused to watch it](unwatched-memory-counts-for-good.md)
+- [Beside the holder of ports, no host of two planes could start](holder-keeps-two-planes-down.md)
+- [Beside the holder of ports, two daemons for one host could both start](two-daemons-for-one-host.md)
+- [The holder of ports kept a node that went back to 0.4.0 from starting](holder-keeps-0.4.0-down.md)

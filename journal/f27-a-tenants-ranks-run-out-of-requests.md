@@ -14,3 +14,16 @@
 The daemon would have to hand a request back, to be given again in order, which changes its protocol with the library. That was not tried. The script is `tenants_ranks_run_out_of_requests.py`.
 
 **A second tester** ran hundreds of messages, gathers and all-reduces in one group while 1,200 calls of other groups were stuck, and found no deadlock.
+
+## Further calls wait for room
+
+**How it showed.** Once a tenant's clients had 8,192 requests in flight, the next call failed its group.
+
+**Mend.** That bound was for the packet thread's time, since the daemon looked at all of a group's calls at once. [It no longer does](many-waiting-messages-delay-another-job.md). So further calls now wait for room, as those beyond 2,048 always did.
+Operations under way have a bound of their own, 16,384. The requests are bounded only for their memory, at all the slots of eight clients: 278,528.
+
+**Cost.** About 1 KB of the daemon's memory for each waiting request, by their structures' sizes.
+
+**Test.** `test_a_tenants_calls_beyond_its_share_wait_their_turn`.
+
+**Still open** beyond that number, which takes nine processes with some 32,000 tags or groups each: `tests/open_bugs/tenants_further_call_fails.py`. The daemon could stop reading such a client, but would then not hear it abort or leave, which is worse than the error.

@@ -17,4 +17,12 @@ as a newcomer. A daemon of 0.3.2 leaves no notes, so the restart that upgrades i
 **A second tester** restarted a daemon nine times under three tenants' jobs, of 206 ranks there, and none failed. Subordinate ids, a full disk and a damaged file did no lasting harm.
 The cost is real: after `weft down` and `weft up` of a host whose 256 places were all taken, a newcomer got 8 for 30 s, and then 128. Each restart begins those 30 s anew.
 
-**A try that failed.** A new process's share was made to count the living processes whose ranks the daemon still awaits. `tests/open_bugs/restart_gives_a_place_away.py` still failed, for a reason that was not found, so that was undone.
+**A try that failed.** A new process's share was made to count the living processes whose ranks the daemon still awaits. The newcomer still got in: it was of a process that had returned.
+
+## A place for each process
+
+**Mend.** Each record now names the client's process, on private daemons too, and a reserved place goes only to that process. The places of processes that have ended are free at once.
+
+**Tests.** `test_a_new_process_does_not_get_the_place_of_one_that_has_yet_to_return`, and `ReservedPlacesTest`. The script that showed the bug passes.
+
+**Cost.** A process that lives, and does not come back, keeps its place for the 30 s. Processes of one user in a namespace that the daemon cannot see into count as one.

@@ -749,3 +749,11 @@ A model that had written none of them [has since read these](second-reading-for-
 | the references for inexact sums | A named algorithm on up to 8 ranks has only a balanced tree's roundings, except at the top of the range, where 0.4.0's guide already says that a partial sum has one bit less. That sentence had been cut, and is back. **One case is looser:** a premultiplied sum above 10²³ may err by twice a tree's roundings, for the same reason. The old check ignored that bit, and objected to 4 of 4,000 fresh seeds of `--combined` (9271001425, 9271001689, 9271002890 and 9271003677), by 4.0 to 5.6 roundings. |
 | the tier of open bugs | A script whose control fails runs again alone, and fails the tier if it does so again. It was skipped. |
 | the judge's tier | It runs `sim-survivors`, which it had skipped by name. |
+
+## Tenants' requests and the holder of ports
+
+| test | why it was wrong | what replaces it |
+|---|---|---|
+| `test_one_request_more_than_a_tenant_may_have` | It demanded the failure of a call that should wait. | `test_a_tenants_calls_beyond_its_share_wait_their_turn`: that call and all before it must succeed. |
+| the impostors of `test_token.py` and of the audit | The controller's port is now held on every fabric. | They bind with `SO_REUSEPORT`, as the fabric's user may. Their assertions are the same. |
+| the IPv6 case of `test_tenants_ports.py` | It chose its ports by its process id. | It takes ports that are free, and keeps other runs from them. |

@@ -21,3 +21,11 @@ sent within the tenant's share on another host, so this is the crowding of a rec
 
 **A second tester** ran three tenants' all-reduces and aborts, and two tenants' files, while daemons were killed and paused: with lanes on threads, on links of 5 Mbps, and beside hosts of 0.3.0. Nothing failed.
 A tenant with 500 files of short timeouts to a paused host took less than half of the link. The cost showed too: beside a job of weight 256, 500 small files took 12 s, where they had taken 4 s.
+
+## Acknowledgements
+
+They cannot wait for their tenant's turn, since they open windows that all users share at the sender. So the tenant now pays for them with its next data. Its debt is at most eight packets, or its peers could starve its own data.
+
+**Test.** `TenantsLink.AcknowledgementsArePaidForFromTheirTenantsShare`. **Cost.** A tenant that sends and receives at once, beside others, sends less by the bytes of its acknowledgements.
+
+**Left.** A tenant whose acknowledgements alone exceed its share still has them sent. Data then keeps half of the link, as beside any control packets.

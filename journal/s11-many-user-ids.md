@@ -26,3 +26,6 @@ The link's share by owner has no test of its own.
 **Cost.** A shared daemon may have 1,536 clients. A user's containers divide one share of the disk, so one that is now beyond it must remove files before it gets more.
 
 **Still open.** `tests/open_bugs/many_users_take_all_places.py` shows that 950 users keep a newcomer out. Each client takes 64 GiB of the daemon's 128 TiB of addresses, so no daemon can have many more places. The newcomer gets a clear error.
+
+**No mend is possible.** A process has 128 TiB of addresses, so at most 2,048 clients. If more users than that have one each, and each is in a group, the daemon must refuse the next or end a running job, and nothing tells it which job is honest.
+To drop idle connections would pass the script, until its users joined a group.

@@ -18,5 +18,14 @@ and is good once, for 30 s, in one run of one controller. An impostor gets one s
 Now `weft status`, `weft trace` and `weft key` ask the nodes unless the leader has proved itself, `weft status` names the listener, and its keys count as unknown (`test_an_impostor_is_named_and_not_believed`).
 A controller of 0.2.0 cannot be told from an impostor, so this release's `weft status` exits with 1 while one leads, and a standby of 0.2.0 holds up a rotation.
 
-**Why `Bearer` stays open.** A script sends the header before it has heard anything, and no controller runs at that moment, so no code of ours takes part. The header then replays byte for byte, and a controller that refused it would refuse the script too, which 0.4's documents offer.
-Only TLS mends that, and likewise the traffic to etcd, which holds neither key nor token. `tests/open_bugs/bearer_token_goes_to_any_listener.py` shows it.
+## `Bearer` on a fabric that is not shared
+
+A script sends the header before it has heard anything, and no controller runs at that moment. To refuse the header would break scripts that follow 0.4's documents, and a monitor would go on sending it all the same.
+
+**Mend.** The documents and the controller's refusal no longer offer the header. For the scripts that have it, [the holder of ports](tenant-takes-a-port.md) now holds the controller's HTTP port on every fabric, so no other user can listen there.
+
+**Test.** `test_no_other_user_can_listen_for_the_token_of_a_fabric_that_is_not_shared`. It replaces the script of the open bug, whose listener was the fabric's own user, who can read the token anyway.
+
+**Cost.** An idle process on the controller's machine. The impostors in `test_token.py` and in the audit now bind beside the holder.
+
+**Left.** Whoever can read the network sees such a script's header, as it sees payloads and the traffic to etcd, which holds neither key nor token. That needs encryption.

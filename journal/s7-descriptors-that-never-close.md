@@ -42,3 +42,16 @@ Without `/proc` the race remains, but there the daemon can open no tenant's file
 `tests/open_bugs/flush_keeps_a_daemon_from_ending.py` shows it. FUSE is asked at *every* close, also those of a dying process, and no signal ends the wait once its server has read the request. So a second reference elsewhere is no help:
 the file must never enter the daemon's table. It does so in `recvmsg`, before anything is known of it. Only another process that read all tenants' sockets and sources for the daemon would mend that, and it was not built.
 The same would close the last gap for pipes, which lasts from `recvmsg` until the closer process has its reference. Peeking at each message first would close only that one, and was left.
+
+## An attempt: a second process that shares the table of descriptors
+
+A dying process closes nothing while another shares its table. So a helper made by `clone(CLONE_FILES)` could take over every close, and free the ports once the daemon's first thread has gone. A trial outside the daemon killed a process that had a UDP port and a file of `fuse_disk.py`:
+
+| table | unanswered call | it ends | its port is free |
+|---|---|---|---|
+| its own | flush | no | no |
+| shared | flush | yes | yes |
+| shared | a thread's read | **no** | yes |
+| shared | a thread's `fstat` | **no** | yes |
+
+That would pass the script, but not mend its kind. The daemon must examine and read a tenant's source, and a thread in either call keeps it from ending, so that no supervisor starts the next. It was not built into the daemon.

@@ -1,36 +1,24 @@
-"""One client of a tenant has all of its share of requests in flight. A call by its other client fails, where it should wait.
+"""Eight clients of a tenant have all their slots in use. The calls of a ninth soon fail, where they should wait.
 
-Promise (P37): a client may have any number of operations in flight. In the control the first client has half as many.
+Promise (P37): a client may have any number of operations in flight. In the control there are only two clients.
 """
-import numpy
+import os, sys
+from tenantlib import protocol, raw_client, shared_fabric
 
-import fileslib
-from tenantlib import MALLORY, acting_as, shared_fabric
-
-SHARE = 8192
+FIRST_SLOT, CALLS = 1024, 32_000
 
 
-def fails(in_flight: int) -> bool:
-    weft, word = fileslib.package(), numpy.ones(1)
+def fails(clients: int) -> bool:
     with shared_fabric() as fabric:
-        weft.connect(fabric.sock(0)).close()  # Loads the library, from a folder that only root can read.
-        with acting_as(MALLORY):
-            first, second = weft.connect(fabric.sock(0)), weft.connect(fabric.sock(0))
-        with first, second:
-            busy, other = (client.join(client.draw_group_id(), 0, [0, 1], timeout=100) for client in (first, second))
-            for tag in range(in_flight):
-                busy.send(word, 1, tag=tag)
-            busy.find_sender()  # The daemon answers once it has read the sends.
-            try:
-                other.send(word, 1).wait(timeout=2)
-            except (weft.Error, weft.StillPendingError) as error:
-                return "too many operations in flight" in str(error)
-    return False
+        busy = [raw_client(fabric) for _ in range(clients)]
+        for client in busy:
+            # Its other rank on this host is late, so no call starts.
+            assert client.request(protocol.join(os.urandom(16), 0, [0, 0]), 0) == protocol.SUCCEEDED
+            for number in range(CALLS):
+                client.socket.send(protocol.submit(1, FIRST_SLOT + number, number=number))
+            assert client.request(protocol.join(os.urandom(16), 0, [0], member=2), 0) == protocol.SUCCEEDED
+        return "too many operations in flight" in busy[-1].memory.message(FIRST_SLOT)
 
 
-def test() -> bool:
-    assert not fails(SHARE // 2), "the control failed"
-    return fails(SHARE)
-
-
-fileslib.main(test)
+assert not fails(2)
+sys.exit(int(fails(9)))
