@@ -35,6 +35,7 @@ class Line {
   void remove(const Operation& operation);
   void send_to_back(const Operation& operation);
   bool empty() const { return places_.empty(); }
+  size_t size() const { return places_.size(); }
   bool is_idle() const { return awake_.empty(); }
 
   // It may no longer be idle.

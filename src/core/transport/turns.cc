@@ -129,6 +129,7 @@ bool Turns::offer_to_control(Classes::iterator tenant, const SendControl& send_c
 
 // A class that has been waiting goes first, but has saved up nothing meanwhile.
 void Turns::charge(Classes::iterator sender, int packets) {
+  was_out_of_turn_ = false;
   virtual_time_ = std::max(virtual_time_, sender->due);
   const auto owed =
       static_cast<uint64_t>(std::exchange(sender->acks_owed, 0) * kTenantsTimePerPacket);

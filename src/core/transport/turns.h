@@ -58,14 +58,10 @@ class Turns {
   // coming.
   template <typename Transmit>
   bool offer(Transmit transmit, const SendControl& send_control) {
-    if (offer_out_of_turn(transmit)) return true;
-    for (const auto& [user, tenant] : tenants_) {
-      if (offer_early_to_tenant(tenant, transmit, send_control)) return true;
-    }
-    return find_taker([&](Classes::iterator each) {
-      return each->groups != nullptr ? offer_to_tenant(each, transmit, send_control)
-                                     : offer_to_group(each, transmit).has_value();
-    });
+    // A crowd of starved operations would take the link and every opening of a window for seconds.
+    const bool gives_way = was_out_of_turn_ && first_.size() > Crowd::kFew;
+    if (!gives_way && offer_out_of_turn(transmit)) return true;
+    return offer_in_turn(transmit, send_control) || (gives_way && offer_out_of_turn(transmit));
   }
 
  private:
@@ -85,6 +81,17 @@ class Turns {
   };
   using Classes = std::list<Class>;
   using InOrder = std::map<std::pair<uint64_t, int64_t>, Classes::iterator>;  // By due and number.
+
+  template <typename Transmit>
+  bool offer_in_turn(Transmit& transmit, const SendControl& send_control) {
+    for (const auto& [user, tenant] : tenants_) {
+      if (offer_early_to_tenant(tenant, transmit, send_control)) return true;
+    }
+    return find_taker([&](Classes::iterator each) {
+      return each->groups != nullptr ? offer_to_tenant(each, transmit, send_control)
+                                     : offer_to_group(each, transmit).has_value();
+    });
+  }
 
   template <typename Takes>
   bool find_taker(Takes takes) {
@@ -110,6 +117,7 @@ class Turns {
     if (taker->use == Use::kSentData) {
       charge(class_of_.at(taker->operation), taker->packets);
       first_.remove(*taker->operation);
+      was_out_of_turn_ = true;
     }
     return *taker;
   }
@@ -189,6 +197,7 @@ class Turns {
   void put_off(Classes::iterator sender, uint64_t time);
 
   Line first_;
+  bool was_out_of_turn_ = false;  // The latest data that was charged for.
   std::unordered_map<const Operation*, Classes::iterator> class_of_;
   std::map<UserId, Classes::iterator> tenants_;
   std::map<std::optional<GroupId>, Classes::iterator> groups_;

@@ -24,21 +24,25 @@ class OthersCrowd : public testing::TestWithParam<Spread> {
     return request;
   }
 
+  static OperationId id_in_crowd(uint32_t number) {
+    return GetParam() == Spread::kOverTags ? OperationId{1, send_sequence(0, 1, number, 0)}
+                                           : OperationId{number, 0};
+  }
+
   // Its receiver is late.
   void start_crowd(Duration unreachable_timeout = Duration::max()) {
     for (uint32_t number = 1; number <= kCrowd; ++number) {
-      const OperationId id = GetParam() == Spread::kOverTags
-                                 ? OperationId{1, send_sequence(0, 1, number, 0)}
-                                 : OperationId{number, 0};
-      Request request = end_of_message(0, 1, id, kCrowdsClient);
+      Request request = end_of_message(0, 1, id_in_crowd(number), kCrowdsClient);
       request.unreachable_timeout = unreachable_timeout;
       hosts_.host(0).submit(std::move(request), hosts_.now());
     }
   }
 
-  void start_other(HostId to) {
+  void start_other(HostId to, UserId user = kOperator) {
     for (const HostId at : {HostId{0}, to}) {
-      hosts_.host(at).submit(end_of_message(at, to, kOther, kOtherClient), hosts_.now());
+      Request request = end_of_message(at, to, kOther, kOtherClient);
+      request.user = user;
+      hosts_.host(at).submit(std::move(request), hosts_.now());
     }
   }
 
@@ -63,6 +67,23 @@ TEST_P(OthersCrowd, DoesNotKeepAnOpenBehindItsOwn) {
   start_crowd();
   start_other(1);
   hosts_.run_for(30ms);
+  EXPECT_TRUE(hosts_.has_succeeded(0, kOther));
+}
+
+TEST_P(OthersCrowd, DoesNotTakeEveryTurnWhenItIsStarved) {
+  constexpr GroupId kStarved = 3000;
+  hosts_.limit_link(0, hosts_.settings().slot_bytes());
+  for (uint32_t number = 1; number <= kStarved; ++number) {
+    for (const HostId at : {0, 1}) {
+      Request request = end_of_message(at, 1, id_in_crowd(number), kCrowdsClient);
+      (at == 0 ? request.schedule.outgoing : request.schedule.incoming) =
+          hosts_.streams(1 - at, 1, 100);
+      hosts_.host(at).submit(std::move(request), hosts_.now());
+    }
+  }
+  hosts_.run_for(3s);
+  start_other(1, 2001);
+  hosts_.run_for(100ms);
   EXPECT_TRUE(hosts_.has_succeeded(0, kOther));
 }
 
