@@ -251,3 +251,21 @@ def test_a_file_that_was_admitted_is_resumed(disk):
     (disk.state / "other").write_bytes(bytes(DISK * 6 // 10))
     disk.restart_receiver()
     assert request.wait() == OK
+
+
+def test_the_records_of_a_tenants_transfers_count_after_its_files_have_gone(disk: SmallDisk) -> None:
+    def is_refused_for_records() -> bool:
+        sends = [disk.send(MALLORY, f"again{number}", 1) for number in range(50)]
+        refusals = []
+        for send in sends:
+            try:
+                send.wait()
+            except Failure as failure:
+                refusals.append(str(failure))
+        assert disk.used() < DISK * 2 // 3
+        return any("the records of its transfers" in each for each in refusals)
+
+    wait_for(is_refused_for_records, "a refusal")
+    disk.restart_receiver()
+    assert not disk.takes(MALLORY, "later", DISK // 16)
+    assert disk.takes(ALICE, "hers", DISK // 16)

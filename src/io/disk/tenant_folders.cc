@@ -61,6 +61,8 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
       return added;
     }
     ledger.held_bytes += size + kBytesBesideFile;
+    records_.add(tenant);
+    ledger.record_bytes += RecordCounts::kBytesAtFirst;
   }
   ledger.tenants.insert(tenant);
   if (ledger.arriving.emplace(file, size).second) {
@@ -102,9 +104,8 @@ Status TenantFolders::admit(UserId tenant, Ledger& own, const std::string& folde
                             uint64_t missing) {
   const auto has_room = [&] {
     const uint64_t unused = unused_bytes();
-    return missing <= unused &&
-           is_within_share(tenant, own.held_bytes + own.other_bytes + (size - missing), unused,
-                           missing + kBytesBesideFile);
+    return missing <= unused && is_within_share(tenant, own.bytes() + (size - missing), unused,
+                                                missing + kBytesBesideFile);
   };
   own.take_walk({});
   if (!own.is_counted || own.arriving.size() >= kUsualMostArriving) count(own, folder);
@@ -117,6 +118,12 @@ Status TenantFolders::admit(UserId tenant, Ledger& own, const std::string& folde
   // Others' figures matter too: their files may have arrived long ago, and have been removed since.
   for (auto& [share, ledger] : ledgers_) count(ledger, &ledger == &own ? folder : "");
   if (has_room()) return {};
+  if (own.record_bytes > own.held_bytes && own.record_bytes > size) {
+    return Error{ErrorCode::kStorage,
+                 fmt::format("with the records of its transfers, user {} would hold more of the "
+                             "disk than it leaves free; those shrink within two days",
+                             tenant)};
+  }
   if (own.held_bytes + own.other_bytes == 0) {
     return Error{ErrorCode::kStorage,
                  fmt::format("with this file alone, user {} would hold more of the disk than it "
@@ -144,7 +151,11 @@ void TenantFolders::count(Ledger& ledger, const std::string& folder_to_walk) {
   count_promises(ledger);
   // Each further id has folders of its own, which stay when its files have gone.
   ledger.held_bytes = (std::max<size_t>(ledger.tenants.size(), 1) - 1) * kBytesBesideFile;
-  for (const UserId tenant : ledger.tenants) ledger.held_bytes += held_.count(tenant);
+  ledger.record_bytes = 0;
+  for (const UserId tenant : ledger.tenants) {
+    ledger.held_bytes += held_.count(tenant);
+    ledger.record_bytes += records_.bytes_of(tenant);
+  }
   if (!folder_to_walk.empty()) walk_folders(ledger, (state_ / folder_to_walk).parent_path());
   ledger.next_count = std::max(ledger.next_count, start - kMostRestSaved) +
                       kRestAfterCounting * (Clock::now() - start);

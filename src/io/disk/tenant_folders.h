@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <filesystem>
 #include <future>
@@ -12,6 +13,7 @@
 #include "core/base/users.h"
 #include "core/files/file_request.h"
 #include "io/disk/held_files.h"
+#include "io/disk/record_counts.h"
 #include "io/disk/thread_pool.h"
 #include "io/subordinate_ids.h"
 
@@ -25,7 +27,9 @@ namespace weft {
 class TenantFolders {
  public:
   explicit TenantFolders(std::filesystem::path state)
-      : state_(std::move(state)), held_(state_ / kHeldFolder, state_ / kTenantsFolder) {}
+      : state_(std::move(state)),
+        held_(state_ / kHeldFolder, state_ / kTenantsFolder),
+        records_(state_ / "transfers/counts") {}
 
   // See Directory::assign. It blocks. The error is kUnavailable until the tenant's folder has been
   // walked once, since only that finds the files which an earlier daemon kept no link to.
@@ -46,6 +50,7 @@ class TenantFolders {
     uint64_t promised_bytes = 0;               // What those files have yet to take of the disk.
     uint64_t held_bytes = 0;                   // Of its HeldFiles, at their whole sizes.
     uint64_t other_bytes = 0;                  // Whatever else lies in its folder.
+    uint64_t record_bytes = 0;                 // Of the records of all its transfers.
     bool is_counted = false;
     bool is_walked = false;
     Clock::time_point next_count;
@@ -54,6 +59,9 @@ class TenantFolders {
     ThreadPool walker{1};
     std::future<uint64_t> walk;
     void take_walk(Clock::duration patience);
+
+    // A file that is held counts with its records, so only their excess is added.
+    uint64_t bytes() const { return std::max(held_bytes, record_bytes) + other_bytes; }
   };
 
   std::filesystem::path links_of(UserId tenant) const;
@@ -67,6 +75,7 @@ class TenantFolders {
 
   std::filesystem::path state_;
   HeldFiles held_;
+  RecordCounts records_;
   std::optional<SubordinateIds> subordinate_ids_;  // From the first file on.
   std::map<UserId, Ledger> ledgers_;
 };
