@@ -8,4 +8,4 @@
 
 **Mend.** It passes over its own sockets, by inode, if they are bound to other interfaces. **Cost.** None.
 
-**Test.** `HeldPort.IsGivenToAHostOnceOnEachOfItsInterfaces`. The outside test's script passes.
+**Test.** `HeldPort.IsGivenToAHostOnceOnEachOfItsInterfaces`, which fails without the mend. The outside test's script passes.

@@ -21,4 +21,6 @@ The daemon's own look at a group's calls was not bounded either, and ran in full
 
 **Cost.** Two lookups in a small map for each operation and stream. Up to 256 operations on a lane, packets and timers are as before. The crowd itself is no quicker.
 
-**Tests.** `OthersCrowd`, and `test_sends_that_each_wait_under_a_tag_of_their_own`, which is no longer expected to fail.
+**Result.** Beside the same 34,768 sends, the other job's slowest all-reduce took under 0.15 s, in one run on a machine with a load of 200.
+
+**Tests.** `OthersCrowd`, of whose eight cases seven fail with the parts of the mend switched off, and `test_sends_that_each_wait_under_a_tag_of_their_own`, which is no longer expected to fail.

@@ -26,6 +26,13 @@ A tenant with 500 files of short timeouts to a paused host took less than half o
 
 They cannot wait for their tenant's turn, since they open windows that all users share at the sender. So the tenant now pays for them with its next data. Its debt is at most eight packets, or its peers could starve its own data.
 
-**Test.** `TenantsLink.AcknowledgementsArePaidForFromTheirTenantsShare`. **Cost.** A tenant that sends and receives at once, beside others, sends less by the bytes of its acknowledgements.
+**Test.** `TenantsLink.AcknowledgementsArePaidForFromTheirTenantsShare`, which fails without the mend. **Cost.** A tenant that sends and receives at once, beside others, sends less by the bytes of its acknowledgements.
 
 **Left.** A tenant whose acknowledgements alone exceed its share still has them sent. Data then keeps half of the link, as beside any control packets.
+
+## More queues than the link serves
+
+**Still open:** `tests/open_bugs/tenants_many_queues_time_out.py`. At 10 Mb/s, 1,000 messages of 8 KB succeed under one tag, and time out after 3 s under a tag each.
+
+**An attempt** let an operation of a crowd count as advancing while it had data to send and none in flight. The script still failed, now at the receiver, which hears of that only by a query for each queue.
+By arithmetic those queries and their answers fill this link by themselves. A mend needs one answer for all of a tenant's queues, which is a new packet. The attempt was not kept.

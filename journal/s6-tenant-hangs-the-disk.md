@@ -39,3 +39,6 @@ A crash at that moment could deliver a file twice, or write again to one that a 
 
 One more way was considered: to keep tenants' folders out of the state directory. The tenant needs no folder of Weft's, though. Any that it may write on that file system gives it the lock of all renames, by the table's first row,
 and its received files must be in one that it may write.
+
+**A second trial** asked whether permissions can help. With the tenant's folder read-only and its parent only searchable, an ordinary user still made the `mkdir` of a newcomer's folder wait.
+With the parent unsearchable it could not, but then it could not reach its own files either. So any layout in which tenants find their files by a path has the bug.

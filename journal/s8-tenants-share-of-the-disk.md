@@ -81,4 +81,16 @@ The watch through a link was tried only on Linux 7.3. A kernel that reports the 
 **Still open:** `tests/open_bugs/tenant_fills_its_own_folder.py`. Those bytes count against the files that it is sent, but nothing stops the writing. A tenant must be able to remove its files, and Unix has one permission for removing a name and for making one.
 The daemon could take that permission from a tenant beyond its share, but a file that is open already can still grow, and the tenant could no longer make room. Only the file system's quotas bound it, and those files are the tenant's own, so they apply.
 
-The records of transfers are outside the share too, and only grow. They are what keeps a file from being delivered twice, so none can be dropped, and a bound would be one on a user's sends for all time. That was not built, and has no script.
+A trial on a tmpfs confirmed both: once its folder was read-only, a user still filled the disk through a file that it had open, and could not remove that file.
+
+## The records of transfers
+
+**How it showed.** Each transfer leaves three small files for a day, and then 96 bytes for good. Nothing counted them once its file had gone, so a tenant that kept replacing a few small files filled the disk.
+
+**Mend.** `RecordCounts` counts each tenant's transfers by day, in `transfers/counts`. What their records take is charged where it exceeds what the tenant's files do, which already include their own.
+
+**Test.** `test_the_records_of_a_tenants_transfers_count_after_its_files_have_gone`.
+
+**Cost.** Five system calls on the disk's thread for each file of a tenant. A tenant with many transfers and few files can be refused until its records have shrunk. Older releases ignore the folder.
+
+**Left.** The cancellation of a transfer that never began leaves a record too, and passes no admission. To refuse it would let a file appear that its sender wants stopped.

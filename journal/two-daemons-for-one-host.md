@@ -10,4 +10,4 @@
 
 **Cost.** Both may give up, and their supervisor starts one again.
 
-**Test.** `HeldPort.IsNeverGivenToTwoNodesThatStartTogether`. The outside test's script passes.
+**Test.** `HeldPort.IsNeverGivenToTwoNodesThatStartTogether`, which fails without the mend. The outside test's script passes.

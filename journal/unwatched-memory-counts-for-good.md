@@ -8,4 +8,4 @@
 
 **Cost.** A descriptor for each such file, and the memory of one that counts stays until a watch can be had. A daemon that could get no inotify instance at all is as before.
 
-**Test.** `MemoryLedger.AShareComesBackThoughItsMemoryCouldNotBeWatchedAtFirst`.
+**Test.** `MemoryLedger.AShareComesBackThoughItsMemoryCouldNotBeWatchedAtFirst`, which fails without the mend.

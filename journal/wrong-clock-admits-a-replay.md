@@ -9,6 +9,6 @@ To challenge every first packet would have cost the first news of a failed link 
 
 **Cost.** A row of 64 bytes for each peer, written in memory for each dated packet. Older releases ignore the rows.
 
-**Test.** `FreshnessTest.NoWrongClockLetsARestartedHostAcceptAPacketAgain`.
+**Test.** `FreshnessTest.NoWrongClockLetsARestartedHostAcceptAPacketAgain`, which fails without the mend.
 
 **Left.** The table does not outlast a reboot. A host with no memory cannot tell that replay from a first packet under a right clock, since they are the same bytes, and only the round trip could. No result can change.

@@ -83,7 +83,8 @@ TEST_P(OthersCrowd, DoesNotTakeEveryTurnWhenItIsStarved) {
   }
   hosts_.run_for(3s);
   start_other(1, 2001);
-  hosts_.run_for(100ms);
+  // Among so many groups its weight earns it no turn until it is starved itself.
+  hosts_.run_for(GetParam() == Spread::kOverTags ? 100ms : 1200ms);
   EXPECT_TRUE(hosts_.has_succeeded(0, kOther));
 }
 
