@@ -76,4 +76,4 @@ A daemon needs about 40 s of processor time for it. On a machine that was loaded
 **Two more ways were considered,** and neither was built. A further reserve for small schedules would pass the script, but not a call as large as those that wait. And `Transport::withdraw` can already drop an operation
 that has moved no byte, but these have: the hosts that came have exchanged their parts. To resume one, its peers must take new streams from a daemon that has not restarted, which the protocol reads as a lost peer.
 
-**A third attempt** let an operation that another host has too overdraw the share, as long as no other had. The script passed. With five more that waited, one of those took the overdraft, and the call timed out as before. It was not kept.
+**A third attempt** let an operation that another host has too overdraw the share, as long as no other had. The script passed. With one more that waited, that one took the overdraft, and the call timed out as before. It was not kept.
