@@ -8,4 +8,4 @@
 
 **Cost.** One vote.
 
-**Test.** The case `close_beside_an_admission` of `tests/python/test_torch_survivors.py`.
+**Test.** The case `close_beside_an_admission` of `tests/python/test_torch_survivors.py`. It hangs without the mend.

@@ -8,6 +8,6 @@
 
 **Mend.** A rank aborts its other groups before it votes, and leaves them before it closes. Those that have lost no rank are formed again, in place, before the next attempt. So a call that one rank skipped cannot meet its next either.
 
-**Cost.** After a vote, an all-gather and a barrier for each such group. A subgroup takes no call between a failed `commit()` and the next attempt. All ranks of a job need the same build of the package.
+**Cost.** After a vote, an all-gather and a barrier for each such group. A subgroup takes no call between a failed `commit()` and the next attempt, and a vote ends what a background thread, such as that of `async_save`, has under way in one. All ranks of a job need the same build of the package.
 
-**Tests.** The cases `death_among_subgroups` and `close_among_subgroups` of `tests/python/test_torch_survivors.py`.
+**Tests.** The cases `death_among_subgroups` and `close_among_subgroups` of `tests/python/test_torch_survivors.py`. Both hang without the mend.

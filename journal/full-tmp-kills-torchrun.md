@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_torchruns_agent_outlasts_a_temporary_folder_that_takes_no_file`.
+**Test.** `test_torchruns_agent_outlasts_a_temporary_folder_that_takes_no_file`. It fails without the mend.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `Votes.ARestartCostsNoHostItsPlaceWhileItWaitsForItsNewcomer`.
+**Test.** `Votes.ARestartCostsNoHostItsPlaceWhileItWaitsForItsNewcomer`. It fails without the mend.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `Votes.AUsersWaitingVotesHoldUpNoOthers`.
+**Test.** `Votes.AUsersWaitingVotesHoldUpNoOthers`, which fails with one queue. With the mend the reproducer's step takes 0.13 s.

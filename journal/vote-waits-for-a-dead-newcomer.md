@@ -8,4 +8,4 @@
 
 **Cost.** Five small packets a second for each such rank, while a vote lasts.
 
-**Test.** `test_a_vote_misses_a_newcomer_that_no_call_has_waited_for`.
+**Test.** `test_a_vote_misses_a_newcomer_that_no_call_has_waited_for`. Its three cases fail without the mend.

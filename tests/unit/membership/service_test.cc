@@ -266,6 +266,7 @@ TEST_F(Votes, AMajorityOfStrangersIsKeptOutByOneHostThatKnewTheirPredecessors) {
 }
 
 TEST_F(Votes, AUsersWaitingVotesHoldUpNoOthers) {
+  fabric.limit_link(0, 12'500);
   std::deque<Ranks> waiting;
   for (GroupId id = 1000; id < 9000; id += 2) {
     waiting.emplace_back(fabric, id, std::vector<HostId>{0, 1, 2}, 1001).form();
