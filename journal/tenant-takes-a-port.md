@@ -16,4 +16,4 @@ on the same machine. So an IPv4 address is held in its mapped form, and only an 
 
 **Cost.** One idle process on each machine of a shared service. Other users cannot have those ports on any IPv6 address of a machine whose fabric uses IPv6.
 
-**Left.** A tenant's process that runs before the holder, as the machine starts, can still be first. Only a privileged port or a policy of the kernel's can prevent that. A kernel without IPv6 holds nothing, and the holder's log says so.
+**Left.** A tenant's process that runs before the holder, as the machine starts, can still be first: `tests/open_bugs/tenant_is_first_at_a_port.py`. Only a privileged port or a policy of the kernel's can prevent that. A kernel without IPv6 holds nothing, and the holder's log says so.
