@@ -53,5 +53,4 @@ Acknowledgements that arrive by another port show that the host runs, so the ver
 
 The price is that a stall of only one port's queue, of under 1 ms, can get that port failed until its probation. Where `stall_allowance` is longer, as on processes, nothing changes.
 
-**It has not been kept yet.** It redraws every seed and scenario that has planes, and was not run on `sim-planes-faults`. It passed the 16 worlds with planes, and CI's 5,436 seeds of `--planes` and `--combined`.
-With it, seed 1116 of `--combined` passes, and seed 1390 of `--planes` fails in another way: its timeout comes 8 round trips early, of 126.
+**The test** is `DeadLeaf.*`, whose step took 1.52 with the wait. Short steps are still open: `tests/open_bugs/dying_leaf_slows_its_step.py`.

@@ -48,8 +48,11 @@ class CableMonitor {
   // The latest probes to this host's leaf and back have been lost, the last after `time`.
   bool has_lost_leaf_since(Instant time) const;
 
-  // Of the host's own cable: when anything last crossed it both ways.
-  void note_answer(Instant at) { answered_at_ = at; }
+  // Of the host's own cable: when anything last crossed it both ways, and any other of its cables.
+  void note_answers(Instant at, Instant by_other_port_at) {
+    answered_at_ = at;
+    other_port_answered_at_ = by_other_port_at;
+  }
 
   ProbeRate rate(Instant now) const;
 
@@ -190,6 +193,7 @@ class CableMonitor {
   Instant lost_at_;      // The last time that data or a probe was.
   Instant own_loss_at_ = Instant::min();
   Instant answered_at_ = Instant::min();
+  Instant other_port_answered_at_ = Instant::min();
   Instant active_at_;
 };
 

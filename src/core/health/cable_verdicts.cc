@@ -193,7 +193,8 @@ bool CableMonitor::may_be_own_loss(Direction direction) const {
 
 // Probes are given up early, to keep them moving, so a verdict waits for any that were only late.
 // Unless later ones have come through, a switch that is a process may merely be stalled. So may the
-// host's kernel, which only the control would show, and a host's own cable has none.
+// host's kernel, which only the control would show, and a host's own cable has none but the host's
+// other ports. With those, a collective keeps to a plan for all ports until the verdict.
 Instant CableMonitor::confirmed_at() const {
   Instant latest = Instant::min();
   for (const Direction direction : Loops::kDirections) {
@@ -201,8 +202,10 @@ Instant CableMonitor::confirmed_at() const {
     if (link.phase != LinkPhase::kConfirming) continue;
     if (link.awaits_loss) return kNever;
     const bool is_flowing = detectors_[kSmall].crossed_at(direction) >= link.since;
+    const bool may_be_host =
+        up_.touches_host() && other_port_answered_at_ < link.since + timing_.probe_return;
     const Duration stall =
-        std::max(settings_.stall_allowance, up_.touches_host() ? timing_.host_stall : 0s);
+        std::max(settings_.stall_allowance, may_be_host ? timing_.host_stall : 0s);
     const Duration wait = std::max(patience() - timing_.probe_return, is_flowing ? 0s : stall);
     latest = std::max(latest, link.since + lateness_ + wait);
     // While answers still come out of a slow cable's queue, the probes may be behind them.

@@ -157,6 +157,10 @@ bool Prober::is_own_cable_silent() const {
   });
 }
 
+void Prober::note_answer_by_other_port(Instant at) {
+  other_port_answered_at_ = std::max(other_port_answered_at_, at);
+}
+
 // A sender that hears nothing would ask others to probe, through the very cable that is out.
 void Prober::note_unanswered(Instant now) {
   if (!has_had_answer_since(now - timing_.probe_patience)) monitor_of(map_.own_cable(), now);
@@ -258,7 +262,7 @@ std::vector<LinkState> Prober::advance(Instant now) {
   std::vector<LinkState> verdicts = std::exchange(news_, {});
   bool suspects_own_cable = false;
   const auto own = monitors_.find(map_.own_cable());
-  if (own != monitors_.end()) own->second.note_answer(answered_at_);
+  if (own != monitors_.end()) own->second.note_answers(answered_at_, other_port_answered_at_);
   for (auto& [up, monitor] : monitors_) {
     if (own != monitors_.end()) monitor.note_own_loss(own->second.probe_lost_at());
     for (const LinkState& finding : monitor.advance(now)) {

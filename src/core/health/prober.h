@@ -42,6 +42,7 @@ class Prober {
 
   // Something has crossed this host's cable both ways: a probe, or a packet and its answer.
   void note_answer(Instant now) { answered_at_ = now; }
+  void note_answer_by_other_port(Instant at);
   void note_unanswered(Instant now);
   bool has_had_answer_since(Instant time) const { return answered_at_ >= time; }
 
@@ -77,6 +78,7 @@ class Prober {
   uint32_t routine_checks_ = 0;
   uint32_t checks_for_others_ = 0;
   Instant answered_at_ = Instant::min();
+  Instant other_port_answered_at_ = Instant::min();
 
   // Of the probe that left last, among those that are back.
   Instant last_sent_at_ = Instant::min();

@@ -64,8 +64,8 @@ class PathTable {
   Grade grade(HostId destination);
   uint32_t revision() const { return revision_; }
 
-  // The verdict on a dead port waits out Timing::host_stall. Meanwhile its plane must not outrank
-  // one that is only slow or lossy.
+  // The verdict on a dead port may wait out Timing::host_stall. Meanwhile its plane must not
+  // outrank one that is only slow or lossy.
   void set_silent(bool is_silent);
   bool is_silent() const { return is_silent_; }
 

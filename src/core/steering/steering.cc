@@ -339,6 +339,9 @@ void Steering::expire(Instant now) {
   renew_lease(now);
   path_checker_.expire(now);
   reporter_.expire(now);
+  for (const Steering& other : planes_) {
+    if (&other != this) prober_.note_answer_by_other_port(other.acknowledged_at_);
+  }
   announce(prober_.advance(now), now);
   announce(own_cable_.advance(now), now);
   follow_changes(now);

@@ -82,6 +82,7 @@ class Steering final : public LaneSteering {
   // Probes, loss reports, notices and path checks.
   void receive(const Packet& packet, Instant now, Instant arrived_at);
   void note_acknowledgement(Instant now) {
+    acknowledged_at_ = now;
     // With several planes, it may answer a packet that left by another.
     if (map_.has_other_planes()) return;
     prober_.note_answer(now);
@@ -151,7 +152,8 @@ class Steering final : public LaneSteering {
   Instant idle_check_at_ = kNever;
   Instant reminder_at_ = kNever;  // For announcing that this host or its leaf is cut off.
   int reminders_ = 0;
-  uint16_t comparisons_ = 0;   // By other planes.
+  uint16_t comparisons_ = 0;  // By other planes.
+  Instant acknowledged_at_ = Instant::min();
   bool was_cut_off_ = false;   // And nothing has crossed its cable since.
   std::set<LeafId> lost_too_;  // Where the latest reminder has met hosts without this plane.
   Instant lease_ = kNever;

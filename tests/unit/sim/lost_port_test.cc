@@ -13,6 +13,14 @@ TEST(LostPorts, OfAHostAndThenOfARackCostAutoLittle) {
   EXPECT_LT(slowdown_of(result), 1.25);
 }
 
+TEST(DeadLeaf, CostsItsStepLittleSinceOtherPortsShowThatNoHostHasStalled) {
+  const ScenarioResult result = simulate(
+      "fabric = {planes = 2, leaves = 8, spines = 4, hosts_per_leaf = 2, link_rate = '100Gbps'}\n"
+      "job = [{name = 'a', kind = 'allreduce', size = '64MiB'}]\n"
+      "fault = [{kind = 'kill', node = 'leaf3', at = '1ms'}]");
+  EXPECT_LT(slowdown_of(result), 1.3);
+}
+
 TEST(HostsWithNoCommonPlane, AreInOneAllReduceOfAnySize) {
   for (const char* job : {"size = '8B', start = '3ms'", "size = '100KB', start = '3ms'",
                           "size = '8MiB'", "size = '8MiB', hosts = '0-2'"}) {
