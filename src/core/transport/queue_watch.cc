@@ -100,6 +100,7 @@ Status QueueWatch::look(Operation& first, const QueueDeadline& deadline, Instant
   }
   timeout_ = deadline.timeout();
   idle_since_ = deadline.last_progress().counted_from();
+  advanced_at_ = deadline.last_progress().at;
   const AwaitedPeers awaited = first.awaited_peers();
   if (deadline.last_progress().at > resumed_at_ ||
       now > resumed_at_ + kRoundsOfAWarning * round()) {
@@ -295,7 +296,9 @@ void QueueWatch::ask(Operation& first, const AwaitedPeers& awaited, Instant now)
   for (const HostId host : hosts) {
     peers_.try_emplace(host, Peer{{{host}, self}}).first->second.is_asked = true;
   }
-  if (!hosts.empty() && !is_backlogged) {
+  // A choked link is spared the echo, unless it may be dead: every peer would then be blamed for
+  // it.
+  if (!hosts.empty() && (!is_backlogged || context_->steering.is_held_to_be_mute(self))) {
     hosts.push_back(self);
   }
   // Rounded up, so that hosts whose timeouts are much the same keep their own pace.
@@ -337,7 +340,8 @@ bool QueueWatch::suspects(HostId peer) const {
 }
 
 // Ranks that are late may be waiting in another group, for a host that is unreachable. But one that
-// has only lately become so did not cause the stall.
+// has only lately become so did not cause the stall. And one that answers now and then, as behind a
+// choked cable, is no reason for ranks to stay away.
 QueueWatch::Certainty QueueWatch::certainty_of(const Evidence& evidence) const {
   const Suspect& suspect = evidence.suspect;
   if (suspect.lasted == 0s || suspect.symptom == Symptom::kBusy) {
@@ -352,9 +356,9 @@ QueueWatch::Certainty QueueWatch::certainty_of(const Evidence& evidence) const {
   const Duration long_enough = std::min(
       std::max(kUntilUnreachable, kRoundTripsUntilUnreachable * context_->timing.round_trip),
       unreachable_timeout_);
-  const bool is_long = suspect.lasted >= long_enough ||
-                       (suspect.lasted >= round() && evidence.in_all >= timeout_ / 2);
-  return is_long ? Certainty::kUnreachable : Certainty::kPossible;
+  if (suspect.lasted >= long_enough) return Certainty::kUnreachable;
+  if (suspect.lasted < round() || evidence.in_all < timeout_ / 2) return Certainty::kPossible;
+  return suspect.lasted >= timeout_ / 2 ? Certainty::kUnreachable : Certainty::kOnAndOff;
 }
 
 // The surest suspect, and of those the one that has held the queue up for longest.
@@ -402,8 +406,10 @@ void QueueWatch::warn(Operation& first, const Evidence& culprit, Instant now) {
       certainty == Certainty::kUnreachable ||
       (certainty == Certainty::kLost && suspect.lasted >= kRoundsOfAWarning * round());
   const bool is_seen_here = suspect.host == context_->self || suspects(suspect.host);
+  // Those who wait for this host have not begun afresh at its restart, and may have less patience.
+  const bool is_half_over = now >= advanced_at_ + std::min(timeout_, askers_timeout_) / 2;
   if (!is_seen_here || suspect.symptom == Symptom::kBusy || suspect.lasted < round() ||
-      (!is_lasting && now < idle_since_ + timeout_ / 2)) {
+      (!is_lasting && !is_half_over)) {
     return;
   }
   for (const auto& [host, warning] : news_->warnings) {
@@ -514,7 +520,7 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
 bool QueueWatch::blame_unreachable_host(Error& timeout) const {
   const std::optional<Evidence> culprit = find_culprit(/*believes_warnings=*/true);
   if (!culprit || !culprit->suspect.is_unreachable() ||
-      certainty_of(*culprit) < Certainty::kUnreachable) {
+      certainty_of(*culprit) == Certainty::kPossible) {
     return false;
   }
   timeout.message += but_first(culprit->witness, weft::describe(culprit->suspect));

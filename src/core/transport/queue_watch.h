@@ -83,7 +83,7 @@ class QueueWatch {
     Instant answered = Instant::min();
   };
 
-  enum class Certainty { kPossible, kLate, kUnreachable, kLost };
+  enum class Certainty { kPossible, kOnAndOff, kLate, kUnreachable, kLost };
 
   Duration round() const;
   Duration between_queries() const;
@@ -107,6 +107,7 @@ class QueueWatch {
   Duration unreachable_timeout_;
   Duration askers_timeout_ = Duration::max();
   Instant idle_since_;
+  Instant advanced_at_;  // Earlier than that, if this host has restarted since.
 
   // What an earlier daemon had seen of an unreachable host. It counts on if this one sees the same.
   std::optional<Suspect> inherited_;

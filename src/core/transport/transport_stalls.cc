@@ -67,6 +67,11 @@ void Transport::receive_query(const ProgressQuery& query, HostId asker, Instant 
         dependency && operations_.contains(*dependency)) {
       return answer_from_queue(*dependency, query, asker, now);
     }
+    // Ranks that are further on in this very queue will never come back to the call.
+    if (first != operations_.end() && are_in_one_queue(asked, first->first) &&
+        !superseded_.contains(asked)) {
+      return reply(kAbsent, {}, kOperator);
+    }
     const auto news = news_.find(asked.group);
     if (news != news_.end()) news->second.kept_waiting[asker] = now;
     return reply(news != news_.end() ? kBusy : kAbsent, {}, kOperator);
