@@ -662,3 +662,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Beside the holder of ports, two daemons for one host could both start](two-daemons-for-one-host.md)
 - [The holder of ports kept a node that went back to 0.4.0 from starting](holder-keeps-0.4.0-down.md)
 - [Where the recorded holes in security stand](where-the-holes-in-security-stand.md)
+- [A timeout named the wrong host](timeout-names-the-wrong-host.md)
+- [A busy host called a sound link too slow](busy-host-calls-a-link-too-slow.md)

@@ -402,7 +402,9 @@ Packet CableMonitor::next_probe(Instant now) {
   active_at_ = now;
   if (is_mid_train() ||
       (meter_ && meter_->has_probe(now) && (small_owed_ == 0 || meter_->may_be_too_slow()))) {
-    return meter_->next_probe(map_.self(), now);
+    Packet probe = meter_->next_probe(map_.self(), now);
+    if (settings_.shape.planes > 1) meter_->allow_for_slow_departure(now);
+    return probe;
   }
   // Only a full-size probe can clear a link, so those are never left out for long.
   const bool is_full_fast = rate_of(kFull, now) == ProbeRate::kFast;

@@ -66,6 +66,16 @@ Packet RateMeter::next_probe(NodeId self, Instant now) {
   return make_probe(self, routes[rounds_ % routes.size()], id_, number_of(sent_++), length_);
 }
 
+// A train that has left far apart arrives so over any link, and the control may have had a quieter
+// moment. So its departure counts as a control too.
+void RateMeter::allow_for_slow_departure(Instant now) {
+  if (sent_ < train_length()) return;
+  const Duration leaving = (now - left_at_) * (timing_.probe_train - 1) / (train_length() - 1);
+  if (leaving > scaled(nominal(), kMayBeTooSlowAbove)) {
+    slowest_control_ = std::max(slowest_control_, leaving);
+  }
+}
+
 // A train that returns out of order measures nothing, and is left to time out.
 void RateMeter::probe_returned(uint64_t number, Instant arrived_at, Instant now) {
   const uint64_t expected = number_of(returned_);

@@ -26,6 +26,10 @@ class RateMeter {
   bool has_probe(Instant now) const { return !is_over_ && sent_ == 0 && now >= deadline_; }
 
   Packet next_probe(NodeId self, Instant now);
+
+  // To be called after next_probe(), where other ports can keep the processor from this one.
+  void allow_for_slow_departure(Instant now);
+
   void probe_returned(uint64_t number, Instant arrived_at, Instant now);
 
   Instant deadline() const { return is_over_ ? kNever : deadline_; }

@@ -72,5 +72,10 @@ TEST(PartedHosts, PassBarriersWhileOnlySomeHaveTheNews) {
   }
 }
 
+// Its other ports keep the processor busy, so its trains of probes leave far apart.
+TEST(BusyHost, CallsNoSoundLinkTooSlow) {
+  expect_every_promise_kept(draw_combined_plan(2443));
+}
+
 }  // namespace
 }  // namespace weft::soak
