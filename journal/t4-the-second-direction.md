@@ -49,3 +49,16 @@ We did not bisect. By reading, those rules are older, and 0.4 only drew other pr
 **The mend.** Once four more packets of data have been lost that no other link explains, it takes 800 returns in a row. All 60 seeds keep the 5 ms, and the two are in the first test above.
 
 **The cost.** A sound direction beside a lossy link that is not yet known can be idle for twice as many probes, or until that link is found.
+
+## A first burst has no lull
+
+The script's one seed had come to pass, as did 80 others of its scenario, so it now draws bursts. Data stays for 5.3 to 8.3 ms on 5 of 299 seeds.
+In four of them the verdict came within the first bursts, before the prober had met a lull. So the test was the short one, and 400 returns between two bursts ended it.
+
+| tried, and not kept | those five | the price |
+|---|---|---|
+| count any lost data once a burst was met | all still miss | not measured |
+| doubt the reverse of every link that has had a lull | all still miss | with bursts one way, 10 of 16 runs take 1.6 for 1.1 |
+| keep the test after any burst, and doubt if heavy loss of data goes on | one still misses | beside gray and heavily lossy links, 5 of 60 runs take 2.2, where none was over 1.3 |
+
+The last brings back the bug of the heavy steady loss. By 4 ms, neither probes nor lost data tell the two cases apart.

@@ -40,7 +40,8 @@ def simulated_errors(seed):
 
 if not completes():
     sys.exit(2)
-if errors := [error for seed in range(1, 61) for error in simulated_errors(seed)]:
+# One seed in 200 shows it, and any change to the protocol draws others.
+if errors := next(filter(None, map(simulated_errors, range(1, 1001))), None):
     print(errors)
     sys.exit(1)
 sys.exit(int(not all(completes("--over", "1500B") for _ in range(3))))
