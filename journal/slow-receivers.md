@@ -19,8 +19,7 @@ Not chosen: counting the wait as a path's delay. A daemon that sleeps through a 
 The soak found two mistakes. A gap between two batches was taken for a stall and set the wait to zero, so a very slow host blamed its own cable; now each gap may add one stall's worth.
 And roll calls, which feed a starved stream, were spaced by the longer patience, beyond a short timeout.
 
-**The price.** Notices and probes wait behind data, so a slow receiver hears of a failed link later by up to half its ring, and its verdicts wait ten times that.
-A queue of their own for the priority class would end that.
+**The price.** Notices and probes wait behind data, so a slow receiver heard of a failed link later by up to half its ring, and its verdicts waited ten times that. That is [mended](#a-room-that-is-measured-in-time).
 
 ## A queue for news
 
@@ -39,4 +38,23 @@ Seeds 1390 of `--planes`, and 6201000864, 1361 and 1109 of `--combined`, all hav
 With only notices in the second ring, data left within 0.2 ms and steps took no longer than before. A busy host still needed 88 to 97 ms for its own verdict, and 81 to 87 with probes and loss reports in that ring too.
 So notices are what needs a queue. That was not kept either, since the simulator must not do what no driver does: each needs a second socket or ring, and the kernel or adapter must sort by the packet's kind.
 
-**The test** is `tests/open_bugs/slow_reader_hears_late.py`, which is expected to fail.
+## A room that is measured in time
+
+A queue longer than the lane needs to stay busy gains nothing. So the room that `ReceiveQueue` shares out is now no more than the lane reads in 1.5 ms, or in two round trips if those are longer.
+It takes its pace only over the times in which packets were waiting. That is in the core, so it holds for every driver, with no second socket and no change of format.
+
+| hosts that take 10 us over a packet at 25 Gb/s | before | after |
+|---|---|---|
+| data leaves a lossy link after its verdict, in all-to-alls on 24 seeds | 4.8 to 8.9 ms | 0.4 to 1.1 ms |
+| the same in 20 all-to-alls, permutations and rings | 3.0 to 13.2 ms | 1.6 ms at most |
+| those verdicts come after | 21 to 356 ms | 14 to 53 ms |
+| a busy host finds a blackhole, on 3 seeds | 66 to 72 ms | 28 to 31 ms |
+| steps on a sound fabric, over their ideal | 8.5 to 8.7 | 8.7 to 8.8 |
+| steps of those 20 runs | 10.0 to 15.8 | 10.0 to 18.1 |
+
+**The cost** is in the last two rows. Hosts that take 1.5 us are as fast as before.
+
+**What failed.** The first form wanted 3 ms without an empty queue, and forgot the pace after 12 ms. Each lull then opened the whole ring again, so data stayed for 8.4 ms and a sound ring took 12.3.
+To ask for fewer acknowledgements from a sender that this window holds gained nothing.
+
+**The test** is `LinkTrouble.HostsThatReadSlowlyLeaveAFailedLinkWithin5Ms`.

@@ -210,10 +210,23 @@ def test_the_page_shows_each_plane(make_fabric: MakeFabric, browser: Page) -> No
         expect(browser.locator("#cable-name")).to_contain_text("host3>leaf3")
 
 
+@pytest.mark.parametrize("cable", ["host1-leaf2", "host2-leaf3"])
+def test_a_small_call_that_begins_before_two_hosts_know_that_they_have_parted(make_fabric: MakeFabric, library: Library,
+                                                                              cable: str) -> None:
+    """One of the two pairs meets only in the last round, when the plan can no longer change."""
+    fabric = make_fabric("--planes", 2, *RATE)
+    ranks = library.form(fabric, STRIPED)
+    check_sum(ranks, 10)
+    for each in "host0-leaf0", cable:
+        fabric.run("fault", "blackhole", each)
+    for _ in range(3):
+        check_sum(ranks, 10)
+
+
 def test_hosts_with_no_common_plane_stay_apart_when_all_daemons_restart(make_fabric: MakeFabric, library: Library) -> None:
     fabric = make_fabric("--planes", 2, *RATE)
     ranks = library.form(fabric, STRIPED)
-    check_sum(ranks, 10)  # Opens the group. A call so small cannot change its plan if it begins before the news.
+    check_sum(ranks, 10)  # Opens the group.
     for cable in "host0-leaf0", "host2-leaf3":
         fabric.run("fault", "down", cable)
     wait_for_status(fabric, lambda status: {"host0>leaf0", "host2>leaf3"} <= {each["link"] for each in status["failed_links"]},

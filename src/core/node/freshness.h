@@ -38,7 +38,8 @@ class Freshness {
 
   static bool is_dated(PacketKind kind) {
     return kind != PacketKind::kData && kind != PacketKind::kAck && kind != PacketKind::kScout &&
-           kind != PacketKind::kReference && kind != PacketKind::kProbe;
+           kind != PacketKind::kReference && kind != PacketKind::kProbe &&
+           kind != PacketKind::kForwardedData;
   }
 
   // If a sender's clock is ahead, or this one is set back, what the last run has accepted can bear

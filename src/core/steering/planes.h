@@ -36,6 +36,10 @@ class Planes {
   };
   // Only where there are several planes.
   Ranking rank(HostId peer);
+  bool seems_cut_off(HostId peer) {
+    rank(peer);
+    return peers_[peer].seems_cut_off;
+  }
   void prefetch(HostId peer) const { peers_.prefetch(peer); }
 
   // Gives a control packet a plane, and a path in it.

@@ -9,6 +9,7 @@
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
 #include "core/transport/crowd.h"
+#include "core/transport/forwarders.h"
 #include "core/transport/live_hosts.h"
 #include "core/transport/receive_queue.h"
 #include "core/transport/request.h"
@@ -48,6 +49,8 @@ struct Context {
       receipts_by_plane;  // Of the acknowledgement in hand.
 
   LiveHosts liveness{self};  // Only the first lane asks.
+
+  Forwarders forwarders;
 
   Tickets tickets_given;  // By this lane's receivers.
   Tickets tickets_held;   // For its senders.

@@ -405,6 +405,7 @@ void Operation::expire(Instant now) {
   for (const auto& sender : senders_) {
     const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
     if ((is_retry && sender->pause_in_a_crowd() == 0s) || now >= due_at()) {
+      ask_for_forwarding(*sender, now);
       outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id,
                           request_.client);
       if (!outbox_.is_backlogged(now)) {

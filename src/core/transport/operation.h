@@ -137,6 +137,7 @@ class Operation {
   std::optional<uint64_t> announced_id(Receiver& receiver, uint64_t sender_id);
   void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
+  void ask_for_forwarding(const Sender& sender, Instant now);
   void answer_opens_again(Instant now);
   Duration between_retries() const {
     return QueueWatch::round_for(timeout_, request_.client, context_);

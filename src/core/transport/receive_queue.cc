@@ -18,6 +18,12 @@ constexpr int kFewestSharingAtFirst = 8;
 // Any processor reads a packet in this time. What it reads in a round trip needs no room.
 constexpr Duration kSlowestReading = 10us;
 
+// A notice may wait at a relay and then at its reader, and data must leave a failed link in 5 ms.
+constexpr Duration kLongestWait = 1500us;
+
+// The pace is taken over this many such waits, so that one stall does not set it.
+constexpr int kWaitsForPace = 2;
+
 // A wait is remembered for this many times its length.
 constexpr int kWaitsOfMemory = 8;
 
@@ -28,6 +34,19 @@ void ReceiveQueue::follow(const DriverState& driver, Instant now) {
   if (!driver.has_overflowed) return;
   overflowed_at_ = now;
   overflow_matters_until_ = now + timing_.probe_patience;
+}
+
+Duration ReceiveQueue::longest_wait() const {
+  return std::max<Duration>(kLongestWait, 2 * timing_.configured_round_trip());
+}
+
+void ReceiveQueue::measure_pace(size_t packets, Instant arrived_at, Instant now) {
+  if (arrived_at > read_at_) return;  // The lane may have been idle meanwhile.
+  reading_time_ += std::min(now - read_at_, timing_.host_stall);
+  packets_read_ += packets;
+  if (reading_time_ < kWaitsForPace * longest_wait()) return;
+  readable_ = static_cast<double>(std::exchange(packets_read_, 0)) *
+              ratio(longest_wait(), std::exchange(reading_time_, {}));
 }
 
 void ReceiveQueue::measure_wait(Instant arrived_at, Instant now) {
@@ -55,7 +74,7 @@ uint16_t ReceiveQueue::wait_on_wire() const {
 uint16_t ReceiveQueue::window_among(int senders, uint64_t packets_read) const {
   if (capacity_ == 0) return 0;
   senders = std::max(senders, 1);
-  const double room = kPartToShare * capacity_;
+  const double room = std::min(kPartToShare * capacity_, readable_.value_or(capacity_));
   const Duration loaded_round_trip = 2 * timing_.configured_round_trip();
   const double on_wire = ratio(loaded_round_trip, std::max(timing_.packet, kSlowestReading));
   const double in_fabric = ratio(std::max(timing_.full_queue, loaded_round_trip), timing_.packet);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "core/settings/driver_state.h"
 #include "core/settings/timing.h"
@@ -11,7 +12,8 @@ namespace weft {
 //
 // Delays are measured on arrival, so that a busy processor never looks like a slow path. Windows
 // therefore do not see the queue in the driver's socket or ring, and would grow until it overflows.
-// This shares that queue's room out among the senders, and tells them how long it is.
+// This shares that queue's room out among the senders, and tells them how long it is. News of
+// failed links waits there too, so the room is no more than the lane reads in a short time.
 class ReceiveQueue {
  public:
   explicit ReceiveQueue(Timing& timing) : timing_(timing) {}
@@ -19,8 +21,10 @@ class ReceiveQueue {
   void follow(const DriverState& driver, Instant now);
 
   // A batch has just left the queue, and its first packet had arrived then.
-  void note_batch(Instant arrived_at, Instant now) {
-    if (capacity_ > 0) measure_wait(arrived_at, now);
+  void note_batch(size_t packets, Instant arrived_at, Instant now) {
+    if (capacity_ == 0) return;
+    measure_pace(packets, arrived_at, now);
+    measure_wait(arrived_at, now);
   }
 
   // The longest of late, and the same for Ack::wait.
@@ -34,11 +38,20 @@ class ReceiveQueue {
   bool has_overflowed(Instant now) const { return now < overflow_matters_until_; }
 
  private:
+  Duration longest_wait() const;
+  void measure_pace(size_t packets, Instant arrived_at, Instant now);
   void measure_wait(Instant arrived_at, Instant now);
 
   Timing& timing_;
   int capacity_ = 0;
   Instant read_at_;
+
+  // Since `readable_` was last worked out, and only while packets were waiting.
+  Duration reading_time_{};
+  size_t packets_read_ = 0;
+
+  std::optional<double> readable_;  // Packets in longest_wait().
+
   Duration latest_wait_{};
   Duration wait_{};
   Instant wait_holds_until_ = Instant::min();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/wire/forwarding.h"
+
 namespace weft {
 namespace {
 
@@ -128,7 +130,9 @@ Receiver::Batch Receiver::end_batch(Instant now) {
 
 void Receiver::add_receipt(const Arrival& arrival, Receipt::Of of, uint64_t slot) {
   ++unacknowledged_;
-  if (receipts_.size() == Ack::kMostReceipts) return;
+  // What a third host has forwarded tells nothing of any path from its sender.
+  const bool is_forwarded = arrival.packet.hop_limit == Forwarded::kHopLimitOnceUnwrapped;
+  if (receipts_.size() == Ack::kMostReceipts || is_forwarded) return;
   // A copy from long ago still tells of its path's delay, though a receipt cannot name its slot.
   if (slot + reorder_slots() < received_) slot = received_ - reorder_slots();
   const Packet& packet = arrival.packet;
@@ -144,7 +148,7 @@ void Receiver::add_receipt(const Arrival& arrival, Receipt::Of of, uint64_t slot
 
 // Only within a batch. Packets that come further apart each say something of their path.
 bool Receiver::continues_run(const Receipt& next) const {
-  if (batch_.new_slots == 0 || next.of != Receipt::Of::kData) return false;
+  if (batch_.new_slots == 0 || receipts_.empty() || next.of != Receipt::Of::kData) return false;
   const Receipt& last = receipts_.back();
   return last.path == next.path && last.of == next.of && last.attempt == next.attempt &&
          last.slot + last.count == next.slot && last.count < kMostPacketsInReceipt;

@@ -366,6 +366,7 @@ bool Transport::transmit(Port port, Instant now, Instant start, Burst& burst) {
   if (take_waiting()) return true;
   while (next_burst(port, now, burst)) {
     Packet& packet = burst.first();
+    if (!context_.forwarders.empty()) copy_to_forwarder(burst, now);
     if (packet.segments.current().is_none()) continue;
     if (ports_.size() > 1 && !packet.is_for_a_receiver()) copy_to_other_planes(packet, now);
     if (context_.steering.plane_of(packet.path) == port) return true;

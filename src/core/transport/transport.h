@@ -18,6 +18,7 @@
 #include "core/transport/turns.h"
 #include "core/wire/arrival.h"
 #include "core/wire/burst.h"
+#include "core/wire/forwarding.h"
 
 namespace weft {
 
@@ -175,6 +176,9 @@ class Transport {
   };
 
   void copy_to_other_planes(const Packet& packet, Instant now);
+  void copy_to_forwarder(const Burst& burst, Instant now);
+  void send_forwarded(const Forwarded& forwarded, HostId to, Instant now);
+  void receive_forwarded(const Forwarded& forwarded, HostId from, Instant now);
   void queue_at_its_port(Packet packet, Instant now);
   bool next_burst(Port port, Instant now, Burst& burst);
   bool transmit_progress(Port port, Instant now, Burst& burst);

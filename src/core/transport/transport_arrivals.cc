@@ -8,7 +8,7 @@ namespace weft {
 
 void Transport::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
   context_.port = port;
-  context_.receive_queue.note_batch(arrivals.front().time, now);
+  context_.receive_queue.note_batch(arrivals.size(), arrivals.front().time, now);
   for (const Arrival& arrival : arrivals) {
     if (arrival.packet.is_for_a_receiver()) {
       receive_data(arrival, now);
@@ -45,6 +45,13 @@ void Transport::receive_control(const Packet& packet, Instant now) {
     case PacketKind::kProgressReport:
       if (const auto report = ProgressReport::from(packet)) {
         return receive_report(*report, source, now);
+      }
+      break;
+    case PacketKind::kForwardedControl:
+    case PacketKind::kForwardedData:
+      if (const auto forwarded = Forwarded::from(packet);
+          forwarded && forwarded->other_end < context_.settings.shape.hosts()) {
+        return receive_forwarded(*forwarded, source, now);
       }
       break;
     default:

@@ -23,17 +23,19 @@ enum class PacketKind : uint8_t {
   kLossReport,  // Asks another host to probe one of its leaf's links.
   kNotice,      // The state of links, from host to host.
   kWarning,     // A stalled host tells its group who holds it up.
-  kProgressQuery,   // An idle host asks a peer that it waits for whether anything is advancing.
-  kProgressReport,  // The answer.
-  kScout,           // Waits in the data class like data, to measure a path that carries none.
-                    // With wants_ack it is a tail probe, and names the packet that it follows.
-  kReference,       // Skips the queues, to show how long a stream's packets take without them.
-  kPathCheck,       // Goes down every path to a silent host, to find those that deliver.
-  kChallenge,       // Asks a host whose packet looks out of date what its clock says.
-  kResponse,        // The answer.
-  kMembership,      // A group's hosts agree on who is left. It is padded to the size of data.
+  kProgressQuery,     // An idle host asks a peer that it waits for whether anything is advancing.
+  kProgressReport,    // The answer.
+  kScout,             // Waits in the data class like data, to measure a path that carries none.
+                      // With wants_ack it is a tail probe, and names the packet that it follows.
+  kReference,         // Skips the queues, to show how long a stream's packets take without them.
+  kPathCheck,         // Goes down every path to a silent host, to find those that deliver.
+  kChallenge,         // Asks a host whose packet looks out of date what its clock says.
+  kResponse,          // The answer.
+  kMembership,        // A group's hosts agree on who is left. It is padded to the size of data.
+  kForwardedControl,  // These two go by way of a third host: see forwarding.h.
+  kForwardedData,
 };
-inline constexpr int kPacketKinds = 17;
+inline constexpr int kPacketKinds = 19;
 
 inline constexpr int kLanesOnWire = 16;
 // With all sixteen, one soak seed in 450 times out wrongly or late: see journal/protocol-4.md.
@@ -78,6 +80,7 @@ struct Packet {
   uint8_t attempt = 0;     // How often these bytes were sent before.
   bool wants_ack = false;  // The sender cannot wait for a batch.
   uint8_t lane = 0;        // It leaves by this lane of its source, for the same of its destination.
+  bool has_stand_in = false;  // Not on the wire: a forwarder must not copy this simulated payload.
   NodeId source;
   NodeId destination;
   PathId path = kNoPath;  // The path, which forwarding erases from the address.
@@ -107,7 +110,8 @@ struct Packet {
   int link_bytes() const { return size() + kEthernetBytes; }
 
   uint8_t traffic_class_on_wire() const {
-    const bool is_data = kind == PacketKind::kData || kind == PacketKind::kScout;
+    const bool is_data = kind == PacketKind::kData || kind == PacketKind::kScout ||
+                         kind == PacketKind::kForwardedData;
     return traffic_class.value_or((is_data ? kDataDscp : kPriorityDscp) << 2);
   }
   bool is_from_a_host_for(HostId self, int hosts) const {

@@ -16,6 +16,24 @@ TEST(LinkTrouble, ProbesLeaveRoomForDataOnALastPathThatCrawls) {
   }
 }
 
+// The hosts read at an eighth of their links' rate, and a notice waits behind their data.
+TEST(LinkTrouble, HostsThatReadSlowlyLeaveAFailedLinkWithin5Ms) {
+  for (const char* kind : {"alltoall", "permutation"}) {
+    for (const char* link : {"spine1>leaf0", "leaf1>spine2"}) {
+      const ScenarioResult result = simulate(fmt::format(R"(
+        seed = 1
+        fabric = {{leaves = 4, spines = 4, hosts_per_leaf = 4, link_rate = '25Gbps', receive_cost = '10us'}}
+        job = [{{kind = '{}', hosts = '0-15/2', placement = 'striped', size = '64MiB'}}]
+        fault = [{{kind = 'loss', link = '{}', share = 0.05, at = '15ms'}}])",
+                                                         kind, link));
+      expect_every_step_ok(result);
+      const auto& fault = result["faults"][0];
+      EXPECT_LE(fault["last_packet_s"].get<double>() - fault["detected_s"].get<double>(), 0.005)
+          << kind << " over " << link;
+    }
+  }
+}
+
 ScenarioResult ring_over_bit_errors(int seed, const char* link) {
   return simulate(fmt::format(R"(
     seed = {}

@@ -102,6 +102,34 @@ TEST(HostsWithNoCommonPlane, MayLearnThatOnlyAfterTheirGroupsFirstCallHasBegun) 
   }
 }
 
+// Each pair meets in another round of the call, so some hosts finish it and its plan cannot change.
+TEST(HostsWithNoCommonPlane, FinishTheCallThatIsUnderWayWhenTheyPart) {
+  for (const char* size : {"8B", "6KB", "200KB"}) {
+    for (int other = 1; other < 8; ++other) {
+      SCOPED_TRACE(fmt::format("{} with host{}", size, other));
+      expect_every_step_ok(simulate(
+          fmt::format(
+              "fabric = {{planes = 2, leaves = 2, spines = 2, hosts_per_leaf = 4, link_rate = "
+              "'25Gbps'}}\n"
+              "job = [{{kind = 'allreduce', size = '{}', steps = 60, timeout = '50ms'}}]\n"
+              "fault = [{}]",
+              size,
+              cables_down({"host0-leaf0", fmt::format("host{}-leaf{}", other, 2 + other / 4)})),
+          {.payloads = other % 2 == 0 ? Payloads::kReal : Payloads::kLeftOut}));
+    }
+  }
+}
+
+// The host whose port is silently dead sends nothing by it, and no report of a loss can reach it.
+TEST(HostsWithNoCommonPlane, FinishThatCallThoughOnePortHasNoVerdict) {
+  expect_every_step_ok(simulate(
+      "seed = 39\n"
+      "fabric = {planes = 2, leaves = 2, spines = 2, hosts_per_leaf = 3, link_rate = '25Gbps'}\n"
+      "job = [{kind = 'allreduce', size = '200KB', steps = 20, timeout = '50ms'}]\n"
+      "fault = [{kind = 'blackhole', link = 'host0-leaf2', at = '241us'},"
+      "         {kind = 'blackhole', link = 'host1-leaf0', at = '235us'}]"));
+}
+
 TEST(OneWayOutAndOneWayBack, SufficeInAnyTwoOfEightPlanes) {
   for (const auto& [out, back] : {std::pair(0, 1), std::pair(7, 2), std::pair(3, 6)}) {
     std::string faults;
