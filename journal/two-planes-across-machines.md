@@ -53,4 +53,6 @@ Acknowledgements that arrive by another port show that the host runs, so the ver
 
 The price is that a stall of only one port's queue, of under 1 ms, can get that port failed until its probation. Where `stall_allowance` is longer, as on processes, nothing changes.
 
+`sim-planes-faults` keeps its limits, with a worst step of 1.11, as do the 16 worlds with planes.
+
 **The test** is `DeadLeaf.*`, whose step took 1.52 with the wait. Short steps are still open: `tests/open_bugs/dying_leaf_slows_its_step.py`.
