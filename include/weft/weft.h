@@ -187,7 +187,7 @@ WEFT_API weft_status weft_group_set_unreachable_timeout(weft_group* group, doubl
 WEFT_API weft_status weft_group_has_left(weft_group* group, int rank, int* has_left);
 
 /* Fails the group on every rank with WEFT_ABORTED, quoting `reason`, which may be NULL. Requests
- * must still be waited for. */
+ * must still be waited for. It waits up to 2 s for the disk, so that no power cut loses that. */
 WEFT_API void weft_group_abort(weft_group* group, const char* reason);
 
 /* Leaves. Ranks that are still finishing are not disturbed, unless this one has unfinished

@@ -7,16 +7,14 @@
 namespace weft::clients {
 namespace {
 
-// Offsets are handed out in turn only below this, since blocks that live long would otherwise end
-// up strewn over all of them, and leave no gap for a large tensor's scratch.
-constexpr uint64_t kRotatedBytes = uint64_t{1} << 30;
-
 constexpr int kMostGapsTriedInTurn = 256;
 
 }  // namespace
 
 AddressSpace::AddressSpace(uint64_t reserved, uint64_t bytes)
-    : stretches_{{0, {reserved, bytes - reserved}}}, gaps_{{bytes - reserved, 0}} {}
+    : rotated_bytes_(std::min(kRotatedBytes + reserved, bytes / 2)),
+      stretches_{{0, {reserved, bytes - reserved}}},
+      gaps_{{bytes - reserved, 0}} {}
 
 std::optional<uint64_t> AddressSpace::take(uint64_t bytes, Reuse reuse) {
   std::optional<uint64_t> offset = reuse == Reuse::kLate ? find_next_in_turn(bytes) : std::nullopt;
@@ -48,14 +46,14 @@ std::optional<uint64_t> AddressSpace::find_next_in_turn(uint64_t bytes) {
   auto before = std::prev(stretches_.upper_bound(from));
   bool has_wrapped = false;
   for (int tried = 0; tried < kMostGapsTriedInTurn; ++tried) {
-    if (before == stretches_.end() || from + bytes > kRotatedBytes) {
+    if (before == stretches_.end() || from + bytes > rotated_bytes_) {
       if (std::exchange(has_wrapped, true)) return std::nullopt;
       before = stretches_.begin();
       from = 0;
     }
     const uint64_t start = before->first + before->second.bytes;
     from = std::max(from, start);
-    if (from + bytes <= std::min(start + before->second.gap, kRotatedBytes)) {
+    if (from + bytes <= std::min(start + before->second.gap, rotated_bytes_)) {
       cursor_ = from + bytes;
       return from;
     }

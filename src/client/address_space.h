@@ -8,6 +8,10 @@
 
 namespace weft::clients {
 
+// So many offsets are handed out in turn, so that the use of a freed buffer is caught. With more,
+// blocks that live long would be strewn over all, and leave no gap for a large tensor's scratch.
+inline constexpr uint64_t kRotatedBytes = uint64_t{4} << 30;
+
 // Hands out stretches of a range of offsets, each in a time that hardly grows with their number.
 class AddressSpace {
  public:
@@ -29,6 +33,7 @@ class AddressSpace {
   std::optional<uint64_t> find_smallest_gap(uint64_t bytes) const;
   void set_gap(Position stretch, uint64_t gap);
 
+  uint64_t rotated_bytes_;
   std::map<uint64_t, Stretch> stretches_;         // By offset.
   std::set<std::pair<uint64_t, uint64_t>> gaps_;  // Each stretch's gap and offset.
   uint64_t cursor_ = 0;

@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <bit>
 #include <fstream>
-#include <set>
 
 #include "client/undo.h"
 #include "client/usable_memory.h"
@@ -53,23 +52,6 @@ Error full(uint64_t bytes) {
           fmt::format("no room for {} bytes in the client's 64 GiB of shared memory: free some "
                       "buffers, or keep fewer operations in flight",
                       bytes)};
-}
-
-// Other threads see the old pages or the new, and never a gap.
-void move_pages(void* from, uint64_t bytes, void* to) {
-  WEFT_CHECK(mremap(from, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to) == to);
-}
-
-// A private view follows its file until it is written. But mlockall() makes the kernel copy every
-// page at once, and those copies are stale by now.
-void move_view(void* view, uint64_t bytes, void* to) {
-  munlock(view, bytes);
-  madvise(view, bytes, MADV_DONTNEED);
-  move_pages(view, bytes, to);
-}
-
-void* map_zeros(void* address, uint64_t bytes, int flags) {
-  return mmap(address, bytes, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
 }
 
 }  // namespace
@@ -160,7 +142,8 @@ void Arena::Unmap::operator()(void* view) const {
 
 Status Arena::free(void* buffer) {
   const auto block = blocks_.find(mappings_.offset_of(buffer).value_or(0));
-  if (block == blocks_.end() || block->second.allocated == 0 || block->second.address != buffer) {
+  if (block == blocks_.end() || block->second.allocated == 0 || block->second.is_freed ||
+      block->second.address != buffer) {
     return Error{ErrorCode::kInvalid,
                  "this buffer did not come from this client's weft_alloc, or is already freed"};
   }
@@ -168,10 +151,18 @@ Status Arena::free(void* buffer) {
     return Error{ErrorCode::kInvalid,
                  "an operation still uses this buffer: wait for its request before freeing it"};
   }
-  block->second.allocated = 0;
-  block->second.reserve = nullptr;
-  give_back({block->first, block->second.reserved});
+  block->second.is_freed = true;
+  finish_freeing(block);
   return {};
+}
+
+void Arena::finish_freeing(Blocks::iterator block) {
+  Block& contents = block->second;
+  if (!contents.is_freed || contents.uses_in_place > 0) return;
+  contents.is_freed = false;
+  contents.allocated = 0;
+  contents.reserve = nullptr;
+  give_back({block->first, contents.reserved});
 }
 
 Result<std::optional<Extent>> Arena::find(const void* pointer, uint64_t bytes) const {
@@ -179,7 +170,7 @@ Result<std::optional<Extent>> Arena::find(const void* pointer, uint64_t bytes) c
   if (!mapped) return std::optional<Extent>();
   const uint64_t offset = *mapped;
   const auto& [start, block] = *std::prev(blocks_.upper_bound(offset));
-  if (offset - start >= block.allocated || address_of(offset) != pointer) {
+  if (offset - start >= block.allocated || block.is_freed || address_of(offset) != pointer) {
     return Error{ErrorCode::kInvalid, "a buffer given to this operation has been freed"};
   }
   const uint64_t room = block.allocated - (offset - start);
@@ -193,12 +184,12 @@ Result<std::optional<Extent>> Arena::find(const void* pointer, uint64_t bytes) c
 
 Result<std::optional<Extent>> Arena::pin(const void* pointer, uint64_t bytes) {
   Result<std::optional<Extent>> found = find(pointer, bytes);
-  if (found && *found) ++std::prev(blocks_.upper_bound((*found)->offset))->second.pins;
+  if (found && *found) ++block_at((*found)->offset)->second.pins;
   return found;
 }
 
 void Arena::unpin(Extent extent) {
-  --std::prev(blocks_.upper_bound(extent.offset))->second.pins;
+  --block_at(extent.offset)->second.pins;
 }
 
 // The pages in which the application has no other bytes.
@@ -222,6 +213,7 @@ std::array<std::optional<uint64_t>, 2> Arena::shared_end_pages(Extent extent) co
 }
 
 bool Arena::guard_ends(Extent extent) {
+  if (!is_shared(extent)) return false;
   if (idle_guards_ > kMostIdleGuards) {
     std::erase_if(guards_, [](const auto& entry) { return entry.second.users == 0; });
     idle_guards_ = 0;
@@ -238,6 +230,7 @@ bool Arena::guard_ends(Extent extent) {
   for (const std::optional<uint64_t> page : pages) {
     if (page && guards_.at(*page).users++ == 0) --idle_guards_;
   }
+  ++block_at(extent.offset)->second.uses_in_place;
   return true;
 }
 
@@ -245,6 +238,8 @@ void Arena::release_ends(Extent extent) {
   for (const std::optional<uint64_t> page : shared_end_pages(extent)) {
     if (page && --guards_.at(*page).users == 0) ++idle_guards_;
   }
+  --block_at(extent.offset)->second.uses_in_place;
+  finish_freeing(block_at(extent.offset));
 }
 
 Result<Extent> Arena::borrow(uint64_t bytes, Use use) {
@@ -319,7 +314,7 @@ Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
 }
 
 void Arena::give_back(Extent extent) {
-  const auto block = std::prev(blocks_.upper_bound(extent.offset));
+  const auto block = block_at(extent.offset);
   Spares& spares = spares_for(block->second.use);
   if (const auto divided = divided_.find(block->first); divided != divided_.end()) {
     divided->second.erase(extent.offset);
@@ -328,7 +323,7 @@ void Arena::give_back(Extent extent) {
   } else {
     spares.note_return(block->second.reserved, block->second.place);
   }
-  if (block->second.place.empty() || withdrawn_) return release(block);
+  if (block->second.place.empty() || withdrawn_ || !block->second.is_shared) return release(block);
   spares.keep(block->second.place);
   if (const auto surplus = spares.take_surplus()) release(blocks_.find(surplus->offset));
 }
@@ -380,6 +375,10 @@ void Arena::release(Blocks::iterator block) {
   const auto& [offset, contents] = *block;
   if (collapser_ != nullptr) collapser_->forget({offset, contents.reserved});
   if (!withdrawn_) {
+    // Its mapping may serve another block next.
+    WEFT_CHECK(contents.is_shared ||
+               mmap(contents.address, contents.reserved, PROT_READ | PROT_WRITE,
+                    MAP_SHARED | MAP_FIXED, descriptor(), offset) == contents.address);
     fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, contents.reserved);
   } else if (contents.address != nullptr) {
     madvise(contents.address, contents.reserved, MADV_DONTNEED);
@@ -422,74 +421,6 @@ Status Arena::commit(Extent extent) {
 
 Status Arena::commit_slot(uint32_t slot) {
   return commit({0, SlotTable::kSlotsOffset + (slot + 1) * sizeof(Slot)});
-}
-
-// A block that the process may not have as private memory stays shared. Only what operations use
-// of it is then moved, to shared memory that the daemon does not have.
-void Arena::withdraw(const InUse& in_use) {
-  if (withdrawn_) return;
-  collapser_ = nullptr;
-  release_spares();
-  withdrawn_ = true;
-  for (auto& [offset, block] : blocks_) {
-    if (block.pins > 0) block.is_shared = !make_private(offset, block);
-  }
-  // A copy of these would lose what other threads write to them meanwhile.
-  for (auto& [offset, guard] : guards_) {
-    if (guard.users == 0 || !is_shared({offset, page_bytes()})) continue;
-    move_view(guard.view.release(), page_bytes(), address_of(offset));
-  }
-  std::set<std::pair<uint64_t, uint64_t>> copied;
-  for (const Extent input : in_use.inputs) {
-    const Extent pages = unshared_pages(input);
-    if (is_shared(input) && pages.bytes > 0 && copied.emplace(pages.offset, pages.bytes).second) {
-      replace_with_copy(pages);
-    }
-  }
-  for (const Extent output : in_use.outputs) detach(output);
-}
-
-// A private mapping of the same file keeps every address and byte, and copies a page when it is
-// next written. Made in place, it would be granted even if it left the process no memory at all.
-bool Arena::make_private(uint64_t offset, Block& block) const {
-  void* const address = address_of(offset);
-  if (block.reserve == nullptr && !is_rationed()) {
-    return mmap(address, block.reserved, PROT_READ | PROT_WRITE,
-                MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, descriptor(), offset) == address;
-  }
-  if (block.reserve == nullptr) block.reserve = map_privately(offset, block.reserved);
-  if (block.reserve == nullptr) return false;
-  move_view(block.reserve.release(), block.reserved, address);
-  return true;
-}
-
-bool Arena::is_shared(Extent extent) const {
-  return std::prev(blocks_.upper_bound(extent.offset))->second.is_shared;
-}
-
-// Nobody may be writing to them.
-void Arena::replace_with_copy(Extent pages) const {
-  void* const copy = map_zeros(nullptr, pages.bytes, MAP_SHARED);
-  WEFT_CHECK(copy != MAP_FAILED);
-  std::memcpy(copy, address_of(pages.offset), pages.bytes);
-  move_pages(copy, pages.bytes, address_of(pages.offset));
-}
-
-// A private page follows the file until it is first written. The pages at the ends hold other bytes
-// too, so a write makes copies of them. Those between are replaced, which takes no time or memory.
-void Arena::detach(Extent output) const {
-  for (const std::optional<uint64_t> page : shared_end_pages(output)) {
-    if (!page) continue;
-    const uint64_t offset = std::max(*page, output.offset);
-    *static_cast<volatile std::byte*>(address_of(offset)) = std::byte{0};
-  }
-  const Extent pages = unshared_pages(output);
-  if (pages.bytes == 0) return;
-  void* const address = address_of(pages.offset);
-  if (!is_shared(output) && map_zeros(address, pages.bytes, MAP_PRIVATE | MAP_FIXED) == address) {
-    return;
-  }
-  WEFT_CHECK(map_zeros(address, pages.bytes, MAP_SHARED | MAP_FIXED) == address);
 }
 
 }  // namespace weft::clients

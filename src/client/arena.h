@@ -86,6 +86,10 @@ class Arena {
   };
   void withdraw(const InUse& in_use);
 
+  // The same for these buffers alone, which from now on go through copies. Returns false if the
+  // daemon has other uses for them, or the process may not have them as private memory.
+  bool withdraw_buffers(const InUse& in_use);
+
  private:
   // A private mapping of part of the file. Until it is written to, it shows what the file holds.
   struct Unmap {
@@ -101,7 +105,9 @@ class Arena {
     Use use = Use::kWhole;
     Spares::Place place;  // Among the spares, if it is to become one.
     int pins = 0;
-    PrivateView reserve;  // For withdraw(), where private memory is rationed.
+    int uses_in_place = 0;
+    bool is_freed = false;  // By the application, but an abandoned call still has it in place.
+    PrivateView reserve;    // For withdraw(), where private memory is rationed.
     bool is_shared = true;
     std::vector<bool> is_committed;  // For each of its pages, once any has been.
   };
@@ -116,6 +122,8 @@ class Arena {
   explicit Arena(Descriptor file);
 
   Status map(Blocks::iterator block);
+  Blocks::iterator block_at(uint64_t offset) { return std::prev(blocks_.upper_bound(offset)); }
+  void finish_freeing(Blocks::iterator block);
   std::byte* address_of(uint64_t offset) const;
   Spares& spares_for(Use use) { return spares_[static_cast<size_t>(use)]; }
   Result<Blocks::iterator> take(uint64_t bytes, Use use);

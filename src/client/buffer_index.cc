@@ -54,15 +54,29 @@ void BufferIndex::move_to(BufferIndex& other, const Buffers& buffers, uint64_t p
 }
 
 uint64_t BufferIndex::find_before(const Buffers& buffers, uint64_t place) const {
+  return search(buffers, place, [](uint64_t) { return true; });
+}
+
+void BufferIndex::find_all_before(const Buffers& buffers, uint64_t place,
+                                  std::set<uint64_t>& found) const {
+  search(buffers, place, [&](uint64_t each) {
+    found.insert(each);
+    return false;
+  });
+}
+
+template <typename Test>
+uint64_t BufferIndex::search(const Buffers& buffers, uint64_t place, Test is_last) const {
   if (entries_.empty()) return 0;
   for (size_t region = 0; region < buffers.count_regions(); ++region) {
     const Entry sought = entry_of(buffers.outline(region), place);
-    if (const uint64_t found = find_before(sought, buffers.footprint(region))) return found;
+    if (const uint64_t found = search(sought, buffers.footprint(region), is_last)) return found;
   }
   return 0;
 }
 
-uint64_t BufferIndex::find_before(const Entry& sought, const Footprint& footprint) const {
+template <typename Test>
+uint64_t BufferIndex::search(const Entry& sought, const Footprint& footprint, Test is_last) const {
   const uintptr_t end = sought.start + sought.bytes;
   for (auto next = entries_.begin(); next != entries_.end();) {
     Entry entry = next->first;
@@ -79,7 +93,9 @@ uint64_t BufferIndex::find_before(const Entry& sought, const Footprint& footprin
       entry.place = sought.place;
       const bool overlaps = entry.start < end && sought.start < entry.start + entry.bytes;
       for (auto same = overlaps ? entries_.lower_bound(entry) : next; same != next;) {
-        if ((--same)->second.shares_bytes_with(footprint)) return same->first.place;
+        if ((--same)->second.shares_bytes_with(footprint) && is_last(same->first.place)) {
+          return same->first.place;
+        }
       }
       entry.place = UINT64_MAX;
     }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 
 #include "client/buffers.h"
 
@@ -19,6 +20,7 @@ class BufferIndex {
   // The place of a call before `place` that has any byte of `buffers`, or 0. Of those that have the
   // same buffer it is the latest, so that calls on one buffer each wait for another.
   uint64_t find_before(const Buffers& buffers, uint64_t place) const;
+  void find_all_before(const Buffers& buffers, uint64_t place, std::set<uint64_t>& found) const;
 
  private:
   // Buffers of like size lie together, since only among those is the search for an overlap short.
@@ -38,7 +40,12 @@ class BufferIndex {
 
   static Entry entry_of(const Buffers::Outline& outline, uint64_t place);
   static uint64_t phases_to_skip(const Entry& entry, const Entry& sought);
-  uint64_t find_before(const Entry& sought, const Footprint& footprint) const;
+
+  // These return the first place that `is_last` accepts, or 0.
+  template <typename Test>
+  uint64_t search(const Buffers& buffers, uint64_t place, Test is_last) const;
+  template <typename Test>
+  uint64_t search(const Entry& sought, const Footprint& footprint, Test is_last) const;
 
   std::multimap<Entry, Footprint> entries_;
 };

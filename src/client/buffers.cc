@@ -141,9 +141,9 @@ bool Buffers::have_readable_ends() const {
   });
 }
 
-bool Buffers::are_writable() const {
-  return has_accessor() || std::ranges::all_of(regions_, [](const Region& region) {
-           return region.is_skipped || region.has_usable_rows(true);
+bool Buffers::are_writable(const CopyMeter& meter) const {
+  return has_accessor() || std::ranges::all_of(regions_, [&](const Region& region) {
+           return region.is_skipped || region.has_usable_rows(true, meter);
          });
 }
 
@@ -151,16 +151,38 @@ void Buffers::skip_if(const std::function<bool(const std::byte*)>& test) {
   for (Region& region : regions_) region.is_skipped |= test(region.data);
 }
 
+Buffers Buffers::without_skipped() const {
+  Buffers rest;
+  for (const Region& region : regions_) {
+    if (region.is_skipped) continue;
+    rest.regions_.push_back(region);
+    rest.hulls_.push_back(region.hull());
+  }
+  return rest;
+}
+
+bool Buffers::reads_like(const Buffers& other) const {
+  return !has_accessor() && !other.has_accessor() && diversion_ == other.diversion_ &&
+         regions_ == other.regions_;
+}
+
+void Buffers::visit_rows(const std::function<void(uint64_t, std::span<std::byte>)>& visit) const {
+  for (const Region& region : regions_) {
+    uint64_t rows = 1;
+    for (const Axis& axis : region.axes) rows *= axis.count;
+    for (uint64_t row = 0; row < rows; ++row) {
+      visit(region.offset + row * region.row_bytes, {region.row(row), region.row_bytes});
+    }
+  }
+}
+
 bool Buffers::read(uint64_t offset, std::span<std::byte> to) const {
-  if (has_accessor()) return accessor_.read(accessor_.context, offset, to.data(), to.size()) != 0;
-  return copy<Access::kRead>(offset, to);
+  return copy_around_diversion<Access::kRead>(offset, to);
 }
 
 bool Buffers::write(uint64_t offset, std::span<const std::byte> from) const {
-  if (has_accessor()) {
-    return accessor_.write(accessor_.context, offset, from.data(), from.size()) != 0;
-  }
-  return copy<Access::kWrite>(offset, {const_cast<std::byte*>(from.data()), from.size()});
+  return copy_around_diversion<Access::kWrite>(offset,
+                                               {const_cast<std::byte*>(from.data()), from.size()});
 }
 
 std::byte* Buffers::Region::row(uint64_t number) const {
@@ -190,13 +212,16 @@ Footprint Buffers::Region::footprint(uint64_t slack) const {
 
 // The gaps between rows need not be usable. But one of less than a page lies in the rows' own
 // pages, so the kernel is asked about such rows together.
-bool Buffers::Region::has_usable_rows(bool for_writing) const {
+bool Buffers::Region::has_usable_rows(bool for_writing, const CopyMeter& meter) const {
   bool& is_known = for_writing ? is_known_writable : is_known_readable;
   if (is_known) return true;
   const Footprint joined = footprint(page_bytes() - 1);
   std::byte* const lowest = hull().data();
+  const auto test = [for_writing](uint64_t, std::span<std::byte> part) {
+    return is_usable(part.data(), part.size(), for_writing);
+  };
   for (uint64_t row = joined.count_rows(); row-- > 0;) {
-    if (!is_usable(lowest + joined.offset_of_row(row), joined.row_bytes(), for_writing)) {
+    if (!meter.copy_in_steps({lowest + joined.offset_of_row(row), joined.row_bytes()}, test)) {
       return false;
     }
   }
@@ -205,7 +230,35 @@ bool Buffers::Region::has_usable_rows(bool for_writing) const {
 }
 
 template <Buffers::Access kAccess>
+bool Buffers::copy_around_diversion(uint64_t offset, std::span<std::byte> flat) const {
+  if (diversion_ == nullptr) return copy<kAccess>(offset, flat);
+  const auto& [stretches, saved] = *diversion_;
+  const auto end_of = [](const Diversion::Stretch& each) { return each.offset + each.bytes; };
+  for (auto next = std::ranges::upper_bound(stretches, offset, {}, end_of); !flat.empty();) {
+    uint64_t length = flat.size();
+    if (next == stretches.end() || offset < next->offset) {
+      if (next != stretches.end()) length = std::min(length, next->offset - offset);
+      if (!copy<kAccess>(offset, flat.first(length))) return false;
+    } else {
+      length = std::min(length, end_of(*next) - offset);
+      if (kAccess == Access::kRead && !saved.empty()) {
+        std::memcpy(flat.data(), &saved[next->saved_at + (offset - next->offset)], length);
+      }
+      ++next;
+    }
+    offset += length;
+    flat = flat.subspan(length);
+  }
+  return true;
+}
+
+template <Buffers::Access kAccess>
 bool Buffers::copy(uint64_t offset, std::span<std::byte> flat) const {
+  if (has_accessor()) {
+    return (kAccess == Access::kRead
+                ? accessor_.read(accessor_.context, offset, flat.data(), flat.size())
+                : accessor_.write(accessor_.context, offset, flat.data(), flat.size())) != 0;
+  }
   for (auto next = std::ranges::upper_bound(regions_, offset, {}, &Region::offset); !flat.empty();
        ++next) {
     const Region& region = *std::prev(next);

@@ -3,9 +3,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "client/copy_meter.h"
+#include "client/diversion.h"
 #include "client/footprint.h"
 #include "weft/weft.h"
 
@@ -52,10 +55,23 @@ class Buffers {
 
   // Memory behind an accessor is taken on trust.
   bool have_readable_ends() const;
-  bool are_writable() const;
+  bool are_writable(const CopyMeter& meter = {}) const;
 
   // From now on, copies pass over the regions whose address passes the test.
   void skip_if(const std::function<bool(const std::byte*)>& test);
+  Buffers without_skipped() const;  // For comparisons of addresses alone.
+
+  // Replaces any earlier one, unless it is null.
+  void divert(const std::shared_ptr<const Diversion>& diversion) {
+    if (diversion != nullptr) diversion_ = diversion;
+  }
+  const Diversion* diversion() const { return diversion_.get(); }
+
+  // Whether both plainly give the same bytes.
+  bool reads_like(const Buffers& other) const;
+
+  // With each row's offset.
+  void visit_rows(const std::function<void(uint64_t, std::span<std::byte>)>& visit) const;
 
   // These return false if the memory cannot be read, or cannot be written. Only one thread may use
   // them at a time.
@@ -87,10 +103,12 @@ class Buffers {
     std::byte* row(uint64_t number) const;
     std::span<std::byte> hull() const;
     Footprint footprint(uint64_t slack = 0) const;
-    bool has_usable_rows(bool for_writing) const;
+    bool has_usable_rows(bool for_writing, const CopyMeter& meter = {}) const;
   };
   enum class Access : uint8_t { kRead, kWrite };
 
+  template <Access kAccess>
+  bool copy_around_diversion(uint64_t offset, std::span<std::byte> flat) const;
   template <Access kAccess>
   bool copy(uint64_t offset, std::span<std::byte> flat) const;
   template <Access kAccess>
@@ -100,6 +118,7 @@ class Buffers {
   std::vector<std::span<std::byte>> hulls_;
   uint64_t bytes_ = 0;
   weft_accessor accessor_{};
+  std::shared_ptr<const Diversion> diversion_;
 };
 
 }  // namespace weft::clients

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <iterator>
 #include <map>
+#include <vector>
 
 #include "core/base/sequence.h"
 
@@ -10,36 +11,32 @@ namespace weft::clients {
 
 // How many calls each of a rank's queues has had. A queue is named by its first sequence.
 //
-// No count can be forgotten, since a tag may be used again. But neighbouring tags with equal counts
-// share an entry, so a program that tags each message with its step needs only a few.
+// No count can be forgotten, since a tag may be used again. So they are packed, and neighbouring
+// tags with equal counts share a run: a program that tags each message with its step needs a few.
 class CallCounts {
  public:
-  uint64_t of(Sequence queue) const { return at(key_of(queue)); }
+  uint64_t of(Sequence queue) const;
 
   // If this throws, no count has changed.
-  void set(Sequence queue, uint64_t count) {
-    const Key key = key_of(queue);
-    const auto next = counts_.try_emplace(key + 1, at(key + 1)).first;
-    const auto entry = counts_.insert_or_assign(next, key, count);
-    if (next->second == count) counts_.erase(next);
-    if (entry != counts_.begin() && std::prev(entry)->second == count) counts_.erase(entry);
-  }
+  void set(Sequence queue, uint64_t count);
 
-  size_t entries() const { return counts_.size(); }
+  size_t runs() const;
 
  private:
-  using Key = __uint128_t;
+  struct Run {
+    uint32_t first_tag = 0;
+    uint32_t last_tag = 0;
+    uint32_t count = 0;
+  };
 
-  static Key key_of(Sequence queue) {
-    return (Key{high_rank_bits_of(queue)} << 64 | without_tag(queue)) << 33 | tag_of(queue);
-  }
+  // A queue without its tag, and then the least tag of a block. Each such queue has a block at 0.
+  using Key = std::pair<Sequence, uint32_t>;
 
-  uint64_t at(Key key) const {
-    const auto next = counts_.upper_bound(key);
-    return next != counts_.begin() ? std::prev(next)->second : 0;
-  }
+  static Key key_of(Sequence queue);
+  static std::vector<Run> with_count(const std::vector<Run>& runs, uint32_t tag, uint32_t count);
 
-  std::map<Key, uint64_t> counts_;  // Each holds until the next.
+  std::map<Key, std::vector<Run>> blocks_;
+  std::map<Sequence, uint64_t> great_counts_;  // That fit in no run.
 };
 
 }  // namespace weft::clients

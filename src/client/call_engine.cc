@@ -137,6 +137,7 @@ bool CallEngine::advance(Instant now) {
 }
 
 void CallEngine::begin(Operation& call, Instant now) {
+  if (call.copy.state == kTaken) return queues_.put_off(call);
   if (const std::optional<Error>& failure = call.membership->failure;
       failure && call.stage != kArrived) {
     return is_behind_a_collective(call) ? queues_.put_off(call) : end(call, *failure);
@@ -176,9 +177,7 @@ void CallEngine::deliver_and_end(Operation& call) {
 void CallEngine::drop_copy(Operation& call) {
   if (std::exchange(call.copy.state, kNone) == kNone) return;
   std::erase(copies_, &call);
-  for (const uint32_t slot : std::exchange(call.slots_behind_copy, {})) {
-    arena_.table().announce(slot);
-  }
+  wake_those_behind(call);
 }
 
 void CallEngine::add_waiter(Operation& call) {
@@ -226,7 +225,7 @@ Operation* CallEngine::take_copy(Operation* only) {
 Operation* CallEngine::find_copy_that_holds_up_sender() const {
   const auto found = std::ranges::find_if(copies_, [](const Operation* each) {
     return each->copy.state == kLarge && each->waiters == 0 &&
-           (holds_up_sender(*each) || !each->slots_behind_copy.empty());
+           (holds_up_sender(*each) || !each->slots_behind.empty());
   });
   return found != copies_.end() ? *found : nullptr;
 }
@@ -234,75 +233,60 @@ Operation* CallEngine::find_copy_that_holds_up_sender() const {
 Status CallEngine::copy(const Operation& call) {
   if (call.copy.kind == kInput) return call.loan.stage_input();
   if (call.copy.kind == kSlices) return call.loan.copy_slices();
-  return call.copy.kind == kOutput ? call.loan.deliver_output() : call.loan.restore_input();
+  if (call.copy.kind == kRestoration) return call.loan.restore_input();
+  if (call.copy.kind == kOutput) return call.loan.deliver_output();
+  const Status ready = call.overtaking ? call.overtaking->prepare(call.loan.meter()) : Status();
+  return ready ? call.loan.deliver_fallible_output() : ready;
 }
 
 void CallEngine::release_input_if_copied(Operation& call) {
   if (call.loan.has_copied_input() && !std::exchange(call.is_input_released, true)) {
     queues_.release_input(call);
+    wake_those_behind(call);
   }
 }
 
 // It ends only when the daemon has let go of it, and in its turn. A receive that has arrived must
 // not wait for that, since its rank may be leaving.
-void CallEngine::release_buffers_of_failed(const Operation& call) {
+void CallEngine::release_buffers_of_failed(Operation& call) {
   if (!call.loan.shares_input()) queues_.release_input(call);
   if (!call.loan.shares_output()) queues_.release_output(call);
+  wake_those_behind(call);
 }
 
 // For a submitted call whose slot has news, or that has just been copied for.
 void CallEngine::review(Operation& call) {
-  if (call.copy.state == kTaken) return;
+  if (call.copy.state == kTaken || call.overtaking != nullptr) return;
   drop_copy(call);
   release_input_if_copied(call);
   if (!call.outcome) {
     if (call.loan.must_restore_input()) return await_copy(call, kRestoration);
     release_buffers_of_failed(call);
   }
+  if (call.is_abandoned) {
+    requests_.keep_for_daemon(call);
+    call.stage = kFailed;
+    return end(call, call.outcome);
+  }
   if (requests_.slot_of(call).is_concluded()) return conclude(call);
   if (!call.outcome) return;
+  if (call.awaited_place != 0) follow_user_of_output(call);
   if (requests_.slot_of(call).is_output_copy_due()) return take_message(call);
   if (call.loan.has_slices_due()) await_copy(call, kSlices);
-}
-
-// Its sender waits for this. So it must not wait in turn for an earlier call that has the buffer,
-// which may need that sender to go on, unless that call has only a copy to make.
-void CallEngine::take_message(Operation& receive) {
-  if (!queues_.is_output_in_use(receive)) {
-    // Once the buffer is being written, the failure of its group can no longer undo the receive.
-    Slot& slot = requests_.slot_of(receive);
-    if (slot.claim_success() || slot.is_claimed()) await_copy(receive, kOutput);
-    return;
-  }
-  for (Operation* earlier : copies_) {
-    if (earlier->place > receive.place || !earlier->call.inputs.overlap(receive.call.outputs)) {
-      continue;
-    }
-    earlier->slots_behind_copy.insert(receive.slot);
-    return;
-  }
-  const Status writable = receive.loan.probe_output();
-  writable ? release_sender(receive, kOutputCopyPutOff) : finish_copy(receive, writable);
-}
-
-void CallEngine::release_sender(const Operation& receive, OutputCopy copy) {
-  Slot& slot = requests_.slot_of(receive);
-  Outgoing message{
-      encode(OutputSettled{.member = receive.membership->number, .sequence = *receive.sequence})};
-  slot.found = copy;
-  driver_.send(std::move(message));
 }
 
 // If this throws, the copy is still listed, and is made again.
 void CallEngine::finish_copy(Operation& call, const Status& status) {
   if (call.copy.state == kTaken) call.copy.state = kLarge;
+  end_overtaking(call, status.ok());
   if (!status) {
     driver_.abort_for(call, call.stage == kStaging ? "start a call" : "take a result",
                       status.error());
   }
   if (call.outcome || (!status && call.copy.kind == kRestoration)) call.outcome = status;
   if (call.stage == kSubmitted) {
-    if (call.outcome && call.copy.kind == kOutput) release_sender(call, kOutputCopyMade);
+    const bool has_written = call.copy.kind == kOutput || call.copy.kind == kOvertaking;
+    if (call.outcome && has_written) release_sender(call, kOutputCopyMade);
     review(call);
   } else if (!status || call.stage == kDelivering) {
     end(call, call.outcome);
@@ -327,9 +311,12 @@ void CallEngine::submit(Operation& call) {
   pass_on_end_of_wait_for_room(call);
   if (holds_up_sender(call)) {
     requests_.slot_of(call).found = kOutputCopyNeeded;
-    call.loan.report_deliveries_to(&requests_.slot_of(call));
+    follow_user_of_output(call);
   }
-  driver_.launch(call, {encode(message, encode(Finish::kOnceAllAgree, call.call.type_name))});
+  call.loan.report_copies_to(
+      {&call.copy_steps, holds_up_sender(call) ? &requests_.slot_of(call) : nullptr});
+  driver_.launch(call,
+                 {encode(message, encode(Finish::kOnceAllAgreeThroughRoot, call.call.type_name))});
   drop_copy(call);
   queues_.note_submitted(call);
   release_input_if_copied(call);
@@ -350,7 +337,7 @@ bool CallEngine::collect() {
 
 void CallEngine::conclude(Operation& call) {
   requests_.settle(call);
-  call.loan.report_deliveries_to(nullptr);
+  call.loan.report_copies_to({&call.copy_steps});
   Status outcome = requests_.outcome_of(call);
   // A send that was stopped too late has arrived, and has no output that it could lack.
   const bool has_sent = outcome && !is_collective(call) && !call.call.receives;
@@ -361,7 +348,9 @@ void CallEngine::conclude(Operation& call) {
     if (call.number > call.membership->first_failed_collective) outcome = *call.membership->failure;
   }
   if (outcome) {
-    if (requests_.slot_of(call).is_output_copied()) return end(call, {});
+    if (requests_.slot_of(call).is_output_copied() && !call.loan.is_output_split()) {
+      return end(call, {});
+    }
     if (!queues_.wait_to_deliver(call)) return deliver_and_end(call);
     call.stage = kArrived;
     return requests_.free_only_slot(call);  // The calls that it waits for may need one.
@@ -378,7 +367,10 @@ void CallEngine::conclude(Operation& call) {
 
 void CallEngine::drop_waiting(const Membership& membership) {
   if (queues_.has_dropped(membership)) return;
-  for (Operation* call : queues_.waiting_in(membership)) {
+  const std::vector<Operation*> waiting = queues_.waiting_in(membership);
+  const auto is_overtaken = [](const Operation* each) { return each->copy.state == kTaken; };
+  if (std::ranges::any_of(waiting, is_overtaken)) return;  // Until that is over.
+  for (Operation* call : waiting) {
     is_behind_a_collective(*call) ? release_buffers_of_failed(*call)
                                   : end(*call, *membership.failure);
   }
@@ -424,6 +416,7 @@ void CallEngine::publish(Operation& call, Status outcome) {
   call.outcome = std::move(outcome);
   call.stage = kEnded;
   drop_copy(call);
+  wake_those_behind(call);
   queues_.remove(call);
   if (std::exchange(call.is_watched, false) && call.waiters == 0) --unattended_;
   if (!call.notifications.empty()) driver_.tell(call.notifications);
@@ -501,6 +494,25 @@ void CallEngine::take_back_all(const Error& error) {
     if (call->sequence && requests_.take_back(*call, error)) call->loan.add_buffers_to(in_use);
   }
   arena_.withdraw(in_use);
+}
+
+bool CallEngine::abandon_calls(const Membership& membership, const Error& error) {
+  std::vector<Operation*> calls = requests_.unfinished();
+  std::erase_if(calls,
+                [&](const Operation* each) { return each->membership.get() != &membership; });
+  Arena::InUse in_use;
+  for (const Operation* call : calls) {
+    if (!call->sequence) return false;
+    arena_.table().announce(call->slot);
+    if (!requests_.slot_of(*call).withdraw(error.message)) return false;
+    call->loan.add_buffers_to(in_use);
+  }
+  if (!arena_.withdraw_buffers(in_use)) return false;
+  for (Operation* const call : calls) {
+    call->is_abandoned = true;
+    if (call->outcome) call->outcome = error;
+  }
+  return true;
 }
 
 }  // namespace weft::clients

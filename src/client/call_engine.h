@@ -85,6 +85,10 @@ class CallEngine {
   // Decides every call without the daemon, which may yet wake, and keeps it from all their memory.
   // They then end as any others do, but the client can borrow no more.
   void take_back_all(const Error& error);
+
+  // Likewise for one group, and the client goes on. If the daemon has decided any of those calls,
+  // or has their buffers for others too, this returns false, and take_back_all() must follow.
+  bool abandon_calls(const Membership& membership, const Error& error);
   bool has_calls() const { return !queues_.empty(); }
 
  private:
@@ -101,16 +105,27 @@ class CallEngine {
   void submit(Operation& call);
   bool collect();
   void release_input_if_copied(Operation& call);
-  void release_buffers_of_failed(const Operation& call);
+  void release_buffers_of_failed(Operation& call);
   void review(Operation& call);
-  void take_message(Operation& receive);
-  void release_sender(const Operation& receive, OutputCopy copy);
   void conclude(Operation& call);
   bool is_behind_a_collective(const Operation& call) const;
   void end(Operation& call, Status outcome);
   void publish(Operation& call, Status outcome);
   void watch(Operation& call);
   void watch_those_before(const Operation& collective);
+
+  // call_engine_receives.cc
+  void take_message(Operation& receive);
+  void put_off_write(Operation& receive);
+  void end_overtaking(Operation& receive, bool has_written);
+  void release_sender(const Operation& receive, OutputCopy copy);
+  void wait_behind(Operation& earlier, Operation& receive);
+  void wake_those_behind(Operation& call);
+  void follow_user_of_output(Operation& receive);
+  void pass_on_progress_ahead(const Operation& receive, Instant at);
+  void pass_on_progress_to_receives();
+
+  // call_engine_timeouts.cc
   void pass_on_timeouts(const Operation& call, Instant now);
   void pass_on_news(bool is_due, Instant now);
   void pass_on_ends_of_holds();

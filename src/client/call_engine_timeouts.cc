@@ -11,6 +11,7 @@ using enum Operation::Stage;
 void CallEngine::check_timeouts(Instant now) try {
   pass_on_news(/*is_due=*/true, now);
   if (has_ended_holds_) pass_on_ends_of_holds();
+  pass_on_progress_to_receives();
   if (!queues_.has_waiting()) return;
   pass_on_waits_for_room(now);
   queues_.retry_overdue(now);

@@ -52,13 +52,59 @@ uint64_t CallQueues::find_user_of_output(const Operation& call, uint64_t place) 
   return writer != 0 ? writer : group.unread_inputs.find_before(call.call.outputs, place);
 }
 
+std::vector<Operation*> CallQueues::users_before(const Operation& call,
+                                                 const Buffers& bytes) const {
+  const Group& group = groups_.at(call.membership->number);
+  std::set<uint64_t> places;
+  group.outputs.find_all_before(bytes, call.place, places);
+  group.unread_inputs.find_all_before(bytes, call.place, places);
+  std::vector<Operation*> users;
+  users.reserve(places.size());
+  for (const uint64_t place : places) users.push_back(places_.at(place).call);
+  return users;
+}
+
+Operation* CallQueues::any_user_of_output(const Operation& call) const {
+  const uint64_t place = find_user_of_output(call, call.place);
+  return place != 0 ? places_.at(place).call : nullptr;
+}
+
+Operation* CallQueues::user_of_output_at(uint64_t place, const Operation& call) const {
+  const auto found = places_.find(place);
+  if (found == places_.end()) return nullptr;
+  Operation& user = *found->second.call;
+  const bool has_bytes =
+      user.call.outputs.share_bytes_with(call.call.outputs) ||
+      (!user.is_input_released && user.call.inputs.share_bytes_with(call.call.outputs));
+  return has_bytes ? &user : nullptr;
+}
+
+std::span<Operation* const> CallQueues::under_way_before(uint64_t place) const {
+  while (places_.contains(place)) {
+    const Queue& queue = *places_.at(place).queue;
+    if (queue.awaited_place == 0 || !queue.waiting.contains(place)) return queue.under_way;
+    place = queue.awaited_place;
+  }
+  return {};
+}
+
+uint64_t CallQueues::find_dependency_of_receive(const Operation& call, uint64_t place) const {
+  const Group& group = groups_.at(call.membership->number);
+  const uint64_t writer =
+      group.arrived > 0 ? 0 : group.outputs.find_before(call.call.outputs, place);
+  const bool gains_nothing =
+      writer != 0 && (places_.at(writer).queue->key == key_of(call) ||
+                      group.unread_inputs.find_before(call.call.outputs, place) > writer);
+  return gains_nothing ? writer : 0;
+}
+
 // The place of a call that this one must wait for, or 0.
 uint64_t CallQueues::find_dependency(const Operation& call, uint64_t place) const {
   const auto found = groups_.find(call.membership->number);
   if (found == groups_.end()) return 0;
   const Group& group = found->second;
   if (call.call.receives && call.stage != Operation::Stage::kArrived) {
-    return group.arrived > 0 ? 0 : group.outputs.find_before(call.call.outputs, place);
+    return find_dependency_of_receive(call, place);
   }
   const uint64_t writer = group.outputs.find_before(call.call.inputs, place);
   return writer != 0 ? writer : find_user_of_output(call, place);
@@ -120,7 +166,9 @@ CallQueues::Position CallQueues::find_or_make(const Key& key) {
 void CallQueues::add(Operation& call) {
   Group& group = groups_[call.membership->number];
   const auto queue = find_or_make(key_of(call));
-  places_[last_place_ + 1].queue = queue;
+  Place& place = places_[last_place_ + 1];
+  place.call = &call;
+  place.queue = queue;
   call.place = ++last_place_;
   ++changes_;
   if (queue->waiting.empty()) move(queue, ready_);

@@ -20,10 +20,11 @@ namespace weft::clients {
 // to end. That is why limits may hold back any call but the first of a queue, and never deadlock.
 //
 // A call also waits for the earlier ones of its whole group that write what it reads or writes, or
-// that have yet to read what it writes. But a receive waits for such readers only once its bytes
-// have arrived in a copy: a reader may be a send that ends only when the peer's has. It then waits
-// in a queue of its own. Any call of its group may now be waiting for that send, so until it has
-// gone the other receives wait for no writer either before they begin.
+// that have yet to read what it writes. But such a call may end only when a receive's sender has
+// gone on. So a receive takes its bytes into a copy first, and then overtakes those calls or waits
+// for them in a queue of its own. It waits to begin only where that would gain nothing: behind a
+// writer of its own queue, or one whose result another call has yet to read. Even then it does not
+// while a receive waits in a queue of its own, since any call of the group may depend on that one.
 class CallQueues {
  public:
   // A call behind the first begins only while less than this is under way. Enough to hide a round
@@ -47,6 +48,7 @@ class CallQueues {
   Operation* next();
   void begin(Operation& call);
   void put_off(Operation& call);  // Until another has been removed.
+  void retry_put_off() { retry(put_off_); }
   std::vector<Operation*> put_off_calls() const;
 
   // Whether an earlier call that has not ended has any byte of its output, even in an input that it
@@ -57,6 +59,13 @@ class CallQueues {
   bool is_output_in_use(const Operation& call) const {
     return find_user_of_output(call, call.place) != 0;
   }
+
+  std::vector<Operation*> users_before(const Operation& call, const Buffers& bytes) const;
+  Operation* any_user_of_output(const Operation& call) const;
+  Operation* user_of_output_at(uint64_t place, const Operation& call) const;  // If it still is one.
+
+  // The calls whose progress brings the one at this place nearer to its end. It need not exist.
+  std::span<Operation* const> under_way_before(uint64_t place) const;
 
   // For a call that has succeeded. If its output may not be written yet, this returns true, and
   // next() gives it once more when it may.
@@ -143,6 +152,7 @@ class CallQueues {
   using Position = std::list<Queue>::iterator;
 
   struct Place {
+    Operation* call = nullptr;
     Position queue;
     std::list<Queue> stalled;  // Until this call lets go of a buffer.
   };
@@ -166,6 +176,7 @@ class CallQueues {
   void hurry_send_at(uint64_t place);
   bool has_room(const Queue& queue, const Operation& call) const;
   uint64_t find_user_of_output(const Operation& call, uint64_t place) const;
+  uint64_t find_dependency_of_receive(const Operation& call, uint64_t place) const;
   uint64_t find_dependency(const Operation& call, uint64_t place) const;
   std::map<Key, Timeouts> find_inherited_timeouts() const;
   std::map<Key, Key> find_dependencies() const;

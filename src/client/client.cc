@@ -143,6 +143,7 @@ Result<Operation*> Client::begin_join(const GroupKey& key, int rank, std::vector
   const std::lock_guard lock(mutex_);
   if (broken_) return *broken_;
   reuse_records();
+  membership->unsaved.failure = membership->unsaved.successes = membership->roster.members() > 1;
   membership->borrowed.emplace_back();
   const auto peers = arena_.borrow_mapped(MemberRecord::bytes_for(membership->roster));
   if (!peers) return peers.error();
@@ -288,7 +289,8 @@ void Client::depart(Membership& membership, std::unique_lock<std::mutex>& lock) 
   send({encode(Leave{.member = membership.number})});
   departed_.push_back({.number = membership.number,
                        .member = {membership.key, membership.rank},
-                       .succeeded = membership.succeeded});
+                       .succeeded = membership.succeeded,
+                       .unsaved = membership.unsaved});
   if (membership.failure && membership.is_admitted && !membership.fails_alone) {
     departed_.back().failure = membership.failure;
     departed_.back().join = encode_join(membership, kNoSlot, {});

@@ -97,6 +97,7 @@ class Client final : private CallEngine::Driver {
   void set_timeout(Membership& membership, Duration timeout);
   void set_unreachable_timeout(Membership& membership, Duration timeout);
   void abort(Membership& membership, const Error& error);
+  void save_aborts();  // Waits for the disk.
   void leave(Membership& membership);
 
   // Waits for the successor to be decided. To end that, set `is_interrupted` and call the second.
@@ -198,6 +199,7 @@ class Client final : private CallEngine::Driver {
   void send(Outgoing message) override;
   void watch_more_often(Duration timeout);
   void fail(Membership& membership, const Error& error);
+  void save_outcomes(bool with_successes);
   void abort_if_unfinished(Membership& membership);
   void depart(Membership& membership, std::unique_lock<std::mutex>& lock);
   void forget(Membership& membership);
@@ -230,6 +232,7 @@ class Client final : private CallEngine::Driver {
   Instant end_of_patience(const Operation& operation, Instant silent_since, Duration least,
                           double part) const;
   void watch_silence(Instant now);
+  bool give_up_group(const Operation& overdue, const Error& error);
   void give_up(const Error& error, bool daemon_may_wake);
   void declare_all_left();
   uint64_t messages_unread() const;
@@ -290,6 +293,8 @@ class Client final : private CallEngine::Driver {
   std::vector<Error> discarded_failures_;  // Of sends of files, until they are reported.
   SendLog send_log_;
   IntentWriter intents_;
+  IntentWriter outcome_writer_;  // Apart, so that a slow sync costs no file its intent.
+  std::mutex saving_;            // It is taken before `mutex_`.
   std::map<std::pair<uint64_t, uint32_t>, std::string> unsent_notices_;  // For the next daemon.
 
   // The groups last left. A peer may yet ask a restarted daemon how their operations ended, or
@@ -299,6 +304,7 @@ class Client final : private CallEngine::Driver {
     FormerMember member;
     Successes succeeded;
     std::optional<Error> failure;
+    Unsaved unsaved;
     std::string join;  // Only with a failure, which a daemon takes from none but a member.
   };
   std::deque<Departure> departed_;

@@ -79,7 +79,9 @@ Result<Operation*> Client::send_file(const FileOrder& order, const std::string& 
 // A daemon of an earlier release sets nothing, and would never remove an intent.
 void Client::note_folder_of_intents() {
   const uint64_t user = arena_.table().intents_user.exchange(0);
-  intents_.keep_beside(link_.folder(), user == 0 ? std::nullopt : std::optional<UserId>(user - 1));
+  for (IntentWriter* const writer : {&intents_, &outcome_writer_}) {
+    writer->keep_beside(link_.folder(), user == 0 ? std::nullopt : std::optional<UserId>(user - 1));
+  }
 }
 
 // If the daemon or its disk is stuck, later calls do not wait again.

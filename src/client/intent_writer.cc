@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "client_protocol/abort_log.h"
 #include "io/descriptor.h"
 
 namespace weft::clients {
@@ -57,10 +58,29 @@ void IntentWriter::erase(const LeftSend& send) {
   if (send.intent != 0 && !path.empty()) run([path] { unlink(path.c_str()); }, kLongestErasure);
 }
 
+void IntentWriter::append_outcomes(std::string records, Duration at_most) {
+  const std::filesystem::path path = path_for(path_of_outcomes);
+  if (path.empty()) return;
+  const auto job = [path, folder = path.parent_path(), records = std::move(records)] {
+    constexpr int kFlags = O_CLOEXEC | O_NOFOLLOW;
+    const Descriptor log(open(path.c_str(), O_RDWR | O_CREAT | kFlags, 0666));
+    if (!log.is_open()) return;
+    fchmod(log.get(), 0666);  // The operator may be two users. The folder keeps others out.
+    append_record(log, records, kOutcomeLogBytes);
+    fsync(log.get());
+    fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | kFlags)).get());
+  };
+  run(job, at_most);
+}
+
 std::filesystem::path IntentWriter::path_of(const LeftSend& send) {
+  return path_for([&](UserId user) { return path_of_intent(user, send); });
+}
+
+std::filesystem::path IntentWriter::path_for(const std::function<std::string(UserId)>& relative) {
   const std::lock_guard lock(mutex_);
   if (!user_ || (slow_job_ != nullptr && !slow_job_->wait({}))) return {};
-  return state_ / path_of_intent(*user_, send);
+  return state_ / relative(*user_);
 }
 
 void IntentWriter::run(std::function<void()> job, Duration at_most) {

@@ -28,8 +28,12 @@ class IntentWriter {
   uint64_t write(LeftSend send, Duration at_most);
   void erase(const LeftSend& send);
 
+  // Appends to the log of outcomes beside them, and syncs that.
+  void append_outcomes(std::string records, Duration at_most);
+
  private:
   std::filesystem::path path_of(const LeftSend& send);  // Empty if nothing is to be done.
+  std::filesystem::path path_for(const std::function<std::string(UserId)>& relative);
   void run(std::function<void()> job, Duration at_most);
 
   std::mutex mutex_;

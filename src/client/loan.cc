@@ -10,25 +10,6 @@ namespace weft::clients {
 
 using Fault = SlicedCopies::Fault;
 
-namespace {
-
-constexpr size_t kStepBytes = 1 << 20;
-
-// In one step, unless there is a slot to report each to.
-template <typename Copy>
-bool copy_in_steps(std::span<std::byte> bytes, Slot* slot, Copy copy) {
-  if (slot == nullptr) return copy(0, bytes);
-  for (size_t offset = 0; offset < bytes.size(); offset += kStepBytes) {
-    if (!copy(offset, bytes.subspan(offset, std::min(kStepBytes, bytes.size() - offset)))) {
-      return false;
-    }
-    slot->note_advance_of_copy();
-  }
-  return true;
-}
-
-}  // namespace
-
 Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
   buffers = given;
   if (buffers.has_accessor()) return {};  // Its addresses may be those of another memory.
@@ -43,7 +24,7 @@ Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
 Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage) {
   if (bytes == 0) return {};
   // Buffers that touch may yet have come from two calls of weft_alloc.
-  if (!must_stage && pinned.size() == buffers.hulls().size() && buffers.is_one_row() &&
+  if (!must_stage && is_pinned() && buffers.diversion() == nullptr && buffers.is_one_row() &&
       arena.find(buffers.hulls().front().data(), bytes) &&
       arena.guard_ends({pinned.front().offset, bytes})) {
     is_in_place = true;
@@ -82,12 +63,13 @@ SlicedCopies::OwnPart Loan::take_own_part(Collective& collective, int rank) {
   const uint64_t bytes = counts.sent[rank] * element;
   const auto is_plain = [&](const Piece& piece) {
     return piece.pinned.empty() && piece.buffers.is_one_row() && !piece.buffers.has_accessor() &&
-           piece.buffers.bytes() > bytes;
+           piece.buffers.diversion() == nullptr && piece.buffers.bytes() > bytes;
   };
   if (bytes < kLeastBytes || counts.received[rank] != counts.sent[rank] || !is_plain(input_) ||
       !is_plain(output_)) {
     return {};
   }
+  has_own_part_ = true;
   counts.sent[rank] = counts.received[rank] = 0;
   return {input_.cut_out(sum_of(std::span(counts.sent).first(rank)) * element, bytes),
           output_.cut_out(sum_of(std::span(counts.received).first(rank)) * element, bytes)};
@@ -171,9 +153,15 @@ void Loan::return_to(Arena& arena) {
     } else if (piece->extent.bytes > 0) {
       arena.give_back(piece->extent);
     }
-    for (const Extent buffer : piece->pinned) arena.unpin(buffer);
   }
+  unpin(arena);
   *this = {};
+}
+
+void Loan::unpin(Arena& arena) {
+  for (Piece* const piece : {&input_, &output_}) {
+    for (const Extent buffer : std::exchange(piece->pinned, {})) arena.unpin(buffer);
+  }
 }
 
 void Loan::add_buffers_to(Arena::InUse& in_use) const {
@@ -195,8 +183,7 @@ Status Loan::status_of(Fault fault) const {
 }
 
 Status Loan::probe_input() const {
-  const bool is_usable =
-      input_.pinned.size() == input_.buffers.hulls().size() || input_.buffers.have_readable_ends();
+  const bool is_usable = input_.is_pinned() || input_.buffers.have_readable_ends();
   return is_usable ? Status() : status_of(Fault::kInput);
 }
 
@@ -205,15 +192,30 @@ Status Loan::probe_output() const {
   return Buffers(output_.buffers).are_writable() ? Status() : status_of(Fault::kOutput);
 }
 
+// Without its own part, a tensor's offsets are not those of the call.
+bool Loan::can_divert_from(const Buffers& taken) const {
+  const auto is_shared = [&](const Piece& piece) {
+    return piece.is_in_place && piece.buffers.share_bytes_with(taken);
+  };
+  return !has_own_part_ && !is_shared(input_) && !is_shared(output_);
+}
+
+void Loan::divert(const std::shared_ptr<const Diversion>& input,
+                  const std::shared_ptr<const Diversion>& output) {
+  input_.buffers.divert(input);
+  output_.buffers.divert(output);
+  if (is_sliced()) slices_->divert(input, output);
+}
+
 Status Loan::stage_input() const {
   if (stages_slices()) return probe_input();
   if (input_.copy.empty()) return {};
   return input_.buffers.read(0, input_.copy) ? Status() : status_of(Fault::kInput);
 }
 
-void Loan::report_deliveries_to(Slot* slot) {
-  slot_ = slot;
-  if (is_sliced()) slices_->report_deliveries_to(slot);
+void Loan::report_copies_to(const CopyMeter& meter) {
+  meter_ = meter;
+  if (is_sliced()) slices_->report_to(meter);
 }
 
 Status Loan::deliver_output() const {
@@ -235,22 +237,42 @@ Fault Loan::write_whole_output() const {
   const auto write = std::bind_front(&Buffers::write, &output);
   if (!lies_over_input || !output.has_accessor()) {
     const bool is_one_write =
-        output.count_regions() == 1 && (slot_ == nullptr || output.bytes() <= kStepBytes);
-    const bool is_safe = !lies_over_input || is_one_write || output.are_writable();
-    return is_safe && copy_in_steps(output_.copy, slot_, write) ? Fault::kNone : Fault::kOutput;
+        output.count_regions() == 1 && output.bytes() <= CopyMeter::kStepBytes;
+    const bool is_safe = !lies_over_input || is_one_write || output.are_writable(meter_);
+    return is_safe && meter_.copy_in_steps(output_.copy, write) ? Fault::kNone : Fault::kOutput;
   }
   const bool has_copy = can_restore_ && !defers_output_;
   std::vector<std::byte> former(has_copy ? 0 : output.bytes());
-  if (!has_copy && !copy_in_steps(former, slot_, read)) return Fault::kOutput;
-  if (copy_in_steps(output_.copy, slot_, write)) return Fault::kNone;
+  if (!has_copy && !meter_.copy_in_steps(former, read)) return Fault::kOutput;
+  if (meter_.copy_in_steps(output_.copy, write)) return Fault::kNone;
   const bool is_undone = has_copy ? input_.buffers.write(0, input_.copy) : output.write(0, former);
   return is_undone ? Fault::kOutput : Fault::kRestoration;
 }
 
+Buffers Loan::fallible_output(const Arena& arena) const {
+  Buffers outside = output_.buffers;
+  if (outside.has_accessor()) return outside;
+  outside.skip_if([&](const std::byte* data) { return arena.contains(data); });
+  return outside;
+}
+
+void Loan::split_output(const Arena& arena) {
+  if (output_.pinned.empty()) return;
+  fallible_output_ = fallible_output(arena);
+  output_.buffers.skip_if([&](const std::byte* data) { return !arena.contains(data); });
+}
+
+Status Loan::deliver_fallible_output() const {
+  if (!is_output_split()) return deliver_output();
+  const bool is_written =
+      probe_output() && fallible_output_.are_writable(meter_) &&
+      meter_.copy_in_steps(output_.copy, std::bind_front(&Buffers::write, &fallible_output_));
+  return is_written ? Status() : status_of(Fault::kOutput);
+}
+
 Status Loan::deliver_outside(const Arena& arena) {
   if (output_.buffers.has_accessor()) return {};
-  Buffers ordinary = output_.buffers;
-  ordinary.skip_if([&](const std::byte* data) { return arena.contains(data); });
+  const Buffers ordinary = fallible_output(arena);
   output_.buffers.skip_if([&](const std::byte* data) { return !arena.contains(data); });
   return ordinary.write(0, output_.copy) ? Status() : status_of(Fault::kOutput);
 }

@@ -21,6 +21,7 @@ class Loan {
   Status arrange(Arena& arena, const Call& call, const Membership& membership,
                  const Welcome& fabric, bool defers_output);
   void return_to(Arena& arena);
+  void unpin(Arena& arena);  // Ahead of that, once the daemon is kept from those buffers.
 
   // For an operation that is taken back from a daemon which may yet wake and use them.
   void add_buffers_to(Arena::InUse& in_use) const;
@@ -35,6 +36,20 @@ class Loan {
   // Whether the output goes through a copy, and whether its memory could take that now.
   bool copies_output() const { return !output_.copy.empty(); }
   Status probe_output() const;
+
+  // The part of the output whose writing can fail. The rest is the library's own memory.
+  Buffers fallible_output(const Arena& arena) const;
+
+  // Leaves deliver_output() only that rest, if there is any.
+  void split_output(const Arena& arena);
+  bool is_output_split() const { return !fallible_output_.empty(); }
+  Status deliver_fallible_output() const;
+
+  // For a later receive that would write these bytes first.
+  bool can_divert_from(const Buffers& taken) const;
+  bool may_read_input_again() const { return is_sliced() && slices_->frees_input(); }
+  void divert(const std::shared_ptr<const Diversion>& input,
+              const std::shared_ptr<const Diversion>& output);
 
   // The copies need no lock, but only one thread may make them at a time.
 
@@ -68,8 +83,8 @@ class Loan {
   // Lacks only what the group and its queue know.
   Submit submission_of(const Call& call) const;
 
-  // While a sender waits for the output to be copied, each slice is progress. Null ends that.
-  void report_deliveries_to(Slot* slot);
+  void report_copies_to(const CopyMeter& meter);
+  const CopyMeter& meter() const { return meter_; }
 
  private:
   // A tensor as the daemon sees it.
@@ -81,6 +96,7 @@ class Loan {
     bool is_in_place = false;   // The daemon uses the application's own bytes.
     bool is_lent = false;       // As the arena has been told.
 
+    bool is_pinned() const { return pinned.size() == buffers.hulls().size(); }
     Status pin(Arena& arena, const Buffers& given);
     std::span<std::byte> cut_out(uint64_t offset, uint64_t bytes);
     Status place(Arena& arena, uint64_t bytes, bool must_stage);
@@ -95,14 +111,16 @@ class Loan {
 
   Piece input_;
   Piece output_;
+  Buffers fallible_output_;  // Once it has been split off.
   Piece workspace_;
   Piece counts_;
   Piece board_;
   bool overlaps_ = false;  // The output, with the input.
   bool defers_output_ = false;
   bool can_restore_ = false;  // The input, from its copy.
+  bool has_own_part_ = false;
   std::unique_ptr<SlicedCopies> slices_;
-  Slot* slot_ = nullptr;
+  CopyMeter meter_;
 };
 
 }  // namespace weft::clients

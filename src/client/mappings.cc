@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
+#include "client/address_space.h"
+#include "client_protocol/slot.h"
 #include "io/descriptor.h"
 #include "io/huge_pages.h"
 
@@ -17,6 +20,12 @@ constexpr uint64_t kMostIdleBytes = 1 << 30;
 Extent mapping_for(Extent block) {
   if (block.bytes > kLargestSmallBlock) return block;
   return {block.offset - block.offset % kWindowBytes, kWindowBytes + kLargestSmallBlock};
+}
+
+// The application then needs them for its own memory.
+bool is_short_of_addresses() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < kClientMemoryBytes;
 }
 
 }  // namespace
@@ -35,7 +44,7 @@ Result<std::byte*> Mappings::acquire(Extent block) {
     };
     void* address = map();
     if (address == MAP_FAILED) {
-      unmap_idle(0);
+      unmap_idle(0, 0);
       address = map();
     }
     if (address == MAP_FAILED) {
@@ -53,6 +62,7 @@ Result<std::byte*> Mappings::acquire(Extent block) {
     used_.splice(used_.end(), idle_, mapping);
     idle_bytes_ -= extent.bytes;
   }
+  acquired_bytes_ += block.bytes;
   return mapping->address + (block.offset - extent.offset);
 }
 
@@ -61,12 +71,16 @@ void Mappings::release(std::byte* address) {
   if (--mapping->users > 0) return;
   idle_.splice(idle_.begin(), used_, mapping);
   idle_bytes_ += mapping->extent.bytes;
-  unmap_idle(kMostIdleBytes);
+  mapping->idle_since = acquired_bytes_;
+  if (idle_bytes_ > kMostIdleBytes) {
+    unmap_idle(kMostIdleBytes, is_short_of_addresses() ? 0 : kRotatedBytes);
+  }
 }
 
-void Mappings::unmap_idle(uint64_t most_bytes) {
+void Mappings::unmap_idle(uint64_t most_bytes, uint64_t least_age) {
   for (; idle_bytes_ > most_bytes; idle_.pop_back()) {
-    const auto& [address, extent, users] = idle_.back();
+    const auto& [address, extent, users, idle_since] = idle_.back();
+    if (acquired_bytes_ - idle_since < least_age) return;
     munmap(address, extent.bytes);
     by_address_.erase(address);
     by_extent_.erase({extent.offset, extent.bytes});

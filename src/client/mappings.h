@@ -29,18 +29,21 @@ class Mappings {
     std::byte* address = nullptr;
     Extent extent;
     int users = 0;
+    uint64_t idle_since = 0;  // In `acquired_bytes_`.
   };
   using Position = std::list<Mapping>::iterator;
   using Key = std::pair<uint64_t, uint64_t>;
 
-  void unmap_idle(uint64_t most_bytes);
+  void unmap_idle(uint64_t most_bytes, uint64_t least_age);
 
   int file_;
   std::list<Mapping> used_;
 
-  // The latest first. They stay for a while, so that the use of a freed buffer is recognised.
+  // The latest first. They keep their addresses from being used again, so that the use of a freed
+  // buffer is recognised.
   std::list<Mapping> idle_;
   uint64_t idle_bytes_ = 0;
+  uint64_t acquired_bytes_ = 0;  // Of all blocks so far.
 
   std::map<Key, Position> by_extent_;
   std::map<const std::byte*, Position> by_address_;

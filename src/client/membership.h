@@ -17,6 +17,12 @@ namespace weft::clients {
 // By the incarnation that each ran under: that of the host's ranks together, or of one in a send.
 using Successes = std::map<Incarnation, SequenceSet>;
 
+// What other hosts may yet ask after, and a power cut would lose.
+struct Unsaved {
+  bool failure = false;
+  bool successes = false;
+};
+
 struct Operation;
 
 // One rank in one group: all that a restarted daemon must be told about it.
@@ -53,6 +59,7 @@ struct Membership {
   Successes succeeded;
   std::optional<Error> failure;
   bool fails_alone = false;  // It has left with only receives unfinished, so its group goes on.
+  Unsaved unsaved;
   uint64_t first_failed_collective = UINT64_MAX;
   // By the hash of their ranks. The greatest stands for all that follow it.
   std::map<uint64_t, std::set<uint64_t>> unused_subset_numbers;

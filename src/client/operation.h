@@ -10,6 +10,7 @@
 #include "client/daemon_link.h"
 #include "client/loan.h"
 #include "client/membership.h"
+#include "client/overtaking.h"
 
 namespace weft::clients {
 
@@ -35,9 +36,15 @@ struct Operation {
   };
 
   // Settled when a copy falls due. A thread that has taken one changes the loan without the lock,
-  // so no other may ask the loan meanwhile.
+  // so no other may ask the loan meanwhile. A call that is being overtaken counts as taken too.
   struct Copy {
-    enum class Kind : uint8_t { kInput, kSlices, kOutput, kRestoration } kind = Kind::kInput;
+    enum class Kind : uint8_t {
+      kInput,
+      kSlices,
+      kOutput,
+      kOvertaking,
+      kRestoration
+    } kind = Kind::kInput;
     enum class State : uint8_t { kNone, kQuick, kLarge, kTaken } state = State::kNone;
   };
 
@@ -65,13 +72,18 @@ struct Operation {
   Loan loan;
   enum class Room { kUnsought, kRefused, kLent } room = Room::kUnsought;
   Instant needs_room_by = kNever;  // Once it has been refused memory.
-  Instant progress_ahead{};        // Of the calls whose room it waits for, on the daemon's clock.
+  Instant progress_ahead{};        // Of the calls that it waits for, on the daemon's clock.
   bool is_last_try = false;
+  bool is_abandoned = false;  // It ends without a frozen daemon, which keeps its slot and loan.
   bool is_held = false;
   bool is_input_released = false;
   Copy copy;
-  std::set<uint32_t> slots_behind_copy;  // Of receives that need its input's bytes to be free.
-  bool is_watched = false;               // Its end must be seen to at once, even if nobody waits.
+  uint64_t copy_steps = 0;          // Since timeouts were last checked: see CopyMeter.
+  std::set<uint32_t> slots_behind;  // Of receives that have begun, and need its buffers.
+  uint64_t awaited_place = 0;       // For such a receive: of the call that it is behind.
+  std::unique_ptr<Overtaking>
+      overtaking;           // By its copy. Those calls stand still until that is made.
+  bool is_watched = false;  // Its end must be seen to at once, even if nobody waits.
   int waiters = 0;
   bool expects_caller = false;  // One of the waiters is its caller, who has yet to wait.
   std::list<Notification> notifications;

@@ -101,7 +101,8 @@ std::vector<Operation*> Requests::with_slots() const {
 std::vector<Operation*> Requests::unfinished() const {
   std::vector<Operation*> operations = with_slots();
   std::erase_if(operations, [this](const Operation* each) {
-    return each->stage != Operation::Stage::kSubmitted || slot_of(*each).is_concluded();
+    return each->stage != Operation::Stage::kSubmitted || each->is_abandoned ||
+           slot_of(*each).is_concluded();
   });
   return operations;
 }
@@ -111,6 +112,29 @@ bool Requests::take_back(Operation& operation, const Error& error) {
   if (has_won) operation.taken_back = error;
   arena_.table().announce(operation.slot);
   return has_won;
+}
+
+void Requests::keep_for_daemon(Operation& call) {
+  abandoned_.reserve(std::bit_ceil(abandoned_.size() + 1));
+  Operation& keeper = make(call.timeout, call.membership);
+  abandoned_.push_back(&keeper);
+  call.loan.unpin(arena_);
+  keeper.loan = std::exchange(call.loan, {});
+  keeper.slot = std::exchange(call.slot, kNoSlot);
+  by_slot_[keeper.slot] = nullptr;
+}
+
+void Requests::release_abandoned(bool has_daemon) {
+  if (!has_daemon) {
+    for (const Operation* each : by_slot_) {
+      if (each != nullptr && each->is_abandoned) slot_of(*each).take_back();
+    }
+  }
+  std::erase_if(abandoned_, [&](Operation* keeper) {
+    if (has_daemon && !slot_of(*keeper).is_concluded()) return false;
+    release(*keeper);
+    return true;
+  });
 }
 
 Status Requests::outcome_of(const Operation& operation) const {

@@ -38,6 +38,10 @@ class Requests {
   // Ends a request without the daemon. Returns false if that has decided its outcome first.
   bool take_back(Operation& operation, const Error& error);
 
+  // Takes over the slot and the loan of an abandoned call, until the daemon has let go of them.
+  void keep_for_daemon(Operation& call);
+  void release_abandoned(bool has_daemon);
+
   // Both are for one whose slot is concluded. The second records its outcome in its membership, for
   // the next daemon, and is harmless to repeat.
   Status outcome_of(const Operation& operation) const;
@@ -55,6 +59,7 @@ class Requests {
   std::deque<Operation> operations_;  // Never shrinks, so a stale request can be told.
   std::vector<Operation*> released_;
   std::vector<Operation*> by_slot_;
+  std::vector<Operation*> abandoned_;
   std::list<Extent> unused_records_;
   Pool file_slots_{0};
   Pool other_slots_{kFileSlots};

@@ -41,7 +41,8 @@ SlicedCopies::SlicedCopies(std::span<std::byte> board, Tensor input, Tensor outp
       was_staged_(slices_in(input_.shared)),
       never_staged_(was_staged_.size()),
       last_staged_(was_staged_.size()),
-      delivered_in_(slices_in(output_.shared)) {
+      delivered_in_(slices_in(output_.shared)),
+      frees_input_(frees_input) {
   board_.stages_input = stages_input();
   board_.takes_output = takes_output();
   board_.frees_input = frees_input;
@@ -114,6 +115,7 @@ bool SlicedCopies::stage(size_t slice) {
   if (!was_staged_[slice]) --never_staged_;
   was_staged_[slice] = true;
   last_staged_ = slice;
+  meter_.note_step();
   return true;
 }
 
@@ -126,14 +128,14 @@ void SlicedCopies::free(size_t slice) {
 
 // The round is read first: if another plan overwrites the slice meanwhile, it is copied again.
 bool SlicedCopies::deliver(size_t slice) {
-  if (output_.lies_over_input && !has_written_output_ && !output_.buffers.are_writable()) {
+  if (output_.lies_over_input && !has_written_output_ && !output_.buffers.are_writable(meter_)) {
     return false;
   }
   delivered_in_[slice] = board_.output_finished_in[slice];
   has_written_output_ = true;
   const std::span<std::byte> from = slice_of(output_.shared, slice);
   if (!output_.buffers.write(from.data() - output_.shared.data(), from)) return false;
-  if (slot_ != nullptr) slot_->note_advance_of_copy();
+  meter_.note_step();
   return true;
 }
 
@@ -142,6 +144,7 @@ SlicedCopies::Fault SlicedCopies::copy_own_slice() {
   if (!is_readable(own_.from.first(bytes))) return Fault::kInput;
   if (!Buffers(own_.to).write(0, own_.from.first(bytes))) return Fault::kOutput;
   own_ = {own_.from.subspan(bytes), own_.to.subspan(bytes)};
+  meter_.note_step();
   return Fault::kNone;
 }
 

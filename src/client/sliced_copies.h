@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/buffers.h"
-#include "client_protocol/slot.h"
+#include "client/copy_meter.h"
 #include "core/collective/staging_board.h"
 
 namespace weft::clients {
@@ -54,7 +54,13 @@ class SlicedCopies {
   // Once the operation has succeeded.
   Fault deliver_rest();
 
-  void report_deliveries_to(Slot* slot) { slot_ = slot; }
+  void report_to(const CopyMeter& meter) { meter_ = meter; }
+  bool frees_input() const { return frees_input_; }
+  void divert(const std::shared_ptr<const Diversion>& input,
+              const std::shared_ptr<const Diversion>& output) {
+    input_.buffers.divert(input);
+    output_.buffers.divert(output);
+  }
 
  private:
   size_t slices_in(std::span<std::byte> tensor) const;
@@ -76,7 +82,8 @@ class SlicedCopies {
   size_t last_staged_;
   std::vector<uint32_t> delivered_in_;  // By slice: the board's round, or 0.
   bool has_written_output_ = false;
-  Slot* slot_ = nullptr;
+  bool frees_input_;
+  CopyMeter meter_;
 };
 
 }  // namespace weft::clients

@@ -103,6 +103,7 @@ Client::~Client() {
   lock.unlock();
   arena_.table().doorbell.wake_all();
   if (notifier_ != nullptr) notifier_->finish();
+  save_outcomes(/*with_successes=*/true);
   await_delivery_of_files(kNever);
   lock.lock();
   is_stopping_ = true;
@@ -122,6 +123,8 @@ void Client::prepare_exit() {
   for (const auto& [number, membership] : std::map(memberships_)) {
     release_buffers(*membership, lock);
   }
+  lock.unlock();
+  save_outcomes(/*with_successes=*/true);
 }
 
 // If even the ring has had no room for an abort, the ranks count as dead, which also fails the
@@ -210,6 +213,7 @@ void Client::watch_daemon() {
   const std::lock_guard lock(mutex_);
   if (broken_) return;
   const Instant now = surroundings_.now();
+  requests_.release_abandoned(/*has_daemon=*/true);
   reuse_records();
   arena_.trim(now);
   tend_link(now);
@@ -229,6 +233,7 @@ void Client::tend_link(Instant now) {
   if (!welcome) {
     if (!was_up) return;
     retry_delay_ = kFirstRetryDelay;
+    requests_.release_abandoned(/*has_daemon=*/false);
     // A daemon that dies before it has read what we repeat to it can time nothing out.
     silent_since_ = lost_at_ = lost_at_.value_or(now);
     // The daemon may have died before it acted on an abort.
@@ -362,13 +367,29 @@ void Client::watch_silence(Instant now) {
     // An order that this daemon will never see can fail alone.
     const bool is_withdrawn =
         operation->sends_file() && link_.withdraw(*operation->message.attachment);
-    if (link_.is_up() && !is_withdrawn) return give_up(error, /*daemon_may_wake=*/true);
+    if (link_.is_up() && !is_withdrawn) {
+      if (give_up_group(*operation, error)) return watch_silence(now);
+      return give_up(error, /*daemon_may_wake=*/true);
+    }
     if (operation->membership != nullptr) {
       fail(*operation->membership, error);
     } else {
       requests_.take_back(*operation, error);
     }
   }
+}
+
+// The client's other groups go on if the daemon wakes. Returns false if it has none, or if only to
+// give up all its memory keeps the daemon from the application's.
+bool Client::give_up_group(const Operation& overdue, const Error& error) {
+  if (!overdue.sequence) return false;
+  const std::shared_ptr<Membership> membership = overdue.membership;
+  const bool has_others = std::ranges::any_of(memberships_, [&](const auto& each) {
+    return each.second != membership && each.second->is_admitted && !each.second->failure;
+  });
+  if (!has_others || !calls_.abandon_calls(*membership, error)) return false;
+  fail(*membership, error);
+  return true;
 }
 
 // A send of which a flush has said that it goes on stays the daemon's, until somebody waits for its

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "core/base/hash.h"
@@ -22,6 +23,9 @@ constexpr uint64_t kLongestRecord = 256 << 10;
 
 // In place of an error's code. The key is then the transfer, and the reason is the file's name.
 constexpr uint16_t kLeftSend = 0xffff;
+
+// Likewise. The reason is then a PastSuccesses.
+constexpr uint16_t kSuccesses = 0xfffe;
 
 // Followed by the hosts, and then the reason.
 struct Head {
@@ -44,14 +48,14 @@ struct Record {
   std::string reason;
 };
 
-std::optional<uint64_t> reserve(const Descriptor& log, uint64_t bytes) {
+std::optional<uint64_t> reserve(const Descriptor& log, uint64_t bytes, uint64_t ring_bytes) {
   // A store to a page for which there is no space would be a fatal signal.
   if (posix_fallocate(log.get(), 0, kWord) != 0) return std::nullopt;
   void* const count = mmap(nullptr, kWord, PROT_READ | PROT_WRITE, MAP_SHARED, log.get(), 0);
   if (count == MAP_FAILED) return std::nullopt;
   const uint64_t before = std::atomic_ref(*static_cast<uint64_t*>(count)).fetch_add(bytes);
   munmap(count, kWord);
-  return kWord + before % kAbortLogBytes;
+  return kWord + before % ring_bytes;
 }
 
 std::string contents_of(const Descriptor& log) {
@@ -77,12 +81,11 @@ std::string bytes_of(const Record& record) {
 }
 
 // By offset.
-std::map<uint32_t, Record> read_records(const Descriptor& log) {
+std::map<uint32_t, Record> read_records(std::string_view bytes) {
   std::map<uint32_t, Record> records;
-  const std::string bytes = contents_of(log);
   size_t hashed = 0;
   for (size_t at = kWord; at + sizeof(Head) <= bytes.size(); at += kWord) {
-    std::string_view rest = std::string_view(bytes).substr(at);
+    std::string_view rest = bytes.substr(at);
     const Head head = *take<Head>(rest);
     if (head.checksum != head.expected_checksum()) continue;
     const size_t length = head.hosts * sizeof(HostId) + head.reason_bytes;
@@ -94,31 +97,37 @@ std::map<uint32_t, Record> read_records(const Descriptor& log) {
     if (hash_of(rest) != head.hash_of_rest) continue;
     Record& record = records[at] = {.key = head.key, .code = head.code};
     while (record.hosts.size() < head.hosts) record.hosts.push_back(*take<HostId>(rest));
-    record.reason = as_one_line(rest);
+    record.reason = head.code == kSuccesses ? std::string(rest) : as_one_line(rest);
   }
   return records;
 }
 
+std::string record_of(const LoggedAbort& abort) {
+  return bytes_of(
+      {abort.key, abort.hosts, static_cast<uint16_t>(abort.error.code), abort.error.message});
+}
+
+LoggedAbort abort_in(Record record) {
+  const auto code = std::min(record.code, static_cast<uint16_t>(ErrorCode::kStorage));
+  return {record.key, std::move(record.hosts), {static_cast<ErrorCode>(code), record.reason}};
+}
+
 }  // namespace
 
-uint32_t append_record(const Descriptor& log, std::string_view record) {
-  const std::optional<uint64_t> at = reserve(log, round_up(record.size(), kWord));
+uint32_t append_record(const Descriptor& log, std::string_view record, uint64_t ring_bytes) {
+  const std::optional<uint64_t> at = reserve(log, round_up(record.size(), kWord), ring_bytes);
   return at && pwrite(log.get(), record.data(), record.size(), static_cast<off_t>(*at)) > 0 ? *at
                                                                                             : 0;
 }
 
 void append_abort(const Descriptor& log, const LoggedAbort& abort) {
-  append_record(log, bytes_of({abort.key, abort.hosts, static_cast<uint16_t>(abort.error.code),
-                               abort.error.message}));
+  append_record(log, record_of(abort));
 }
 
 std::vector<LoggedAbort> read_aborts(const Descriptor& log) {
   std::vector<LoggedAbort> aborts;
-  for (auto& [offset, record] : read_records(log)) {
-    if (record.code == kLeftSend) continue;
-    const auto code = std::min(record.code, static_cast<uint16_t>(ErrorCode::kStorage));
-    aborts.push_back(
-        {record.key, std::move(record.hosts), {static_cast<ErrorCode>(code), record.reason}});
+  for (auto& [offset, record] : read_records(contents_of(log))) {
+    if (record.code != kLeftSend) aborts.push_back(abort_in(std::move(record)));
   }
   return aborts;
 }
@@ -139,11 +148,46 @@ void erase_left_send(const Descriptor& log, const LogEntry& entry) {
 
 std::map<uint32_t, LeftSend> read_left_sends(const Descriptor& log) {
   std::map<uint32_t, LeftSend> sends;
-  for (const auto& [offset, record] : read_records(log)) {
+  for (const auto& [offset, record] : read_records(contents_of(log))) {
     if (record.code != kLeftSend || record.hosts.empty()) continue;
     sends[offset] = {record.key[0], record.hosts.front(), record.reason};
   }
   return sends;
+}
+
+std::string records_of(const SavedOutcomes& outcomes) {
+  std::string records;
+  const auto append = [&](std::string record) {
+    record.resize(round_up(record.size(), kWord));
+    if (records.size() + record.size() > kOutcomeLogBytes / 2) return false;
+    records += record;
+    return true;
+  };
+  const auto& [aborts, successes] = outcomes;
+  for (auto abort = aborts.rbegin(); abort != aborts.rend(); ++abort) {
+    if (!append(record_of(*abort))) break;
+  }
+  for (auto past = successes.rbegin(); past != successes.rend(); ++past) {
+    if (!append(bytes_of({past->key, {}, kSuccesses, encode(*past)}))) break;
+  }
+  return records;
+}
+
+SavedOutcomes read_outcomes(std::string_view log, size_t most) {
+  std::map<uint32_t, Record> records = read_records(log);
+  const uint64_t end = kWord + take<uint64_t>(log).value_or(0) % kOutcomeLogBytes;
+  SavedOutcomes outcomes;
+  auto next = records.lower_bound(end);
+  for (size_t left = std::min(most, records.size()); left > 0; --left) {
+    next = std::prev(next == records.begin() ? records.end() : next);
+    std::string_view reason = next->second.reason;
+    if (next->second.code != kSuccesses) {
+      outcomes.aborts.push_back(abort_in(std::move(next->second)));
+    } else if (const std::optional<PastSuccesses> past = take<PastSuccesses>(reason)) {
+      outcomes.successes.push_back(*past);
+    }
+  }
+  return outcomes;
 }
 
 }  // namespace weft::clients

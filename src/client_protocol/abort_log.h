@@ -41,9 +41,26 @@ std::string record_of(const LeftSend& send);
 
 // Neither allocates memory. The first returns the record's offset, or 0 if it cannot be written.
 // The second does nothing unless such a record is still there.
-uint32_t append_record(const Descriptor& log, std::string_view record);
+uint32_t append_record(const Descriptor& log, std::string_view record,
+                       uint64_t ring_bytes = kAbortLogBytes);
 void erase_left_send(const Descriptor& log, const LogEntry& entry);
 
 std::map<uint32_t, LeftSend> read_left_sends(const Descriptor& log);  // By offset.
+
+// That log does not outlast a power cut. So a user has a second, smaller ring in the state
+// directory, for how its groups have ended. A library syncs it as a rank aborts, and as its client
+// goes.
+inline constexpr uint64_t kOutcomeLogBytes = 128 << 10;
+
+struct SavedOutcomes {
+  std::vector<LoggedAbort> aborts;
+  std::vector<PastSuccesses> successes;
+};
+
+// To be appended at once. Of too many it has the last, and aborts before successes.
+std::string records_of(const SavedOutcomes& outcomes);
+
+// The latest, of a log that may hold anything.
+SavedOutcomes read_outcomes(std::string_view log, size_t most);
 
 }  // namespace weft::clients

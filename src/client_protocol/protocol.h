@@ -171,6 +171,11 @@ struct PastSuccesses {
   Sequence last_sequence = 0;
 };
 
+// Earlier builds let some collectives end on one rank before all had agreed, and cannot share a job
+// with this one. So the library gives its roll call this type's name, to which the daemon adds its
+// own. Where they differ, a group's first collective fails on every rank.
+inline constexpr std::string_view kRollCallOfThisLibrary = "ranks of library build 2";
+
 // One rank's part in an operation. Sent again, unchanged, to a restarted daemon.
 // Tail: its Finish, and then its type's name, if that has one.
 struct Submit {
@@ -203,7 +208,8 @@ struct Submit {
 };
 
 // Slot::timeout_behind_ms has changed for some of this member's operations. With a Sequence for its
-// tail, it says instead that the hold on that message's timeout has ended.
+// tail, it says instead that the hold on that message's timeout has ended. With an Instant
+// after that, it says when the call that has that receive's buffer last advanced.
 struct ReviewTimeouts {
   MessageKind kind = MessageKind::kReviewTimeouts;
   MemberNumber member = 0;

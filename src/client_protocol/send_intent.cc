@@ -23,6 +23,21 @@ std::string path_of_intent(UserId user, const LeftSend& send) {
   return folder_of_intents(user) + '/' + file_name_of(send);
 }
 
+std::string path_of_outcomes(UserId user) {
+  return folder_of_intents(user) + "/outcomes";
+}
+
+std::set<UserId> users_with_intents(const std::filesystem::path& state) {
+  namespace fs = std::filesystem;
+  std::set<UserId> users;
+  std::error_code error;
+  for (fs::directory_iterator entry(state / kIntentsFolder, error);
+       !error && entry != fs::end(entry); entry.increment(error)) {
+    users.insert(std::strtoul(entry->path().filename().c_str(), nullptr, 10));
+  }
+  return users;
+}
+
 std::string tagged_name(std::string name, std::optional<uint64_t> tag) {
   if (tag) name += '\0' + encode(*tag);
   return name;

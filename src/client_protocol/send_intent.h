@@ -1,6 +1,8 @@
 #pragma once
 
+#include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "client_protocol/slot.h"
@@ -15,9 +17,12 @@ namespace weft::clients {
 inline constexpr char kStateBesideSocket[] = "state";
 inline constexpr char kIntentsFolder[] = "intents";
 
-// Both are relative to the state directory.
+// These are relative to the state directory.
 std::string folder_of_intents(UserId user);
 std::string path_of_intent(UserId user, const LeftSend& send);
+std::string path_of_outcomes(UserId user);  // See abort_log.h.
+
+std::set<UserId> users_with_intents(const std::filesystem::path& state);  // Their folders, that is.
 
 // A name with a number behind it. Earlier releases wrote only the name.
 std::string tagged_name(std::string name, std::optional<uint64_t> tag);

@@ -30,6 +30,8 @@ def crash(fabric, library, host, ranks, wipes):
     wait_for(lambda: fabric.pid(f"host{host}") is None)
     for rank in ranks:
         rank.client.close()
+    for saved in fabric.socket(host).parent.glob("state/intents/*/outcomes"):
+        saved.unlink()  # A process that is killed saves none.
     if wipes:
         fabric.socket(host).with_name("memberships").unlink(missing_ok=True)
     fabric.run("fault", "heal")

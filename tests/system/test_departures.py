@@ -150,11 +150,9 @@ def test_a_rank_that_disconnects_while_its_daemon_is_down_is_named(fabric, libra
 def test_a_rank_that_gave_up_on_a_frozen_daemon_is_named_by_the_next(fabric, library):
     stayer, leaver = library.form(fabric, HOSTS[:2], TIMEOUT)
     frozen = fabric.pid("host1")
-    other = leaver.client.join(leaver.client.draw_id(), 0, [1])
-    library.call("group_set_timeout", other.handle, 1.0)
     os.kill(frozen, signal.SIGSTOP)
     wait_for(lambda: ") T " in Path(f"/proc/{frozen}/stat").read_text())
-    assert "frozen" in str(failure_of(other.barrier().wait))
+    assert "frozen" in str(failure_of(lambda: leaver.client.join(leaver.client.draw_id(), 0, [1], 1.0)))
     stop_daemon(fabric, 1)
     fabric.run("fault", "heal")
     assert is_named(stayer.receive(word(), 1), 1)

@@ -10,13 +10,15 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect
 
-from c_api import Library, check_sum
+from c_api import Library, check_sum, wait_all
 from fabrics import PATIENCE, Fabric, wait_for
 from namespaces import namespace_of, needs_root
 from operating import Job, page_of, request, status_of, wait_for_status
 from scenarios import TRAIN, outcomes, run_scenario, write_scenario
 from test_api_faults import restart
+from test_api_joint_outcomes import transfer
 from test_seeing import browser  # noqa: F401
+from weft._calls import Kind
 
 MakeFabric = Callable[..., Fabric]
 STRIPED = [0, 2, 1, 3]
@@ -221,6 +223,18 @@ def test_a_small_call_that_begins_before_two_hosts_know_that_they_have_parted(ma
         fabric.run("fault", "blackhole", each)
     for _ in range(3):
         check_sum(ranks, 10)
+
+
+def test_a_rooted_call_needs_no_path_that_its_data_does_not(make_fabric: MakeFabric, library: Library) -> None:
+    fabric = make_fabric("--planes", 2, *RATE)
+    ranks = library.form(fabric, [0, 1, 2, 3], 20)
+    check_sum(ranks, 10)
+    for cable in "host1-leaf0", "host2-leaf3":
+        fabric.run("fault", "down", cable)
+    wait_for_status(fabric, lambda status: {"host1>leaf0", "host2>leaf3"} <= {each["link"] for each in status["failed_links"]},
+                    "both verdicts")
+    for kind in Kind.BROADCAST, Kind.GATHER, Kind.SCATTER:
+        wait_all([transfer(rank, kind) for rank in ranks])
 
 
 def test_hosts_with_no_common_plane_stay_apart_when_all_daemons_restart(make_fabric: MakeFabric, library: Library) -> None:

@@ -47,7 +47,6 @@ int ScriptedMemory::write(void* tensor, size_t offset, const void* from, size_t 
   for (size_t word = 0; word < bytes / kWord / (fails ? 2 : 1); ++word) {
     layout.write(memory->words_, offset / kWord + word, static_cast<const uint32_t*>(from)[word]);
   }
-  if (fails) memory->unwritten_ = &layout;
   return fails ? 0 : 1;
 }
 

@@ -22,7 +22,6 @@ class ScriptedMemory {
 
   // The next write by an accessor fails halfway.
   void fail_a_write() { fails_a_write_ = true; }
-  bool has_failed_to_write(const Layout& layout) const { return &layout == unwritten_; }
 
   // For when all the steps that were started have ended, each well or not. Those that succeeded
   // have taken effect in order, and the others have harmed no input of one that failed.
@@ -41,7 +40,6 @@ class ScriptedMemory {
   std::span<uint32_t> words_;
   std::deque<Tensor> behind_accessors_;
   bool fails_a_write_ = false;
-  const Layout* unwritten_ = nullptr;
 };
 
 }  // namespace weft::soak

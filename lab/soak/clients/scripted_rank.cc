@@ -100,12 +100,6 @@ void ScriptedRank::start_call(clients::Client& client) {
       membership_->operations_started.of(queue) == 0) {
     membership_->operations_started.set(queue, group_.earlier_messages);
   }
-  for (const auto& [number, earlier] : unfinished_) {
-    if (call.outputs.share_bytes_with(earlier->call.inputs) ||
-        call.outputs.share_bytes_with(earlier->call.outputs)) {
-      found_output_in_use_.insert(succeeded_.size());
-    }
-  }
   const Result<clients::Operation*> started = client.start(membership_, std::move(call));
   if (started) {
     unfinished_[succeeded_.size()] = *started;
@@ -130,9 +124,6 @@ std::set<uint64_t> ScriptedRank::messages(bool receives, bool have_succeeded) co
   std::set<uint64_t> found;
   for (size_t number = 0; number < succeeded_.size(); ++number) {
     const Script::Step& step = script_.steps[number];
-    if (memory_->has_failed_to_write(step.output) && found_output_in_use_.contains(number)) {
-      continue;
-    }
     if (step.collective.kind == CollectiveKind::kSend && step.receives == receives &&
         !unfinished_.contains(number) && succeeded_[number] == have_succeeded) {
       found.insert(step.number);

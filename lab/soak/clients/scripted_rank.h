@@ -35,8 +35,7 @@ class ScriptedRank {
   void prepare_to_disconnect(
       clients::Client& client);  // It then hears its outcomes by notification.
 
-  // By the numbers of their calls. A receive does not count if its write was made to fail, and may
-  // have had to wait for an earlier call. Its sender is told before such a wait.
+  // By the numbers of their calls.
   std::set<uint64_t> messages(bool receives, bool have_succeeded) const;
 
   bool is_over() const { return is_over_; }
@@ -66,7 +65,6 @@ class ScriptedRank {
   std::optional<Words> memory_on_leaving_;
   std::map<size_t, clients::Operation*> unfinished_;  // By the number of their step.
   std::vector<bool> succeeded_;                       // For each step that has been started.
-  std::set<size_t> found_output_in_use_;              // Steps, as they were started.
   bool is_over_ = false;
   std::optional<Error> failure_;
   std::optional<Violation> violation_;

@@ -134,6 +134,7 @@ void weft_group_abort(weft_group* group, const char* reason) {
     group->abort({ErrorCode::kAborted,
                   fmt::format("rank {} on {} aborted its group: {:.400}", weft_group_rank(group),
                               client.name(), reason != nullptr ? reason : "it gave no reason")});
+    client.save_aborts();
     return Status();
   });
 }

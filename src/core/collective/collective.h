@@ -130,7 +130,8 @@ inline constexpr uint64_t kMostBytesWidened = 8 << 20;
 
 // In a broadcast, say, a host could finish its part although others make another call, or none.
 // Applications' calls never do. A scenario's bare traffic may.
-enum class Finish : uint8_t { kAlone, kOnceAllAgree };
+// Agreement through the root, for a call that has one, needs no paths but those of its data.
+enum class Finish : uint8_t { kAlone, kOnceAllAgree, kOnceAllAgreeThroughRoot };
 
 // The part of host `self`, to be submitted once all of its ranks have asked (for kSend: those of
 // the two that it has). It needs Schedule::scratch_bytes of scratch for the whole host, and one

@@ -157,8 +157,8 @@ Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, co
     plan_barrier(planning);
   } else {
     kPlanners.at(static_cast<size_t>(collective.kind))(planning);
-    if (finish == Finish::kOnceAllAgree && may_finish_alone(collective, roster)) {
-      plan_agreement(planning);
+    if (finish != Finish::kAlone && may_finish_alone(collective, roster)) {
+      plan_agreement(planning, finish);
     } else if (may_disagree_silently(collective)) {
       plan_barrier(planning);
     }

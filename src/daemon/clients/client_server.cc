@@ -103,10 +103,12 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& r
   for (const auto& [id, send] : aborts_.take_lost_sends()) {
     if (id == kOperator || salt_) files_.records().record_loss(user_with(id), send, loop_.now());
   }
-  files_.records().take_over_intents(
-      path_.parent_path() / kStateBesideSocket,
-      [this](UserId id) { return id == kOperator || salt_ ? &user_with(id) : nullptr; },
-      loop_.now());
+  const std::filesystem::path state = path_.parent_path() / kStateBesideSocket;
+  const auto served = [this](UserId id) {
+    return id == kOperator || salt_ ? &user_with(id) : nullptr;
+  };
+  files_.records().take_over_intents(state, served, loop_.now());
+  saved_outcomes_.load(state, served);
   expire();
 }
 

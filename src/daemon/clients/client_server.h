@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "daemon/clients/closer_process.h"
+#include "daemon/clients/outcome_loader.h"
 #include "daemon/clients/reserved_places.h"
 #include "daemon/clients/session.h"
 #include "daemon/clients/socket_access.h"
@@ -91,6 +92,7 @@ class ClientServer {
   AbortLogs aborts_;
   GroupTable groups_;
   FileDispatcher files_;
+  OutcomeLoader saved_outcomes_{loop_, daemon_};
   Instant last_served_{};
   Instant next_expiry_ = kNever;
   Timer expiry_;

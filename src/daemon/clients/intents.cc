@@ -72,12 +72,8 @@ std::vector<LeftSend> list_intents(Directory& directory, const fs::path& state, 
 }
 
 Intents::Found read_all(Directory& directory, const fs::path& state) {
-  std::set<UserId> users;
-  for (const std::string& name : names_in(state / kIntentsFolder, SIZE_MAX)) {
-    users.insert(std::strtoul(name.c_str(), nullptr, 10));
-  }
   Intents::Found found;
-  for (const UserId user : users) {
+  for (const UserId user : users_with_intents(state)) {
     const size_t most = std::min(kMostInherited - found.size(), kMostOfAUser);
     for (LeftSend& send : list_intents(directory, state, user, most)) {
       std::tie(send.name, send.receiver_key) =

@@ -211,6 +211,7 @@ void LocalGroup::withdraw_receives(int rank, const Error& error, Instant now) {
       ++entry;
     } else if (!operation.has_part_of(sending_rank(id.sequence)) &&
                (!operation.is_running() || daemon_.host.withdraw(id, error, now))) {
+      tell_of_leaving(rank, sending_rank(id.sequence));
       entry = conclude(entry, error, now);
     } else {
       return fail(error, now);
@@ -269,6 +270,9 @@ void LocalGroup::record_failure(const Error& error, Instant now) {
       awaits_opening(first->first)) {
     failure_->message = fmt::format("\"{}\" could not begin, since the group's ranks never met: {}",
                                     first->second.operation->description(), error.message);
+  }
+  if (error.code == ErrorCode::kMismatch && awaits_opening(kOpeningSequence + 1)) {
+    failure_->message += ". A job's ranks and their daemons also need one build of Weft";
   }
   for (auto entry = operations_.begin(); entry != operations_.end();) {
     const bool is_running = entry->second.operation->is_running();

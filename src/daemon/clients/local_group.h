@@ -110,6 +110,7 @@ class LocalGroup {
     Instant advanced_at;
   };
   std::optional<Awaited> dependency_of(Sequence sequence) const;
+  void note_progress_before_receive(int rank, Sequence receive, Instant at);
   Dependencies& dependencies() { return dependencies_; }
 
   // One that others of its host wait for: here, or as another host has said.
@@ -157,6 +158,9 @@ class LocalGroup {
   void answer_offer(Sequence sequence, Instant now);
   void watch_senders(int receiver, Duration unreachable_timeout, Instant now);
   void ask_in_turn(int rank, int asker, Instant now);
+  OperationId question_after(int rank, int asker) const;
+  void tell_of_leaving(int rank, int peer);
+  bool is_known_gone(int rank) const;
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void log_if_changed(const Collective& collective, const Relief& relief);

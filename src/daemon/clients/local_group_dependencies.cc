@@ -52,6 +52,13 @@ std::optional<LocalGroup::Awaited> LocalGroup::dependency_of(Sequence sequence) 
   return awaited;
 }
 
+// The receive has begun, but an earlier call has its buffer.
+void LocalGroup::note_progress_before_receive(int rank, Sequence receive, Instant at) {
+  const auto entry = operations_.find(receive);
+  if (entry == operations_.end() || receive < kFirstSendSequence) return;
+  if (receiving_rank(receive) == rank) entry->second.operation->note_progress_before_receive(at);
+}
+
 // If all the missing ranks wait for room in their clients.
 std::optional<Instant> LocalGroup::progress_ahead_in_clients(Sequence sequence, Instant now) const {
   if (dependencies_.empty()) return std::nullopt;

@@ -54,9 +54,24 @@ Status LocalGroup::check_a_sender_remains(int receiver, Duration unreachable_tim
 }
 
 // By naming a send that it can never have started.
+OperationId LocalGroup::question_after(int rank, int asker) const {
+  return {id_, send_sequence(rank, asker, 0, kMessagesInLap)};
+}
+
 void LocalGroup::ask_after(int rank, int asker, Instant now) {
-  daemon_.host.ask_whether_departed({id_, send_sequence(rank, asker, 0, kMessagesInLap)},
-                                    roster_->host_of(rank), now, share_);
+  daemon_.host.ask_whether_departed(question_after(rank, asker), roster_->host_of(rank), now,
+                                    share_);
+}
+
+// That peer's host may believe that `rank` is about to send or receive. It is told when the rank
+// leaves, as if it had asked.
+void LocalGroup::tell_of_leaving(int rank, int peer) {
+  const HostId host = roster_->host_of(peer);
+  if (host != daemon_.self) daemon_.host.early_opens().note_query(question_after(rank, peer), host);
+}
+
+bool LocalGroup::is_known_gone(int rank) const {
+  return roster_->host_of(rank) == daemon_.self ? has_gone(rank) : senders_.has_departed(rank);
 }
 
 Result<bool> LocalGroup::offer_send(Sequence sequence, bool announces, Instant now) {
@@ -68,8 +83,15 @@ Result<bool> LocalGroup::offer_send(Sequence sequence, bool announces, Instant n
     if (announces) daemon_.host.early_opens().note_query(id);
     return operations_.contains(sequence);
   }
-  if (daemon_.host.early_opens().is_awaited(id)) return true;
-  if (announces) daemon_.host.ask_whether_departed(id, receiver, now, share_);
+  if (is_known_gone(receiving_rank(sequence))) return false;
+  if (daemon_.host.early_opens().is_awaited(id)) {
+    ask_in_turn(receiving_rank(sequence), sending_rank(sequence), now);  // That news may be lost.
+    return true;
+  }
+  if (announces) {
+    daemon_.host.ask_whether_departed(id, receiver, now, share_);
+    tell_of_leaving(sending_rank(sequence), receiving_rank(sequence));
+  }
   return false;
 }
 
@@ -85,8 +107,7 @@ void LocalGroup::answer_offer(Sequence sequence, Instant now) {
 
 Result<bool> LocalGroup::has_left(int rank, int asker, Duration patience, Instant now) {
   hear_of_failure(now);
-  const bool is_here = roster_->host_of(rank) == daemon_.self;
-  if (is_here ? has_gone(rank) : senders_.has_departed(rank)) return true;
+  if (is_known_gone(rank)) return true;
   if (!has(rank)) ask_in_turn(rank, asker, now);
   if (!has(rank) && daemon_.host.membership().unknown_for(id_, rank) >= patience) return true;
   if (failure_) return *failure_;
@@ -113,7 +134,7 @@ void LocalGroup::ask_in_turn(int rank, int asker, Instant now) {
 std::vector<Sequence> LocalGroup::sends_waiting_for(int receiver) const {
   const auto is_sent_to_it = [&](Sequence sequence) {
     const std::optional<int> sender = sender_in(sequence, receiver, tag_of(sequence));
-    return sender && *sender < roster_->ranks();
+    return sender && *sender < roster_->ranks() && !is_known_gone(*sender);
   };
   std::vector<Sequence> sends = daemon_.host.early_opens().awaited_operations(id_);
   std::ranges::copy(daemon_.host.early_opens().queried_operations(id_), std::back_inserter(sends));
@@ -144,7 +165,10 @@ Result<int> LocalGroup::next_sender_to(int rank, const FindSender& question,
     return -1;
   }
   const auto next = senders.upper_bound(question.last_named);
-  return next != senders.end() ? *next : *senders.begin();
+  const int named = next != senders.end() ? *next : *senders.begin();
+  // It may only have made an offer, and the news of its leaving may have been lost.
+  if (roster_->host_of(named) != daemon_.self && question.tag == 0) ask_in_turn(named, rank, now);
+  return named;
 }
 
 Result<int> LocalGroup::next_tag_sent_to(int rank, int64_t least, Instant now) {

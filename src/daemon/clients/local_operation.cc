@@ -97,6 +97,11 @@ void LocalOperation::note_progress(const LastProgress& progress) {
   }
 }
 
+void LocalOperation::note_progress_before_receive(Instant at) {
+  copy_advanced_at_ = std::max(copy_advanced_at_, at);
+  note_progress({at});
+}
+
 void LocalOperation::keep_suspect(const std::optional<Suspect>& suspect) {
   suspect_ = suspect;
   for (const Part& part : parts_) part.reply.slot().set_suspect(suspect);

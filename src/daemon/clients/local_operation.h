@@ -58,6 +58,7 @@ class LocalOperation final : public Requesters {
   // daemon.
   const LastProgress& last_progress() const { return last_progress_; }
   void note_progress(const LastProgress& progress);
+  void note_progress_before_receive(Instant at);
 
   // Whether it has been handed to the transport before, by this daemon or an earlier one.
   bool has_run() const;

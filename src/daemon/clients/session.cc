@@ -36,6 +36,14 @@ Error unknown_rank(const Daemon& daemon) {
       fmt::format("the daemon of {} no longer knows this rank: form a new group", daemon.name())};
 }
 
+// See kRollCallOfThisLibrary. An earlier library's name stays as earlier daemons have it, if its
+// calls end as ours do, so that hosts can take turns to upgrade under its jobs.
+std::string with_builds(const Collective& call, Finish finish, std::string_view type_name) {
+  if (call.kind != CollectiveKind::kRollCall) return std::string(type_name);
+  if (finish == Finish::kAlone) return "ranks of an old library build";
+  return type_name.empty() ? std::string() : fmt::format("{}, daemon build 2", type_name);
+}
+
 }  // namespace
 
 void turn_away(int socket, std::string_view reason) {
@@ -347,7 +355,8 @@ bool Session::submit(std::string_view message, Instant now) {
   Part part{.reply = std::move(*reply),
             .rank = rank,
             .receives = submit->receives != 0,
-            .description = describe(submit->collective, group->roster(), message),
+            .description = describe(submit->collective, group->roster(),
+                                    with_builds(submit->collective, *finish, message)),
             .pair_counts = std::exchange(submit->collective.pair_counts, {}),
             .buffers = std::move(buffers),
             .workspace = *workspace,
@@ -363,6 +372,10 @@ bool Session::review_timeouts(std::string_view message, Instant now) {
   if (!review) return false;
   if (const auto member = members_.find(review->member); member != members_.end()) {
     if (const std::optional<Sequence> let_go = take<Sequence>(message)) {
+      if (const std::optional<Instant> ahead = take<Instant>(message)) {
+        member->second.group->note_progress_before_receive(member->second.rank, *let_go,
+                                                           std::min(*ahead, now));
+      }
       services_.daemon.host.look_at_queue_by({member->second.group->id(), *let_go}, now);
       return true;
     }

@@ -31,6 +31,20 @@ class ArenaTest : public testing::Test {
   std::shared_ptr<ClientMemory> daemon_view_ = *ClientMemory::map(arena_.descriptor());
 };
 
+TEST_F(ArenaTest, AFreedBufferIsRefusedUntilFourGibibytesMoreHaveBeenHandedOut) {
+  if (kClientMemoryBytes < uint64_t{8} << 30) GTEST_SKIP() << "ThreadSanitizer leaves less";
+  for (const uint64_t bytes : {1 << 20, 5 << 20, 64 << 20}) {
+    Arena arena = std::move(*Arena::create());
+    void* const first = *arena.allocate(bytes);
+    ASSERT_TRUE(arena.free(first));
+    for (uint64_t taken = 2 * bytes; taken <= uint64_t{4} << 30; taken += bytes) {
+      void* const next = *arena.allocate(bytes);
+      ASSERT_FALSE(arena.find(first, bytes)) << taken;
+      ASSERT_TRUE(arena.free(next));
+    }
+  }
+}
+
 TEST_F(ArenaTest, TheDaemonSeesBuffersWithoutACopy) {
   char* buffer = allocate(100);
   const Extent extent = **arena_.pin(buffer + 10, 90);

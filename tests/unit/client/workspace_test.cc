@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "client/workspace.h"
 #include "core/collective/relief_choice.h"
 #include "lab/sim/uneven_counts.h"
@@ -43,6 +45,24 @@ TEST(Workspace, HoldsTheScratchOfEveryPlan) {
         schedule.scratch_bytes + words * sizeof(uint64_t),
         workspace_bytes(call, roster, buffer_sizes(call, roster, 0), make_welcome(self, settings)))
         << describe(call, roster) << ", seed " << seed;
+  }
+}
+
+TEST(Workspace, HoldsTheTokensThatARootGathers) {
+  for (const int members : {3, 300, 4096}) {
+    Settings settings;
+    settings.shape = {.leaves = members, .spines = 2, .hosts_per_leaf = 1};
+    std::vector<HostId> hosts(members);
+    std::iota(hosts.begin(), hosts.end(), 0);
+    const Roster roster = roster_of(hosts, settings);
+    Collective call{.kind = CollectiveKind::kUnevenGather, .element = Element::kInt32};
+    call.pair_counts[0] = {{1}, std::vector<uint64_t>(members, 1)};
+    const Schedule schedule =
+        *plan(call, roster, 0, settings, {}, Finish::kOnceAllAgreeThroughRoot);
+    const uint64_t words = schedule.incoming.size() + schedule.outgoing.size();
+    ASSERT_LT(
+        schedule.scratch_bytes + words * sizeof(uint64_t),
+        workspace_bytes(call, roster, buffer_sizes(call, roster, 0), make_welcome(0, settings)));
   }
 }
 

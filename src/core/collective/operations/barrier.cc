@@ -33,10 +33,32 @@ class Token {
     }
   }
 
+  void pass_up_and_down(const Branch& branch) {
+    for (const HostId child : branch.children) await(child);
+    if (branch.parent) {
+      tell(*branch.parent);
+      await(*branch.parent);
+    }
+    for (const HostId child : branch.children) tell(child);
+  }
+
  private:
   static constexpr Extent kExtent{0, kTokenBytes};
   Dataflow flow_;
 };
+
+// None if the call has no root.
+std::optional<Branch> branch_of(const Planning& planning) {
+  using enum CollectiveKind;
+  const CollectiveKind kind = planning.collective.kind;
+  if (kind == kBroadcast) return branch_of_broadcast(planning);
+  if (kind != kUnevenGather && kind != kUnevenScatter) return std::nullopt;
+  const HostId root = planning.roster.host_of(planning.collective.root);
+  if (root != planning.self) return Branch{.parent = root};
+  Branch star{.children = planning.roster.hosts()};
+  std::erase(star.children, root);
+  return star;
+}
 
 }  // namespace
 
@@ -46,7 +68,7 @@ void plan_barrier(const Planning& planning) {
 
 // A token passes only between hosts that make the same call. Pair counts are compared only by the
 // two ends of a stream, so a host then keeps its token until bytes have come from all its senders.
-void plan_agreement(const Planning& planning) {
+void plan_agreement(const Planning& planning, Finish finish) {
   Builder& builder = planning.builder;
   Gate agreed;
   if (has_pair_counts(planning.collective.kind)) {
@@ -58,7 +80,11 @@ void plan_agreement(const Planning& planning) {
       agreed = builder.add(local, range);
     }
   }
-  Token(builder, agreed).disseminate(Team::in_leaf_order(planning.roster, planning.self));
+  Token token(builder, agreed);
+  const std::optional<Branch> branch =
+      finish == Finish::kOnceAllAgreeThroughRoot ? branch_of(planning) : std::nullopt;
+  branch ? token.pass_up_and_down(*branch)
+         : token.disseminate(Team::in_leaf_order(planning.roster, planning.self));
 }
 
 // Each relieved host meets only one sound host, which answers for it among the others.

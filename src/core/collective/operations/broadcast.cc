@@ -31,8 +31,7 @@ int quickest_base(const Costs& costs, uint64_t bytes, int hosts) {
 
 }  // namespace
 
-void plan_broadcast(const Planning& planning) {
-  Builder& builder = planning.builder;
+Branch branch_of_broadcast(const Planning& planning) {
   const Team team = Team::in_leaf_order(planning.roster, planning.self);
   const int root = planning.collective.root;
   const int number =
@@ -44,8 +43,22 @@ void plan_broadcast(const Planning& planning) {
   int worth = 1;
   while (worth * base < team.size() && number % (worth * base) == 0) worth *= base;
 
+  Branch branch;
+  if (number != 0) branch.parent = team.host(team.own_position() - worth);
+  for (; worth > 0; worth /= base) {
+    const bool digit_is_full = number / worth % base == base - 1;
+    if (digit_is_full || number + worth >= team.size()) continue;
+    branch.children.push_back(team.host(team.own_position() + worth));
+  }
+  return branch;
+}
+
+void plan_broadcast(const Planning& planning) {
+  Builder& builder = planning.builder;
+  const int root = planning.collective.root;
+  const Branch branch = branch_of_broadcast(planning);
   Range onward{.length = planning.bytes};
-  if (number == 0) {
+  if (!branch.parent) {
     onward.from = input_at(0, planning.roster.local_index_of(root));
     Inlet local = builder.local_work();
     const auto copy_to = [&](Place to) {
@@ -59,15 +72,13 @@ void plan_broadcast(const Planning& planning) {
       }
     }
   } else {
-    Inlet inlet = builder.inlet_from(team.host(team.own_position() - worth));
+    Inlet inlet = builder.inlet_from(*branch.parent);
     onward.from = output_at(0);
     onward.gates = {builder.add(inlet, Range{.length = planning.bytes, .to = output_at(0)})};
   }
 
-  for (; worth > 0; worth /= base) {
-    const bool digit_is_full = number / worth % base == base - 1;
-    if (digit_is_full || number + worth >= team.size()) continue;
-    Outlet outlet = builder.outlet_to(team.host(team.own_position() + worth));
+  for (const HostId child : branch.children) {
+    Outlet outlet = builder.outlet_to(child);
     builder.add(outlet, onward, 0);
   }
 }

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "core/collective/builder.h"
 #include "core/collective/chooser.h"
@@ -57,6 +59,13 @@ inline unsigned input_widening(const Planning& planning) {
   return are_plain_inputs ? 0 : least_widening(call.element, call.reduction);
 }
 
+// This host's neighbours in the tree along which a rooted call's data goes.
+struct Branch {
+  std::optional<HostId> parent;
+  std::vector<HostId> children;
+};
+Branch branch_of_broadcast(const Planning& planning);
+
 // An all-reduce of one extent within one team, by a tree that ignores the topology.
 void run_on_one_level(Algorithm algorithm, Dataflow& flow, const Team& team, Extent extent);
 
@@ -71,7 +80,7 @@ void plan_all_gather(const Planning& planning);
 void plan_broadcast(const Planning& planning);
 void plan_all_to_all(const Planning& planning);
 void plan_barrier(const Planning& planning);
-void plan_agreement(const Planning& planning);  // After the call's own streams.
+void plan_agreement(const Planning& planning, Finish finish);  // After the call's own streams.
 void plan_relieved_barrier(const Planning& planning, const Relief& relief);
 void plan_send(const Planning& planning);
 void plan_permutation(const Planning& planning);
