@@ -15,7 +15,7 @@ import threading
 import traceback
 from multiprocessing import get_start_method, parent_process, util
 from types import FrameType
-from typing import Callable
+from typing import Callable, cast
 
 _Handler = Callable[[], None]
 
@@ -67,7 +67,7 @@ class _Ending:
         self.handlers: dict[_Handler, None] = {}
         self.is_known = self.has_returned = False
         self.error: BaseException | None = None
-        frame = sys._current_frames().get(threading.main_thread().ident or 0)
+        frame = _frame_of_script()
         stack = [each for each, _ in traceback.walk_stack(frame)] if frame else []
         if parent_process() is None:
             self._frames = stack[-1:]  # It will show how the script has ended.
@@ -107,6 +107,17 @@ class _Ending:
 @functools.cache
 def _ending(_process: int) -> _Ending:
     return _Ending()
+
+
+def _frame_of_script() -> FrameType | None:
+    """Each greenlet has a stack of its own, and the script's is that of the first."""
+    if "greenlet" in sys.modules and threading.current_thread() is threading.main_thread():
+        first = sys.modules["greenlet"].getcurrent()
+        while first.parent is not None:
+            first = first.parent
+        if (frame := first.gr_frame) is not None:  # It has none while it runs.
+            return cast(FrameType, frame)
+    return sys._current_frames().get(threading.main_thread().ident or 0)
 
 
 def _runs_a_child(frame: FrameType) -> bool:

@@ -153,6 +153,19 @@ def test_closing_waits_only_for_the_timeouts_of_unfinished_files(fabric, program
     fabric.run("fault", "heal")
 
 
+def test_an_uncaught_error_is_seen_after_a_first_use_in_a_greenlet(fabric: Fabric) -> None:
+    run(fabric, """
+        import os, greenlet
+        from weft import _endings
+
+        def end():
+            os._exit(0 if isinstance(_endings.uncaught_error(), KeyError) else 2)
+
+        greenlet.greenlet(_endings.register).switch(end)
+        raise KeyError
+    """)
+
+
 def test_closing_raises_the_error_of_a_send_that_no_daemon_took(fabric, program, tmp_path):
     (source := tmp_path / "source").write_bytes(b"x")
     run(fabric, """

@@ -9,7 +9,7 @@ import torch.distributed as dist
 
 import weft
 from fabrics import Fabric, wait_for
-from jobs import await_ranks, start_case, succeed
+from jobs import Job, await_ranks, start_case, succeed
 from weft.torch_backend import rendezvous
 
 
@@ -49,6 +49,30 @@ def test_a_restarted_rank_replaces_the_answer_of_its_dead_predecessor() -> None:
     (store := dist.HashStore()).set(f"{b'id'.hex()}/1", "6 dead")
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(meet, range(2))) == [[5, 6]] * 2
+
+
+@pytest.mark.parametrize("size, its_round", [(3, 2), (2, 1), (3, None)])
+def test_a_worker_of_an_earlier_round_takes_no_rank(size: int, its_round: int | None) -> None:
+    def meet(host: int, rank: int, size: int, timeout: float, torchrun_round: int | None) -> list[int]:
+        client = SimpleNamespace(host=host, draw_group_id=lambda: b"id")
+        return rendezvous.meet(client, store, rank, size, timeout, torchrun_round=torchrun_round)[1]
+
+    store = dist.HashStore()
+    with ThreadPoolExecutor(1) as pool:
+        first = pool.submit(meet, 5, 0, 2, 30, 2)
+        store.wait(["offer"])
+        with pytest.raises(weft.TimedOutError, match="last seen with 2 ranks"):
+            meet(9, 1, size, 0.2, its_round)
+        assert meet(6, 1, 2, 30, 2) == first.result() == [5, 6]
+
+
+def test_an_agent_hears_of_a_group_of_all_workers_beside_another_backend(fabric: Fabric, tmp_path: Path) -> None:
+    job, script = Job(fabric, tmp_path / "job"), ("import torch.distributed as d; d.init_process_group('gloo', store=d.HashStore(), "
+                                                  "rank=0, world_size=1); d.new_group(backend='weft')")
+    job.start(2, "-c", script, WORLD_SIZE="1", WEFT_TORCHRUN_ROUND="0", WEFT_TORCHRUN_HOSTS=str(tmp_path / "hosts"),
+              GLOO_SOCKET_IFNAME="lo")
+    succeed(job)
+    assert (tmp_path / "hosts").read_text() == "2"
 
 
 def test_the_first_group_waits_for_its_daemon(fabric: Fabric, tmp_path: Path) -> None:

@@ -12,6 +12,7 @@ from jobs import await_ranks, start_case, succeed
 @pytest.mark.parametrize("case, hosts", [
     ("random_programs", [0, 0, 1, 2]),
     ("receives_into_one_tensor", [0, 2]),
+    ("blocking_sends_in_another_order", [0, 2]),
     ("calls_that_never_begin_fail_the_group", [0, 2]),
     ("very_many_posted", [0, 0]),
     ("leaving_with_sends_waiting", [0, 0]),

@@ -15,7 +15,7 @@ from . import DEVICES, extension
 from .exits import close_groups_at_exit
 from .losses import LossWatch
 from .rendezvous import ask_for_patience, meet
-from .torchrun import has_restarts, tell_agent_of, tell_agent_of_hosts
+from .torchrun import has_restarts, round_of_job, tell_agent_of, tell_agent_of_hosts
 
 _UNREACHABLE_TIMEOUT = timedelta(seconds=30)
 
@@ -38,7 +38,7 @@ def create(options: Any) -> Backend | dist.ProcessGroup:
         backend = _world_without_store.subset(options.global_ranks_in_group, options.timeout)
     else:
         backend = form_backend(store, rank, size, options.timeout, _is_reconfigurable or has_restarts(),
-                               options.global_ranks_in_group)
+                               options.global_ranks_in_group, round_of_job(size))
     theirs = getattr(options, "process_group", None)
     # A group that has another backend too must stay.
     if theirs is None or theirs.name() != "custom" or theirs._device_types:
@@ -68,12 +68,12 @@ def _decline_pytorchs_checks() -> None:
 
 
 def form_backend(store: dist.Store, rank: int, size: int, timeout: timedelta, can_go_on: bool,
-                 ranks_in_default_group: Sequence[int] = ()) -> Backend:
+                 ranks_in_default_group: Sequence[int] = (), torchrun_round: int | None = None) -> Backend:
     """A job that `can_go_on` without a host does not wait out its timeout for one that is unreachable."""
     client = _connect(store, timeout, can_go_on)
     group_id, hosts = meet(client, store, rank, size, timeout.total_seconds(),
-                           LossWatch(ranks_in_default_group).find_losses)
-    if not dist.is_initialized():
+                           LossWatch(ranks_in_default_group).find_losses, torchrun_round)
+    if not dist.is_initialized() or torchrun_round is not None:
         tell_agent_of_hosts(hosts)
     return client.join(group_id, rank, hosts)
 

@@ -2,7 +2,8 @@
 
 When torchrun restarts its workers, the store may still hold all that the last ones wrote, and the
 count of restarts differs between machines. So a rank believes only an answer that quotes a number
-it has just drawn.
+it has just drawn. A worker of an earlier round may even be alive, if its agent was killed. So a rank
+answers only an offer for its own round and size.
 """
 
 import contextlib
@@ -10,7 +11,7 @@ import itertools
 import secrets
 import time
 import zlib
-from typing import Callable
+from typing import Callable, NamedTuple
 
 import numpy
 from torch.distributed import Store
@@ -31,6 +32,19 @@ _MOST_RANKS_NAMED = 16
 def ask_for_patience(store: Store) -> None:
     """Each second while this rank compiles the backend, which may outlast the group's timeout."""
     store.add("compiling", 1)
+
+
+class _Terms(NamedTuple):
+    size: int
+    torchrun_round: int  # -1 if it is not known.
+
+    def admit(self, other: "_Terms") -> bool:
+        rounds = {self.torchrun_round, other.torchrun_round} - {-1}
+        return self.size == other.size and len(rounds) <= 1
+
+
+def _terms_of(store: Store, offer: str) -> _Terms | None:
+    return _Terms(*map(int, store.get(f"{offer}/terms").split())) if store.check([f"{offer}/terms"]) else None
 
 
 class _Waiter:
@@ -65,17 +79,18 @@ class _Waiter:
 
 
 def meet(client: Client, store: Store, rank: int, size: int, timeout: float,
-         find_losses: Callable[[], dict[int, Error]] = dict) -> tuple[bytes, list[int]]:
+         find_losses: Callable[[], dict[int, Error]] = dict, torchrun_round: int | None = None) -> tuple[bytes, list[int]]:
     """Returns a fresh group id and the host of each rank, the same on all."""
     waiter, deadline = _Waiter(store, timeout, find_losses), time.monotonic() + timeout
+    terms = _Terms(size, -1 if torchrun_round is None else torchrun_round)
     try:
         with contextlib.suppress(TimeoutError):
             if rank == 0:
-                offer, hosts = _make_offer(client, store, size, waiter)
+                offer, hosts = _make_offer(client, store, terms, waiter)
             else:
-                offer, hosts = _answer_offers(client, store, rank, waiter)
+                offer, hosts = _answer_offers(client, store, rank, terms, waiter)
             return bytes.fromhex(offer), hosts
-        cause = _name_missing(store, rank, size)
+        cause = _name_missing(store, rank, terms)
     except RuntimeError as error:  # The store goes with its rank, if that has timed out first.
         if isinstance(error, Error) or time.monotonic() < deadline:
             raise
@@ -83,8 +98,9 @@ def meet(client: Client, store: Store, rank: int, size: int, timeout: float,
     raise TimedOutError(f"not every rank came to form the group within its timeout of {timeout:g} s: {cause}")
 
 
-def _make_offer(client: Client, store: Store, size: int, waiter: _Waiter) -> tuple[str, list[int]]:
-    offer = client.draw_group_id().hex()
+def _make_offer(client: Client, store: Store, terms: _Terms, waiter: _Waiter) -> tuple[str, list[int]]:
+    offer, size = client.draw_group_id().hex(), terms.size
+    store.set(f"{offer}/terms", " ".join(map(str, terms)))
     store.set("offer", offer)
     keys = [f"{offer}/{rank}" for rank in range(1, size)]
     waiter.until(lambda: store.check(keys))
@@ -117,14 +133,15 @@ def _make_offer(client: Client, store: Store, size: int, waiter: _Waiter) -> tup
     return offer, hosts
 
 
-def _answer_offers(client: Client, store: Store, rank: int, waiter: _Waiter) -> tuple[str, list[int]]:
+def _answer_offers(client: Client, store: Store, rank: int, terms: _Terms, waiter: _Waiter) -> tuple[str, list[int]]:
     number, offer = secrets.token_hex(8), ""
 
     def is_accepted() -> bool:
         nonlocal offer
         if (latest := store.get("offer").decode()) != offer:
             offer = latest
-            store.set(f"{offer}/{rank}", f"{client.host} {number}")
+            if terms.admit(_terms_of(store, offer) or terms):
+                store.set(f"{offer}/{rank}", f"{client.host} {number}")
         return store.check([f"{offer}/accepted/{number}", f"{offer}/hosts"])
 
     waiter.until(lambda: store.check(["offer"]))
@@ -134,8 +151,11 @@ def _answer_offers(client: Client, store: Store, rank: int, waiter: _Waiter) -> 
     return offer, hosts.tolist()
 
 
-def _name_missing(store: Store, rank: int, size: int) -> str:
-    missing = []
+def _name_missing(store: Store, rank: int, terms: _Terms) -> str:
+    missing, size = [], terms.size
+    offered = _terms_of(store, store.get("offer").decode()) if store.check(["offer"]) else None
+    if offered and not terms.admit(offered):
+        return f"its rank 0 was last seen with {offered.size} ranks, where this one has {size}, or in another round of torchrun"
     if store.check(["offer"]) and (rank == 0 or size <= _MOST_RANKS_LOOKED_UP):
         offer = store.get("offer").decode()
         absent = (str(each) for each in range(1, size) if not store.check([f"{offer}/{each}"]))

@@ -24,6 +24,7 @@ from .._reach import out_of_reach, spread
 # The agent sets these variables for its workers.
 _SOCKETS_FILE = "WEFT_TORCHRUN_SOCKETS"
 _HOSTS_FILE = "WEFT_TORCHRUN_HOSTS"
+_ROUND = "WEFT_TORCHRUN_ROUND"
 
 _PAUSE_SECONDS = 1.0
 
@@ -33,6 +34,11 @@ _SECONDS_TO_REGROUP = 15.0
 
 def has_restarts() -> bool:
     return os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") not in ("", "0")
+
+
+def round_of_job(size: int) -> int | None:
+    """The round of the rendezvous that started this worker, if a group of this size has all of its workers."""
+    return int(os.environ[_ROUND]) if _ROUND in os.environ and os.environ.get("WORLD_SIZE") == str(size) else None
 
 
 def tell_agent_of(socket: str) -> None:
@@ -129,6 +135,7 @@ class _Guard:
         if self._sockets:
             self._handler._bootstrap_store_info = None
         joined = self._join()
+        os.environ[_ROUND] = str(self._handler._state_holder.state.round)
         if joined.rank == 0:  # Also if its own workers have yet to show that the job uses Weft.
             address = joined.bootstrap_store_info
             joined.store.set(address.MASTER_ADDR_KEY, address.master_addr)

@@ -1,7 +1,9 @@
 """Elastic jobs whose gradients last from step to step. The arguments are as for new_ranks.py."""
 import functools
+import mmap
 import os
 import sys
+import threading
 import time
 from typing import Callable
 
@@ -48,6 +50,33 @@ def failed_attempt() -> None:
             assert [each.grad.item() for each in (dropped, zeroed, accumulated)] == pytest.approx([1, 1, job.step])
             dropped.grad = None
             zeroed.grad.zero_()
+    job.close()
+
+
+def call_that_the_library_refuses() -> None:
+    job = ElasticJob(STORE, SIZE, Sum())
+    unreadable = torch.frombuffer(mmap.mmap(-1, 4096, prot=0), dtype=torch.float32)
+    with job.attempt():
+        with pytest.raises(weft.InvalidError):
+            dist.all_reduce(unreadable)
+        dist.all_reduce(total := torch.ones(1))
+    assert job.commit() and total.item() == SIZE
+    job.close()
+
+
+def call_of_a_background_thread() -> None:
+    """As async_save makes them. Its peer comes only after the step."""
+    job = ElasticJob(STORE, SIZE, Sum())
+    saver = threading.Thread(target=dist.barrier, args=(dist.new_group(),))
+    with job.attempt():
+        if ME == 0:
+            saver.start()
+            time.sleep(0.5)
+        dist.all_reduce(torch.ones(1))
+    assert job.commit()
+    if ME != 0:
+        saver.start()
+    saver.join()
     job.close()
 
 

@@ -25,6 +25,8 @@ dist.init_process_group("weft")
 store, failed_again = dist.distributed_c10d._get_default_store(), Path(sys.argv[1], "failed again")
 is_last_round = failed_again.exists()
 assert not store.check(["old key"]), "other backends would take such a key for their peer's"
+dist.all_gather_object(rounds := [None, None], int(os.environ["WEFT_TORCHRUN_ROUND"]))
+assert rounds[0] == rounds[1] > is_last_round
 dist.barrier()
 if not is_last_round:
     if dist.get_rank() == 0:

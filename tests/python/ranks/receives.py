@@ -1,5 +1,6 @@
 """One rank of a job in which each receive must get its own message, or an error."""
 import collections
+import itertools
 import os
 import random
 import time
@@ -64,6 +65,19 @@ def receives_into_one_tensor() -> None:
         for work in works:
             work.wait()
         assert RANK == 1 or latest.item() == tags[-1]
+
+
+def blocking_sends_in_another_order() -> None:
+    group, tags = group_with(LONG), (7, 3, 5)
+    for senders in (1, 1, 1), (None, None, None), (None, 1, None), (1, None, 1):
+        for order in itertools.permutations(tags):
+            latest = torch.zeros(3, 2, dtype=torch.int64)[:, 0]
+            works = [dist.irecv(latest, sender, group, tag) for sender, tag in zip(senders, tags) if RANK == 0]
+            for tag in order if RANK == 1 else ():
+                dist.send(torch.full([3], tag), 0, group, tag)
+            for work in works:
+                work.wait()
+            assert RANK == 1 or latest.eq(tags[-1]).all()
 
 
 def very_many_posted() -> None:

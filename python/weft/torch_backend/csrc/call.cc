@@ -46,4 +46,27 @@ bool overlap(const Buffers& first, const Buffers& second) {
   return false;
 }
 
+bool covers(const Buffers& outer, const Buffers& inner) {
+  const std::vector<Bytes> rows = sorted_rows_of(outer);
+  return std::ranges::all_of(sorted_rows_of(inner), [&](Bytes row) {
+    const auto next = std::ranges::upper_bound(rows, row.data(), {}, &Bytes::data);
+    return next != rows.begin() &&
+           row.data() + row.size() <= std::prev(next)->data() + std::prev(next)->size();
+  });
+}
+
+Buffers in_scratch(const Buffers& buffers, std::vector<std::byte>& scratch) {
+  size_t count = 0;
+  size_t bytes = 0;
+  for (size_t each = 0; each < buffers.list.size(); ++each) {
+    const weft_buffer& buffer = buffers.list[each];
+    size_t rows = 1;
+    for (const weft_axis& axis : std::span(buffer.axes, buffer.num_axes)) rows *= axis.count;
+    count += rows * buffer.count;
+    bytes += rows * buffers.row_bytes[each];
+  }
+  scratch.resize(bytes);
+  return {.list = {{scratch.data(), count}}, .hulls = {scratch}, .row_bytes = {bytes}};
+}
+
 }  // namespace weft::pytorch

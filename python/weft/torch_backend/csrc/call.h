@@ -28,6 +28,12 @@ bool may_overlap(const Buffers& first, const Buffers& second);
 
 bool overlap(const Buffers& first, const Buffers& second);
 
+// Whether each of the inner one's rows lies within a row of the outer.
+bool covers(const Buffers& outer, const Buffers& inner);
+
+// As many elements as `buffers` has, in memory that `scratch` is made to hold.
+Buffers in_scratch(const Buffers& buffers, std::vector<std::byte>& scratch);
+
 // A weft_call that owns its lists.
 struct Call {
   const char* name = "";  // For errors.

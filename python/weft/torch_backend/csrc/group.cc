@@ -49,19 +49,30 @@ class Registry {
 // The collectives that any of the process's groups start meanwhile.
 class Recording {
  public:
-  void add(const std::shared_ptr<Task>& collective) {
+  struct Entry {
+    std::shared_ptr<Task> task;
+    // Another thread is blocked in it, as one that writes a checkpoint may be for long. If the
+    // recording thread needs its result, it has waited for that thread.
+    bool is_left_to_its_thread = false;
+  };
+  using Entries = std::vector<Entry>;
+
+  void add(const std::shared_ptr<Task>& collective, bool is_blocking) {
     const std::lock_guard lock(mutex_);
-    if (tasks_) tasks_->push_back(collective);
+    if (!entries_) return;
+    entries_->push_back({collective, is_blocking && std::this_thread::get_id() != thread_});
   }
 
-  Tasks replace(std::optional<Tasks> next) {
+  Entries replace(std::optional<Entries> next) {
     const std::lock_guard lock(mutex_);
-    return std::exchange(tasks_, std::move(next)).value_or(Tasks());
+    thread_ = std::this_thread::get_id();
+    return std::exchange(entries_, std::move(next)).value_or(Entries());
   }
 
  private:
   std::mutex mutex_;
-  std::optional<Tasks> tasks_;
+  std::thread::id thread_;
+  std::optional<Entries> entries_;
 };
 
 std::vector<int> hosts_of(const weft_group* group) {
@@ -215,6 +226,7 @@ std::shared_ptr<Task> Group::start(Call call) {
     lock.lock();
   }
   const std::shared_ptr<Task> earlier = call.is_message() ? nullptr : last_promise_.lock();
+  const bool is_blocking = call.is_awaited;
   if (earlier && !earlier->has_ended()) call.is_awaited = false;
   std::shared_ptr<Task> task = make_task(call, earlier);
   if (!handles_ && is_exiting()) {
@@ -226,6 +238,8 @@ std::shared_ptr<Task> Group::start(Call call) {
   } else {
     task->launch(call);
   }
+  // Not before now: one that is refused never ends.
+  if (!task->is_message()) of_this_process<Recording>().add(task, is_blocking);
   if (!task->has_ended()) unfinished_[task->place()] = task;
   return task;
 }
@@ -244,12 +258,12 @@ void Group::await_writers_of(const Buffers& memory) {
 }
 
 void Group::begin_recording() {
-  of_this_process<Recording>().replace(Tasks());
+  of_this_process<Recording>().replace(Recording::Entries());
 }
 
 void Group::end_recording(bool awaits) {
-  for (const std::shared_ptr<Task>& task : of_this_process<Recording>().replace(std::nullopt)) {
-    while (awaits && !advance_in_call(*task)) continue;
+  for (const auto& [task, is_left] : of_this_process<Recording>().replace(std::nullopt)) {
+    while (awaits && !is_left && !advance_in_call(*task)) continue;
     if (task->advance({})) task->throw_if_failed();
   }
 }
@@ -266,6 +280,7 @@ void Group::wait_before_call(const std::function<void()>& wait) {
 std::shared_ptr<Task> Group::promise(Call call) {
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Task> task = make_task(call, nullptr);
+  if (!task->is_message()) of_this_process<Recording>().add(task, call.is_awaited);
   last_promise_ = task;
   return unfinished_[task->place()] = task;
 }
@@ -273,9 +288,7 @@ std::shared_ptr<Task> Group::promise(Call call) {
 std::shared_ptr<Task> Group::make_task(Call& call, const std::shared_ptr<Task>& earlier) {
   if (call.timeout <= Seconds()) call.timeout = timeout_;
   if (call.is_message()) call.timeout = std::max(call.timeout, kShortestTimeoutOfMessages);
-  auto task = std::make_shared<Task>(shared_from_this(), call, ++tasks_made_, earlier);
-  if (!call.is_message()) of_this_process<Recording>().add(task);
-  return task;
+  return std::make_shared<Task>(shared_from_this(), call, ++tasks_made_, earlier);
 }
 
 bool Group::drain(Instant began, Instant deadline) {

@@ -31,12 +31,37 @@ void Inbox::hold(Call call, std::shared_ptr<Task> task) {
   begin_search();
 }
 
+void Inbox::remove_from_index(const Receive& receive) {
+  for (const std::span<const std::byte> hull : receive.call.outputs.hulls) {
+    by_address_.erase({address_of(hull), receive.task->place().second});
+  }
+}
+
+// Its send has come, and theirs may come only after that has ended. No other call lies between, so
+// nobody will see their bytes, and they can as well take them elsewhere.
+void Inbox::pass_earlier_receives(Receive& receive) {
+  std::vector<Receive*> passed;
+  for (auto& [place, earlier] : held_) {
+    if (place.second >= receive.task->place().second) continue;
+    if (!overlap(earlier.call.outputs, receive.call.outputs)) continue;
+    if (!covers(receive.call.outputs, earlier.call.outputs)) return;
+    passed.push_back(&earlier);
+  }
+  for (Receive* const earlier : passed) {
+    const auto scratch = std::make_shared<std::vector<std::byte>>();
+    Buffers outputs = in_scratch(earlier->call.outputs, *scratch);
+    earlier->task->keep_until_end(scratch);
+    remove_from_index(*earlier);
+    earlier->call.outputs = std::move(outputs);
+    earlier->follows.clear();
+  }
+  receive.follows.clear();
+}
+
 Inbox::Receive Inbox::take(Held::iterator held) {
   const auto [route, serial] = held->first;
   Receive receive = std::move(held_.extract(held).mapped());
-  for (const std::span<const std::byte> hull : receive.call.outputs.hulls) {
-    by_address_.erase({address_of(hull), serial});
-  }
+  remove_from_index(receive);
   if (held_.empty()) longest_hull_ = 0;
   const auto asked = asked_until_.find(route);
   if (asked != asked_until_.end() && asked->second == serial) asked_until_.erase(asked);
@@ -83,7 +108,6 @@ Inbox::Held::iterator Inbox::first_from(int sender, int tag) {
   return first != held_.end() && first->first.first == route ? first : held_.end();
 }
 
-// None if that one must still wait for its memory.
 Inbox::Held::iterator Inbox::first_for_send_from(int sender, int tag) {
   auto first = first_from(sender, tag);
   const auto from_any = first_from(kAnyRank, tag);
@@ -91,14 +115,15 @@ Inbox::Held::iterator Inbox::first_for_send_from(int sender, int tag) {
       (from_any != held_.end() && from_any->first.second < first->first.second)) {
     first = from_any;
   }
-  return first != held_.end() && first->second.has_its_turn() ? first : held_.end();
+  return first;
 }
 
 void Inbox::launch_those_asked_for() {
   for (auto asked = asked_until_.begin(); asked != asked_until_.end();) {
     const Route route = asked->first;
     const auto first = first_for_send_from(route.peer, route.tag);
-    if (route.peer == kAnyRank || first == held_.end() || first->first.first != route) {
+    if (route.peer == kAnyRank || first == held_.end() || first->first.first != route ||
+        !first->second.has_its_turn()) {
       ++asked;
     } else {
       launch(first, route.peer, /*has_met_send=*/false);

@@ -152,6 +152,8 @@ void Inbox::match(int tag, Instant deadline) {
     const std::lock_guard lock(mutex_);
     const auto first = first_for_send_from(sender, tag);
     if (first == held_.end() || launched_.contains({WEFT_RECEIVE, tag, sender})) continue;
+    if (!first->second.has_its_turn()) pass_earlier_receives(first->second);
+    if (!first->second.has_its_turn()) continue;
     launch(first, sender, /*has_met_send=*/true);
     launch_those_asked_for();
   }
