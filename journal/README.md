@@ -664,3 +664,15 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Where the recorded holes in security stand](where-the-holes-in-security-stand.md)
 - [A timeout named the wrong host](timeout-names-the-wrong-host.md)
 - [A busy host called a sound link too slow](busy-host-calls-a-link-too-slow.md)
+- [Two receives into one buffer timed out if blocking sends came in the other order](receives-into-one-buffer-time-out.md)
+- [A sender timed out while its receive waited behind another call's long copy](a-receive-behind-a-long-copy-times-out.md)
+- [A freed buffer's address came back after 1 GiB, where 4 were promised](freed-address-returns-early.md)
+- [A power cut lost an abort's reason, or a success that a peer had yet to hear](power-cut-forgets-outcomes.md)
+- [`weft_find_sender` and `weft_offer_send` kept naming a rank that had left](a-sender-that-has-left-is-still-named.md)
+- [An idle group failed when another on its connection gave a frozen daemon up](frozen-daemon-fails-an-idle-group.md)
+- [A rank kept 180 bytes for every tag that it had used](scattered-tags-take-memory.md)
+- [A broadcast timed out for want of a path that its data did not need](rooted-calls-need-paths-that-their-data-does-not.md)
+- [A worker of an earlier round of torchrun took a rank in the next round's group](an-orphaned-worker-takes-a-rank.md)
+- [A call that the library refused made `attempt()` wait for ever](a-refused-call-hangs-an-attempt.md)
+- [`async_save` stalled an `ElasticJob` for the whole write](a-background-save-stalls-an-attempt.md)
+- [An uncaught error went unnoticed if the group was formed in a greenlet](an-error-goes-unseen-after-a-greenlet.md)

@@ -12,7 +12,14 @@ Where only the two ends of a stream know its size, a host sends its token once t
 **Cost.** A token in each of log2(hosts) rounds, and a broadcast's root waits for the last rank. A scenario's bare traffic has no such barrier. PyTorch's backend no longer makes a collective of its own.
 Four hosts shared four busy cores, in alternate runs. A blocking broadcast of 1 KiB took 716, 559 and 420 µs before, and 1,237, 968 and 1,244 after. An uneven all-to-all of 4 KiB took 1,016, 840 and 609, and then 1,590, 1,567 and 1,406.
 
-## What is left
+## Two builds in one job
 
-A library of 0.4.1 from before this mend works with a later daemon, and the reverse. But it asks for no barrier, so in a job that has both libraries, the hosts' plans differ. A test of upgrades found that, and `tests/open_bugs/two_builds_in_one_job.py` shows it.
-A daemon that always ran the barrier would instead disagree with earlier daemons, while hosts take turns under a running job.
+A test of upgrades found that a library from before this mend asks for no barrier. In a job with both libraries a broadcast failed with `WEFT_MISMATCH`, but its root could succeed. Hosts of 0.4.0 differ in the same way.
+
+**Mend.** The description of the roll call, which all hosts compare before a group's first collective, names the builds of the library and of the daemon. A daemon also marks the roll call of a library that asks for no barrier.
+
+**Test.** `tests/system/test_api_builds.py` plays the earlier library, so it needs no old build. It replaces the script `two_builds_in_one_job.py`, which demanded success.
+
+**Cost.** A job with this library can form no group that has an earlier library or daemon, even one that already had the barrier: nothing tells those apart. Groups that have begun outlast the upgrade of their daemons, and a job whose library has the barrier but no name still forms new ones.
+
+**Not chosen.** A daemon that always ran the barrier would disagree with earlier daemons, while hosts take turns under a running job.

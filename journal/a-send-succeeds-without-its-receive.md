@@ -7,7 +7,7 @@ A reading of the soak's check *what is sent is received* found it: the check lef
 **Mend.** The receiver holds back the last slot of each stream (`Requesters::may_finish_streams`) and asks the library for the copy (`OutputCopy` in `slot.h`). The library claims the success, copies, and tells the daemon.
 A restarted daemon is told of such a success only once the copy is made.
 
-**Tests.** The first four of `tests/system/test_api_joint_outcomes.py`. The soak now excuses only the receive whose write it made fail, and only if an earlier call had its buffer.
+**Tests.** The first four of `tests/system/test_api_joint_outcomes.py`.
 
 **Cost.** A receive that needs a copy takes one more exchange with its daemon and one more acknowledgement, and wakes the library's thread if nobody waits for it. A receiver that is paused holds up its sender. Receives into `weft_alloc`'s memory are as they were.
 On a crowded machine, with unshaped links, a round trip of 1 KiB took 414, 435 and 601 µs before, and 461, 628 and 549 after, in alternate runs.
@@ -16,8 +16,21 @@ On a crowded machine, with unshaped links, a round trip of 1 KiB took 414, 435 a
 
 This mend caused two bugs: [a copy that advanced timed out](an-advancing-copy-times-out.md), and [an accessor held up other calls' senders](an-accessor-holds-up-other-senders.md).
 
-## What is left
+## Behind an earlier call
 
-If an earlier call has yet to read or write the buffer, and needs more than a copy for that, the library only tests the memory and lets the sender go.
-Let rank 0 send, wait, and then make two all-reduces, while rank 1 makes those first and then receives into the second's input. The write must follow that all-reduce, which follows the send's success.
-So this program, which the guide allows, either never ends or writes after the send has succeeded. `tests/open_bugs/send_outruns_a_deferred_receive.py` is that program.
+If an earlier call had yet to read or write the buffer, the library only tested the memory and let the sender go. An accessor could then still fail.
+Let rank 0 send, wait, and then make two all-reduces, while rank 1 makes those first and then receives into the second's input. To wait for that all-reduce would deadlock.
+
+**Mend.** The receive overtakes such calls (`call_engine_receives.cc`). They stand still while it saves the bytes that they have yet to read, each by its own accessor, and writes. From then on they read the saved bytes, and their writes pass over its own (`Diversion`).
+Only a write into `weft_alloc`'s memory is still put off, since that cannot fail. Where a receive cannot overtake, its sender waits.
+
+**Tests.** `tests/system/test_api_overtaking.py`, which replaces the script `send_outruns_a_deferred_receive.py`. The soak has lost its excuse for such receives.
+
+**Cost.** Private memory for the saved bytes, which calls with the same buffer share. A receive may end before the calls that it has overtaken.
+Two cases cannot overtake, and time out if the earlier call needs that sender to go on:
+
+- One earlier call has yet to read what another is to write there. The bytes do not exist yet, and two accessors may show them differently. Such a receive mostly waited before, too.
+- The receive's accessor names bytes that the daemon is using in place. A swap of that kind used to end.
+
+**Tried.** To hold the sender of a list that lies partly in `weft_alloc`'s memory deadlocked `test_a_receive_that_has_arrived_is_delivered_before_its_rank_has_left`. Such a list is now written in two parts.
+To write at once and again in its turn was dropped by reasoning: the second write can fail too.

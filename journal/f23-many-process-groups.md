@@ -12,6 +12,6 @@ The result of a functional collective is accepted, and a DTensor is refused in w
 
 **Tests.** `test_torch_cases.py`: `many_groups`, `test_a_group_is_formed_while_a_daemon_restarts`, `what_gloo_takes` and `refused_calls_do_nothing`.
 
-**The cost.** Groups that share a connection share its memory, and all fail if one gives up on a frozen daemon. That is still open: the library takes back the whole connection, so that a daemon which wakes can touch no buffer. `tests/open_bugs/frozen_daemon_fails_an_idle_group.py` shows it.
+**The cost.** Groups that share a connection share its memory, and all failed if one gave up on a frozen daemon, [until a later mend](frozen-daemon-fails-an-idle-group.md).
 
 That a late rank got less than the timeout has [an entry of its own](f23-a-late-rank.md).

@@ -40,7 +40,7 @@ The daemon passes the file with its welcome. The library appends every abort, si
 that a rank went unseen, the daemon reads the logs and hands that group's failure to the reminders. The wait of 5 s is gone.
 
 **Cost.** One descriptor for each client, four system calls for each abort, and 4 MiB at most for each user. The others hear about 0.75 s after the daemon is back.
-A power cut of the aborting host may lose the record, which is not synced; those who wait for that rank then fail without the reason.
+This log is not synced: [another](power-cut-forgets-outcomes.md) outlasts a power cut.
 
 **Tests.** The two tests of the wait are replaced by three in `test_departures.py` and one in `test_tenants_aborts.py`, in which the daemon returns only after the client has gone.
 The old script in `tests/open_bugs` counted on the wait: without it, it asks the other ranks 4.3 s into an outage of 7 s, when nobody can know yet.

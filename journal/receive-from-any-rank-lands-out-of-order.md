@@ -6,6 +6,6 @@
 
 **The mend.** Each held receive keeps the earlier ones that share its memory, and starts only after them. An index by address finds those, so posting no longer scans all receives.
 
-**The cost.** Blocking sends in the other order now time out, as they do for named receives. That trade stands: to take the later message early needs a second tensor for it, and an ordered copy, both here and in the library. `tests/open_bugs/receives_into_one_buffer_keep_their_order.py` shows it.
+**The cost.** Blocking sends in the other order then timed out, [until a later mend](receives-into-one-buffer-time-out.md).
 
 **The test.** `receives_into_one_tensor`, run by `tests/python/test_torch_receives.py`.

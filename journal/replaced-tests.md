@@ -757,3 +757,11 @@ A model that had written none of them [has since read these](second-reading-for-
 | `test_one_request_more_than_a_tenant_may_have` | It demanded the failure of a call that should wait. | `test_a_tenants_calls_beyond_its_share_wait_their_turn`: that call and all before it must succeed. |
 | the impostors of `test_token.py` and of the audit | The controller's port is now held on every fabric. | They bind with `SO_REUSEPORT`, as the fabric's user may. Their assertions are the same. |
 | the IPv6 case of `test_tenants_ports.py` | It chose its ports by its process id. | It takes ports that are free, and keeps other runs from them. |
+## With the mends of receives, freezes and power cuts
+
+| test | why it changed | now |
+|---|---|---|
+| `test_a_rank_that_gave_up_on_a_frozen_daemon_is_named_by_the_next` | It made the client give up by a barrier in another group, [which was a bug](frozen-daemon-fails-an-idle-group.md). | A join that times out does that. The check is unchanged. |
+| `crash` in `test_api_identity.py` | It plays a killed rank by disconnecting, which [now saves an abort](power-cut-forgets-outcomes.md). The peers then rightly got `WEFT_ABORTED`. | It removes that record too. The checks are unchanged. |
+| `CallCounts.DoNotGrowWithTagsThatCountSteps` | It counted four nodes for two runs. | It counts the two runs. |
+| `freed_address_returns_early.py`, `two_builds_in_one_job.py` | [One](freed-address-returns-early.md) demanded rising addresses, and [the other](a-collective-succeeds-on-some-ranks.md#two-builds-in-one-job) success where an error is right. | The tests that those entries name. |
