@@ -38,7 +38,7 @@ def create(options: Any) -> Backend | dist.ProcessGroup:
         backend = _world_without_store.subset(options.global_ranks_in_group, options.timeout)
     else:
         backend = form_backend(store, rank, size, options.timeout, _is_reconfigurable or has_restarts(),
-                               options.global_ranks_in_group, round_of_job(size))
+                               options.global_ranks_in_group, None if _is_reconfigurable else round_of_job(size))
     theirs = getattr(options, "process_group", None)
     # A group that has another backend too must stay.
     if theirs is None or theirs.name() != "custom" or theirs._device_types:
