@@ -676,3 +676,10 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A call that the library refused made `attempt()` wait for ever](a-refused-call-hangs-an-attempt.md)
 - [`async_save` stalled an `ElasticJob` for the whole write](a-background-save-stalls-an-attempt.md)
 - [An uncaught error went unnoticed if the group was formed in a greenlet](an-error-goes-unseen-after-a-greenlet.md)
+- [A script whose send had failed unseen exited with 0, and so did `weft status`](failed-send-leaves-exit-statuses.md)
+- [A failure that its application had seen was listed again after the daemon was stopped](seen-failure-is-listed-after-a-stop.md)
+- [A send that nobody waited for failed if its daemon restarted before the first answer](unanswered-send-fails-at-a-restart.md)
+- [A lost send was dropped in silence if another with its identity was under way](lost-send-hides-behind-its-identity.md)
+- [A send that was called just after its daemon's restart went unreported if its application then died](send-just-after-a-restart-is-unreported.md)
+- [A file was taken back from a quick consumer, and delivered again](consumed-file-is-delivered-twice.md)
+- [`weft send --ask` called a saved transfer failed, for the refusal of a send to another receiver](ask-shows-another-receivers-failure.md)

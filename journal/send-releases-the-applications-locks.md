@@ -10,11 +10,20 @@ An outside test of files found it, and left no script. It would endanger an open
 
 A thread that had the file open could still lock it between the test and the close. So a source is now kept for as long as the application has the file open at all, which costs a pass over its descriptors for each send. `test_a_source_is_kept_while_the_application_could_lock_it` shows that.
 
-**Left.** A thread that both opens and locks the file between the test and the close loses its lock: `tests/open_bugs/closing_a_source_harms_its_application.py`. The descriptor would have to stay out of the application's table altogether. Neither of these was built:
-
-| way | obstacle |
-|---|---|
-| leave it in a socket's queue, and pass that socket | the kernel passes no descriptor while a user has more in flight than `ulimit -n`, so 1,024 sends would stop them all |
-| a lasting side process that holds all sources, and passes them | every order would wait for that process under the client's lock, and sandboxes would still need today's way |
-
 **Test.** `test_sources.py::test_sending_a_file_leaves_the_applications_lock_on_it`.
+
+## A table of their own
+
+A thread that both opened and locked the file between the test and the close still lost its lock. And a closing that hung kept all of the application's descriptors open, its pipes among them.
+
+**Mend.** Locks belong to a table of descriptors, so sources now stay out of the application's. `SourceTable` is a thread that has left that table by `close_range`. Readers pass it their sources, and it is lent the daemon's socket for each order.
+It calls no file system, so it may be waited for under the client's lock. The side processes that close sources share its table. Leaving sources in a socket's queue would use up the user's allowance of descriptors in flight.
+
+**Cost.** One thread while any send is under way, and four switches to it for each send. The pass over the application's descriptors is gone.
+
+**Test.** `test_a_stalled_closing_takes_no_lock_and_holds_no_pipe`. It fails without the mend.
+
+## What is left
+
+The earlier way, with its race, remains where there can be no such table: without `close_range`, and under ThreadSanitizer, which knows descriptors only by number.
+It also serves a path that exists only among the application's descriptors, other than `/dev/fd/N` and `/proc/self/fd/N`, and a source that the kernel will not pass: `tests/open_bugs/closing_a_source_harms_its_application.py`.

@@ -70,23 +70,25 @@ Two tests had stopped exercising what users can meet. `test_a_file_times_out_if_
 A journal with no digest used to be hashed after the upgrade, perhaps hours after its call, on the word of the time stamps. It is now recorded as failed. None of its bytes had been sent.
 Only the simulator's disks, whose versions show every change, still resume one.
 
-A journal with a digest resumes, and the receiver saves only those bytes, so no change since then can be saved. What is left is a change between 0.3's call and its hashing.
+A journal with a digest used to resume, and the receiver saves only those bytes. But 0.3's daemon took that digest some time after the call, and only the source's stamp tied the two together.
 
-### Why no mend is left
-
-Take two histories under 0.3. In one the source holds X at the call. In the other it holds Y, and becomes X before the daemon hashes it, with no new stamp.
-Both leave the same source, the same journal and the same bytes at the receiver, since nothing read the file while it held Y. So whatever 0.4 does, it does in both: it saves X, as 0.3 would have without an upgrade, or it fails a sound send.
-
-| mend | why not |
+| source under 0.3.3 | what could be saved |
 |---|---|
-| Hash again on resuming, or compare with the receiver's half | Finds X in both. Any later change already fails the receiver's check |
-| Compare the source's stamp with the time of the call | No journal has that time. The journal's own date is only a later bound, by as long as the daemon was busy or frozen |
-| Use the digest that 0.3.3's library took in the call | It took one only of files in memory, as on tmpfs. Both 0.3.3 and 0.4 already check that one |
-| Look for writers, by a lease | The upgrade stops all jobs, so there are none in either history |
-| Fail sends whose stamps are whole seconds | Fails every half-sent file on such a file system, and misses pinned pages and mappings. It would also drop the stored states' sends, whose source has such a stamp |
-| Fail every send that 0.3 hashed | The error cannot say which was changed, and sending again saves the same X. It loses the promise that half-sent files resume, and no other bytes come of it |
-| Finish all sends before upgrading | 0.3 then saves the same X |
+| in memory, as on tmpfs | only the bytes at the call, whose digest is in the journal |
+| on a local disk with fine stamps | the same, but for a device's writes into pinned pages |
+| stamped in whole seconds, on FUSE or on a network | whatever it held when it was hashed, even if a program was half way through overwriting it |
 
-The disk does tell the releases apart, though their journals do not: only 0.4.0 marks its state directory with a file `fabric-ID`. So 0.3's sends could be failed, but only all of them, which `test_stored_states.py` forbids.
+**Mend.** Sends of the third kind fail, and are listed. The receiver keeps its half, and a new call under the same identity goes on from there, since it brings its own digest.
+The journals of 0.3 and 0.4.0 look alike, but only 0.4 marks its state directory. So before an unmarked one with journals gets its mark, it gets the empty folder `transfers/hashed-late`. Journals now note the call's digest.
+
+**Cost.** Sound sends of the third kind fail too, once. So does a send of 0.3 whose source is gone, though its receiver has all the bytes.
+
+**Test.** `test_a_half_sent_file_fails_if_only_coarse_stamps_tie_it_to_its_call`, on the stored states of 0.2, 0.3 and 0.4. It fails without the mend. So does a run of the real 0.3 on ext4 with 128-byte inodes, which saved a mixture after the upgrade.
+
+### What no release can tell
+
+Take two histories under 0.3, on a local disk. In one the source holds X at the call. In the other it holds Y, and a device writes X into its pinned pages before the daemon hashes it. Before 0.3.3, a store through a mapping does the same.
+Both leave the same source, the same stamps, the same journal and the same bytes at the receiver. So 0.4 either saves X in both, as 0.3 would have and as its documents said, or fails every half-sent file, which the upgrade promises to resume.
+No script can show it without 0.3's programs. The same holds for a send of 0.3 that 0.4.0 has already taken over.
 
 No caller of 0.4 can be misled: one that sends again under the same identity brings its own digest, and is refused if that differs (`DoesNotJoinATransferOfOtherBytesWithTheSameVersion`).

@@ -11,7 +11,7 @@
 | the destructor of a C++ `Request` | `weft_discard` leaves it with the client |
 | `exit()` without `weft_disconnect` | the library prints it |
 
-**Not chosen.** Closing could wait until every file is saved, but programs rely on sends that go on without them. A script's end could change its exit status, but only by `os._exit`, which skips other exit handlers.
+**Not chosen.** Closing could wait until every file is saved, but programs rely on sends that go on without them. The exit status was left alone [at first](failed-send-leaves-exit-statuses.md).
 
 **The cost.** One pass over a client's requests for each send, and the text of each unseen failure until it is reported.
 The tests are in `tests/system/test_api_parting.py` and `tests/python/test_closing.py`.

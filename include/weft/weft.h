@@ -61,8 +61,8 @@ WEFT_API int weft_is_broken(weft_client* client);
 /* Destroys the client's groups, requests and buffers too. NULL is allowed. Sends of files go on: if
  * the daemon is down or frozen, this first waits as weft_flush_files does, with no limit. A send
  * that has failed by then is named on standard error, unless its request or weft_flush_files has
- * told of that. exit() does the same for a client that is still connected, but waits 1 s at most.
- */
+ * told of that, and the process then exits with 1 where it would have with 0. exit() does the same
+ * for a client that is still connected, but waits 1 s at most. */
 WEFT_API void weft_disconnect(weft_client* client);
 
 /* For a process that may end without weft_disconnect, because another thread is still in a call or
@@ -565,9 +565,11 @@ WEFT_API int weft_group_former_rank(const weft_group* group, int rank);
  * down, frozen or far behind may not have been when this returns: see weft_flush_files. Nor is one
  * that is sending 1,024 files already: the send then waits its turn, while those advance. Once the
  * receiver has answered, they also carry on across their own restarts. Before then, a restart of
- * this host's daemon fails the send unless this client is still connected. Without a client, a send
- * keeps trying for a day; weft_find_file_failure tells if it has failed. For that, this call syncs
- * a record in the daemon's state directory, which it waits for up to 5 s, or half the timeout.
+ * this host's daemon fails the send if this client ends with it. If the client had gone before, the
+ * send goes on, but replaces no file. Without a client, a send keeps trying for a day;
+ * weft_find_file_failure tells if it has failed. For that, this call syncs a record in the daemon's
+ * state directory. If it cannot within 5 s, or half the timeout, it waits until the daemon has
+ * recorded the send, and fails if the send does first.
  *
  * What is saved is the file as it was at this call: a later change gives an error, never other
  * bytes. For that, this call reads the whole file for its digest before it returns. It fails with
@@ -589,7 +591,9 @@ WEFT_API weft_status weft_send_file(weft_client* client, const char* identity, i
 
 /* weft_send_file, which calls `go_on(context)` on this thread every 20 ms or so while it reads the
  * file. If that returns 0, nothing is sent, and the call fails with WEFT_ABORTED. But once `go_on`
- * has itself sent a file to the same name, this send has begun before that one. */
+ * has itself sent a file to the same name, this send has begun before that one. It is also called
+ * while the call waits for the daemon's record: 0 then gives WEFT_UNAVAILABLE, and the send goes
+ * on. */
 WEFT_API weft_status weft_send_file_while(weft_client* client, const char* identity, int to_host,
                                           const char* path, const char* name,
                                           double timeout_seconds, int (*go_on)(void* context),
@@ -631,10 +635,19 @@ WEFT_API weft_status weft_ask_file(weft_client* client, const char* identity, in
 WEFT_API weft_status weft_find_file_failure(weft_client* client, const char* identity,
                                             double timeout_seconds, weft_status* failure);
 
+/* The same for the send to one host, since an identity may have been used for several. -1 is any.
+ */
+WEFT_API weft_status weft_find_file_failure_to(weft_client* client, const char* identity,
+                                               int to_host, double timeout_seconds,
+                                               weft_status* failure);
+
 /* Clears that failure too. It is for a wrapper that has now shown its application an outcome from
  * weft_reap, or from a flush after weft_prepare_exit. It never waits for the daemon. */
 WEFT_API weft_status weft_forget_file_failure(weft_client* client, const char* identity,
                                               int to_host);
+
+/* For a wrapper that could only print such a failure. An exit with 0 becomes one with 1. */
+WEFT_API void weft_fail_at_exit(void);
 
 /* Cancels a transfer from this host, whichever process began it, and even if it has failed or has
  * not begun. After WEFT_OK the state is WEFT_FILE_CANCELLED: the file has not appeared and never

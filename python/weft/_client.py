@@ -207,9 +207,12 @@ class Client:
             status = PENDING
             while status == PENDING:
                 status = library().weft_flush_files(connection, LONGEST_CALL_SECONDS)
+        flushed = [] if status == OK else [last_error(status)]
         if is_heard:
             self._sends.acknowledge(self._sends.unsettled())
-        failures = self._sends.close() + ([] if status == OK else [last_error(status)])
+        elif os.getpid() == self._process and self._sends.has_unseen_failures(were_named=bool(flushed)):
+            _endings.fail_at_exit()
+        failures = self._sends.close() + flushed
         _endings.unregister(self._close_at_exit)
         if failures:
             raise type(failures[0])("\n".join(map(str, failures)))

@@ -17,6 +17,8 @@ from multiprocessing import get_start_method, parent_process, util
 from types import FrameType
 from typing import Callable, cast
 
+from ._library import library
+
 _Handler = Callable[[], None]
 
 
@@ -37,6 +39,12 @@ def register_last(handler: _Handler) -> None:
     atexit.register(id, _CalledWhenDropped(handler))
     ending = _ending(os.getpid())
     ending.handlers = {handler: None} | ending.handlers
+
+
+def fail_at_exit() -> None:
+    """An exit with 0 becomes one with 1."""
+    library().weft_fail_at_exit()
+    _ending(os.getpid()).must_fail = True
 
 
 def has_ended() -> bool:
@@ -65,7 +73,7 @@ class _CalledWhenDropped:
 class _Ending:
     def __init__(self) -> None:
         self.handlers: dict[_Handler, None] = {}
-        self.is_known = self.has_returned = False
+        self.is_known = self.has_returned = self.must_fail = False
         self.error: BaseException | None = None
         frame = _frame_of_script()
         stack = [each for each, _ in traceback.walk_stack(frame)] if frame else []
@@ -90,7 +98,7 @@ class _Ending:
 
     def _end_child(self) -> None:
         self._record(_raised_by_child(), all(each.f_locals.get("exitcode") == 0 for each in self._frames))
-        if self.handlers and get_start_method(allow_none=True) != "spawn":
+        if (self.handlers or self.must_fail) and get_start_method(allow_none=True) != "spawn":
             threading.Thread(target=self._run_handlers, name="weft exit", daemon=False).start()
 
     def _run_handlers(self) -> None:
@@ -102,6 +110,9 @@ class _Ending:
             ended |= others
         for handler in reversed(list(self.handlers)):
             handler()
+        if self.must_fail and self.has_returned:
+            util._flush_std_streams()  # type: ignore[attr-defined]
+            os._exit(1)
 
 
 @functools.cache

@@ -86,6 +86,7 @@ _SIGNATURES: dict[str, list] = {
     "weft_send_file": [c_int, _HANDLE, c_char_p, c_int, c_char_p, c_char_p, c_double, _OUT],
     "weft_send_file_while": [c_int, _HANDLE, c_char_p, c_int, c_char_p, c_char_p, c_double, GoOn, c_void_p, _OUT],
     "weft_forget_file_failure": [c_int, _HANDLE, c_char_p, c_int],
+    "weft_fail_at_exit": [None],
     "weft_flush_files": [c_int, _HANDLE, c_double],
     "weft_cancel_file": [c_int, _HANDLE, c_char_p, c_int, c_double, _OUT],
     "weft_ask_file": [c_int, _HANDLE, c_char_p, c_int, c_double, _OUT],

@@ -8,6 +8,7 @@ import threading
 import weakref
 from typing import Generator
 
+from . import _endings
 from ._errors import AbortedError, Error
 from ._library import GoOn, create, library
 from ._request import Request
@@ -64,6 +65,15 @@ class Sends:
             for identity, to_host in transfers:
                 library().weft_forget_file_failure(connection, identity.encode(), int(to_host))
 
+    def has_unseen_failures(self, were_named: bool) -> bool:
+        """Those that only the library knew of are not kept if a flush has just named them."""
+        known = dict(self.unseen_failures)
+        self.reap()
+        has_any = bool(self.unseen_failures)
+        if were_named:
+            self.unseen_failures = known
+        return has_any
+
     def close(self) -> list[Error]:
         """Returns the unseen failures so far. The library reports those that it still holds."""
         self.under_way.clear()
@@ -75,6 +85,7 @@ class Sends:
         if self.unseen_failures:
             for failure in self.close():
                 print_failure(failure)
+                _endings.fail_at_exit()
 
 
 class Send(Request[None]):

@@ -131,10 +131,12 @@ ExitStatus report_receivers_answer(const Transfer& transfer) {
 ExitStatus report_outcome(const Transfer& transfer) {
   const ExitStatus answered = report_receivers_answer(transfer);
   weft_status failure = WEFT_OK;
-  const weft_status status = weft_find_file_failure(
-      transfer.client.get(), transfer.identity.c_str(), transfer.timeout_seconds, &failure);
+  // A file that is not saved may have been sent to its receiver's earlier number.
+  const int to = answered == kSucceeded ? transfer.to : -1;
+  const weft_status status = weft_find_file_failure_to(
+      transfer.client.get(), transfer.identity.c_str(), to, transfer.timeout_seconds, &failure);
   if (status != WEFT_OK && answered != kSucceeded) return report(status_of(status).error());
-  // That the file is saved clears any failure but a mismatch, so this one is of another receiver.
+  // That the file is saved clears any failure but a mismatch. Earlier daemons ignore `to`.
   if (failure == WEFT_OK || (answered == kSucceeded && failure != WEFT_MISMATCH)) return answered;
   fmt::print("failed: {}\n", weft_last_error());
   return kFailed;
@@ -176,6 +178,25 @@ weft_status wait_showing_progress(const Transfer& transfer, weft_request* reques
   return status;
 }
 
+// A call that waits for the daemon's record has given its order already. Whoever stops it then
+// needs the identity.
+struct SlowStart {
+  static int go_on(void* context) {
+    SlowStart& start = *static_cast<SlowStart*>(context);
+    if (clock_now() < start.notice_at) return 1;
+    start.notice_at = kNever;
+    fmt::print(stderr,
+               "still preparing {} with --id {}; once the daemon has it, the transfer continues if "
+               "this command is stopped\n",
+               start.file, start.identity);
+    return 1;
+  }
+
+  std::string file;
+  std::string identity;
+  Instant notice_at = clock_now() + 2s;
+};
+
 ExitStatus send(const SendOptions& options) {
   if (options.file.empty() && !options.ask && !options.cancel) {
     return report(
@@ -193,9 +214,10 @@ ExitStatus send(const SendOptions& options) {
   const std::string name = options.name.empty() ? file.filename().string() : options.name;
   const Instant start = clock_now();
   weft_request* request = nullptr;
-  weft_status status =
-      weft_send_file(transfer->client.get(), transfer->identity.c_str(), transfer->to, file.c_str(),
-                     name.c_str(), transfer->timeout_seconds, &request);
+  SlowStart slow{options.file, transfer->identity};
+  weft_status status = weft_send_file_while(
+      transfer->client.get(), transfer->identity.c_str(), transfer->to, file.c_str(), name.c_str(),
+      transfer->timeout_seconds, SlowStart::go_on, &slow, &request);
   if (status != WEFT_OK) return report(status_of(status).error());
   fmt::print(stderr, "sending {} with --id {}; the transfer continues if this command is stopped\n",
              options.file, transfer->identity);

@@ -154,9 +154,18 @@ void print(const json& status) {
   print_failed_sends(status.value("failed_sends", json::object()));
 }
 
+// A tenant's failures do not count, since only that tenant can clear them.
+bool has_failed_sends(const json& status) {
+  const json senders = status.value("failed_sends", json::object());
+  return std::any_of(senders.begin(), senders.end(), [](const json& failures) {
+    return failures.value("count", 0) > failures.value("of_tenants", 0);
+  });
+}
+
 bool is_well(const json& status) {
   const json& controller = status["controller"];
-  return status["problems"].empty() && controller["serving"] && controller["store_error"] == "";
+  return status["problems"].empty() && controller["serving"] && controller["store_error"] == "" &&
+         !has_failed_sends(status);
 }
 
 Action declare(CLI::App& command) {
@@ -166,7 +175,7 @@ Action declare(CLI::App& command) {
   command.footer(
       "Asks every node afresh, through the controller or, if that is down, directly.\n"
       "Exit status: 0 if all is well; 1 if a link or node is failed or slow, the controller is\n"
-      "down, or nothing answers; 2 for bad input.");
+      "down, a send of the operator's has failed unseen, or nothing answers; 2 for bad input.");
   return [options] {
     const auto only = options->as_json ? std::nullopt : std::optional(LeafRange());
     const auto ask = [&](const Cluster& cluster) { return fetch_status(cluster, only); };

@@ -15,4 +15,7 @@ class AtExit {
   std::function<void()> action_;
 };
 
+// If this process comes to exit with 0, it then exits with 1. All its exit handlers still run.
+void fail_at_exit();
+
 }  // namespace weft::clients

@@ -185,9 +185,12 @@ class Client final : private CallEngine::Driver {
     TurnDeadline turn_deadline;
     std::thread::id caller = std::this_thread::get_id();
     std::optional<Result<Operation*>> ordered;
+    bool has_intent = false;  // One that is durable.
   };
+  static constexpr Duration kReadingGlance = 20ms;  // So often it asks whether to go on.
+  Status await_journal(Operation& send, const std::function<bool()>& go_on);
   void await_folder_of_intents(Duration at_most);
-  LeftSend write_intent(const SendCall& send);
+  LeftSend write_intent(SendCall& send);
   void order_once_read(SendCall& send);
   std::optional<uint64_t> await_reading(const SendCall& send);
   void report_lost_sends_at_exit();
@@ -242,6 +245,7 @@ class Client final : private CallEngine::Driver {
   SendNotes& notes_of(const Operation& send) const { return arena_.table().sends[send.slot]; }
   void take_charge_of(std::span<Operation* const> operations);
   void note_folder_of_intents();  // At each welcome.
+  void greet_new_daemon();
   void reintroduce_sends();
   std::vector<Operation*> unsettled_sends() const;
   void log_sends(Instant ordered_by);

@@ -83,7 +83,8 @@ Status DaemonLink::open(const std::function<Result<Descriptor>()>& connect) {
   open_sockets().numbers.insert(socket_.get());
   show_presence();
   ring_.clear();
-  backlog_.push_back({encode(Hello{}, encode(presence_)), memory_});
+  backlog_.push_back(
+      {encode(Hello{}, encode(presence_)), std::make_shared<AttachedDescriptor>(memory_)});
   flush();
   return {};
 }
@@ -181,13 +182,13 @@ bool DaemonLink::has_unsent_abort() const {
   return std::ranges::count(overflow_, MessageKind::kAbort, kind_of) > 0;
 }
 
-std::set<const Descriptor*> DaemonLink::attachments_in_backlog() const {
-  std::set<const Descriptor*> attachments;
+std::set<const Attachment*> DaemonLink::attachments_in_backlog() const {
+  std::set<const Attachment*> attachments;
   for (const Outgoing& message : backlog_) attachments.insert(message.attachment.get());
   return attachments;
 }
 
-bool DaemonLink::withdraw(const Descriptor& attachment) {
+bool DaemonLink::withdraw(const Attachment& attachment) {
   const size_t withdrawn = std::erase_if(
       backlog_, [&](const Outgoing& message) { return message.attachment.get() == &attachment; });
   messages_sent_ -= withdrawn;
@@ -208,7 +209,8 @@ void DaemonLink::flush() {
   flush_ring();
   for (; !backlog_.empty(); backlog_.pop_front()) {
     const auto& [bytes, attachment] = backlog_.front();
-    const Transfer sent = send_message(socket_.get(), bytes, attachment ? attachment->get() : -1);
+    const Transfer sent = attachment ? attachment->send_with(socket_.get(), bytes)
+                                     : send_message(socket_.get(), bytes);
     was_refused_ = sent == Transfer::kLater && errno != EAGAIN;
     // A closed socket is left for read() to find.
     if (sent != Transfer::kDone) return;

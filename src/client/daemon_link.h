@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "client/attachment.h"
 #include "client_protocol/message_ring.h"
 #include "client_protocol/presence.h"
 #include "client_protocol/protocol.h"
@@ -22,7 +23,7 @@ namespace weft::clients {
 
 struct Outgoing {
   std::string bytes;
-  std::shared_ptr<const Descriptor> attachment;
+  std::shared_ptr<const Attachment> attachment;
 };
 
 // The socket and the ring to the daemon. Nothing here blocks, since the daemon may be frozen.
@@ -66,10 +67,10 @@ class DaemonLink {
   void flush();
   bool has_backlog() const { return !backlog_.empty() || !overflow_.empty() || owes_ping_; }
   bool has_unsent_abort() const;
-  std::set<const Descriptor*> attachments_in_backlog() const;
+  std::set<const Attachment*> attachments_in_backlog() const;
 
   // Takes a message out of the backlog. False if it is not there, as when the socket has taken it.
-  bool withdraw(const Descriptor& attachment);
+  bool withdraw(const Attachment& attachment);
 
   // Since the welcome, with those in the backlog.
   uint64_t messages_sent() const { return messages_sent_; }

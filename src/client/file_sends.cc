@@ -14,7 +14,6 @@ namespace weft::clients {
 namespace {
 
 constexpr Duration kQueueGlance = 5ms;
-constexpr Duration kReadingGlance = 20ms;
 
 // On a busy machine, merely starting to read can take longer than a very short timeout.
 constexpr Duration kShortestHang = 1s;
@@ -69,10 +68,15 @@ Result<Operation*> Client::send_file(const FileOrder& order, const std::string& 
                                path, reader.wait({}) ? "an earlier file for that name" : "it")};
     }
     const bool is_wanted = go_on();
-    if (send->ordered) return *send->ordered;
+    if (send->ordered) break;
     if (!is_wanted) return Error{ErrorCode::kAborted, "the application gave up sending " + path};
   }
-  order_once_read(*send);
+  if (!send->ordered) order_once_read(*send);
+  if (*send->ordered && !send->has_intent) {
+    if (Status journaled = await_journal(***send->ordered, go_on); !journaled) {
+      return journaled.error();
+    }
+  }
   return *send->ordered;
 }
 
@@ -93,7 +97,7 @@ void Client::await_folder_of_intents(Duration at_most) {
 }
 
 // A slow disk may take half of the send's timeout, which leaves the send time to get its turn.
-LeftSend Client::write_intent(const SendCall& send) {
+LeftSend Client::write_intent(SendCall& send) {
   LeftSend left = left_send_of(send.order, send.name);
   std::unique_lock lock(mutex_);
   if (keys_of_hosts_found_.contains(left.receiver)) {
@@ -103,7 +107,7 @@ LeftSend Client::write_intent(const SendCall& send) {
   const Duration patience = patience_of(send.order) / 2;
   const Instant deadline = clock_now() + patience;
   await_folder_of_intents(patience / 2);
-  left.intent = intents_.write(left, std::max(deadline - clock_now(), patience / 2));
+  send.has_intent = intents_.write(left, std::max(deadline - clock_now(), patience / 2));
   return left;
 }
 
@@ -118,6 +122,16 @@ void Client::order_once_read(SendCall& send) {
   if (!ordered) intents_.erase(left);
   const std::lock_guard lock(mutex_);
   send.ordered = ordered;
+  if (ordered) greet_new_daemon();
+}
+
+// One that has started since the watchdog last looked may have read the intents already. Should
+// this process end now, it finds the send in the memory that comes with the hello.
+void Client::greet_new_daemon() {
+  if (broken_ || (link_.is_open() && !link_.is_hung_up())) return;
+  while (!broken_ && link_.is_hung_up()) tend_link(clock_now());
+  if (!broken_ && !link_.is_open()) tend_link(clock_now());
+  wake_watchdog();
 }
 
 // Sends to one name take effect in the order of their calls, so one also waits for the readers of

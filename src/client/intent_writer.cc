@@ -27,14 +27,18 @@ void IntentWriter::keep_beside(const std::filesystem::path& sockets_folder,
   user_ = sockets_folder.empty() ? std::nullopt : user;
 }
 
-uint64_t IntentWriter::write(LeftSend send, Duration at_most) {
+bool IntentWriter::write(LeftSend& send, Duration at_most) {
   std::ignore = getrandom(&send.intent, sizeof send.intent, 0);
   send.intent |= 1;
   const std::filesystem::path path = path_of(send);
-  if (path.empty()) return 0;
+  if (path.empty()) {
+    send.intent = 0;
+    return false;
+  }
   // By the job once the file is there, or else by this call as it goes on.
   const auto is_decided = std::make_shared<std::atomic<bool>>(false);
-  const auto job = [is_decided, path, folder = path.parent_path(),
+  const auto is_durable = std::make_shared<std::atomic<bool>>(false);
+  const auto job = [is_decided, is_durable, path, folder = path.parent_path(),
                     name = tagged_name(send.name, send.receiver_key)] {
     constexpr int kFlags = O_CLOEXEC | O_NOFOLLOW;
     const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | kFlags, 0644));
@@ -45,12 +49,14 @@ uint64_t IntentWriter::write(LeftSend send, Duration at_most) {
       return;
     }
     fchmod(file.get(), 0644);  // For the daemon, whatever the umask. The folder keeps others out.
-    std::ignore = ::write(file.get(), name.data(), name.size());
-    fsync(file.get());
-    fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | kFlags)).get());
+    *is_durable =
+        ::write(file.get(), name.data(), name.size()) == std::ssize(name) &&
+        fsync(file.get()) == 0 &&
+        fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | kFlags)).get()) == 0;
   };
   run(job, std::min(at_most, kLongestWrite));
-  return is_decided->exchange(true) ? send.intent : 0;
+  if (!is_decided->exchange(true)) send.intent = 0;
+  return *is_durable;
 }
 
 void IntentWriter::erase(const LeftSend& send) {

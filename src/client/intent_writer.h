@@ -24,8 +24,8 @@ class IntentWriter {
 
   static constexpr Duration kLongestWrite = 5s;
 
-  // Returns the intent's number, or 0 if the disk fails it. Only a flush then vouches for the send.
-  uint64_t write(LeftSend send, Duration at_most);
+  // Returns whether the intent is durable. Sets its number, which is 0 if there is not even a file.
+  bool write(LeftSend& send, Duration at_most);
   void erase(const LeftSend& send);
 
   // Appends to the log of outcomes beside them, and syncs that.

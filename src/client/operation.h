@@ -102,7 +102,7 @@ struct Operation {
   Sequence queue_in_daemon() const {
     return start_of_queue({.sequence = sequence.value_or(0)}).sequence + (call.receives ? 1 : 0);
   }
-  bool sends_file() const { return message.attachment != nullptr && message.attachment->is_open(); }
+  bool sends_file() const { return message.attachment != nullptr; }
 };
 
 }  // namespace weft::clients

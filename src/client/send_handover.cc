@@ -14,6 +14,7 @@ namespace weft::clients {
 namespace {
 
 constexpr Duration kFlushGlance = 5ms;
+constexpr Duration kJournalGlance = 1ms;
 
 // A running daemon has journaled a send long before, which then costs no entry in the log.
 constexpr Duration kLongestUnlogged = 250ms;
@@ -145,13 +146,13 @@ bool Client::needs_this_client(const Operation& operation, bool may_detach) {
     if (!slot_of(operation).found.compare_exchange_strong(place, kPlaceDetached)) return true;
   }
   // The log is not synced, so only the daemon's journal outlasts a power cut.
-  return place == kPlaceTaken && notes_of(operation).offset_in_log != SendNotes::kSettled &&
-         !may_detach && !operation.is_left_to_daemon;
+  return place == kPlaceTaken && !notes_of(operation).is_durable() && !may_detach &&
+         !operation.is_left_to_daemon;
 }
 
 // For a flush, a disconnection and an exit alike. Returns whether no send needs this client.
 bool Client::hand_over_files(bool may_detach) {
-  const std::set<const Descriptor*> unsent = link_.attachments_in_backlog();
+  const std::set<const Attachment*> unsent = link_.attachments_in_backlog();
   bool is_done = true;
   for (Operation* operation : requests_.unfinished()) {
     if (!operation->sends_file()) continue;
@@ -162,6 +163,21 @@ bool Client::hand_over_files(bool may_detach) {
   }
   if (may_detach) log_sends(kNever);
   return is_done;
+}
+
+// For a send without an intent. If it fails before the daemon has journaled it, so does its call.
+Status Client::await_journal(Operation& send, const std::function<bool()>& go_on) {
+  for (Instant asked_at = clock_now(); !wait(send, clock_now());) {
+    if (notes_of(send).is_durable()) return {};
+    std::this_thread::sleep_for(kJournalGlance);
+    if (clock_now() < asked_at + kReadingGlance) continue;
+    asked_at = clock_now();
+    if (!go_on()) return risk_to(send);
+  }
+  std::unique_lock lock(mutex_);
+  if (requests_.outcome_of(send)) return {};
+  lock.unlock();
+  return release(send);
 }
 
 // If the daemon stays down or frozen, the watchdog ends each send at its timeout.
@@ -238,11 +254,12 @@ void Client::discard(Operation& operation) {
 // that a process hears of as it ends.
 std::vector<Error> Client::take_failures_of_sends(Outcome outcome) {
   std::vector<Error> failures = std::exchange(discarded_failures_, {});
+  if (outcome == Outcome::kUnseen && !failures.empty()) fail_at_exit();
   for (Operation* each : requests_.with_slots()) {
     Operation& operation = *each;
     if (!slot_of(operation).is_concluded()) {
       if (!operation.is_left_to_daemon) continue;
-      if (notes_of(operation).offset_in_log == SendNotes::kSettled) continue;
+      if (notes_of(operation).is_durable()) continue;
       if (!std::exchange(operation.is_risk_reported, true) || outcome == Outcome::kSeen) {
         failures.push_back(risk_to(operation));
       }
@@ -252,6 +269,7 @@ std::vector<Error> Client::take_failures_of_sends(Outcome outcome) {
     if ((outcome == Outcome::kSeen && !is_exiting_) || !failure) note_failure_seen(operation);
     if (!failure || (operation.is_loss_reported && outcome == Outcome::kUnseen)) continue;
     failures.push_back(*failure);
+    if (outcome == Outcome::kUnseen) fail_at_exit();
     operation.is_loss_reported = true;
   }
   return failures;

@@ -12,7 +12,6 @@
 
 #include "io/thread.h"
 
-// Not null if the application has ThreadSanitizer, however this library was built.
 extern "C" [[gnu::weak]] void thread_sanitizer() asm("__tsan_init");
 
 namespace weft::clients {
@@ -44,7 +43,7 @@ int run_child(void* argument) {
 
 // The child uses the thread-local storage of its parent, so that is a thread which only waits.
 void be_parent_of(Child& child) {
-  const bool may_clone = &thread_sanitizer == nullptr;  // It takes every clone() for a fork().
+  const bool may_clone = !has_thread_sanitizer();  // It takes every clone() for a fork().
   std::byte* const top = child.stack.data() + child.stack.size();
   const pid_t id = may_clone ? clone(run_child, top, CLONE_VM | CLONE_FILES, &child) : -1;
   child.started.set_value();
@@ -69,6 +68,10 @@ std::shared_ptr<ProcessEnd> start(Descriptors descriptors, bool dies_with_parent
 }
 
 }  // namespace
+
+bool has_thread_sanitizer() {
+  return &thread_sanitizer != nullptr;
+}
 
 void ProcessEnd::announce() {
   const std::lock_guard lock(mutex_);

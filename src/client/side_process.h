@@ -18,6 +18,8 @@ namespace weft::clients {
 // One with none must first close its copies of the lowest 64, and can hang on any of those.
 enum class Descriptors { kNone, kShared };
 
+bool has_thread_sanitizer();  // In the application, however this library was built.
+
 // Not a future, whose ordering an application's ThreadSanitizer cannot see inside this library.
 class ProcessEnd {
  public:

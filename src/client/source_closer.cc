@@ -6,18 +6,15 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <charconv>
-#include <climits>
 #include <csignal>
 #include <cstdint>
 #include <cstring>
 #include <list>
 #include <mutex>
 #include <optional>
-#include <string_view>
 #include <utility>
 
 #include "client/side_process.h"
@@ -70,13 +67,10 @@ std::optional<bool> is_open_in_application(int number) {
 
 struct OpenSource {
   int number = -1;
-  FileIdentity file;
 
   // The kernel names only one holder of a shared lock, so it cannot say whether we are another, and
   // a thread may take one at any moment. But that needs a descriptor, which must then stay open.
   void close_unless_locked() {
-    struct stat facts {};
-    if (fstat(number, &facts) == 0) file = {facts.st_dev, facts.st_ino};
     if (is_open_in_application(number).value_or(false)) return;
     struct flock lock {};
     lock.l_type = F_WRLCK;
@@ -165,26 +159,6 @@ void close_unlocked_sources() {
   } catch (const std::exception&) {
     return;  // No memory, or no thread. They are still kept.
   }
-}
-
-size_t hash_path_of(int descriptor) {
-  std::array<char, 40> link{"/proc/thread-self/fd/"};
-  std::to_chars(link.data() + std::strlen(link.data()), &link.back(), descriptor);
-  std::array<char, PATH_MAX> path{};
-  const ssize_t length = readlink(link.data(), path.data(), path.size());
-  if (length < 0) return 0;
-  return std::hash<std::string_view>()({path.data(), static_cast<size_t>(length)});
-}
-
-Descriptor take_kept_source(FileIdentity file, size_t path_hash) {
-  const std::lock_guard lock(kept->mutex);
-  const auto found = std::ranges::find_if(kept->sources, [&](const OpenSource& each) {
-    return each.file == file && hash_path_of(each.number) == path_hash;
-  });
-  if (found == kept->sources.end()) return {};
-  Descriptor source(found->number);
-  kept->sources.erase(found);
-  return source;
 }
 
 }  // namespace weft::clients

@@ -1,14 +1,16 @@
 #include "client/source_reader.h"
 
 #include <fcntl.h>
-#include <sys/socket.h>
-#include <sys/un.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <filesystem>
 
 #include "client/source_closer.h"
+#include "client/undo.h"
 #include "io/file_version.h"
 #include "io/local_socket.h"
 
@@ -21,8 +23,15 @@ namespace {
 constexpr off_t kChunkBytes = 128 << 10;
 constexpr Duration kLongestStart = 500ms;
 
-Descriptor make_socket() {
-  return Descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+// The application's descriptors, as another process sees them. Empty for any other path.
+std::string path_from_outside(std::string_view path) {
+  for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
+    if (!path.starts_with(folder)) continue;
+    std::error_code error;  // /proc may count processes otherwise than getpid().
+    const std::string self = std::filesystem::read_symlink("/proc/self", error);
+    if (!error) return fmt::format("/proc/{}/fd/{}", self, path.substr(folder.size()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -31,31 +40,29 @@ Descriptor make_socket() {
 struct SourceReader::Reading {
   enum class Outcome { kKilled, kNotOpened, kNotPassed, kNotRead, kWrongSize, kRead };
 
-  Descriptor open_file() {
-    Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  Descriptor open_file(const std::string& at) {
+    Descriptor opened(open(at.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
     error = opened.is_open() ? 0 : errno;
-    mark_as_source(opened);
     ++steps;
     return opened;
   }
 
   Outcome read_and_pass() {
     // In a sandbox it may have the application's descriptors after all, and then must close none.
-    if (fcntl(listener, F_GETFD) >= 0) return Outcome::kNotPassed;
+    if (fcntl(landmark, F_GETFD) >= 0) return Outcome::kNotPassed;
     process = getpid();
-    const Descriptor opened = open_file();
-    if (!opened.is_open()) return Outcome::kNotOpened;
-    const Descriptor link = make_socket();
-    if (connect(link.get(), reinterpret_cast<sockaddr*>(&address), address_length) != 0 ||
-        send_message(link.get(), "file", opened.get()) != Transfer::kDone) {
+    const Descriptor opened = open_file(outside_path.empty() ? path : outside_path);
+    if (!opened.is_open()) return outside_path.empty() ? Outcome::kNotOpened : Outcome::kNotPassed;
+    const Descriptor link = address.connect();
+    if (send_message(link.get(), "file", opened.get()) != Transfer::kDone) {
       return Outcome::kNotPassed;
     }
-    path_hash = hash_path_of(opened.get());
     return take_stamp(opened.get());
   }
 
   Outcome read_and_keep() {
-    *file = open_file();
+    *file = open_file(path);
+    mark_as_source(*file);
     return file->is_open() ? take_stamp(file->get()) : Outcome::kNotOpened;
   }
 
@@ -65,7 +72,6 @@ struct SourceReader::Reading {
     struct stat facts {};
     if (fstat(opened, &facts) != 0) return failed_read();
     stamp.version = version_of(facts);
-    identity = {facts.st_dev, facts.st_ino};
     if (!S_ISREG(facts.st_mode)) return Outcome::kRead;  // The daemon refuses it.
     posix_fadvise(opened, 0, 0, POSIX_FADV_SEQUENTIAL);
     XXH3_state_t state;
@@ -93,9 +99,9 @@ struct SourceReader::Reading {
   }
 
   std::string path;
-  int listener = -1;
-  sockaddr_un address{.sun_family = AF_UNIX};  // The listener's.
-  socklen_t address_length = sizeof address;
+  std::string outside_path;
+  int landmark = -1;  // See SourceTable.
+  SideAddress address;
   std::atomic<uint64_t> steps = 0;
   std::atomic<bool> is_claimed = false;  // By the first side process, or else against it.
   std::atomic<bool> is_abandoned = false;
@@ -105,29 +111,32 @@ struct SourceReader::Reading {
   int error = 0;
   pid_t process = 0;
   SourceStamp stamp;
-  FileIdentity identity;
-  size_t path_hash = 0;
   std::shared_ptr<Descriptor> file = make_source_descriptor();
 };
 
-SourceReader::SourceReader(std::string path)
-    : reading_(std::make_shared<Reading>()), listener_(make_socket()) {
+SourceReader::SourceReader(std::string path) : reading_(std::make_shared<Reading>()) {
+  reading_->outside_path = path_from_outside(path);
   reading_->path = std::move(path);
-  reading_->listener = listener_.get();
-  // With no name given, the kernel chooses one. If any of this fails, the file is not passed.
-  auto* const address = reinterpret_cast<sockaddr*>(&reading_->address);
-  if (bind(listener_.get(), address, sizeof(sa_family_t)) != 0 ||
-      listen(listener_.get(), SOMAXCONN) != 0 ||
-      getsockname(listener_.get(), address, &reading_->address_length) != 0) {
-    reading_->address_length = 0;
+  if (table_ == nullptr) {
+    read_among_shared_descriptors();
+    return;
   }
+  reading_->landmark = table_->landmark();
+  table_->run([this] { listener_ = reading_->address.listen(); });
+  Undo stop([this] { stop_listening(); });
   end_ = run_in_side_process(Descriptors::kNone, [reading = reading_] {
     if (!reading->is_claimed.exchange(true)) reading->outcome = reading->read_and_pass();
   });
+  stop.cancel();
 }
 
 SourceReader::~SourceReader() {
   reading_->is_abandoned = true;
+  stop_listening();
+}
+
+void SourceReader::stop_listening() {
+  if (listener_.is_open()) table_->run([this] { listener_ = {}; });
 }
 
 uint64_t SourceReader::steps() const {
@@ -140,7 +149,7 @@ bool SourceReader::wait(Duration at_most) {
   const bool has_ended = end_->wait(at_most);
   if (shares_descriptors_) return has_ended;
   if (has_ended) {
-    // A path such as /proc/self/fd/7 exists only among the application's descriptors. And the
+    // A path such as /dev/stdin exists only among the application's descriptors. And the
     // kernel passes none while this user has more in flight than `ulimit -n`.
     const bool is_missing = reading_->outcome == kNotOpened && reading_->error == ENOENT;
     if (!is_missing && reading_->outcome != kNotPassed) return true;
@@ -149,12 +158,16 @@ bool SourceReader::wait(Duration at_most) {
     waited_ += at_most;
     if (waited_ < kLongestStart || reading_->is_claimed.exchange(true)) return false;
   }
+  stop_listening();
+  read_among_shared_descriptors();
+  return false;
+}
+
+void SourceReader::read_among_shared_descriptors() {
   shares_descriptors_ = true;
-  listener_ = {};
-  reading_->outcome = kKilled;
+  reading_->outcome = Reading::Outcome::kKilled;
   end_ = run_in_side_process(Descriptors::kShared,
                              [reading = reading_] { reading->outcome = reading->read_and_keep(); });
-  return false;
 }
 
 Result<Source> SourceReader::take() {
@@ -179,25 +192,20 @@ Result<Source> SourceReader::take() {
     case kRead:
       break;
   }
-  if (!shares_descriptors_) *reading_->file = receive_file();
-  if (!reading_->file->is_open()) return system_error(trouble, ErrorCode::kInvalid, EMFILE);
-  return Source{reading_->file, reading_->stamp};
+  std::shared_ptr<const Attachment> file =
+      shares_descriptors_ ? std::make_shared<AttachedDescriptor>(reading_->file) : receive_file();
+  if (file == nullptr) return system_error(trouble, ErrorCode::kInvalid, EMFILE);
+  return Source{std::move(file), reading_->stamp};
 }
 
-// Fails only for want of descriptors. Any process can connect, so only ours is heard.
-Descriptor SourceReader::receive_file() {
-  Descriptor kept = take_kept_source(reading_->identity, reading_->path_hash);
-  if (kept.is_open()) return kept;
-  for (;;) {
-    const Descriptor link(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    ucred peer{};
-    socklen_t length = sizeof peer;
-    if (getsockopt(link.get(), SOL_SOCKET, SO_PEERCRED, &peer, &length) != 0) return {};
-    if (peer.pid != reading_->process) continue;
+// Fails only for want of descriptors.
+std::shared_ptr<const Attachment> SourceReader::receive_file() {
+  return table_->keep([this] {
+    const Descriptor link = accept_from(reading_->process, listener_);
     listener_ = {};
     std::array<char, 8> buffer;
     return receive_message(link.get(), buffer).attachment;
-  }
+  });
 }
 
 }  // namespace weft::clients

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/side_process.h"
+#include "client/source_table.h"
 #include "client_protocol/slot.h"
 #include "core/base/time.h"
 #include "io/descriptor.h"
@@ -12,7 +13,7 @@ namespace weft::clients {
 
 // A file to send. The descriptor shows the daemon that the application may read it.
 struct Source {
-  std::shared_ptr<const Descriptor> file;
+  std::shared_ptr<const Attachment> file;
   SourceStamp stamp;
 };
 
@@ -34,10 +35,14 @@ class SourceReader {
  private:
   struct Reading;
 
-  Descriptor receive_file();
+  void read_among_shared_descriptors();
+  std::shared_ptr<const Attachment> receive_file();
+  void stop_listening();
 
   const std::shared_ptr<Reading> reading_;
-  Descriptor listener_;  // To which a side process without our descriptors passes the file.
+  const std::shared_ptr<SourceTable> table_ = SourceTable::get();
+  Descriptor
+      listener_;  // In that table. A side process without our descriptors passes it the file.
   bool shares_descriptors_ = false;
   Duration waited_{};
   std::shared_ptr<ProcessEnd> end_;

@@ -214,16 +214,20 @@ class SendNotes {
 
   // Who must make the send's failure known. If it is the library when the client goes, the daemon
   // records the send as lost. The application becomes the owner by being told.
-  enum class Owner : uint32_t { kNobody, kLibrary, kDaemon, kApplication };
+  enum class Owner : uint32_t { kNobody, kLibrary, kDaemon, kApplication, kListOfFailures };
   std::atomic<Owner> owner;
   bool pass_to_daemon() { return pass(Owner::kLibrary, Owner::kDaemon); }
   void pass_to_library() { pass(Owner::kDaemon, Owner::kLibrary); }
+  void pass_to_list() { pass(Owner::kDaemon, Owner::kListOfFailures); }  // Before it is settled.
 
   // Where the library has logged the send (see abort_log.h), or 0. Once it is journaled or has
   // ended, the daemon stores kSettled and erases that record.
   static constexpr uint32_t kSettled = 0xffffffff;
   std::atomic<uint32_t> offset_in_log;
   bool is_logged() const { return offset_in_log != 0 && offset_in_log != kSettled; }
+
+  // Whether it needs no more records. A failure is settled before it is saved, or in the slot.
+  bool is_durable() const { return offset_in_log == kSettled && owner != Owner::kListOfFailures; }
 
   // By the library: as in FileRequest. Daemons put the deadline off while the send waits in line.
   std::atomic<Instant> ordered_at;

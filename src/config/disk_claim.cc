@@ -12,6 +12,7 @@
 
 #include "config/node_directory.h"
 #include "core/base/invalid.h"
+#include "core/files/file_request.h"
 
 namespace weft {
 namespace {
@@ -105,6 +106,16 @@ std::string name_of_key(const KeyRing& keys) {
 
 std::string name_of_key_and_fabric(const KeyRing& keys, const Cluster& cluster) {
   return name_of_fabric(keys.switch_secret.hash(cluster.fabric_name()));
+}
+
+// Only the absence of any mark tells the journals of 0.3 from those of 0.4.0, so this comes before
+// a folder gets one. Their owner can still read them from a disk that is full.
+void note_early_sends(const fs::path& state) {
+  const fs::path mark = state / kEarlySendsMark;
+  std::error_code missing;
+  if (fs::is_empty(state / kSendingFolder, missing) || missing) return;
+  if (!fabrics_marked_in(state).empty() || !fabrics_marked_in(state, kAdoption).empty()) return;
+  if (mkdir(mark.c_str(), 0700) == 0) try_to_sync(mark.parent_path());
 }
 
 // Whether the folder was made inside the fabric's own directory, under the secrets that are there
@@ -337,6 +348,8 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
     check(make_empty_file(mark_of(state, last.front())), "cannot mark", state);
   }
 
+  note_early_sends(state);
+
   // Only `weft init` makes a new key, and a salt with its id. A key alone may have been replaced
   // long ago, under the running node.
   const bool may_be_mistaken =
@@ -461,6 +474,7 @@ Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_mar
         if (!node.is_controller() && !is_planned_host) continue;
         const fs::path state = node.is_host() ? find_state_directory(cluster, node.index())
                                               : cluster.state_directory(node);
+        note_early_sends(state);
         const Claim folder(cluster, state, kRecords, kDeliveries);
         const ReadOwner read_owner = [&] { return read_owner_in(node, state); };
         const Result<bool> has_any =

@@ -94,6 +94,7 @@ json failed_sends_view(const LeaderTerm& term) {
     const pb::Telemetry& telemetry = term.telemetry().node(host).telemetry;
     for (const pb::Telemetry::FailedSend& send : telemetry.failed_sends()) {
       senders[host.name()]["count"] = telemetry.failed_sends_in_all();
+      senders[host.name()]["of_tenants"] = telemetry.tenants_failed_sends();
       senders[host.name()]["latest"].push_back({{"name", send.name()},
                                                 {"to", name_of_receiver(send.receiver())},
                                                 {"age_s", send.age_seconds()},

@@ -112,6 +112,18 @@ Instant HostDaemon::poll() {
   return link_.deadline();
 }
 
+// The first turn hears of the failed sends that applications have just seen. Unless their list is
+// stored, the next daemon shows those again.
+void HostDaemon::prepare_to_end() {
+  constexpr Duration kLongestWait = 3s;
+  const Instant deadline = loop_.refresh_now() + kLongestWait;
+  loop_.run_once(loop_.now());
+  for (Instant next = poll(); host_.files().failures().is_storing() && loop_.now() < deadline;
+       next = poll()) {
+    loop_.run_once(std::min(next, deadline));
+  }
+}
+
 Discards HostDaemon::count_discards() {
   Discards discards = discards_of(devices_.nics);
   for (const auto& lane : lanes_) discards += lane->discards();

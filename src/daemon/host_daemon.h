@@ -35,6 +35,9 @@ class HostDaemon {
   // longer than until the time that it returns.
   Instant poll();
 
+  // After the loop has stopped. Runs it for a moment more, if the disk has yet to catch up.
+  void prepare_to_end();
+
   void receive_control(const ControlMessage& message);
 
   const Host& host() const { return host_; }

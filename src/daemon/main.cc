@@ -83,6 +83,7 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   receiver = daemon->get();
 
   while (!loop.is_stopped()) loop.run_once((*daemon)->poll());
+  if (outcome) (*daemon)->prepare_to_end();
   return outcome;
 }
 

@@ -1,4 +1,4 @@
-"""A partial file that is written to between its last check and its rename keeps the name if the daemon dies just after that.
+"""A partial file that is written to between its last check and its rename has the name while the daemon is stopped just after that.
 
 Promise (P42): a file never appears before it is checked.
 """
@@ -9,7 +9,7 @@ int renameat(int from_folder, const char* from, int to_folder, const char* to) {
   const int replaces = strcmp(to, "latest") == 0 && faccessat(to_folder, to, F_OK, 0) == 0;
   if (replaces) close(openat(from_folder, from, O_WRONLY | O_TRUNC));
   const int result = REAL(renameat)(from_folder, from, to_folder, to);
-  if (replaces) _exit(1);
+  if (replaces) sleep(6);
   return result;
 }
 """

@@ -10,12 +10,13 @@ import pytest
 from fabrics import PATIENCE, Fabric, wait_for
 
 
-def run(fabric, script, *arguments):
+def run(fabric: Fabric, script: str, *arguments: object, status: int = 0) -> None:
     # The variable makes the C library overwrite what is freed.
     process = fabric.spawn(sys.executable, "-c", textwrap.dedent(script), *arguments,
                            env=fabric.environment(0) | {"MALLOC_PERTURB_": "165"})
     _, errors = process.communicate(timeout=PATIENCE)
-    assert process.returncode == 0, errors
+    assert process.returncode == status, errors
+    assert status == 0 or "Traceback" not in errors  # An exception gives 1 too.
 
 
 def test_a_client_is_closed_while_another_thread_joins(fabric):
@@ -149,7 +150,7 @@ def test_closing_waits_only_for_the_timeouts_of_unfinished_files(fabric, program
         client.send_file("first", 2, sys.argv[2], timeout=3600).wait()
         subprocess.run([sys.argv[1], "fault", "kill", "host0"], check=True)
         kept = client.send_file("last", 2, sys.argv[2], timeout=1)
-    """, program, source)
+    """, program, source, status=1)
     fabric.run("fault", "heal")
 
 
@@ -179,7 +180,7 @@ def test_closing_raises_the_error_of_a_send_that_no_daemon_took(fabric, program,
         with pytest.raises(KeyError), second:
             second.send_file("lost", 2, sys.argv[2], timeout=0.1)
             raise KeyError("the script's own error is not hidden")
-    """, program, source)
+    """, program, source, status=1)
     fabric.run("fault", "heal")
 
 
@@ -206,7 +207,7 @@ def test_a_later_send_does_not_hide_that_error(fabric, program, tmp_path):
     fabric.run("fault", "heal")
 
 
-@pytest.mark.parametrize("ending, status", [("client.close()", 1), ("pass", 0)])
+@pytest.mark.parametrize("ending, status", [("client.close()", 1), ("pass", 1), ("sys.exit()", 1), ("sys.exit(7)", 7)])
 def test_every_failure_that_nobody_has_seen_is_named_once(fabric: Fabric, ending: str, status: int) -> None:
     script = textwrap.dedent("""
         import sys, pytest, weft
@@ -222,6 +223,36 @@ def test_every_failure_that_nobody_has_seen_is_named_once(fabric: Fabric, ending
     _, errors = process.communicate(timeout=PATIENCE)
     assert re.findall("the send of (.*) has failed", errors) == ["polled", "dropped"]
     assert process.returncode == status
+
+
+@pytest.mark.parametrize("start", ["main()", "child('fork')", "child('spawn')"])
+@pytest.mark.parametrize("ending, status", [("request.done(None)", 1), ("client.ask_file('other', 2)", 1), ("see(request.wait)", 0),
+                                            ("request.done(None); see(client.close)", 0)])
+def test_only_one_that_nobody_has_seen_changes_the_exit_status(fabric: Fabric, tmp_path: Path, start: str, ending: str, status: int) -> None:
+    (tmp_path / "script.py").write_text(textwrap.dedent(f"""
+        import contextlib, multiprocessing, sys, weft
+
+        def see(call):
+            with contextlib.suppress(weft.InvalidError):
+                call()
+
+        def main():
+            client = weft.connect()
+            request = client.send_file("refused", 0, weft.__file__)
+            {ending}
+
+        def child(method):
+            process = multiprocessing.get_context(method).Process(target=main)
+            process.start()
+            process.join()
+            sys.exit(process.exitcode)
+
+        if __name__ == "__main__":
+            {start}
+    """))
+    process = fabric.spawn(sys.executable, tmp_path / "script.py", host=0)
+    errors = process.communicate(timeout=PATIENCE)[1]
+    assert (process.returncode, errors.count("has failed"), "Traceback" in errors) == (status, status, False)
 
 
 def test_so_is_one_that_comes_after_closing(fabric: Fabric) -> None:
@@ -249,7 +280,7 @@ def test_the_daemon_records_one_that_is_never_raised(fabric: Fabric, ending: str
         client.ask_file("other", 2)
         send("later", 2).wait()
         {ending}
-    """)
+    """, status=int(ending == "pass"))
     wait_for(lambda: "dropped from host0" in fabric.run("status", status=None).stdout, "the status to show it")
 
 

@@ -21,6 +21,8 @@ int main(int, char** arguments) {
   weft_request* held = nullptr;
   weft::check(weft_send_file(client.get(), "3", 0, path, "held", 0, &held));
   while (weft_peek(held) == WEFT_PENDING) usleep(1000);
-  if (fork() > 0) wait(nullptr);  // The child must not repeat its parent's failures.
+  // The child must not repeat its parent's failures. Only exit() flushes this line.
+  if (int status = 0; fork() > 0 && wait(&status) > 0)
+    std::printf("the child exited with %d\n", status);
   std::exit(0);
 }

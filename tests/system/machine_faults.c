@@ -3,17 +3,24 @@
 //   suspended       While it exists, the machine has been suspended for an hour.
 //   folders-fail    While it exists, syncs of the folder for received files fail.
 //   intents-lag     While it exists, making the folder of all intents takes two seconds.
-//   written-before, replaced-before, written-after
+//   written-before, replaced-before, moved-aside-before, written-after
 //                   Each happens once, to a file as it is renamed to "latest", and is then removed.
+//   stops-at-rename Likewise, the daemon stops just after that rename.
+//   no-watches      While it exists, inotify has no watch to spare.
+//   failures-lag    While it exists, opening the list of failed sends takes a fifth of a second.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <signal.h>
+#include <stdarg.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -40,9 +47,28 @@ int renameat(int from_folder, const char* from, int to_folder, const char* to) {
   if (strcmp(to, "latest") != 0) return renameat2(from_folder, from, to_folder, to, 0);
   spoil_once("written-before", from_folder, from, 0);
   spoil_once("replaced-before", from_folder, from, 1);
+  if (is_on("moved-aside-before")) renameat2(from_folder, from, from_folder, "../aside", 0);
+  spoil_once("moved-aside-before", from_folder, from, 0);
+  if (is_on("no-watches")) usleep(30000);  // Stamps order nothing within one tick.
   const int result = renameat2(from_folder, from, to_folder, to, 0);
+  char path[PATH_MAX];
+  if (unlink(path_of("stops-at-rename", path)) == 0) raise(SIGSTOP);
   if (result == 0) spoil_once("written-after", to_folder, to, 0);
   return result;
+}
+
+int inotify_add_watch(int events, const char* path, uint32_t mask) {
+  errno = ENOSPC;
+  return is_on("no-watches") ? -1 : (int)syscall(SYS_inotify_add_watch, events, path, mask);
+}
+
+int openat(int folder, const char* name, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = va_arg(rest, mode_t);
+  va_end(rest);
+  if (strncmp(name, "failed.", 7) == 0 && is_on("failures-lag")) usleep(200000);
+  return (int)syscall(SYS_openat, folder, name, flags, mode);
 }
 
 int mkdir(const char* path, mode_t mode) {

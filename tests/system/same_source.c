@@ -5,8 +5,10 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 static const char kPath[] = "/proc/self/cwd/source";
@@ -22,6 +24,13 @@ ssize_t readlink(const char* link, char* target, size_t room) {
   const size_t size = strnlen(kPath, room);
   memcpy(target, kPath, size);
   return (ssize_t)size;
+}
+
+// With COARSE_STAMPS set, it lies on a file system that stamps whole seconds.
+int statx(int folder, const char* path, int flags, unsigned mask, struct statx* facts) {
+  const int result = (int)syscall(SYS_statx, folder, path, flags, mask, facts);
+  if (*path == '\0' && getenv("COARSE_STAMPS") != NULL) facts->stx_ctime.tv_nsec = 0;
+  return result;
 }
 
 int fstat(int file, struct stat* facts) {

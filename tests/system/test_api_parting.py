@@ -174,7 +174,9 @@ def test_a_dropped_request_and_an_exit_without_disconnecting_hide_no_failure(fab
     here, binary = Path(__file__).parent, tmp_path / "careless_sender"
     subprocess.run(["c++", "-std=c++17", here / "careless_sender.cc", f"-I{here.parents[1]}/include", "-o", binary,
                     program.with_name("libweft.so"), f"-Wl,-rpath,{program.parent}"], check=True)
-    output, errors = fabric.spawn(binary, host=0).communicate(timeout=PATIENCE)
+    sender = fabric.spawn(binary, host=0)
+    output, errors = sender.communicate(timeout=PATIENCE)
+    assert sender.returncode == 1 and output.endswith("the child exited with 0\n")
     assert re.findall("the send of (.*) has failed", output) == ["flushed"]
     assert re.findall("the send of (.*) has failed", errors) == ["dropped", "held"]
 

@@ -175,7 +175,7 @@ def test_a_failed_send_never_replaces_a_newer_file(fabric, source, tmp_path, fau
         os.truncate(source, 1000)
         fabric.run("fault", "pause", "host3")
     sending = fabric.start("send", source, "--id", "step9", *ROUTE[:4], "--timeout", "3s")
-    assert "sending" in sending.stderr.readline()
+    assert any(line.startswith("sending") for line in sending.stderr)
     if receiver_has_heard:
         wait_for(lambda: "MB of" in ask(fabric), "the first megabyte")
     fabric.run("fault", fault, "host0")

@@ -43,6 +43,34 @@ def test_it_arrives_after_an_outage_that_is_longer_than_its_timeout(fabric: Fabr
     wait_for(fabric.received(3, "step9").exists, "the file")
 
 
+def test_it_arrives_though_its_daemon_restarts_before_the_first_answer(fabric: Fabric, library: Library, source: Path) -> None:
+    leave_a_send(fabric, library, source)
+    fabric.run("fault", "kill", "host0")
+    fabric.run("fault", "heal")
+    wait_for(fabric.received(3, "step9").exists, "the file")
+
+
+def test_the_status_exits_with_1_until_a_failure_is_seen(fabric: Fabric, library: Library, source: Path) -> None:
+    wait_for(lambda: fabric.run("status", status=None).returncode == 0, "all to be well")
+    request = library.connect(fabric.socket(0)).send_file("step9", 0, source, "step9")
+    wait_for(lambda: is_listed(fabric, "step9"), "the status to show it")
+    fabric.run("status", status=1)
+    failure_of(request.wait)
+    wait_for(lambda: fabric.run("status", status=None).returncode == 0, "all to be well again")
+
+
+def test_asking_does_not_show_the_refusal_of_a_send_to_another_receiver(fabric: Fabric, library: Library, source: Path) -> None:
+    fabric.run("fault", "kill", "host3")
+    client = library.connect(fabric.socket(0))
+    sound = client.send_file("step9", 3, source, "step9", 100.0)
+    wait_for(lambda: any(fabric.directory.glob("host0/state/transfers/sending/*")), "its journal")
+    library.raw.weft_discard(client.send_file("step9", 2, source, "step9").handle)
+    fabric.run("fault", "heal")
+    sound.wait()
+    assert ask(fabric).returncode == 0
+    assert "\nfailed: " in fabric.run("send", "--ask", *ROUTE[:4], "--to", "host2", status=1).stdout
+
+
 def test_its_failure_is_shown_until_it_is_sent_again(fabric: Fabric, library: Library, source: Path) -> None:
     fabric.received(3, "step9").mkdir(parents=True)
     leave_a_send(fabric, library, source)

@@ -1,12 +1,14 @@
 """Whatever its file system does, a source is saved as it was at the call, or its send fails in time."""
 import contextlib
 import fcntl
+import glob
 import os
 import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import IO
 
 import pytest
 
@@ -73,7 +75,7 @@ def test_a_command_whose_source_hangs_fails_and_exits(fabric: Fabric, disk: Fuse
 def test_so_does_one_whose_source_hangs_after_the_call(fabric: Fabric, disk: FuseDisk) -> None:
     fabric.run("fault", "pause", "host3")
     sending = fabric.start("send", disk.source, "--from", "host0", "--to", "host3", "--timeout", "3s")
-    assert "sending" in sending.stderr.readline()
+    assert any(line.startswith("sending") for line in sending.stderr)
     disk.hang("lookup open getattr read flush")
     assert sending.wait(PATIENCE) == 1
 
@@ -150,6 +152,11 @@ def test_sends_leave_no_descriptor_or_thread_behind(fabric: Fabric, library: Lib
     wait_for(lambda: held() <= before, "all to be given back")
 
 
+def among_own_descriptors(file: IO[bytes]) -> Path:
+    """A path that the library can open only in the application's table, as it must any in a sandbox."""
+    return Path(f"/proc/thread-self/fd/{file.fileno()}")
+
+
 @pytest.mark.parametrize("by_descriptor", [False, True])
 def test_sending_a_file_leaves_the_applications_lock_on_it(fabric: Fabric, library: Library, tmp_path: Path, by_descriptor: bool) -> None:
     def descriptors() -> int:
@@ -165,12 +172,13 @@ def test_sending_a_file_leaves_the_applications_lock_on_it(fabric: Fabric, libra
     with source.open("r+b") as database:
         fcntl.lockf(database, fcntl.LOCK_EX)
         for number in map(str, range(5)):
-            send(number, Path(f"/proc/self/fd/{database.fileno()}") if by_descriptor else source)
+            send(number, among_own_descriptors(database) if by_descriptor else source)
         rival = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+b'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
         assert b"BlockingIOError" in subprocess.run([sys.executable, "-c", rival, source], capture_output=True).stderr
         assert by_descriptor or descriptors() < 5
-    for number in map(str, range(5, 10)):
-        send(number, Path(__file__))
+    with open(__file__, "rb") as other:
+        for number in map(str, range(5, 10)):
+            send(number, among_own_descriptors(other) if by_descriptor else Path(__file__))
     assert descriptors() == 0
 
 
@@ -179,7 +187,7 @@ def locked_and_sent(client: Client, source: Path) -> Iterator[None]:
     threads = set(os.listdir("/proc/self/task"))
     with source.open("r+b") as database:
         fcntl.lockf(database, fcntl.LOCK_EX)
-        client.send_file("rows", 3, source, "rows").wait()
+        client.send_file("rows", 3, among_own_descriptors(database), "rows").wait()
         wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
         yield
 
@@ -206,11 +214,8 @@ def test_a_locked_source_is_journaled_under_the_path_that_it_has_now(fabric: Fab
 
 
 def is_open(file: Path) -> bool:
-    for link in list(Path("/proc/self/fd").iterdir()):
-        with contextlib.suppress(FileNotFoundError):
-            if link.readlink() == file:
-                return True
-    return False
+    """In any thread's table."""
+    return any(os.path.realpath(link) == str(file) for link in glob.glob("/proc/self/task/*/fd/*"))
 
 
 def test_a_lock_of_another_process_keeps_no_source_open(fabric: Fabric, library: Library, tmp_path: Path) -> None:
@@ -239,7 +244,64 @@ def test_a_source_is_kept_while_the_application_could_lock_it(fabric: Fabric, li
     (source := tmp_path.resolve() / "database").write_text("rows")
     client = library.connect(fabric.socket(0))
     threads = set(os.listdir("/proc/self/task"))
-    with source.open("r+b"):
-        client.send_file("rows", 3, source, "rows").wait()
+    with source.open("r+b") as database:
+        client.send_file("rows", 3, among_own_descriptors(database), "rows").wait()
         wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
     assert is_open(source)
+
+
+STALLED_CLOSING = """
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int is_source(int file) {
+  char link[64], path[4096] = "";
+  snprintf(link, sizeof link, "/proc/thread-self/fd/%d", file);
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/database") != NULL;
+}
+int close(int file) {
+  if (is_source(file) && access("saved", F_OK) == 0 && rename("saved", "closing") == 0) {
+    while (access("closing", F_OK) == 0) usleep(10000);
+    syscall(SYS_close, file);
+    return rename("closes", "closed");
+  }
+  return syscall(SYS_close, file);
+}
+"""
+CLOSER = """
+import fcntl, os, sys
+from c_api import Library
+client = Library(sys.argv[1]).connect(os.environ["WEFT_SOCKET"])
+with open("database") as source:
+    request = client.send_file("rows", 3, sys.argv[2].format(source.fileno()).encode(), "rows")
+open("saved", "w").close()
+request.wait()
+input()
+fcntl.lockf(database := open("database", "r+b"), fcntl.LOCK_EX)
+print(flush=True)
+input()
+"""
+
+
+@pytest.mark.parametrize("path", ["database", "/dev/fd/{}"])
+@pytest.mark.parametrize("harm", ["lock", "pipes"])
+def test_a_stalled_closing_takes_no_lock_and_holds_no_pipe(fabric: Fabric, program: Path, tmp_path: Path, path: str, harm: str) -> None:
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "stall.so"], input=STALLED_CLOSING, text=True, check=True)
+    (tmp_path / "database").write_text("rows")
+    (tmp_path / "closes").touch()
+    environment = {**fabric.environment(0), "LD_PRELOAD": f"{os.environ.get('LD_PRELOAD', '')} {tmp_path / 'stall.so'}",
+                   "PYTHONPATH": str(Path(__file__).parent)}
+    job = fabric.spawn(sys.executable, "-c", CLOSER, program.with_name("libweft.so"), path, cwd=tmp_path, env=environment, stdin=subprocess.PIPE)
+    wait_for((tmp_path / "closing").exists, "the closing")
+    try:
+        print(file=job.stdin, flush=True)
+        assert job.stdout.readline() == "\n"
+        if harm == "pipes":
+            job.communicate("\n", PATIENCE)
+    finally:
+        (tmp_path / "closing").unlink()
+    wait_for((tmp_path / "closed").exists, "its end")
+    if harm == "lock":
+        with (tmp_path / "database").open("r+b") as rival, pytest.raises(BlockingIOError):
+            fcntl.lockf(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)

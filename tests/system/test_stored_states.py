@@ -43,6 +43,20 @@ def test_transfers_keep_their_outcomes_and_half_sent_files_resume(stored: Stored
         "kept": WHOLE, "resumes": LONG, "sent-again": LONG}
 
 
+@pytest.mark.parametrize("stored", ["0.2", "0.3", "0.4"], indirect=True)
+def test_a_half_sent_file_fails_if_only_coarse_stamps_tie_it_to_its_call(stored: StoredFabric, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("COARSE_STAMPS", "1")
+    if stored.release < "0.3":
+        stored.run("adopt")
+    stored.up()
+    if stored.release < "0.4":  # That one took the digest in the call.
+        wait_for(lambda: "hashed it only after the call" in stored.ask("resumes"), "the failure")
+        assert stored.is_half_sent("resumes")
+        assert stored.send("resumes", LONG).wait(PATIENCE) == 0
+    wait_for((stored.inbox / "resumes").exists, "the file")
+    assert (stored.inbox / "resumes").read_bytes() == LONG
+
+
 @pytest.mark.parametrize("lost", ["controller/state/*", "*/state/path-set*"], ids=["hosts", "controller"])
 def test_drains_cabling_and_keys_hold_by_either_record_alone(stored: StoredFabric, lost: str) -> None:
     key = (stored.directory / "key").read_text()

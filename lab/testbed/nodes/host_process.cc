@@ -130,6 +130,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
     }
     node.publish(host.is_ready() ? host.members() : 0, host.counters());
   } while (node.wait(deadline));
+  daemon.prepare_to_end();
   return {};
 }
 

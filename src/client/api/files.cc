@@ -74,6 +74,10 @@ weft_status weft_flush_files(weft_client* owner, double seconds) {
   return is_done ? status : WEFT_PENDING;
 }
 
+void weft_fail_at_exit() {
+  fail_at_exit();
+}
+
 weft_status weft_ask_file(weft_client* owner, const char* identity, int to_host,
                           double timeout_seconds, weft_file_outcome* outcome) {
   return with_client(client_of(owner), [&](Client& client) {
@@ -83,10 +87,16 @@ weft_status weft_ask_file(weft_client* owner, const char* identity, int to_host,
 
 weft_status weft_find_file_failure(weft_client* owner, const char* identity, double timeout_seconds,
                                    weft_status* failure) {
+  return weft_find_file_failure_to(owner, identity, -1, timeout_seconds, failure);
+}
+
+weft_status weft_find_file_failure_to(weft_client* owner, const char* identity, int to_host,
+                                      double timeout_seconds, weft_status* failure) {
   bool is_recorded = false;
   const weft_status status = with_client(client_of(owner), [&](Client& client) -> Status {
     if (failure == nullptr) return invalid("a null pointer was given for the answer");
-    Result<FileOrder> order = make_file_order(client, identity, client.host(), timeout_seconds);
+    Result<FileOrder> order =
+        make_file_order(client, identity, to_host == -1 ? client.host() : to_host, timeout_seconds);
     if (!order) return order.error();
     order->kind = MessageKind::kFindFileFailure;
     const Result<Operation*> question = client.order_file(*order, "", {});

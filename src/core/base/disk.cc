@@ -5,13 +5,13 @@
 
 namespace weft {
 
-Result<bool> Directory::rename_if_unchanged(const std::string& from, uint64_t version,
-                                            const std::string& to) {
+Result<Directory::Renamed> Directory::rename_if_unchanged(const std::string& from, uint64_t version,
+                                                          const std::string& to) {
   const Result<std::optional<FileFacts>> facts = look_up(from);
   if (!facts) return facts.error();
-  if (!*facts || (*facts)->version != version) return false;
+  if (!*facts || (*facts)->version != version) return Renamed::kNo;
   const Status renamed = rename(from, to);
-  return renamed ? Result<bool>(true) : renamed.error();
+  return renamed ? Result<Renamed>(Renamed::kUnwatched) : renamed.error();
 }
 
 // By default the whole folder is listed at once, which suits a disk that is in memory anyway.

@@ -73,6 +73,9 @@ class File {
 
   // Has the next sync cover what other programs have written to a file of the state directory.
   virtual void include_in_next_sync() {}
+
+  // Whether every write by a program gives it a new version, however soon after the last.
+  virtual bool stamps_every_write() { return true; }
 };
 
 // Gives the names of some more of a folder's files, in no order, and fewer than `most` only at the
@@ -108,10 +111,11 @@ class Directory {
   // Replaces any file called `to`.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
 
-  // The same, but returns false and leaves `to` as it was unless `from` has that version. A disk
-  // that other programs reach also notices what they do between the test and the rename.
-  virtual Result<bool> rename_if_unchanged(const std::string& from, uint64_t version,
-                                           const std::string& to);
+  // The same, but leaves `to` as it was unless `from` has that version. A disk that other programs
+  // reach may also watch what they do between the test and the rename.
+  enum class Renamed { kNo, kUnwatched, kUnchanged };
+  virtual Result<Renamed> rename_if_unchanged(const std::string& from, uint64_t version,
+                                              const std::string& to);
 
   // Succeeds if there is no such file.
   virtual Status remove(const std::string& name) = 0;

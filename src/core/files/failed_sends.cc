@@ -216,6 +216,12 @@ const FailedSend* FailedSends::find(TransferId id) const {
   return numbers.empty() ? nullptr : &failures_.at(std::ranges::max(numbers));
 }
 
+const FailedSend* FailedSends::find(TransferId id, HostId receiver) const {
+  std::vector<Number> numbers = numbers_of(id);
+  std::erase_if(numbers, [&](Number each) { return !is_to(failures_.at(each), receiver); });
+  return numbers.empty() ? nullptr : &failures_.at(std::ranges::max(numbers));
+}
+
 std::vector<std::pair<const FailedSend*, Duration>> FailedSends::recent(Instant now) const {
   std::vector<std::pair<const FailedSend*, Duration>> recent;
   const CalendarTime today = context_.disk.calendar_time(now);

@@ -76,6 +76,9 @@ class FailedSends {
   bool is_saved() const { return failures_.lower_bound(saved_up_to_) == failures_.end(); }
   bool is_saved(TransferId id) const;
 
+  // Whether the disk has work left for the list, as after a failure was forgotten.
+  bool is_storing() const { return stores_due_ > 0 || record_.deadline() != kNever; }
+
   void add(FailedSend failure, Instant now);
 
   // Removes the send's journal once its failure is saved, so that a power cut leaves one of them.
@@ -90,6 +93,7 @@ class FailedSends {
   void note_saved(TransferId id, HostId receiver, Instant now);
 
   const FailedSend* find(TransferId id) const;  // The latest, whichever its receiver.
+  const FailedSend* find(TransferId id, HostId receiver) const;
 
   // Those of the last week, each with its age, the latest first.
   std::vector<std::pair<const FailedSend*, Duration>> recent(Instant now) const;

@@ -59,6 +59,9 @@ struct FileContext {
   // When the disk last got something done for one of those.
   Instant disk_worked_at = kNoProgress;
 
+  uint64_t last_call_number = 0;  // See SenderJournal.
+  bool has_early_sends = false;   // See kEarlySendsMark.
+
   int offer_exchanges = 0;  // The sends and questions that are under way.
   int incoming_files = 0;   // Those that it is answering.
 

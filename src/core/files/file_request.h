@@ -25,6 +25,13 @@ inline constexpr CallerId kNoCaller = 0;
 // Where files appear, inside the receiver's state directory.
 inline constexpr char kReceivedFolder[] = "received";
 inline constexpr char kTenantsFolder[] = "users";  // It has a folder for each, named by its UserId.
+
+inline constexpr char kSendingFolder[] = "transfers/sending";  // For senders' journals.
+
+// An empty folder. It says that a release before 0.4 has left sends, whose digests its daemon took
+// some time after their calls.
+inline constexpr char kEarlySendsMark[] = "transfers/hashed-late";
+
 inline constexpr size_t kLongestFileName = 255;
 inline constexpr size_t kLongestTurn = 112;  // In bytes, once serialized.
 

@@ -82,8 +82,11 @@ void FileService::follow_loading(Instant now) {
   }
   failures_.load(journals->failures, now);
   for (const FailedSend& failure : journals->unreadable) failures_.add(failure, now);
+  context_.has_early_sends = journals->has_early_sends;
+  Instant called_at = now - Duration(journals->sends.size());  // Only their order matters.
   for (const auto& [id, found] : journals->sends) {
-    auto file = OutgoingFile::resume(context_, id, found, failures_, now);
+    called_at += Duration(1);
+    auto file = OutgoingFile::resume(context_, id, found, failures_, called_at, now);
     if (file) outgoing_[id] = std::move(file);
   }
   context_.needs_advancing |= !outgoing_.empty();
@@ -181,6 +184,12 @@ std::optional<FileProgress> FileService::progress(TransferId id) const {
   const auto found = outgoing_.find(id);
   if (found == outgoing_.end()) return std::nullopt;
   return found->second->progress();
+}
+
+std::optional<std::pair<HostId, std::string>> FileService::destination(TransferId id) const {
+  const auto found = outgoing_.find(id);
+  if (found == outgoing_.end()) return std::nullopt;
+  return std::pair(found->second->receiver(), found->second->name());
 }
 
 size_t FileService::places_used_by(UserId user) const {

@@ -67,6 +67,7 @@ class FileService {
 
   // Nothing unless the transfer is under way.
   std::optional<FileProgress> progress(TransferId id) const;
+  std::optional<std::pair<HostId, std::string>> destination(TransferId id) const;  // And its name.
 
   // For those who keep sends waiting: the places in use, in all and by one user's share, and when a
   // send that has one last advanced.

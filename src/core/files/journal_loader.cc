@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -41,10 +42,20 @@ Result<JournalLoader::Journals> read_journals(Directory& directory, HostId self)
     const TransferId id = std::strtoull(name.c_str(), nullptr, 16);
     if (is_file_of_journal(name, id)) ids.insert(id);
   }
+  std::map<TransferId, uint64_t> call_numbers;
   for (const TransferId id : ids) {
     Result<DurableValue::Found> found = DurableValue::read(directory, journal_name(id));
-    if (check(found, id, journal_name(id))) journals.sends[id] = std::move(*found);
+    if (!check(found, id, journal_name(id))) continue;
+    files::SenderJournal journal;
+    if (journal.ParseFromString(found->value.value_or(""))) {
+      call_numbers[id] = journal.call_number();
+    }
+    journals.sends.emplace_back(id, std::move(*found));
   }
+  std::ranges::stable_sort(journals.sends, {},
+                           [&](const auto& send) { return call_numbers[send.first]; });
+  const Result<bool> is_marked = ids.empty() ? false : directory.exists(kEarlySendsMark);
+  journals.has_early_sends = !is_marked || *is_marked;
   return journals;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "core/base/durable_value.h"
@@ -16,8 +16,9 @@ namespace weft {
 class JournalLoader {
  public:
   struct Journals {
-    std::map<TransferId, DurableValue::Found> sends;
-    DurableValue::Found failures;  // See FailedSends.
+    std::vector<std::pair<TransferId, DurableValue::Found>> sends;  // In the order of their calls.
+    bool has_early_sends = false;                                   // See kEarlySendsMark.
+    DurableValue::Found failures;                                   // See FailedSends.
     std::vector<FailedSend> unreadable;
   };
 

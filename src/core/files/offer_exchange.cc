@@ -104,6 +104,11 @@ void OfferExchange::bind(std::optional<HostKey> key) {
   for (const auto& note : std::exchange(awaiting_key_, {})) note(*key);
 }
 
+std::optional<HostKey> OfferExchange::intended_receiver() const {
+  if (receiver_key_ || !context_.transport.is_ready()) return receiver_key_;
+  return context_.transport.key_of(receiver_).value_or(receiver_);
+}
+
 void OfferExchange::offer_now(Instant now) {
   gap_ = shortest_offer_gap(context_.settings);
   next_offer_ = now;

@@ -82,6 +82,9 @@ class OfferExchange {
   // Known once an answer has been accepted.
   std::optional<HostKey> receiver_key() const { return receiver_key_; }
 
+  // The same, or before any answer the plan's. Nothing while this host has no plan.
+  std::optional<HostKey> intended_receiver() const;
+
  private:
   Duration longest_gap() const;
   bool has_plan_moved_receiver();

@@ -27,7 +27,9 @@ constexpr Duration kLongestUnjournaled = 10ms;
 
 // Null if there is none.
 const char* obstacle_to_resuming(const files::SenderJournal& journal, const FileContext& context) {
-  if (!journal.has_turn()) return "its daemon restarted before the receiver had answered";
+  if (!journal.has_turn() && !journal.is_left()) {
+    return "its daemon restarted before the receiver had answered";
+  }
   if (!context.settings.shape.contains(NodeId::host(journal.receiver()))) {
     return "its receiver is no longer in the fabric";
   }
@@ -42,6 +44,7 @@ const char* obstacle_to_resuming(const files::SenderJournal& journal, const File
 OutgoingFile::OutgoingFile(FileContext& context, const FileRequest& request, Instant now)
     : OutgoingFile(context, journal_of(request),
                    DurableValue(context.disk, journal_name(request.id)), *request.called_at, now) {
+  journal_.set_call_number(++context.last_call_number);
   journal_due_ = now + kLongestUnjournaled;
   opened_ = request.opened;
   exchange_.offer_now(now);
@@ -65,7 +68,8 @@ OutgoingFile::OutgoingFile(FileContext& context, files::SenderJournal journal, D
 
 std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, TransferId id,
                                                    const DurableValue::Found& found,
-                                                   FailedSends& failures, Instant now) {
+                                                   FailedSends& failures, Instant called_at,
+                                                   Instant now) {
   DurableValue record(context.disk, journal_name(id));
   record.adopt(found, now);
   files::SenderJournal journal;
@@ -75,6 +79,7 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
         now);
     return nullptr;
   }
+  context.last_call_number = std::max(context.last_call_number, journal.call_number());
   if ((journal.has_sender_key() && journal.sender_key() != context.key) ||
       is_of_another_fabric(journal, context.settings.fabric_id)) {
     // If it stays, the next incarnation finds it just as useless.
@@ -91,8 +96,12 @@ std::unique_ptr<OutgoingFile> OutgoingFile::resume(FileContext& context, Transfe
     return nullptr;
   }
   std::unique_ptr<OutgoingFile> file(
-      new OutgoingFile(context, journal, std::move(record), now, now));
-  file->is_journaled_ = journal.is_hashed();
+      new OutgoingFile(context, journal, std::move(record), called_at, now));
+  file->is_journaled_ = journal.has_turn() && journal.is_hashed();
+  file->is_journaled_without_turn_ = !journal.has_turn();
+  file->must_prove_version_ =
+      context.has_early_sends && journal.is_hashed() && journal.source_digest() == 0;
+  if (!journal.has_turn()) file->turn_watchers_.emplace_back();
   file->callers_.add({.timeout = Duration(journal.timeout_ticks())}, now);
   file->leave(kNoCaller);
   return file;
@@ -159,6 +168,13 @@ void OutgoingFile::take_source(const FileRequest& request, Instant now) {
     progress_.bytes_in_all = request.source_size;
     journal_.mutable_manifest()->set_size(request.source_size);
     note_digest(request.source_digest);
+  }
+  // This call has found the same bytes.
+  if (must_prove_version_ && request.source_digest != Digest()) {
+    must_prove_version_ = false;
+    source_step_.drop();
+    journal_.set_source_digest(request.source_digest.low);
+    record_.store(journal_.SerializeAsString());
   }
   if (request.source != journal_.source() || request.source_device != journal_.source_device()) {
     journal_.set_source(request.source);
@@ -280,7 +296,7 @@ bool OutgoingFile::prepare_read(const Range&, uint64_t at, int length) {
 Status OutgoingFile::step(Instant now) {
   note_disk_work(own_disks_progress(now));  // Of tasks that are about to end.
   if (Status stepped = source_step_.advance(now); !stepped) return local_trouble(stepped.error());
-  if (!journal_.is_hashed() && !source_step_.is_pending()) {
+  if ((!journal_.is_hashed() || must_prove_version_) && !source_step_.is_pending()) {
     if (source_) {
       hash(now);
     } else {
@@ -291,6 +307,7 @@ Status OutgoingFile::step(Instant now) {
     return local_trouble(read.error());
   }
   if (now >= journal_due_) journal_without_turn();
+  note_whether_left();
   if (Status written = record_.advance(now); !written) return local_trouble(written.error());
 
   if (progress_.phase == FilePhase::kHashing && journal_.is_hashed() && record_.is_saved()) {
@@ -318,7 +335,8 @@ void OutgoingFile::go_on_alone(Instant now) {
 Status OutgoingFile::offer_if_due(Instant now) {
   // The journal is synced before the file is offered, so that this host resumes it after a power
   // cut.
-  if (journal_.has_turn() && !(journal_.is_hashed() && record_.is_saved())) {
+  if (journal_.has_turn() &&
+      (must_prove_version_ || !journal_.is_hashed() || !record_.is_saved())) {
     exchange_.pause();
     return {};
   }
@@ -343,24 +361,26 @@ void OutgoingFile::enter(FilePhase phase, Instant now) {
 
 void OutgoingFile::open_source(Instant now) {
   if (needs_application_ && !opened_) return;
-  source_step_.await(
-      SourceFile::open(context_.disk,
-                       {journal_.source(), journal_.source_version(), user(), opened_}, now),
-      [this](std::optional<SourceFile> source, Instant then) {
-        needs_application_ = !source;
-        if (!source) return Status();
-        if (journal_.is_hashed() && source->size() != journal_.manifest().size()) {
-          return Status(source->change());
-        }
-        journal_.set_source_version(source->version());
-        journal_.mutable_manifest()->set_size(source->size());
-        progress_.bytes_in_all = source->size();
-        source_ = std::move(source);
-        // A resumed transfer opens its source only once bytes are wanted. The next answer starts
-        // the stream.
-        if (progress_.phase == FilePhase::kSending) exchange_.offer_now(then);
-        return Status();
-      });
+  source_step_.await(SourceFile::open(context_.disk,
+                                      {journal_.source(), journal_.source_version(), user(),
+                                       opened_, must_prove_version_},
+                                      now),
+                     [this](std::optional<SourceFile> source, Instant then) {
+                       needs_application_ = !source;
+                       if (!source) return Status();
+                       if (journal_.is_hashed() && source->size() != journal_.manifest().size()) {
+                         return Status(source->change());
+                       }
+                       journal_.set_source_version(source->version());
+                       journal_.mutable_manifest()->set_size(source->size());
+                       progress_.bytes_in_all = source->size();
+                       source_ = std::move(source);
+                       must_prove_version_ = false;
+                       // A resumed transfer opens its source only once bytes are wanted. The next
+                       // answer starts the stream.
+                       if (progress_.phase == FilePhase::kSending) exchange_.offer_now(then);
+                       return Status();
+                     });
 }
 
 void OutgoingFile::hash(Instant now) {

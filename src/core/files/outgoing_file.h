@@ -12,6 +12,7 @@
 #include "core/files/file_stream.h"
 #include "core/files/offer_exchange.h"
 #include "core/files/read_ahead.h"
+#include "core/files/receiver_layout.h"
 #include "core/files/receivers_work.h"
 #include "core/files/sender_journal.h"
 
@@ -19,7 +20,8 @@ namespace weft {
 
 // The sender's end of a transfer. It gets a turn while it hashes the source, journals both, and
 // from then on does as the receiver's latest answer says. It keeps no offset: the receiver's is the
-// only one. A later incarnation never takes a turn by itself, since the send may have failed.
+// only one. A later incarnation takes a turn by itself only if the send's clients have gone, and
+// then as a late send.
 class OutgoingFile final : private Storage {
  public:
   OutgoingFile(FileContext& context, const FileRequest& request, Instant now);
@@ -28,7 +30,8 @@ class OutgoingFile final : private Storage {
   // Null too if it is another host's, which the receiver would take for a new transfer.
   static std::unique_ptr<OutgoingFile> resume(FileContext& context, TransferId id,
                                               const DurableValue::Found& found,
-                                              FailedSends& failures, Instant now);
+                                              FailedSends& failures, Instant called_at,
+                                              Instant now);
 
   // Returns false unless `request` asks for this very transfer. If it does, its time starts now.
   bool join(const FileRequest& request, Instant now);
@@ -64,6 +67,7 @@ class OutgoingFile final : private Storage {
 
   UserId user() const { return exchange_.user(); }
   HostId receiver() const { return static_cast<HostId>(journal_.receiver()); }
+  std::string name() const { return split_full_name(journal_.manifest().name()).second; }
   Instant last_progress() const { return last_progress_; }
   const FileProgress& progress() const { return progress_; }
   const std::optional<FileCompletion>& completion() const { return completion_; }
@@ -99,6 +103,8 @@ class OutgoingFile final : private Storage {
   void note_digest(Digest digest);
   void follow_earlier_sends(Instant now);
   bool is_given_up() const;
+  void note_ends(HostKey receiver_key);
+  void note_whether_left();
   Status take_turn(files::Turn turn, Instant now);
   void keep_turn(const files::Turn& turn, Instant now);
   void enter(FilePhase phase, Instant now);
@@ -132,8 +138,9 @@ class OutgoingFile final : private Storage {
   std::function<void(Instant)> note_journaled_;  // The latest request's.
   SendOrder::Position position_;
   bool waits_for_earlier_sends_ = !position_.is_next();
-  std::shared_ptr<File> opened_;    // FileRequest::opened. None in a later incarnation, at first.
-  bool needs_application_ = false;  // To open the source for this daemon.
+  std::shared_ptr<File> opened_;     // FileRequest::opened. None in a later incarnation, at first.
+  bool needs_application_ = false;   // To open the source for this daemon.
+  bool must_prove_version_ = false;  // See SourceFile::Origin. Until then nothing is offered.
   std::optional<SourceFile> source_;
   DiskStep source_step_;             // Opening or hashing it.
   std::optional<ReadAhead> buffer_;  // Whenever the stream runs.

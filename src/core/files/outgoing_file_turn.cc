@@ -16,11 +16,33 @@ constexpr int kQuietPartOfTimeout = 8;
 
 }  // namespace
 
-// The next incarnation cannot go on from this, but it reports the loss.
+// The next incarnation reports the loss, unless it can go on from this.
 void OutgoingFile::journal_without_turn() {
   journal_due_ = kNever;
   if (journal_.has_turn() || std::exchange(is_journaled_without_turn_, true)) return;
   record_.store(journal_.SerializeAsString());
+}
+
+// A client that is still there gives its orders again, in the order of their calls, and none that
+// has resumed may come before those. It may also have told its application of a failure by then.
+void OutgoingFile::note_whether_left() {
+  if (journal_.has_turn()) return;
+  const std::optional<HostKey> key = exchange_.intended_receiver();
+  const bool is_left = key && !callers_.is_awaited() && !is_given_up() &&
+                       std::ranges::all_of(turn_watchers_, [](const auto& each) {
+                         return each.caller == kNoCaller;
+                       });
+  if (is_left == journal_.is_left()) return;
+  journal_.set_is_left(is_left);
+  if (is_left) note_ends(*key);
+  is_journaled_without_turn_ = false;
+  journal_without_turn();
+}
+
+void OutgoingFile::note_ends(HostKey receiver_key) {
+  journal_.set_fabric_id(context_.settings.fabric_id);
+  journal_.set_sender_key(context_.key);
+  journal_.set_receiver_key(receiver_key);
 }
 
 void OutgoingFile::follow_earlier_sends(Instant now) {
@@ -74,9 +96,7 @@ void OutgoingFile::keep_turn(const files::Turn& turn, Instant now) {
   }
   position_.note_taken(turn, now);
   *journal_.mutable_turn() = turn;
-  journal_.set_fabric_id(context_.settings.fabric_id);
-  journal_.set_sender_key(context_.key);
-  journal_.set_receiver_key(*exchange_.receiver_key());
+  note_ends(*exchange_.receiver_key());
   record_.store(journal_.SerializeAsString());
   if (progress_.phase == FilePhase::kAwaitingTurn) enter(FilePhase::kOffering, now);
 }

@@ -27,6 +27,7 @@ files::SenderJournal journal_of(const FileRequest& request) {
   journal.mutable_manifest()->set_name(full_name_of(request.user, request.name));
   if (request.source_digest != Digest()) {
     journal.mutable_manifest()->set_size(request.source_size);
+    journal.set_source_digest(request.source_digest.low);
     set_digest(journal, request.source_digest);
   }
   return journal;

@@ -10,7 +10,6 @@
 // What a sender keeps on its disk about one transfer, in this release or an earlier one.
 namespace weft {
 
-inline constexpr char kSendingFolder[] = "transfers/sending";
 std::string journal_name(TransferId id);  // Of a DurableValue.
 
 files::SenderJournal journal_of(const FileRequest& request);

@@ -40,6 +40,11 @@ DiskTaskOf<std::optional<SourceFile>> SourceFile::open(Disk& disk, const Origin&
     const Result<FileFacts> facts = (*file)->facts();
     if (!facts) return facts.error();
     if (origin.version != 0 && origin.version != facts->version) return changed(origin.path);
+    if (origin.must_prove_version && !(*file)->stamps_every_write()) {
+      return Error{ErrorCode::kUnavailable,
+                   "an earlier release hashed it only after the call, and its file system does not "
+                   "show whether it had changed by then; send it again"};
+    }
     return Opened(SourceFile(*disk, origin.path, *file, *facts));
   });
 }

@@ -21,6 +21,7 @@ class SourceFile {
     uint64_t version = 0;
     UserId user = kOperator;
     std::shared_ptr<File> opened;
+    bool must_prove_version = false;  // Only that ties the send's digest to its call.
   };
 
   // Nothing if it is not open yet, and only its application may open it.

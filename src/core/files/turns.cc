@@ -116,10 +116,11 @@ Result<PlaceResult> place_file(Directory& directory, const std::string& from,
   if (!present) return present.error();
   if (*present != kNoFile && *present != announced.replaced) return PlaceResult::kSuperseded;
 
-  const Result<bool> renamed =
+  const Result<Directory::Renamed> renamed =
       directory.rename_if_unchanged(from, checked.version, received_path(name));
   if (!renamed) return renamed.error();
-  if (!*renamed) return PlaceResult::kLost;
+  if (*renamed == Directory::Renamed::kNo) return PlaceResult::kLost;
+  if (*renamed == Directory::Renamed::kUnchanged) return PlaceResult::kPlaced;
 
   // No system call renames a file by its descriptor, so look at what was renamed. If nothing is
   // there, a consumer has been quick.

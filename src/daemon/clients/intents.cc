@@ -56,7 +56,7 @@ std::string read_name(Directory& directory, const std::string& path) {
   constexpr uint64_t kLongest = kLongestFileName + 1 + sizeof(HostKey);
   std::string name(facts ? std::min(facts->size, kLongest) : 0, '\0');
   const bool is_read = !name.empty() && (*file)->read(0, std::as_writable_bytes(std::span(name)));
-  return is_read ? name : "(unknown)";
+  return is_read ? name : kUnknownName;
 }
 
 // Without their names.

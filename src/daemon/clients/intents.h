@@ -14,6 +14,8 @@
 
 namespace weft::clients {
 
+inline constexpr char kUnknownName[] = "(unknown)";  // In an intent that cannot be read.
+
 // The daemon's side of its clients' intents: see send_intent.h.
 class Intents {
  public:

@@ -75,6 +75,7 @@ void SendRecords::fail(const FileRequest& request, const Reply& reply, const Err
     if (request.is_awaited) failure.client = &reply.account();
     failures().add(std::move(failure), now);
   }
+  notes.pass_to_list();
   logs_.settle(request.user, notes);
   intents_.release(request.user, reply.slot().send(), request.id);
   if (!request.is_awaited) logs_.take_back(request.user);
@@ -114,8 +115,13 @@ void SendRecords::record(const User& user, const LeftSend& send, Error error, In
   look_again(now);
   const TransferId id = user.transfer_id(send.transfer);
   intents_.release(user.id(), send, id);
-  if (daemon_.host.files().progress(id)) return;  // It was journaled just in time, or sent again.
   FailedSend failure{id, send.receiver, user.id(), send.name, std::move(error)};
+  if (const auto other = daemon_.host.files().destination(id);
+      other && other->first == send.receiver) {
+    // It was journaled just in time, or sent again. Or else it must outlast the other's success.
+    if (other->second == send.name || send.name == kUnknownName) return;
+    failure.error.code = ErrorCode::kMismatch;
+  }
   // The number may be another host's by the time that anybody looks.
   failure.receiver_key =
       send.receiver_key ? send.receiver_key : daemon_.host.files().key_of(send.receiver);
@@ -142,7 +148,10 @@ void SendRecords::take_notice(const User& user, const Account& account, const Fa
 }
 
 void SendRecords::find_failure(const User& user, const FileOrder& order, const Reply& reply) const {
-  const FailedSend* const failure = failures().find(user.transfer_id(order.transfer));
+  const TransferId id = user.transfer_id(order.transfer);
+  const HostId receiver = receiver_in(order.receiver);  // This host stands for any.
+  const FailedSend* const failure =
+      receiver == daemon_.self ? failures().find(id) : failures().find(id, receiver);
   reply.slot().found = failure != nullptr ? 1 : 0;
   if (failure != nullptr) return reply.conclude(failure->error);
   if (failures().is_loaded() && !intents_.is_loading()) return reply.conclude({});
@@ -154,6 +163,7 @@ void SendRecords::follow_disk(Instant now) {
   unjournaled_.remove_if([&](const Unjournaled& order) {
     if (daemon_.host.files().is_only_in_memory(order.id)) return false;
     if (failures().find(order.id) != nullptr) {
+      if (!daemon_.host.files().progress(order.id)) order.notes->pass_to_list();
       logs_.settle(order.user, *order.notes);
     } else {
       logs_.erase(order.user, *order.notes);

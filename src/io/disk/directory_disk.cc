@@ -29,6 +29,9 @@ namespace {
 namespace fs = std::filesystem;
 using SharedDescriptor = std::shared_ptr<Descriptor>;
 
+// Its folder is out of tenants' reach, and not one that operators empty.
+constexpr char kRenameNote[] = "transfers/renaming";
+
 FileFacts facts_in(const struct stat& facts) {
   const CalendarTime modified(facts.st_mtim.tv_sec * 1s + facts.st_mtim.tv_nsec * 1ns);
   return {static_cast<uint64_t>(facts.st_size), version_of(facts), facts.st_ino, modified,
@@ -154,6 +157,8 @@ class RealFile final : public File {
 
   void include_in_next_sync() override { note_change(); }
 
+  bool stamps_every_write() override { return has_exact_stamps(file_->get()); }
+
   DigestTask digest(Instant now) override {
     auto hashing = std::make_shared<Hashing>(file_, name_);
     auto task = std::make_unique<WorkerTask<Digest>>(hashing->outcome(), now, hashing,
@@ -198,6 +203,7 @@ class RealDirectory final : public Directory {
     fs::create_directories(directory_, reported_below);
     *root_ = Descriptor(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!root_->is_open()) usable_ = disk_error("open the state directory", directory_);
+    if (usable_) settle_unfinished_rename();
     if (usable_) tenants_.restore_access_lists("users");
     return usable_;
   }
@@ -262,14 +268,14 @@ class RealDirectory final : public Directory {
     return disk_error("put a file at", to);
   }
 
-  Result<bool> rename_if_unchanged(const std::string& from, uint64_t version,
-                                   const std::string& to) override {
+  Result<Renamed> rename_if_unchanged(const std::string& from, uint64_t version,
+                                      const std::string& to) override {
     const Result<Entry> source = find_to_change(from);
     const Result<Entry> target = source ? find_to_change(to) : source;
-    if (!target) return target.error();
-    return guarded_rename_.run({source->at(), source->name.c_str()}, version,
-                               {target->at(), target->name.c_str()}, {source->at(), "replaced"},
-                               to);
+    const Result<Entry> notes = target ? find(kRenameNote, Intent::kMake) : target;
+    if (!notes) return notes.error();
+    return guarded_rename_.run({source->at(), source->name.c_str(), from}, version,
+                               {target->at(), target->name.c_str(), to}, notes->at());
   }
 
   Status remove(const std::string& name) override {
@@ -370,6 +376,19 @@ class RealDirectory final : public Directory {
     Result<Entry> entry = find(name, Intent::kMake);
     if (entry) note_folder(*entry);
     return entry;
+  }
+
+  void settle_unfinished_rename() {
+    const Result<Entry> notes = find(kRenameNote, Intent::kLook);
+    if (!notes || !notes->folder) return;
+    const std::optional<UnfinishedRename> rename = UnfinishedRename::find_in(notes->at());
+    if (!rename) return;
+    const Result<Entry> source = find_to_change(rename->from);
+    const Result<Entry> target = source ? find_to_change(rename->to) : source;
+    if (!target) return;
+    note_folder(*notes);
+    rename->settle({source->at(), source->name.c_str()}, {target->at(), target->name.c_str()},
+                   notes->at());
   }
 
   void note_folder(const Entry& entry) { syncer_.note_folder(entry.folder); }

@@ -5,82 +5,173 @@
 #include <sys/inotify.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
+#include <climits>
 #include <cstdio>
+#include <cstring>
+#include <sstream>
+#include <tuple>
 
+#include "core/base/random.h"
+#include "core/base/time.h"
 #include "io/disk/whole_io.h"
 #include "io/file_version.h"
 
 namespace weft {
 namespace {
 
-enum class Change { kNone, kWritten, kReplaced };
+constexpr char kNote[] = "renaming";  // A symbolic link, which is never half written.
+constexpr char kKept[] = "replaced";
 
-// If the kernel has no watch to spare, it sees no change.
+// One rename stamps its files and folders at most two of the kernel's slowest ticks apart.
+constexpr std::chrono::nanoseconds kLongestRename = 20ms;
+
+// Of the source's folder, which hears of a write only while the file is in it. The order of the
+// file's own events would prove nothing: a consumer can write before the move is reported.
 class Watch {
  public:
-  Watch(const Descriptor& events, FolderEntry file)
+  Watch(const Descriptor& events, const FolderEntry& file)
       : events_(events.get()),
-        watch_(inotify_add_watch(events_,
-                                 fmt::format("/proc/self/fd/{}/{}", file.folder, file.name).c_str(),
-                                 IN_MODIFY | IN_ATTRIB | IN_MOVE_SELF | IN_DONT_FOLLOW)) {}
+        name_(file.name),
+        watch_(inotify_add_watch(events_, fmt::format("/proc/self/fd/{}/.", file.folder).c_str(),
+                                 IN_MODIFY | IN_CREATE | IN_MOVED_TO | IN_MOVED_FROM)) {}
   Watch(const Watch&) = delete;
   ~Watch() { inotify_rm_watch(events_, watch_); }
 
+  enum class Change { kNone, kWritten, kReplaced, kUnknown };
+
+  // What had happened when a file last left that name. The kernel may have no watch to spare.
   Change change_before_move() const {
-    Change change = Change::kNone;
-    bool has_moved = false;
-    bool has_events = false;
-    for (inotify_event event{}; !has_moved && ::read(events_, &event, sizeof event) > 0;) {
-      if (watch_ < 0 || event.wd != watch_) continue;
-      has_events = true;
-      has_moved = (event.mask & IN_MOVE_SELF) != 0;
-      if ((event.mask & IN_MODIFY) != 0) change = Change::kWritten;
+    Change so_far = Change::kNone;
+    Change at_move = Change::kUnknown;
+    std::array<char, sizeof(inotify_event) + NAME_MAX + 1> bytes{};
+    for (ssize_t length = 0; (length = ::read(events_, bytes.data(), bytes.size())) > 0;) {
+      inotify_event event{};
+      for (ssize_t at = 0; at < length; at += ssize_t{sizeof event} + event.len) {
+        std::memcpy(&event, &bytes[at], sizeof event);
+        if (event.wd != watch_ || event.len == 0 || name_ != &bytes[at + sizeof event]) continue;
+        if ((event.mask & IN_MOVED_FROM) != 0) {
+          at_move = so_far;
+        } else {
+          so_far = std::max(so_far,
+                            (event.mask & IN_MODIFY) != 0 ? Change::kWritten : Change::kReplaced);
+        }
+      }
     }
-    return has_events && !has_moved ? Change::kReplaced : change;
+    return at_move;
   }
 
  private:
   int events_;
+  std::string_view name_;
   int watch_;
 };
 
-bool examine(FolderEntry file, struct stat& facts) {
-  return ::fstatat(file.folder, file.name, &facts, AT_SYMLINK_NOFOLLOW) == 0;
+std::optional<struct stat> examine(int folder, const char* name) {
+  struct stat facts {};
+  if (::fstatat(folder, name, &facts, AT_SYMLINK_NOFOLLOW) != 0) return std::nullopt;
+  return facts;
 }
 
-// An exchange leaves a name empty that a consumer has emptied. Not every file system has one.
-void put_back(FolderEntry kept, FolderEntry to) {
-  if (::renameat2(kept.folder, kept.name, to.folder, to.name, RENAME_EXCHANGE) == 0) return;
-  if (errno == EINVAL) ::renameat(kept.folder, kept.name, to.folder, to.name);
+std::chrono::nanoseconds time_of(const timespec& stamp) {
+  return stamp.tv_sec * 1s + stamp.tv_nsec * 1ns;
+}
+
+// Unlike a version, it survives a rename.
+uint64_t fingerprint_of(const std::optional<struct stat>& file) {
+  return file ? mix(mix(file->st_ino, file->st_size), time_of(file->st_mtim).count()) | 1 : 0;
+}
+
+// By how much the rename followed the last write to a wrong file that has the name. The rename has
+// stamped the replaced file and the source's folder too. Negative if the file is the right one, or
+// has been touched since. Zero if both fell into one tick of the kernel's clock.
+std::chrono::nanoseconds lead_of_change(const UnfinishedRename& rename, const FolderEntry& from,
+                                        const FolderEntry& to, int notes) {
+  const std::optional<struct stat> placed = examine(to.folder, to.name);
+  const std::optional<struct stat> kept = examine(notes, kKept);
+  const std::optional<struct stat> stamped = kept ? kept : examine(from.folder, ".");
+  if (!placed || !stamped || fingerprint_of(placed) == rename.checked ||
+      time_of(placed->st_mtim).count() < rename.written_at ||
+      fingerprint_of(placed) == rename.replaced ||
+      std::chrono::abs(time_of(placed->st_ctim) - time_of(stamped->st_ctim)) > kLongestRename) {
+    return -1ns;
+  }
+  return time_of(stamped->st_ctim) - time_of(placed->st_mtim);
+}
+
+// The wrong file returns to its first name, where the next check finds it.
+void undo(const FolderEntry& from, const FolderEntry& to, int notes) {
+  if (!examine(notes, kKept)) {
+    ::renameat(to.folder, to.name, from.folder, from.name);
+    return;
+  }
+  // An exchange leaves a name empty that a consumer has emptied. Not every file system has one.
+  if (::renameat2(notes, kKept, to.folder, to.name, RENAME_EXCHANGE) == 0) {
+    ::renameat(notes, kKept, from.folder, from.name);
+  } else if (errno == EINVAL) {
+    ::renameat(notes, kKept, to.folder, to.name);
+  }
+}
+
+void clear(int notes) {
+  ::unlinkat(notes, kNote, 0);
+  ::unlinkat(notes, kKept, 0);
 }
 
 }  // namespace
 
-Result<bool> GuardedRename::run(FolderEntry from, uint64_t version, FolderEntry to,
-                                FolderEntry spare, const std::string& shown) {
+Result<Directory::Renamed> GuardedRename::run(const FolderEntry& from, uint64_t version,
+                                              const FolderEntry& to, int notes) {
+  using enum Watch::Change;
+  using Renamed = Directory::Renamed;
   if (!events_.is_open()) events_ = Descriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   const Watch watch(events_, from);
-  struct stat checked {};
-  if (!examine(from, checked)) {
-    return errno == ENOENT ? Result<bool>(false) : disk_error("examine", from.name);
-  }
-  if (version_of(checked) != version) return false;
+  const std::optional<struct stat> checked = examine(from.folder, from.name);
+  if (!checked && errno != ENOENT) return disk_error("examine", from.path);
+  if (!checked || version_of(*checked) != version) return Renamed::kNo;
 
-  ::unlinkat(spare.folder, spare.name, 0);  // A daemon may have died with one.
-  const bool is_kept = ::linkat(to.folder, to.name, spare.folder, spare.name, 0) == 0;
-  Result<bool> outcome = true;
+  clear(notes);
+  const UnfinishedRename rename{from.path, to.path, fingerprint_of(examine(to.folder, to.name)),
+                                fingerprint_of(checked), time_of(checked->st_mtim).count()};
+  const std::string note = fmt::format("{}\n{}\n{} {} {}", rename.from, rename.to, rename.replaced,
+                                       rename.checked, rename.written_at);
+  // Either can fail, as on a full disk, which must not keep a sound file from its name.
+  std::ignore = ::linkat(to.folder, to.name, notes, kKept, 0);
+  std::ignore = ::symlinkat(note.c_str(), notes, kNote);
+  Result<Renamed> outcome = Renamed::kNo;
   if (::renameat(from.folder, from.name, to.folder, to.name) != 0) {
-    outcome = disk_error("put a file at", shown);
-  } else if (const Change change = watch.change_before_move(); change != Change::kNone) {
-    outcome = false;
-    struct stat placed {};
-    const bool has_name =
-        examine(to, placed) && (change == Change::kReplaced || placed.st_ino == checked.st_ino);
-    if (has_name && is_kept) put_back(spare, to);
-    if (has_name && !is_kept) ::unlinkat(to.folder, to.name, 0);
+    outcome = disk_error("put a file at", to.path);
+  } else if (const Watch::Change change = watch.change_before_move(); change == kNone) {
+    outcome = Renamed::kUnchanged;
+  } else if (change == kUnknown && lead_of_change(rename, from, to, notes) <= 0ns) {
+    outcome = Renamed::kUnwatched;  // A quick consumer is far likelier than a change before.
+  } else if (const std::optional<struct stat> placed = examine(to.folder, to.name);
+             placed && (change != kWritten || placed->st_ino == checked->st_ino)) {
+    undo(from, to, notes);
   }
-  if (is_kept) ::unlinkat(spare.folder, spare.name, 0);
+  clear(notes);
   return outcome;
+}
+
+std::optional<UnfinishedRename> UnfinishedRename::find_in(int notes) {
+  std::array<char, PATH_MAX> bytes{};
+  std::ignore = ::readlinkat(notes, kNote, bytes.data(), bytes.size() - 1);
+  std::istringstream note(bytes.data());
+  UnfinishedRename rename;
+  std::getline(note, rename.from);
+  std::getline(note, rename.to);
+  if (note >> rename.replaced >> rename.checked >> rename.written_at) return rename;
+  clear(notes);
+  return std::nullopt;
+}
+
+void UnfinishedRename::settle(const FolderEntry& source, const FolderEntry& target,
+                              int notes) const {
+  if (!examine(source.folder, source.name) && lead_of_change(*this, source, target, notes) >= 0ns) {
+    undo(source, target, notes);
+  }
+  clear(notes);
 }
 
 }  // namespace weft

@@ -40,6 +40,14 @@ class DirectoryDiskTest : public testing::Test {
   Status rename(const std::string& from, const std::string& to) {
     return run([=](Directory& directory) { return directory.rename(from, to); });
   }
+  Result<Directory::Renamed> rename_if_unchanged(const std::string& from, uint64_t version,
+                                                 const std::string& to) {
+    return run(
+        [=](Directory& directory) { return directory.rename_if_unchanged(from, version, to); });
+  }
+  uint64_t version_of(const std::string& name) {
+    return (*run([=](Directory& directory) { return directory.look_up(name); }))->version;
+  }
   Status remove(const std::string& name) {
     return run([=](Directory& directory) { return directory.remove(name); });
   }

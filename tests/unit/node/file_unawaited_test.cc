@@ -99,9 +99,55 @@ TEST_F(UnawaitedFile, IsRecordedIfItsHostLosesPowerWhileTheReceiverIsAway) {
   EXPECT_THAT(recorded(), HasSubstr("restarted"));
 }
 
-TEST_F(UnawaitedFile, IsRecordedIfItsDaemonRestartsBeforeItHasATurn) {
+TEST_F(UnawaitedFile, TakesAFreeNameThoughItsDaemonRestartsBeforeItHasATurn) {
   kill(kReceiver);
   begin_and_leave(0);
+  for (int cut = 0; cut < 2; ++cut) {
+    run_for(2ms);
+    cut_power(kSender);
+    start(kSender);
+  }
+  start(kReceiver);
+  expect_delivery();
+  EXPECT_EQ(recorded(), "");
+}
+
+TEST_F(UnawaitedFile, ButThenReplacesNoFileHoweverQuickTheRestart) {
+  request_.timeout = 1s;
+  begin(1000);
+  expect_delivery();
+  ++request_.id;
+  kill(kReceiver);
+  begin_and_leave(0);
+  run_for(2ms);
+  restart(kSender);
+  start(kReceiver);
+  EXPECT_FALSE(finish().status);
+  EXPECT_THAT(recorded(), HasSubstr("may be newer"));
+  EXPECT_EQ(received()->size(), 1000);
+}
+
+TEST_F(UnawaitedFile, KeepsItsPlaceAmongOthersWithoutATurnAcrossRestarts) {
+  kill(kReceiver);
+  request_.is_awaited = false;
+  for (const TransferId id : {20, 30, 10}) {
+    request_.id = id;
+    request_.source = "/source" + std::to_string(id);
+    begin(1000 + id);
+    run_for(2ms);
+    restart(kSender);
+  }
+  start(kReceiver);
+  run_until([&] { return sender().places_used() == 0; });
+  ASSERT_NE(received(), nullptr);
+  EXPECT_EQ(received()->size(), 1010);
+}
+
+TEST_F(UnawaitedFile, DoesNotResumeWithoutATurnOnceAnApplicationMayHaveGivenItUp) {
+  kill(kReceiver);
+  begin_and_leave(0);
+  request_.caller = 5;
+  ASSERT_TRUE(sender().send(request_, now_));
   run_for(2ms);
   restart(kSender);
   EXPECT_THAT(recorded(), HasSubstr("restarted"));

@@ -1,0 +1,14 @@
+# A send that nobody waited for failed if its daemon restarted before the first answer
+
+A reading of the code found it. A receiver's outage can last for hours, and any restart of the sender in that time failed the send, although its name was unused.
+
+**Cause.** A journal without a turn did not say whether its application had been told of a failure, or might give earlier orders again, which the resumed send would then precede.
+
+**Mend.** Once its clients have gone, the journal says so, with the keys of both ends. The next daemon resumes it as a late send, which replaces nothing that may be newer. Journals also number their calls, so that sends to one name keep their order.
+
+**Cost.** One more write and sync of the journal for a send that is left without a turn, and two new fields, which 0.4.0 ignores.
+
+**Tests.** `test_it_arrives_though_its_daemon_restarts_before_the_first_answer`, and four in `file_unawaited_test.cc`. The first fails without the mend. They replace `IsRecordedIfItsDaemonRestartsBeforeItHasATurn`, which asked for the failure.
+For a daemon that is stopped, `test_a_send_is_listed_though_its_host_goes_down_as_the_call_returns` now also accepts the saved file.
+
+**What is left.** If the client was still connected when the daemon ended, and never returns, the send fails and is listed (`tests/open_bugs/unanswered_send_fails_at_a_restart.py`). The next daemon cannot tell it from one that is only paused.
