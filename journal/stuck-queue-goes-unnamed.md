@@ -6,9 +6,9 @@
 
 **Cause.** Each stream counted its own missing scouts, and a short one never reached eight. Scouts of a whole silent plane were not counted at all.
 
-**Mend.** One `Silence` counts them, for a path or for a plane's way to a host, and outlasts streams. A scout counts only once data of its stream has arrived another way. A short stream can end before a receipt comes, so it takes 32 in a row.
+**Mend.** One `Silence` counts them, for a path or for a plane's way to a host, and outlasts streams. A scout counts only once data of its stream has arrived another way. A short stream can end before a receipt comes, so it takes 32 streams in a row, or eight scouts of one as before. A first form asked 32 scouts of any stream, and `repro_data_class_blackhole.py` then showed that one step of 2 MB no longer named the path.
 A silent plane is reported as one of its paths with both hosts, so that the check for a last path suspects their cables too.
 
-**Cost.** Beside long streams, a path is named after 32 scouts, for 8. No packet has changed.
+**Cost.** None: no packet has changed.
 
 **Reproducer and test.** `test_no_drain_leaves_only_a_stuck_data_queue`, in `tests/system/test_kernel_switches.py`. Its three cases fail without the mend.

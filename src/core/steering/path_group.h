@@ -74,7 +74,8 @@ class PathGroup {
   const Path& first_path() const { return path(order_.front()); }
 
   // See Silence. It ends when anything arrives by the path, or that is labelled.
-  void note_missing_scout(PathId path, Instant now);
+  void note_missing_scout(PathId path, bool is_repeat, Instant now);
+  bool extend_silence(PathId path, Instant now);  // False if it has ended.
   void end_silence(PathId path) { silences_.erase(path); }
 
   // False only when the path set has no path.

@@ -23,23 +23,25 @@ enum class PathStatus : uint8_t {
 // that their streams sent another way has arrived. If probes find no fault there, only this can
 // tell the operator of it. It outlasts streams, since a short one sends a single scout.
 struct Silence {
-  // A short stream can also end before its scout's receipt comes, so a few prove nothing.
-  static constexpr int kScoutsOfProof = 32;
+  // A stream can also end before the receipt of its only scout comes. So it takes 32 streams, or
+  // eight scouts of one.
+  static constexpr int kProof = 32;
+  static constexpr int kWeightOfARepeat = 5;
 
-  void note_scout(Instant now) {
-    if (scouts == 0) first_seen = now;
-    scouts = std::min(scouts + 1, kScoutsOfProof);
+  void note_scout(bool is_repeat, Instant now) {
+    if (weight == 0) first_seen = now;
+    weight = std::min(weight + (is_repeat ? kWeightOfARepeat : 1), kProof);
     last_seen = now;
   }
 
   bool is_proved(const Timing& timing) const {
-    return scouts == kScoutsOfProof &&
+    return weight == kProof &&
            last_seen - first_seen >= timing.probe_return + 2 * timing.full_queue;
   }
 
   Instant first_seen;
   Instant last_seen;
-  int scouts = 0;
+  int weight = 0;
 };
 
 // One path to one leaf, as its host sees it.

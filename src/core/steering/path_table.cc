@@ -107,8 +107,8 @@ void PathTable::follow(std::span<const LinkState> changes) {
   forget_explained_silences();
 }
 
-void PathTable::note_missing_scout(HostId peer, Instant now) {
-  if (grade(peer) <= Grade::kDrained) silent_hosts_[peer].note_scout(now);
+void PathTable::note_missing_scout(HostId peer, bool is_repeat, Instant now) {
+  if (grade(peer) <= Grade::kDrained) silent_hosts_[peer].note_scout(is_repeat, now);
 }
 
 // This also makes the group of each host that is left.

@@ -75,7 +75,7 @@ class PathTable {
   void prefetch() const { policy_->prefetch(); }
 
   // See Silence. These are for the whole of this plane's way to a host.
-  void note_missing_scout(HostId peer, Instant now);
+  void note_missing_scout(HostId peer, bool is_repeat, Instant now);
   void note_delivery(HostId peer) { silent_hosts_.erase(peer); }
 
   std::vector<PathReport> report(LeafId leaf) const;

@@ -68,6 +68,7 @@ void Way::restart() {
   charge_windows(0);
   scouted_path_ = kNoPath;
   has_scouted_plane_ = false;
+  missed_on_.clear();
   // Where messages are dear, a new base would be a fifth of what a small operation costs.
   const bool keeps_base =
       context_.driver.packets_per_message > 1 && !is_reference_stale(context_.arrived_at);
@@ -297,13 +298,7 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
         static_cast<float>(planes.rank(peer_).best.count()) / static_cast<float>(planes.size());
   }
   if (is_sending_ && !ack.receipts.empty()) destination_.window.follow_contenders(contenders());
-  if (outcome.has_data_arrived) {
-    const PathId path = std::exchange(scouted_path_, kNoPath);
-    if (path != kNoPath && paths_->contains(path)) paths_->note_missing_scout(path, now);
-    if (std::exchange(has_scouted_plane_, false) && silent_since() != kNever) {
-      table_.note_missing_scout(peer_, now);
-    }
-  }
+  if (outcome.has_data_arrived) note_missing_scouts(now);
   if (outcome.delivered > 0 && paths_ != nullptr) {
     context_.congestion.learn_delivered(destination_, outcome.delivered, context_.arrived_at);
   }
@@ -313,6 +308,22 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
     }
   }
   if (ack.echo) learn_round_trip(*ack.echo, now);
+}
+
+// Data has arrived, which shows that the receiver would have answered.
+void Way::note_missing_scouts(Instant now) {
+  const PathId path = std::exchange(scouted_path_, kNoPath);
+  if (path != kNoPath && paths_->contains(path)) {
+    paths_->note_missing_scout(path, !missed_on_.insert(path).second, now);
+  }
+  if (!missed_on_.empty()) {
+    std::erase_if(missed_on_, [&](PathId each) {
+      return each != kNoPath && !paths_->extend_silence(each, now);
+    });
+  }
+  if (std::exchange(has_scouted_plane_, false) && silent_since() != kNever) {
+    table_.note_missing_scout(peer_, !missed_on_.insert(kNoPath).second, now);
+  }
 }
 
 void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant now) {
