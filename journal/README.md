@@ -683,3 +683,6 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A send that was called just after its daemon's restart went unreported if its application then died](send-just-after-a-restart-is-unreported.md)
 - [A file was taken back from a quick consumer, and delivered again](consumed-file-is-delivered-twice.md)
 - [`weft send --ask` called a saved transfer failed, for the refusal of a send to another receiver](ask-shows-another-receivers-failure.md)
+- [After a restore, a send was answered "saved" and its file was not there](live-backup-confirms-a-missing-file.md)
+- [A send that was lost while its host doubted its `salt` was never reported](send-during-a-doubt-is-unreported.md)
+- [With two leaders, or a dead standby, the page said "All is well"](page-misses-two-leaders.md)

@@ -10,6 +10,20 @@ A saved file went back to the first fabric's bytes, a confirmed drain carried da
 **Mend.** A controller notes in its state directory which fabric it serves, and which it has left for one that came to exist. It goes back to such a fabric only when every host has shown the same salt.
 A standby drops that doubt when it sees the record saved anew. A wrong salt that never served leaves no such note, so mending it waits for nobody.
 
-**Cost.** One synced empty file for each fabric. A controller with etcd that has also lost its disk has no note, and trusts the earlier record.
+**Cost.** One synced empty file for each fabric.
 
 **Reproducer and test.** `test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it`, in `tests/system/test_wrong_files.py`. Without the mend the controller serves.
+
+## Without the note
+
+A controller with etcd and a new disk, or one that is restored whole, has no note, and trusts the earlier record. Its hosts went back, and confirmed a send into the earlier fabric.
+A host that doubted its salt also told nobody: `weft status` exited 0, and its sends blamed its disk.
+
+**Mend.** No list of members counts as agreement now. A host that doubts says so in its answers. The controller then polls every host of the cabling in force afresh, and gives that host no config until all have answered.
+It says so in a poll that echoes the host's incarnation, and only that lets the host move its files. Meanwhile `weft status`, the page and `weft_host_mismatch` name the host, and one that it waits for. Its own sends give the reason; those to it still time out.
+This holds for the salt that `weft init` drew too, unless the host never joined or held a file under the other.
+
+**Cost.** Two optional fields in the control protocol, which are sent only during a doubt. A doubting host needs a controller that knows them, and every host running at some time after it starts; earlier membership used to be enough.
+If one cannot run, move the doubting host's state directory away.
+
+**Test.** `test_hosts_do_not_return_to_an_earlier_fabric_on_the_word_of_its_record`. Without the mend its third send exits 0.

@@ -8,4 +8,4 @@
 
 **Tests.** `test_the_page_calls_nothing_well_for_which_status_fails`, which fails without the mend, and a check of the metric in `test_operators.py`.
 
-**Left.** The page does not show a dead standby. The leader does not know of one: `weft status` asks each controller itself.
+The page also missed [a dead standby and a second leader](page-misses-two-leaders.md).

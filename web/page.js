@@ -336,10 +336,13 @@ function draw(status) {
     `${controller.name}, epoch ${controller.epoch}`,
     controller.telemetry ? clock(status.time) : "telemetry is off: this is what `weft status` last saw",
   ].join(" \u00b7 ");
+  // As in `weft status`, a tenant's failures do not count.
+  const unseen = Object.values(status.failed_sends).reduce((sum, each) => sum + each.count - each.of_tenants, 0);
   const troubles = [
     problems.length && counted(problems.length, "problem"),
     !controller.serving && `${controller.name} does not serve`,
     controller.store_error,
+    unseen > 0 && counted(unseen, "failed send"),
   ].filter(Boolean);
   setVerdict(troubles.join(" \u00b7 ") || "All is well", troubles.length === 0);
   const view = viewOf(status);

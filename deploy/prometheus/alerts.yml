@@ -91,6 +91,13 @@ groups:
         annotations:
           summary: "No controller is serving. Transfers go on, but joins and drains must wait."
 
+      - alert: WeftControllersUnfit
+        expr: weft_controller_problems > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Two controllers lead, or a standby could not take over. See weft status."
+
       - alert: WeftStoreFailing
         expr: weft_controller_store_up == 0
         for: 2m

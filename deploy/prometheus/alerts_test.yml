@@ -78,6 +78,19 @@ tests:
             exp_annotations:
               summary: No controller is serving. Transfers go on, but joins and drains must wait.
 
+  - name: a standby may restart, but not stay away
+    interval: 1m
+    input_series:
+      - {series: 'weft_controller_problems{instance="a"}', values: 0 1 0 1x5}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WeftControllersUnfit, exp_alerts: []}
+      - eval_time: 6m
+        alertname: WeftControllersUnfit
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: Two controllers lead, or a standby could not take over. See weft status.
+
   - name: slow steps alert, and small ones do not
     interval: 1m
     input_series:

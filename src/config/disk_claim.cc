@@ -34,7 +34,9 @@ constexpr const char* kUnmarked = "unmarked";
 constexpr std::string_view kNotes[] = {"memberships", "aborts"};
 constexpr std::string_view kRecords[] = {"path-set", "controller", "transfers"};
 constexpr std::string_view kConfigs[] = {"path-set", "controller"};
-constexpr std::string_view kDeliveries[] = {"received", "users", "intents"};
+constexpr std::string_view kIntents = "intents";
+constexpr std::string_view kSavedFiles[] = {"received", "users"};
+constexpr std::string_view kDeliveries[] = {"received", "users", kIntents};
 
 // The functions below throw, as std::filesystem does, and claim() catches.
 void check(bool has_succeeded, const char* action, const fs::path& path) {
@@ -89,6 +91,24 @@ bool holds_a_file(const fs::path& path) {
 bool make_empty_file(const fs::path& path) {
   return Descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600))
       .is_open();
+}
+
+// Applications may be writing there, so their folders stay in place. What a tenant has made
+// immovable stays behind, and holds up nobody else.
+void merge_intents(const fs::path& from, const fs::path& to) {
+  for (const fs::path& own : fs::directory_iterator(from)) {
+    const fs::path target = to / own.filename();
+    std::error_code error;
+    if (!fs::exists(target)) fs::rename(own, target);
+    for (fs::directory_iterator intent(own, error); !error && intent != fs::end(intent);
+         intent.increment(error)) {
+      rename(intent->path().c_str(), (target / intent->path().filename()).c_str());
+    }
+    try_to_sync(target);
+    rmdir(own.c_str());
+  }
+  sync_folder(to);
+  rmdir(from.c_str());
 }
 
 // Any other with that prefix goes first, so that a crash never leaves two.
@@ -153,6 +173,10 @@ class Claim {
         others_(folder_ / kOthersFolder),
         records_(records),
         deliveries_(deliveries) {}
+
+  // Applications go on calling sends while their host doubts its fabric, so the intents may be
+  // either fabric's. Whichever runs next reports those sends as lost.
+  void keep_intents() { keeps_intents_ = true; }
 
   // `may_take_over` is asked before another's entries are moved.
   Status run(const ReadOwner& read_owner, const std::function<Status()>& may_take_over = {}) const {
@@ -297,21 +321,25 @@ class Claim {
   void set_aside(const std::string& fabric) const {
     make_private_folder(others_);
     make_private_folder(others_ / fabric);
-    move_entries(folder_, others_ / fabric);
+    move_entries(folder_, others_ / fabric, keeps_intents_ ? Names(kSavedFiles) : deliveries_);
     spdlog::warn("event=other_fabric_set_aside folder={:?}", (others_ / fabric).string());
   }
 
   void bring_back(const std::string& fabric) const {
     if (!fs::exists(others_ / fabric)) return;
     sync_folder(folder_);  // The mark comes first.
-    move_entries(others_ / fabric, folder_);
+    move_entries(others_ / fabric, folder_, deliveries_);
     rmdir((others_ / fabric).c_str());
   }
 
-  void move_entries(const fs::path& from, const fs::path& to) const {
-    for (const Names names : {deliveries_, records_}) {
+  void move_entries(const fs::path& from, const fs::path& to, Names deliveries) const {
+    for (const Names names : {deliveries, records_}) {
       for (const fs::path& entry : entries_in(from, names)) {
         const fs::path target = to / entry.filename();
+        if (entry.filename() == kIntents && fs::is_directory(target)) {
+          merge_intents(entry, target);
+          continue;
+        }
         if (fs::exists(fs::symlink_status(target))) {
           throw fs::filesystem_error("cannot move", entry, target,
                                      std::make_error_code(std::errc::file_exists));
@@ -329,6 +357,7 @@ class Claim {
   fs::path others_;
   Names records_;
   Names deliveries_;
+  bool keeps_intents_ = false;
 };
 
 // The node's directory has a copy of the state directory's mark, and says under which key it was
@@ -355,11 +384,18 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
   const bool may_be_mistaken =
       cluster.salts_id() != cluster.plan().id ||
       fabrics_marked_in(beside, kLastKey) == std::vector{name_of_key(*keys)};
+  Claim folder(cluster, state, kRecords, kDeliveries);
   const auto may_take_over = [&]() -> Status {
     if (!may_be_mistaken) return {};
     if (!await_fabric) {
       check(make_only_mark(state, kChange, name_of_key_and_fabric(*keys, cluster)), "cannot mark",
             state);
+      return {};
+    }
+    // A host that never joined under its wrong files has only come back to those of `weft init`.
+    if (cluster.salts_id() == cluster.plan().id &&
+        std::ranges::none_of(entries_in(state, kConfigs), holds_a_file) &&
+        std::ranges::none_of(entries_in(state, kSavedFiles), holds_a_file)) {
       return {};
     }
     const Error doubt = invalid(
@@ -368,11 +404,12 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
         "and some host cannot start, move that folder away and restart",
         state.string());
     spdlog::warn("event=fabric_in_doubt error={:?}", doubt.message);
+    folder.keep_intents();
     return await_fabric() ? Status() : doubt;
   };
 
   const bool has_name = cluster.settings().fabric_id != 0;
-  Status claimed = Claim(cluster, state, kRecords, kDeliveries).run(read_owner, may_take_over);
+  Status claimed = folder.run(read_owner, may_take_over);
   if (claimed && has_name) {  // On a disk that is full or failing, the node runs without the copy.
     make_only_mark(beside, kLastFabric, cluster.fabric_name());
     make_only_mark(beside, kLastKey, name_of_key(*keys));
@@ -416,13 +453,6 @@ Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwne
                              const AwaitFabric& await_fabric) {
   return claim(cluster.state_directory(node),
                [&] { return claim_state(cluster, node, read_owner, await_fabric); });
-}
-
-Bitmap hosts_that_must_agree(const Cluster& cluster) {
-  Bitmap hosts(cluster.settings().shape.hosts());
-  if (cluster.read_salt() && cluster.salts_id() == cluster.plan().id) return hosts;
-  for (const NodeId host : cluster.topology().hosts()) hosts[host.index()] = true;
-  return hosts;
 }
 
 fs::path mark_of_change(const Cluster& cluster, NodeId node, const KeyRing& keys) {

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "config/cluster.h"
-#include "core/base/bitmap.h"
 #include "io/descriptor.h"
 
 // Ties what a node has stored to the fabric that stored it, since disks get reused.
@@ -26,14 +25,11 @@ Result<Descriptor> claim_node_directory(const Cluster& cluster, NodeId node);
 // fabric, and nothing if their files turn out to hold no record.
 using ReadOwner = std::function<std::optional<uint64_t>()>;
 
-// A machine with one wrong file must move nothing. Where that may be the case, this is called to
-// wait until hosts_that_must_agree() have joined the node's fabric. It gives false if the node
-// stops first. A controller has no user's files and does not wait: see mark_of_change().
+// A machine with one wrong file must move nothing. A new `salt` or `id` differs from a wrong one
+// only in that every host has it, since any number of nodes can read one machine's files. So this
+// is called to wait for that. It gives false if the node stops first. A controller has no user's
+// files and does not wait: see mark_of_change().
 using AwaitFabric = std::function<bool()>;
-
-// A new `salt` or `id` differs from a wrong one only in that every host has it, since any number of
-// nodes can read one machine's files. None is needed if `weft init` drew the two together.
-Bitmap hosts_that_must_agree(const Cluster& cluster);
 
 Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner,
                              const AwaitFabric& await_fabric = {});

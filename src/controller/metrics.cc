@@ -225,7 +225,8 @@ bool has_parts(const LeaderTerm& term) {
 
 }  // namespace
 
-std::string write_metrics(Controller& controller, const Settings& settings, Instant now) {
+std::string write_metrics(Controller& controller, const Settings& settings,
+                          size_t controller_problems, Instant now) {
   const LeaderTerm* term = controller.term(now);
   const ControllerState summary = controller.state();
   Exposition out;
@@ -235,6 +236,8 @@ std::string write_metrics(Controller& controller, const Settings& settings, Inst
              controller.store_health().ok());
   if (!summary.serving) return out.take();
   out.single("controller_epoch", "Rises with every restart or takeover.", term->config().epoch());
+  out.single("controller_problems", "Standbys that could not take over, and a second leader.",
+             static_cast<double>(controller_problems));
   out.single("protocol_version", "The version that the fabric speaks.", term->config().protocol);
   out.single("members", "Hosts that have joined.", summary.members);
   out.single("members_in_sync", "Members that hold the newest path set.", summary.hosts_in_sync);

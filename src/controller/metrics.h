@@ -7,7 +7,8 @@
 namespace weft {
 
 // In Prometheus's text format. A standby has only the controller's own metrics.
-std::string write_metrics(Controller& controller, const Settings& settings, Instant now);
+std::string write_metrics(Controller& controller, const Settings& settings,
+                          size_t controller_problems, Instant now);
 
 // A fabric of 16,384 hosts has half a million counters of links and hosts, which are too many for
 // one scrape. So those of a large fabric are only in these parts, which are otherwise empty.

@@ -121,7 +121,7 @@ std::string OperatorApi::metrics(std::optional<size_t> part) {
   std::string text;
   driver_.visit([&](Controller& controller, Instant now) {
     text = part ? write_metrics_part(controller, *part, now)
-                : write_metrics(controller, settings(), now);
+                : write_metrics(controller, settings(), standbys_.problems().size(), now);
   });
   return text;
 }
@@ -131,6 +131,7 @@ bool OperatorApi::is_watching() const {
 }
 
 void OperatorApi::refresh_for_status() {
+  standbys_.refresh();
   // A load is the difference between two reports, and it takes three to call a link slow.
   for (int earlier = 0; earlier < 2 && !is_watching(); ++earlier) {
     refresh();
@@ -150,6 +151,7 @@ Result<json> OperatorApi::status(bool fresh, Asker asker, std::optional<LeafRang
     return Status();
   });
   if (!leads) return leads.error();
+  for (const json& problem : standbys_.problems()) view["problems"].push_back(problem);
   if (asker == Asker::kStranger) hide_file_names(view);
   view["controller"] = state();
   view["controller"]["telemetry"] = is_watching();
@@ -226,6 +228,7 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
                                                                         settings().shape);
   };
   if (const Result<std::vector<Drain>> drains = parse(); !drains) return drains.error();
+  if (const Status alone = standbys_.check_leads_alone(); !alone) return alone.error();
   // Which paths remain depends on what has failed.
   if (request.drained && !request.force) refresh();
 
@@ -310,6 +313,7 @@ Status OperatorApi::await_hosts(const CablingRequest& request, const Topology& n
 }
 
 Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
+  if (const Status alone = standbys_.check_leads_alone(); !alone) return alone.error();
   // Which hosts are running, and which paths remain, must be known afresh. They answer while the
   // file is being read.
   const std::vector<NodeId> asked = request.force ? std::vector<NodeId>() : ask_for_reports();

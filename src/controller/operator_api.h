@@ -6,6 +6,7 @@
 
 #include "controller/api.h"
 #include "controller/controller_driver.h"
+#include "controller/standby_watch.h"
 #include "controller/throttle.h"
 
 namespace weft {
@@ -98,6 +99,7 @@ class OperatorApi {
   const Settings& settings() const { return driver_.cluster().settings(); }
 
   ControllerDriver& driver_;
+  StandbyWatch standbys_{driver_};
   Throttle strangers_refreshes_{1s};
   Throttle strangers_traces_{50ms};
 

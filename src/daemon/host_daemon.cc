@@ -96,14 +96,7 @@ Instant HostDaemon::poll() {
     if (devices_.nics[port]->is_backed_up()) host_.note_link_backed_up(port, loop_.now());
     if (devices_.nics[port]->is_dark()) host_.note_darkness(port, loop_.now());
   }
-  const auto is_cabled = [this](HostId host) {
-    for (Port port = 0; port < std::ssize(devices_.nics); ++port) {
-      if (host_.path_set(port).leaf_of[host] != kNoLeaf) return true;
-    }
-    return false;
-  };
-  if (devices_.joining != nullptr && host_.is_ready() &&
-      devices_.joining->note_members(host_.path_set().members, is_cabled)) {
+  if (devices_.joining != nullptr && devices_.joining->advance(host_, loop_.now())) {
     devices_.joining = nullptr;
   }
   clients_->deliver_completions(loop_.now());
@@ -135,7 +128,6 @@ void HostDaemon::receive_control(const ControlMessage& message) {
     return devices_.send_control(devices_.responder->answer(message));
   }
   if (keys_.refresh()) host_.set_key_fingerprint(keys_.keys().fingerprint());
-  if (devices_.joining != nullptr) devices_.joining->note_message(message);
   const bool was_admissible = host_.admissibility().ok();
   host_.receive_control(message, loop_.now());
   if (was_admissible) log_if_refused(host_);

@@ -1,31 +1,28 @@
 #pragma once
 
+#include <atomic>
 #include <future>
+#include <memory>
 
 #include "config/disk_claim.h"
-#include "core/wire/control_message.h"
 
 namespace weft {
+
+class Host;
 
 // Tells a host's disk when the rest of the fabric has borne out this machine's `salt` and `id`.
 class Joining {
  public:
-  explicit Joining(const Cluster& cluster);
-
   // To be called once. The result is for the disk's thread, and gives false once this object has
   // gone.
   AwaitFabric waiter();
 
-  void note_message(const ControlMessage& message);
-
-  // Those of the host's path set. Returns whether the wait is over, after which it must not be
-  // called. This machine's plan may list hosts that the cabling in force no longer has.
-  bool note_members(const Bitmap& members, const std::function<bool(HostId)>& is_cabled);
+  // Returns whether the disk has asked and been answered, after which it must not be called.
+  bool advance(Host& host, Instant now);
 
  private:
-  Bitmap awaited_hosts_;
-  uint64_t fabric_id_;
-  bool awaits_controller_;
+  std::shared_ptr<std::atomic<bool>> is_awaited_ = std::make_shared<std::atomic<bool>>(false);
+  bool has_asked_ = false;
   std::promise<void> joined_;
 };
 

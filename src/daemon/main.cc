@@ -5,6 +5,7 @@
 #include "daemon/bypass/dpdk_ports.h"
 #include "daemon/host_daemon.h"
 #include "daemon/native/native_nic.h"
+#include "daemon/restored_receipts.h"
 #include "daemon/sharing.h"
 #include "daemon/udp/udp_nic.h"
 #include "daemon/verdict_logger.h"
@@ -84,6 +85,7 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
 
   while (!loop.is_stopped()) loop.run_once((*daemon)->poll());
   if (outcome) (*daemon)->prepare_to_end();
+  stamp_received_folders(*disk->disk, cluster.state_directory(self));
   return outcome;
 }
 

@@ -12,6 +12,7 @@
 #include "daemon/clients/closer_process.h"
 #include "daemon/clients/lasting_watches.h"
 #include "daemon/clients/memory_ledger.h"
+#include "daemon/restored_receipts.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
 
@@ -91,7 +92,7 @@ uint64_t read_hosts_fabric_id(const fs::path& state) {
 
 Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
                               const std::function<void(const Error&)>& on_refusal) {
-  Joining joining(cluster);
+  Joining joining;
   const AwaitFabric await_fabric = joining.waiter();
   auto disk = open_directory_disk(
       cluster.state_directory(host), [&cluster, host, await_fabric, on_refusal] {
@@ -101,6 +102,7 @@ Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
         if (prepared && cluster.plan().is_shared) {
           prepared = share_state_directory(cluster.state_directory(host));
         }
+        if (prepared) prepared = check_restored_receipts(cluster.state_directory(host));
         if (!prepared && on_refusal) on_refusal(prepared.error());
         return prepared;
       });

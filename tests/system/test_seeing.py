@@ -80,6 +80,11 @@ def test_the_page_calls_nothing_well_for_which_status_fails(fabric: Fabric, brow
         status["controller"] = sound | change
         browser.goto(page_of(fabric))
         expect(browser.locator("#verdict")).to_have_text(verdict)
+    status["controller"] = sound
+    for of_tenants, verdict in (1, "2 failed sends"), (3, "All is well"):
+        status["failed_sends"] = {"host0": {"count": 3, "of_tenants": of_tenants, "latest": []}}
+        browser.goto(page_of(fabric))
+        expect(browser.locator("#verdict")).to_have_text(verdict)
 
 
 def test_a_click_shows_history_and_evidence_and_a_drain_hides_no_failure(fabric, browser, monkeypatch):

@@ -1,7 +1,10 @@
 """A machine that has the fabric's key, but another `id` or `salt`, takes no part and undoes nothing."""
+import json
 import random
 import re
 import shutil
+import signal
+import socket
 import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -10,7 +13,7 @@ import pytest
 
 from fabrics import PATIENCE, Fabric, wait_for
 from halls import SMALL_ROOM, Hall, loopback, split_off_switches, start, stop, wait_for_hosts
-from operating import status_of
+from operating import page_of, request, status_of
 from test_controller import etcd, run_etcd  # noqa: F401
 from test_keys_and_upgrades import NODES, Machines, machines  # noqa: F401
 from test_old_records import cables, hall  # noqa: F401
@@ -210,6 +213,26 @@ def test_two_leaders_are_named_and_given_no_order(etcd: subprocess.Popen, other_
     wait_for(lambda: "both lead" in str(status_of(fabric)), "the two to be named")
     assert "both lead" in fabric.run("drain", "spine0", status=1).stderr
 
+    page = page_of(fabric)
+    wait_for(lambda: "both lead" in request(page + "api/status")[1], "the page to name them")
+    assert "weft_controller_problems 1" in request(page + "metrics")[1]
+    bearer = {"Authorization": "Bearer " + (fabric.directory / "token").read_text().strip()}
+    assert request(page + "api/drain", b'{"target": "spine0"}', bearer)[0] == 409
+
+
+def test_the_api_and_the_command_name_a_dead_standby_alike(etcd: subprocess.Popen, make_fabric: Callable[..., Fabric]) -> None:
+    def problems_in(text: str) -> list[tuple[str, str]]:
+        return [(problem["kind"], problem["subject"]) for problem in json.loads(text).get("problems", [])]
+
+    fabric = make_fabric("--etcd", etcd.url, "--controllers", 2)
+    fabric.run("fault", "kill", "controller1")
+    wait_for(lambda: status_of(fabric)["controller"]["name"] == "controller", "the other to lead")
+    page, dead = page_of(fabric), ("idle_controller", "controller1")
+    wait_for(lambda: dead in problems_in(request(page + "api/status")[1]), "the page to name it")
+    assert problems_in(fabric.run("status", "--json", status=1).stdout).count(dead) == 1
+    fabric.run("fault", "heal")
+    wait_for(lambda: "weft_controller_problems 0" in request(page + "metrics")[1], "its return")
+
 
 def test_fabrics_that_differ_in_their_salts_have_their_own_records_in_etcd(etcd: subprocess.Popen,
                                                                            make_fabric: Callable[..., Fabric]) -> None:
@@ -315,6 +338,11 @@ def test_a_daemon_whose_folder_is_refused_late_exits_and_says_why(machines: Mach
     assert "records of two fabrics" in machines.log("host1")
 
 
+def takes_clients(path: Path) -> bool:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as client:
+        return client.connect_ex(str(path)) == 0
+
+
 def restart_with_salt(machines: Machines, salt: str, nodes: list[str]) -> None:
     for node in nodes:
         (machines.files(node) / "salt").touch(0o600)
@@ -323,6 +351,7 @@ def restart_with_salt(machines: Machines, salt: str, nodes: list[str]) -> None:
         machines.start(node)
     for node in nodes:
         wait_for(lambda: "event=started" in machines.log(node), "its start")  # noqa: B023
+        wait_for(lambda: node == "controller" or takes_clients(machines.fabric.directory / node / "socket"), "its socket")  # noqa: B023
 
 
 def serves(machines: Machines) -> bool:
@@ -348,6 +377,58 @@ def test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it(mach
     stop(machines.processes["host3"])
     restart_with_salt(machines, earlier, ["controller"])
     assert serves(machines)
+
+
+def test_hosts_do_not_return_to_an_earlier_fabric_on_the_word_of_its_record(machines: Machines, tmp_path: Path) -> None:
+    fabric, controller = machines.fabric, machines.fabric.directory / "controller"
+    earlier = (fabric.directory / "salt").read_text()
+    restart_with_salt(machines, earlier, NODES)
+    send(fabric, "first")
+    machines.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4)
+    stop(machines.processes["controller"])
+    shutil.copytree(controller / "state", tmp_path / "backup")
+    restart_with_salt(machines, "ab" * 32, NODES)
+    send(fabric, "second")
+
+    # It has the earlier record and no note of having left it, as with etcd and a new disk.
+    for node in NODES[:3]:
+        stop(machines.processes[node])
+    shutil.rmtree(controller)
+    shutil.copytree(tmp_path / "backup", controller / "state")
+    restart_with_salt(machines, earlier, NODES[:3])
+    machines.wait_for(lambda status: status["controller"]["serving"] and status["fabric"]["hosts_answering"] == 2)
+    refused = fabric.run("send", __file__, "--as", "weights", "--from", "host0", "--to", "host1", "--timeout", "500ms", status=1)
+    assert "another `salt`" in refused.stderr
+    assert fabric.received(1, "weights").read_text() == "second"
+    machines.wait_for_problem("mismatch", "host1", "2 have not answered so, such as host2")
+
+    restart_with_salt(machines, earlier, NODES[3:])
+    machines.wait_until_well()
+    send(fabric, "fourth", name="other")
+    assert fabric.received(1, "weights").read_text() == "first"
+
+
+@pytest.mark.parametrize("has_run_before", [False, True])
+def test_a_send_that_is_lost_while_its_host_doubts_its_salt_is_reported(machines: Machines, has_run_before: bool) -> None:
+    fabric, new = machines.fabric, (machines.fabric.directory / "salt").read_text()
+    for number, salt in enumerate([new, "ab" * 32] if has_run_before else ["ab" * 32]):
+        restart_with_salt(machines, salt, NODES)
+        send(fabric, f"step{number}")
+    restart_with_salt(machines, new, ["host0"])
+    wait_for(lambda: "fabric_in_doubt" in machines.log("host0"), "its doubt")
+    intents = fabric.directory / "host0/state/intents"
+    earlier = set(intents.glob("*/*"))
+    sender = fabric.start("send", __file__, "--as", "lost", "--from", "host0", "--to", "host1", "--timeout", "10s")
+    wait_for(lambda: any(path.stat().st_size for path in set(intents.glob("*/*")) - earlier), "its intent")
+    for process in machines.processes["host0"], sender:  # As in a power cut, which also takes the notes.
+        process.send_signal(signal.SIGSTOP)
+    for process in machines.processes["host0"], sender:
+        process.kill()
+        process.wait()
+    shutil.rmtree(fabric.directory / "host0/aborts", ignore_errors=True)
+    restart_with_salt(machines, new, NODES)
+    send(fabric, "after")
+    machines.wait_for(lambda status: "cannot send lost" in str(status["failed_sends"]))
 
 
 def test_a_key_that_was_replaced_under_running_nodes_excuses_no_wrong_salt(machines: Machines) -> None:

@@ -1,5 +1,6 @@
 #include "daemon/bypass/dpdk_ports.h"
 #include "daemon/host_daemon.h"
+#include "daemon/restored_receipts.h"
 #include "daemon/sharing.h"
 #include "lab/testbed/kernel/kernel_fabric.h"
 #include "lab/testbed/nodes/metered_nic.h"
@@ -131,6 +132,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
     node.publish(host.is_ready() ? host.members() : 0, host.counters());
   } while (node.wait(deadline));
   daemon.prepare_to_end();
+  stamp_received_folders(*state->disk, cluster.state_directory(self));
   return {};
 }
 

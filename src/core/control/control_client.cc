@@ -108,6 +108,11 @@ void ControlClient::expect_plan(std::string plan) {
   if (auto held = HeldPlan::read(std::move(plan), shape_, *plan_)) plan_ = std::move(held);
 }
 
+void ControlClient::doubt_fabric(Instant now) {
+  doubts_fabric_ = true;
+  next_hello_ = now;
+}
+
 void ControlClient::receive(const ControlMessage& message, Reporter& reporter, Instant now) {
   const NodeId from = message.from;
   const bool is_from_peer = from.is_host() && shape_.contains(from);
@@ -119,6 +124,11 @@ void ControlClient::receive(const ControlMessage& message, Reporter& reporter, I
   }
   // Only a controller can find out the fabric of a peer that names none.
   if (is_from_peer && !envelope->has_fabric_id() && fabric_.id != 0) return;
+  // A controller that names no fabric admits any host.
+  if (!is_from_peer && envelope->poll().every_host_agrees() &&
+      envelope->poll().incarnation() == incarnation_ && envelope->fabric_id() == fabric_.id) {
+    doubts_fabric_ = false;
+  }
   if (envelope->has_dismissal()) take_dismissal(envelope->dismissal());
   if (envelope->has_page()) add_page(envelope->page());
   if (envelope->has_poll() && !is_from_peer) answer(envelope->poll(), from, reporter, now);
@@ -145,7 +155,7 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, Reporter& re
       has_changes_ |= !std::exchange(is_admitted_, true);
       if (overlooked_) {
         overlooked_->show_to = term_of(controller, poll.serial());
-      } else {
+      } else if (!doubts_fabric_) {
         next_hello_ = kNever;
       }
     }
@@ -156,6 +166,7 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, Reporter& re
   answer.set_serial(poll.serial());
   answer.set_incarnation(incarnation_);
   answer.set_host_key(key_);
+  answer.set_doubts_fabric(doubts_fabric_);
   answer.set_version(config_.version);
   write_protocols(protocols_, *answer.mutable_protocols());
   answer.set_plan_digest(plan_->digest);

@@ -83,6 +83,11 @@ class ControlClient {
   // goes to it as well.
   void suggest_peer(HostId peer) { suggested_peer_ = peer; }
 
+  // For a host that may have a wrong `salt` or `id`. The doubt lasts until a controller has heard
+  // every host under the same two. A list of members shows nothing, since it may be an old one.
+  void doubt_fabric(Instant now);
+  bool doubts_fabric() const { return doubts_fabric_; }
+
  private:
   void answer(const pb::Poll& poll, NodeId controller, Reporter& reporter, Instant now);
   void show_config(const pb::Poll& poll, NodeId controller, pb::Answer& answer, Instant now);
@@ -126,6 +131,7 @@ class ControlClient {
   FabricConfig config_;
   std::shared_ptr<const HeldPlan> plan_ = std::make_shared<HeldPlan>();
   bool has_changes_ = false;
+  bool doubts_fabric_ = false;
 
   FabricConfig offered_;  // Newer than `config_` while its plan is on the way.
   PlanAssembler arriving_;

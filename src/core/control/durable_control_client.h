@@ -44,6 +44,11 @@ class DurableControlClient {
   std::optional<ControlMessage> take_message() { return client_.take_message(); }
   void expect_plan(std::string plan) { client_.expect_plan(std::move(plan)); }
   void suggest_peer(HostId peer) { client_.suggest_peer(peer); }
+  void doubt_fabric(Instant now) {
+    client_.doubt_fabric(now);
+    deadline_ = now;
+  }
+  bool doubts_fabric() const { return client_.doubts_fabric(); }
   const Status& admissibility() const { return client_.admissibility(); }
   const std::vector<HostId>& refused_hosts() const { return client_.refused_hosts(); }
   Instant deadline() const { return deadline_; }

@@ -5,6 +5,16 @@
 namespace weft {
 namespace {
 
+std::string describe_doubt(const std::set<NodeId>& roll) {
+  return fmt::format(
+      "last ran with another `salt` or `id`, and sends and receives no file until a controller has "
+      "heard every host with its present two{}. If those are wrong, put the right files back. If "
+      "some host cannot start, move this one's state directory away. Then restart it",
+      roll.empty() ? ""
+                   : fmt::format(": {} have not answered so, such as {}", roll.size(),
+                                 roll.begin()->name()));
+}
+
 std::string compare_files(const WrittenSettings& ours, const pb::Telemetry& telemetry) {
   std::vector<std::string> differences;
   for (const pb::Telemetry::Setting& theirs : telemetry.settings()) {
@@ -40,6 +50,7 @@ std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) 
     return fmt::format("is refused: it speaks {}, and the fabric {}. Install a release that can",
                        state.protocols.text(), term.poller().acceptable_protocols().text());
   }
+  if (state.doubt != PollState::Doubt::kNone) return describe_doubt(term.poller().roll());
   const pb::Telemetry& report = term.telemetry().node(host).telemetry;
   const std::string differences = compare_files(term.written_settings(), report);
   if (differences.empty()) return {};

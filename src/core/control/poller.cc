@@ -54,9 +54,13 @@ void Poller::set_hosts(std::vector<NodeId> hosts, Instant now) {
           turn++, hosts.size() / kHostsPerLinkReport, hosts.size(), /*is_brief=*/true);
     }
     yet_to_show_config_.insert(node);
+    if (!roll_.empty()) roll_.insert(node);
     schedule(node, now);
   }
   hosts_ = std::move(hosts);
+  for (const NodeId node : std::set(roll_)) {
+    if (!std::ranges::binary_search(hosts_, node)) strike_off_roll(node, now);
+  }
 }
 
 void Poller::receive_page(NodeId node, const pb::PlanPage& page) {
@@ -106,6 +110,7 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
       answer.has_host_key() && answer.host_key() != publisher_.topology().label_of(node).key();
   if (state.heard && can_join(node)) publisher_.admit(node.index());
   choose_protocol();
+  follow_doubt(node, answer, now);
   if (!state.protocols.overlaps(acceptable_protocols())) refused_.insert(node);
   const bool needs_fuller_report = answer.telemetry().scope().is_brief() && state.wanted_report &&
                                    !state.wanted_report->is_brief;
@@ -134,7 +139,33 @@ void Poller::set_incarnation(NodeId node, uint64_t incarnation) {
   states_[node.index()].incarnation = incarnation;
   states_[node.index()].serial_at_incarnation = serial_;
   states_[node.index()].traffic_seen = 0;
+  states_[node.index()].doubt = PollState::Doubt::kNone;
   set_heard(node, false);
+}
+
+// Earlier answers do not count: those hosts may have left for another fabric since. Hosts that
+// doubt at the same time share one roll, so a new fabric costs each host one more poll.
+void Poller::follow_doubt(NodeId node, const pb::Answer& answer, Instant now) {
+  PollState& state = states_[node.index()];
+  if (!answer.doubts_fabric()) {
+    state.doubt = PollState::Doubt::kNone;
+  } else if (state.doubt == PollState::Doubt::kNone) {
+    state.doubt = PollState::Doubt::kAwaitsRoll;
+    if (roll_.empty()) {
+      roll_.insert(hosts_.begin(), hosts_.end());
+      distribute(now);
+    }
+  }
+  if (!state.is_another_host) strike_off_roll(node, now);
+}
+
+void Poller::strike_off_roll(NodeId node, Instant now) {
+  if (roll_.erase(node) == 0 || !roll_.empty()) return;
+  for (const NodeId host : hosts_) {
+    PollState::Doubt& doubt = states_[host.index()].doubt;
+    if (doubt == PollState::Doubt::kAwaitsRoll) doubt = PollState::Doubt::kIsBorneOut;
+  }
+  distribute(now);
 }
 
 void Poller::take_copy(NodeId node, const std::optional<FabricConfig>& copy) {
@@ -151,6 +182,7 @@ void Poller::note_mismatch(NodeId node, std::string how, Instant now) {
   Liveness& liveness = states_[node.index()].liveness;
   liveness.mismatch = std::move(how);
   liveness.mismatch_at = now;
+  if (!roll_.empty() && roll_.insert(node).second) poll_soon(node, now);
 }
 
 ProtocolRange Poller::acceptable_protocols() const {
@@ -201,7 +233,13 @@ bool Poller::can_update(NodeId node) const {
   const PollState& state = states_[node.index()];
   return state.heard && can_join(node) && config.version != 0 && state.version <= config.version &&
          config.has_member(node.index()) && config.plan_digest == publisher_.draft().plan_digest &&
-         !publisher_.has_losers_to_keep();
+         !publisher_.has_losers_to_keep() && state.doubt != PollState::Doubt::kAwaitsRoll;
+}
+
+bool Poller::needs_config(NodeId node) const {
+  const PollState& state = states_[node.index()];
+  return can_update(node) &&
+         (state.owed_config || state.doubt == PollState::Doubt::kIsBorneOut || !is_in_sync(node));
 }
 
 bool Poller::needs_poll(NodeId node) const {
@@ -209,10 +247,10 @@ bool Poller::needs_poll(NodeId node) const {
   // Even a host that seems never to have joined is polled until it answers. This controller may
   // have lost its disk, and a host that an earlier one admitted will not say hello again.
   if (!state.heard) return true;
-  if (state.wanted_report || state.trace_to_leaf) return true;
+  if (state.wanted_report || state.trace_to_leaf || roll_.contains(node)) return true;
   // It was refused, and the fabric has since come to speak its protocol.
   if (can_join(node) && !publisher_.draft().has_member(node.index())) return true;
-  return can_update(node) && (state.owed_config || !is_in_sync(node));
+  return needs_config(node);
 }
 
 Instant Poller::deadline() const {
@@ -259,7 +297,8 @@ void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
   }
   int packets = ask_for_report(state, poll);
   if (state.trace_to_leaf) poll.set_trace_to_leaf(*state.trace_to_leaf);
-  if (can_update(node) && (state.owed_config || !is_in_sync(node))) {
+  if (needs_config(node)) {
+    poll.set_every_host_agrees(state.doubt == PollState::Doubt::kIsBorneOut);
     packets += offer_config(node, poll, outbox);
   }
   outbox.push(wrap(envelope, self_, node));

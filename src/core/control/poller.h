@@ -28,6 +28,10 @@ struct PollState {
   bool is_another_host = false;  // By who it says that it is.
   Liveness liveness;
 
+  // Of a host that doubts its `salt` or `id`. It gets no config until all have answered the roll.
+  enum class Doubt : uint8_t { kNone, kAwaitsRoll, kIsBorneOut };
+  Doubt doubt = Doubt::kNone;
+
   bool owed_config = false;        // It has said hello, and will go on until it is sent one.
   bool has_other_cabling = false;  // It is not heard until the publisher has that.
   std::optional<ReportRequest> wanted_report;
@@ -89,6 +93,9 @@ class Poller {
 
   const std::set<NodeId>& yet_to_show_config() const { return yet_to_show_config_; }
 
+  // Those that have yet to answer since a host said that it doubts its `salt` or `id`.
+  const std::set<NodeId>& roll() const { return roll_; }
+
   // How many hosts had a copy from an earlier term when they first showed their config.
   int copies_found() const { return copies_found_; }
 
@@ -97,8 +104,11 @@ class Poller {
  private:
   void set_incarnation(NodeId node, uint64_t incarnation);
   void take_copy(NodeId node, const std::optional<FabricConfig>& copy);
+  void follow_doubt(NodeId node, const pb::Answer& answer, Instant now);
+  void strike_off_roll(NodeId node, Instant now);
   void choose_protocol();
   bool can_update(NodeId node) const;
+  bool needs_config(NodeId node) const;
   bool needs_poll(NodeId node) const;
   void send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox);
   int ask_for_report(const PollState& state, pb::Poll& poll) const;
@@ -119,6 +129,7 @@ class Poller {
   std::set<std::pair<Instant, NodeId>> poll_queue_;
   std::set<NodeId> refused_;  // For the protocols that they speak.
   std::set<NodeId> yet_to_show_config_;
+  std::set<NodeId> roll_;
   size_t last_laggard_ = 0;  // In `hosts_`: it last kept the fabric from a newer protocol.
   PollWindow window_;
   Instant next_burst_;

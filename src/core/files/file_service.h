@@ -95,6 +95,8 @@ class FileService {
 
   std::optional<HostKey> key_of(HostId host) const;  // By the present plan.
 
+  void note_disk_awaits_fabric() { loader_.note_disk_awaits_fabric(); }
+
  private:
   using FileQueryKey = std::pair<TransferId, FileAction>;
 

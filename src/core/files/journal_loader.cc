@@ -102,8 +102,11 @@ std::vector<JournalLoader::EndedSend> JournalLoader::take_lapses(Instant now) {
   std::erase_if(sends_, [&](const Send& send) {
     const bool goes_along = !send.request.has_waiter() && failed.contains(send.request.id);
     if (now < deadline_of(send) && !goes_along) return false;
-    const std::string message = fmt::format("{} cannot send {}: its disk does not respond",
-                                            host_name(self_), send.request.source);
+    const std::string message =
+        fmt::format("{} cannot send {}: {}", host_name(self_), send.request.source,
+                    awaits_fabric_ ? "it last ran with another `salt` or `id`, and waits for every "
+                                     "host to have its present two; see `weft status`"
+                                   : "its disk does not respond");
     lapses.push_back({send.request, {ErrorCode::kTimedOut, message, self_}});
     return true;
   });

@@ -45,6 +45,9 @@ class JournalLoader {
   std::vector<EndedSend> take_lapses(Instant now);
   std::vector<EndedSend> abandon(const FileCompletion& cancellation, HostId receiver);
 
+  // Only changes what the lapses say.
+  void note_disk_awaits_fabric() { awaits_fabric_ = true; }
+
  private:
   struct Send {
     FileRequest request;
@@ -57,6 +60,7 @@ class JournalLoader {
   DiskTaskOf<Journals> task_;
   Instant last_progress_;
   std::vector<Send> sends_;
+  bool awaits_fabric_ = false;
 };
 
 }  // namespace weft

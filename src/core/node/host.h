@@ -79,6 +79,13 @@ class Host : private Reporter {
   std::optional<ControlMessage> take_control();
   void expect_plan(std::string plan) { control_.expect_plan(std::move(plan)); }
 
+  // See ControlClient::doubt_fabric().
+  void doubt_fabric(Instant now) {
+    control_.doubt_fabric(now);
+    files_.note_disk_awaits_fabric();
+  }
+  bool doubts_fabric() const { return control_.doubts_fabric(); }
+
   // Names the state that the next packets will need, unless it has more streams than that.
   void prefetch(Prefetcher& prefetcher, size_t most_streams) const;
 

@@ -1,0 +1,77 @@
+"""A backup of a running receiver is taken one folder after another, and its restore confirms no file that it lacks."""
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from fabrics import Fabric, wait_for
+
+
+def send(fabric: Fabric, step: str, name: str, status: int = 0) -> str:
+    source = fabric.directory.with_name(step)
+    source.write_text(step)
+    done = fabric.run("send", source, "--as", name, "--id", step, "--from", "host0", "--to", "host1", "--timeout", "100s", status=status)
+    return done.stdout + done.stderr
+
+
+def copy(tool: str, entries: list[Path], to: Path) -> None:
+    to.mkdir(0o700, exist_ok=True)
+    if tool == "cp":
+        subprocess.run(["cp", "-a", *entries, to], check=True)
+    else:
+        packed = subprocess.run(["tar", "c", "-C", entries[0].parent, *(entry.name for entry in entries)], check=True, capture_output=True)
+        subprocess.run(["tar", "x", "-C", to], input=packed.stdout, check=True)
+
+
+@pytest.mark.parametrize("tool, is_touched_first", [("cp", False), ("tar", False), ("cp", True)])
+def test_a_restored_receiver_confirms_no_file_that_its_backup_missed(fabric: Fabric, tmp_path: Path, tool: str, is_touched_first: bool) -> None:
+    state, backup = fabric.directory / "host1/state", tmp_path / "backup"
+    kept, missed = {"step1": "weights", "step2": "own/last", "step3": "queue/next"}, {"step4": "weights", "step5": "new/deep", "step6": "plain"}
+    for step, name in kept.items():
+        send(fabric, step, name)
+    time.sleep(1.1)  # tar keeps only seconds.
+    fabric.received(1, "queue/next").unlink()
+    copy(tool, [state / "received"], backup)
+    for step, name in missed.items():
+        send(fabric, step, name)
+    fabric.run("fault", "kill", "host1")
+    copy(tool, [entry for entry in state.iterdir() if entry.name != "received"], backup)
+
+    shutil.rmtree(state)
+    copy(tool, list(backup.iterdir()), state)
+    if is_touched_first:
+        time.sleep(0.05)
+        fabric.received(1, "other").touch()
+    for _ in range(2):
+        fabric.run("fault", "heal")
+        for step, name in missed.items():
+            assert "new identity" in send(fabric, step, name, status=1)
+        for step, name in kept.items():
+            send(fabric, step, name)
+        assert fabric.received(1, "weights").read_text() == "step1" and not fabric.received(1, "queue/next").exists()
+        fabric.run("fault", "kill", "host1")
+    fabric.run("fault", "heal")
+    send(fabric, "step7", "weights")
+    assert fabric.received(1, "weights").read_text() == "step7"
+
+
+def test_a_copy_of_a_stopped_receiver_doubts_no_file_that_was_consumed_at_once(fabric: Fabric, tmp_path: Path) -> None:
+    state = fabric.directory / "host1/state"
+    send(fabric, "step1", "queue/next")
+    fabric.received(1, "queue/next").unlink()
+    before_its_record = min(record.stat().st_mtime_ns for record in state.glob("transfers/records/*")) - 1
+    os.utime(state / "received/queue", ns=(before_its_record, before_its_record))
+    time.sleep(0.05)
+    daemon = fabric.pid("host1")
+    os.kill(daemon, signal.SIGTERM)  # As its service does. `weft down` kills.
+    wait_for(lambda: fabric.pid("host1") != daemon, "its end")
+    fabric.run("down")
+    shutil.move(state, tmp_path / "old")
+    copy("cp", list((tmp_path / "old").iterdir()), state)
+    fabric.up()
+    send(fabric, "step1", "queue/next")
+    assert not fabric.received(1, "queue/next").exists()
