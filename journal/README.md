@@ -686,3 +686,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [After a restore, a send was answered "saved" and its file was not there](live-backup-confirms-a-missing-file.md)
 - [A send that was lost while its host doubted its `salt` was never reported](send-during-a-doubt-is-unreported.md)
 - [With two leaders, or a dead standby, the page said "All is well"](page-misses-two-leaders.md)
+- [Survivors voted out sound hosts, and kept the faulty one](survivors-keep-the-faulty-host.md)
+- [A link that closed a lane's port went unnamed](closed-lane-goes-unnamed.md)
+- [A file between hosts with different payloads blamed the receiver's disk](other-payload-blames-the-disk.md)
+- [A link whose MTU had been wrong stayed out for two minutes](healed-mtu-stays-out.md)

@@ -79,7 +79,7 @@ std::optional<Suspect> Slot::suspect() const {
   const uint32_t word = suspect_;
   const Suspect suspect{static_cast<HostId>(word), static_cast<Symptom>(word >> 16),
                         suspect_lasted_ms_.load() * 1ms};
-  const bool is_valid = suspect.lasted > 0s && suspect.symptom <= Symptom::kRestarting;
+  const bool is_valid = suspect.lasted > 0s && suspect.symptom <= kLastSymptom;
   return is_valid ? std::optional(suspect) : std::nullopt;
 }
 

@@ -66,6 +66,11 @@ Instant FileStream::line_moved_at() const {
   return line.streams >= kFewestInALine ? line.moved_at : kNoProgress;
 }
 
+bool FileStream::does_peer_disagree() const {
+  const Operation* operation = group_ ? context_.transport.find({*group_, kFileSequence}) : nullptr;
+  return operation != nullptr && operation->awaited_peers()[peer_].disagrees;
+}
+
 void FileStream::storage_advanced(Instant now) {
   if (group_) context_.transport.storage_advanced({*group_, kFileSequence}, now);
 }

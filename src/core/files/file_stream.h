@@ -36,6 +36,8 @@ class FileStream {
   // the link from them all.
   Instant line_moved_at() const;
 
+  bool does_peer_disagree() const;  // About the slots of the running stream.
+
   bool is_running(GroupId group) const { return group_ == group; }
   bool is_running() const { return group_.has_value(); }
 

@@ -140,7 +140,9 @@ uint64_t IncomingFile::attempt() const {
 
 // After a success the transport's completion record must stay, to repeat the last acknowledgement.
 void IncomingFile::stream_ended(const Completion& completion) {
-  if (!completion.status && stream_.is_running(completion.id.group)) stream_.stop();
+  if (completion.status || !stream_.is_running(completion.id.group)) return;
+  does_sender_disagree_ |= completion.status.error().code == ErrorCode::kMismatch;
+  stream_.stop();
 }
 
 void IncomingFile::advance(Instant now) {
@@ -197,6 +199,9 @@ Status IncomingFile::serve(Instant now) {
   if (file_.stage() != stage || file_.bytes_saved() != saved) last_change_ = now;
   if (file_.bytes_arrived() > std::exchange(arrived_, file_.bytes_arrived())) {
     stream_.note_advanced(now);
+    does_sender_disagree_ = false;
+  } else if (owes_answer_) {
+    does_sender_disagree_ |= stream_.does_peer_disagree();
   }
   if (file_.group() != group) {
     stream_.stop();
@@ -226,6 +231,8 @@ files::Answer IncomingFile::make_answer() const {
   if (file_.stage() != Stage::kConcluded) {
     answer.set_state(file_.stage() == Stage::kUnknown ? files::Answer::UNKNOWN
                                                       : files::Answer::RECEIVING);
+    // The stream's failure reaches the sender only by chance. Either host may yet be put right.
+    if (does_sender_disagree_) answer.set_error_code(static_cast<uint32_t>(ErrorCode::kMismatch));
   } else if (file_.outcome() == Journal::SAVED) {
     answer.set_state(files::Answer::SAVED);
   } else {

@@ -77,6 +77,7 @@ class IncomingFile {
   bool has_put_off_ = false;
   bool has_place_ = false;
   bool owes_answer_ = false;
+  bool does_sender_disagree_ = false;  // Since bytes last arrived.
   FileStream stream_;
 };
 

@@ -413,6 +413,7 @@ void OutgoingFile::wait_for_place(const files::Answer& answer) {
 
 void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   work_ahead_.reset();
+  does_receiver_disagree_ = answer.error_code() == static_cast<uint32_t>(ErrorCode::kMismatch);
   if (answer.saved() < progress_.bytes_saved) ++progress_.setbacks;
   note_lost_bytes(answer);
   if (answer.saved() != progress_.bytes_saved || progress_.phase == FilePhase::kOffering) {
@@ -528,6 +529,14 @@ Error OutgoingFile::explain_timeout(Duration timeout, Instant now) const {
   // The stream cannot see why the receiver grants no more bytes, so the receiver's answers say
   // whether its disk is the cause.
   const bool is_receivers_disk = !is_silent && receiver_waits_for_disk_since_ < now - timeout / 2;
+  if (does_receiver_disagree_ && !is_silent && !is_receivers_disk) {
+    return {
+        ErrorCode::kMismatch,
+        fmt::format("{} and {} cut {} into packets differently; use one cluster file, and so "
+                    "one payload, on every host",
+                    host_name(context_.self), host_name(receiver()), journal_.manifest().name()),
+        journal_.receiver()};
+  }
   // A stream that failed early in the wait, as when this daemon was paused, does not explain it.
   if (stream_error_ && stream_failed_at_ >= now - timeout / 2 && !is_receivers_disk) {
     if (stream_error_->code != ErrorCode::kPeerLost) return *stream_error_;

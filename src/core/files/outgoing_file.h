@@ -157,6 +157,7 @@ class OutgoingFile final : private Storage {
   std::optional<uint64_t> work_ahead_;  // Answer::work_done, while it waits for a place.
   std::optional<Error> stream_error_;   // Since the last progress.
   Instant stream_failed_at_;
+  bool does_receiver_disagree_ = false;  // By its last answer, about the stream's slots.
   uint64_t filling_ = 0;  // Stands for the receiver's incarnation and its attempt at the file.
   int redos_ = 0;         // Since more bytes were last saved.
   std::optional<FileCompletion> completion_;

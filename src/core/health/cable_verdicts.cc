@@ -29,6 +29,11 @@ constexpr int kFreshness = 100;
 // But full-size probes can take this many packets' time to meet a few losses of 2%.
 constexpr int kPacketsOfFreshness = 4000;
 
+// On a slow fabric the probes that rule out a loss of 1% take minutes, but a healed link is held
+// out for a minute at most. So a shorter run does after this time, if none was lost.
+constexpr Duration kLongestFlawlessRun = 30s;
+constexpr int kShortestFlawlessRun = 32;
+
 // The cable's own loop adds up the losses of both directions. So it may lose too much to be mild,
 // while neither direction loses enough to fail. A much longer run that has failed neither decides.
 bool is_mild(const LossDetector& detector) {
@@ -237,7 +242,12 @@ bool CableMonitor::has_recovered(Direction direction, Instant now) const {
   const OneWay& link = links_[direction];
   const LossDetector& detector = detectors_[link.state.spares_small_packets ? kFull : kSmall];
   const LossEvidence& cable = detector.evidence(Loops::kCable);
-  return ((cable.is_sound() && !cable.is_troubled()) || detector.evidence(direction).is_sound()) &&
+  const auto is_sound = [&](const LossEvidence& evidence) {
+    return evidence.is_sound() ||
+           (now >= link.since + kLongestFlawlessRun && !evidence.has_lost() &&
+            evidence.returned_in_a_row() >= kShortestFlawlessRun);
+  };
+  return ((is_sound(cable) && !cable.is_troubled()) || is_sound(detector.evidence(direction))) &&
          detectors_[kFull].crossed_at(direction) >= link.since && (!meter_ || meter_->is_over()) &&
          now >= link.since + map_.probation(link.state, timing_, link.since);
 }

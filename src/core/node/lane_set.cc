@@ -182,6 +182,16 @@ void LaneSet::set_driver_state(DriverState driver, Instant now) {
   }
 }
 
+std::vector<TroubledPath> LaneSet::troubled_paths(int plane) {
+  std::vector<TroubledPath> troubled;
+  for (Side& side : sides_) {
+    visit(side, [&](SideLane& lane) {
+      std::ranges::copy(lane.paths(plane).troubled_paths(), std::back_inserter(troubled));
+    });
+  }
+  return troubled;
+}
+
 TransportCounters LaneSet::counters() const {
   TransportCounters all = first_.counters();
   for (const Side& side : sides_) {

@@ -50,6 +50,9 @@ class LaneSet final : private SideLanes {
   // For the first lane, and those that share its driver and so its room.
   void set_driver_state(DriverState driver, Instant now);
 
+  // The side lanes', whose ports a link may treat otherwise than the first's.
+  std::vector<TroubledPath> troubled_paths(int plane);
+
   // Of all lanes, as last heard.
   TransportCounters counters() const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "core/control/messages.pb.h"
 #include "core/control/scoped_reports.h"
@@ -80,16 +81,20 @@ void report_losses(const std::vector<TroubledPath>& paths, size_t most, pb::Tele
 // Probes get `patience` to name the link itself.
 void report_silent_paths(HostId self, const std::vector<TroubledPath>& paths, Duration patience,
                          Instant now, pb::Telemetry& telemetry) {
+  std::set<std::vector<NodeId>> reported;  // Several lanes may have found one.
   for (const auto& [path, lost_packets, silence, to_host] : paths) {
     if (!silence || now - silence->first_seen < patience ||
         now - silence->last_seen > kSilenceIsNewsFor) {
       continue;
     }
     if (telemetry.silent_paths_size() == kMostSilentPaths) return;
+    std::vector<NodeId> nodes;
+    if (to_host) nodes.push_back(NodeId::host(self));
+    for (size_t hop = 0; hop < path.length(); ++hop) nodes.push_back(path.switches[hop]);
+    if (to_host) nodes.push_back(NodeId::host(*to_host));
+    if (!reported.insert(nodes).second) continue;
     pb::Telemetry::SilentPath& out = *telemetry.add_silent_paths();
-    if (to_host) out.add_switches(NodeId::host(self).bits());
-    for (size_t hop = 0; hop < path.length(); ++hop) out.add_switches(path.switches[hop].bits());
-    if (to_host) out.add_switches(NodeId::host(*to_host).bits());
+    for (const NodeId node : nodes) out.add_switches(node.bits());
   }
 }
 
@@ -161,10 +166,11 @@ void Host::report(pb::Telemetry& telemetry, Instant now) {
     cable.set_bytes_received(all.ports[port].bytes_received);
     report_backlog(ports_[port].backlog, cable);
     if (all.lost_packets == 0 && all.retransmitted_packets == 0) continue;
-    const std::vector<TroubledPath> troubled = paths.troubled_paths();
+    std::vector<TroubledPath> troubled = paths.troubled_paths();
     if (!telemetry.scope().is_brief()) {
       report_losses(troubled, kMostLossyLinks / steering_.size(), telemetry);
     }
+    std::ranges::copy(lanes_.troubled_paths(port), std::back_inserter(troubled));
     report_silent_paths(self_, troubled, timing_.idle_check, now, telemetry);
   }
   report_counters(all, telemetry);

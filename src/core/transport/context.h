@@ -52,6 +52,8 @@ struct Context {
 
   Forwarders forwarders;
 
+  Instant data_echoed_at = Instant::min();  // When the last that has come back was sent.
+
   Tickets tickets_given;  // By this lane's receivers.
   Tickets tickets_held;   // For its senders.
 

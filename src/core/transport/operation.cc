@@ -475,6 +475,7 @@ AwaitedPeers Operation::awaited_peers() const {
     for (const Receiver& receiver : slice.receivers_) {
       if (receiver.is_finished() || receiver.awaits_requesters()) continue;
       peers[receiver.peer()].owes_data = true;
+      peers[receiver.peer()].disagrees |= receiver.gets_other_payload();
     }
     for (const auto& sender : slice.senders_) {
       AwaitedPeer& peer = peers[sender->peer()];
@@ -482,6 +483,10 @@ AwaitedPeers Operation::awaited_peers() const {
       peer.ignores_opens |= sender->is_unanswered() || sender->is_unknown_there();
       peer.has_no_path |= sender->has_no_path();
       peer.lacks_data |= sender->has_data_outstanding();
+      if (sender->gets_nothing_through()) {
+        peer.gets_nothing = true;
+        peer.data_echoed_at = std::min(peer.data_echoed_at, slice.context_.data_echoed_at);
+      }
     }
   });
   peers.erase(context_.self);

@@ -23,6 +23,9 @@ constexpr Duration kLongestRound = 1s;
 constexpr int kRoundsBetweenWarnings = 2;
 constexpr int kRoundsOfAWarning = 4;
 
+// By then steering has found a way round most faults, or probes have named them.
+constexpr int kRoundsUntilDataEchoes = 2;
+
 // No fault that steering can mend keeps a host silent for so many round trips.
 constexpr int kRoundTripsUntilUnreachable = 100;
 
@@ -33,6 +36,11 @@ constexpr double kPatienceOfAWitness = 0.97;
 // News of progress is dated early by one query's trip at each host that passes it on, so a long
 // chain would cut a short timeout shorter. Hosts allow for that, by up to this part of the timeout.
 constexpr double kMostMisdating = 0.025;
+
+// A long queue looks the same, so these yield to any suspect that is known, and end no wait early.
+bool is_from_echoes(Symptom symptom) {
+  return symptom == Symptom::kDataNotEchoed || symptom == Symptom::kGetsNoData;
+}
 
 std::string but_first(HostId held_up, std::string_view why) {
   return fmt::format("; but first, {} is held up: {}", host_name(held_up), why);
@@ -137,6 +145,7 @@ Status QueueWatch::look(Operation& first, const QueueDeadline& deadline, Instant
   next_look_ = std::min(now + round(), now < name_at ? name_at : give_up_at);
   if (first.has_started()) {
     ask(first, awaited, now);
+    if (now == round_at_) test_own_data(first, awaited, now);
   }
   // Not with a round, which all hosts that stalled together have at once.
   if (is_witness && (now != round_at_ || between_queries() >= round())) {
@@ -201,7 +210,7 @@ void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, In
     Suspect& suspect = peer.evidence.suspect;
     suspect.host = suspect.symptom == Symptom::kDropsData
                        ? cable_that_drops_data(host).value_or(suspect.host)
-                       : host;
+                       : (suspect.symptom == Symptom::kDataNotEchoed ? self : host);
     inherit(peer.evidence);
     if (suspect.symptom == Symptom::kAbsent && suspect.lasted > 0s && first.request().on_absence) {
       first.request().on_absence(host, now);
@@ -251,7 +260,7 @@ std::optional<Symptom> QueueWatch::symptom_in_answers(HostId host,
     const bool is_cut = streams.has_no_path ||
                         (streams.lacks_data &&
                          !context_->steering.explain_cut(host, /*own_cable_works=*/true).empty());
-    return is_cut ? std::optional(Symptom::kNoPath) : std::nullopt;
+    return is_cut ? std::optional(Symptom::kNoPath) : symptom_in_echoes(streams);
   }
   if (streams.has_forgotten) {
     return Symptom::kLost;
@@ -259,7 +268,36 @@ std::optional<Symptom> QueueWatch::symptom_in_answers(HostId host,
   if (standing == Standing::kAbsent) {
     return Symptom::kAbsent;
   }
+  if (standing == Standing::kSucceeded) {
+    return symptom_in_echoes(streams);
+  }
   return standing == Standing::kBusy ? std::optional(Symptom::kBusy) : std::nullopt;
+}
+
+// Probes go by the priority class and the first lane, so no verdict tells which end is at fault.
+std::optional<Symptom> QueueWatch::symptom_in_echoes(const AwaitedPeer& streams) const {
+  if (!streams.gets_nothing || echoing_since_ > looked_at_ - between_queries()) {
+    return std::nullopt;
+  }
+  const Instant lately = std::max(echoing_since_, looked_at_ - kRoundsOfAWarning * round());
+  return streams.data_echoed_at >= lately ? Symptom::kGetsNoData : Symptom::kDataNotEchoed;
+}
+
+void QueueWatch::test_own_data(const Operation& first, const AwaitedPeers& awaited, Instant now) {
+  const auto is_unexplained = [this](const auto& each) {
+    const auto peer = peers_.find(each.first);
+    if (!each.second.gets_nothing || peer == peers_.end()) return false;
+    const Suspect& suspect = peer->second.evidence.suspect;
+    return peer->second.standing && (suspect.lasted == 0s || is_from_echoes(suspect.symptom));
+  };
+  const auto peer = std::ranges::find_if(awaited, is_unexplained);
+  if (peer == awaited.end() || now < idle_since_ + kRoundsUntilDataEchoes * round() ||
+      first.outbox().is_backlogged(now)) {
+    echoing_since_ = kNever;
+    return;
+  }
+  echoing_since_ = std::min(echoing_since_, now);
+  first.send_data_echoes(peer->first, now);
 }
 
 void QueueWatch::ask(Operation& first, const AwaitedPeers& awaited, Instant now) {
@@ -344,7 +382,8 @@ bool QueueWatch::suspects(HostId peer) const {
 // choked cable, is no reason for ranks to stay away.
 QueueWatch::Certainty QueueWatch::certainty_of(const Evidence& evidence) const {
   const Suspect& suspect = evidence.suspect;
-  if (suspect.lasted == 0s || suspect.symptom == Symptom::kBusy) {
+  if (suspect.lasted == 0s || suspect.symptom == Symptom::kBusy ||
+      is_from_echoes(suspect.symptom)) {
     return Certainty::kPossible;
   }
   if (suspect.symptom == Symptom::kLost || suspect.symptom == Symptom::kMismatch) {
@@ -494,6 +533,11 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
     if (!cut.empty() && context_->steering.explain_cut(peer, /*own_cable_works=*/true).empty()) {
       error.culprit = self;
     }
+    // Survivors leave a culprit out, so a host that only waits among several must not be one.
+    // But two hosts alone can wait for each other, and then both are at fault.
+    const Request& request = first.request();
+    const bool is_of_two = request.hosts.size() <= 2 || request.id.sequence >= kFirstSendSequence;
+    if (cut.empty() && !is_of_two) error.culprit.reset();
   }
   if (!culprit) {
     return error;

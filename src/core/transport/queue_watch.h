@@ -18,6 +18,11 @@ struct AwaitedPeer {
   bool has_no_path = false;
   bool owes_data = false;
   bool lacks_data = false;  // That has been sent to it.
+
+  // A stream to it gets nothing through. The time is Context::data_echoed_at, of that stream's
+  // lane.
+  bool gets_nothing = false;
+  Instant data_echoed_at = kNever;
 };
 using AwaitedPeers = std::map<HostId, AwaitedPeer>;
 
@@ -92,6 +97,8 @@ class QueueWatch {
   void inherit(Evidence& evidence);
   std::optional<HostId> cable_that_drops_data(HostId peer) const;
   std::optional<Symptom> symptom_in_answers(HostId host, const AwaitedPeer& streams) const;
+  std::optional<Symptom> symptom_in_echoes(const AwaitedPeer& streams) const;
+  void test_own_data(const Operation& first, const AwaitedPeers& awaited, Instant now);
   void ask(Operation& first, const AwaitedPeers& awaited, Instant now);
   Certainty certainty_of(const Evidence& evidence) const;
   std::optional<Evidence> find_culprit(bool believes_warnings) const;
@@ -121,6 +128,7 @@ class QueueWatch {
   Instant in_touch_at_;  // The last look at which this host could have heard a warning.
   Instant round_at_;
   Instant ask_again_at_ = kNever;
+  Instant echoing_since_ = kNever;  // See Operation::send_data_echoes.
   Instant next_look_;
 };
 

@@ -91,12 +91,14 @@ AckNeed Receiver::receive_measuring_packet(const Arrival& arrival) {
 AckNeed Receiver::receive_slot(const Arrival& arrival) {
   const Packet& packet = arrival.packet;
   const uint64_t slot = packet.offset / context_.slot_bytes;
-  if (slot >= granted_ || slot * context_.slot_bytes != packet.offset ||
-      map_.piece(slot).length != packet.length) {
+  const bool is_aligned = slot * context_.slot_bytes == packet.offset;
+  if (slot >= granted_ || !is_aligned || map_.piece(slot).length != packet.length) {
+    gets_other_payload_ |= !is_aligned;
     ++context_.counters.rejected_packets;
     return AckNeed::kNone;
   }
 
+  gets_other_payload_ = false;
   const bool is_duplicate = has_arrived(slot);
   add_receipt(arrival, is_duplicate ? Receipt::Of::kCopy : Receipt::Of::kData, slot);
   if (is_duplicate) {

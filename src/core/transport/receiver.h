@@ -67,6 +67,9 @@ class Receiver {
   // Whether it has accepted an open, and nothing shows that the sender has had the answer.
   bool may_have_lost_answer() const { return stream_id_ != 0 && !sender_knows_id_; }
 
+  // Two payloads can cut a short stream into as many slots, and then the opens do not show it.
+  bool gets_other_payload() const { return gets_other_payload_; }
+
   bool is_finished() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
   bool awaits_requesters() const { return is_stored_ && !is_finished(); }
   int index() const { return index_; }
@@ -129,6 +132,7 @@ class Receiver {
   bool has_news_ = false;
   bool contending_ = false;
   bool sender_knows_id_ = false;
+  bool gets_other_payload_ = false;
   bool has_given_ticket_ = false;
   bool is_stored_ = false;  // As its requesters have been told.
 

@@ -31,8 +31,12 @@ std::string describe(const Suspect& suspect) {
       "hears neither its peers nor its own echo; check its link",
       "was out of touch with the fabric; check that the controller runs, and its link",
       "was itself stopped; check what pauses or starves its daemon",
-      "has had no time to reach its peers"};
-  static_assert(kSymptoms.size() == static_cast<size_t>(Symptom::kRestarting) + 1);
+      "has had no time to reach its peers",
+      "gets no data through, not even to itself; check that its firewall and its links pass the "
+      "data class and every lane's port",
+      "answers, but gets no data; check that its firewall and its links pass the data class and "
+      "every lane's port"};
+  static_assert(kSymptoms.size() == static_cast<size_t>(kLastSymptom) + 1);
   return fmt::format("{} {}", host_name(suspect.host),
                      kSymptoms.at(static_cast<size_t>(suspect.symptom)));
 }

@@ -91,6 +91,7 @@ class Sender {
   bool is_forgotten_there() const {
     return unknown_there_ && !is_disputed_ && !is_denial_stale_ && was_accepted();
   }
+  bool gets_nothing_through() const;  // If its peer answers queries, that is.
   bool has_no_path() const { return ways_.has_no_path(); }
   bool has_started() const { return receiver_id_ != 0; }
 
@@ -129,6 +130,7 @@ class Sender {
 
   // In sender_stalls.cc.
   Duration part_of_timeout(int parts) const;
+  bool has_stalled() const;
   void end_stall(Instant now);
   bool watch_for_stall(const Ack& ack, uint64_t slots, Instant now);
   bool is_urgent_copy_due(Instant now) const;

@@ -57,8 +57,17 @@ bool Sender::watch_for_stall(const Ack& ack, uint64_t slots, Instant now) {
   return false;
 }
 
+bool Sender::has_stalled() const {
+  return stall_.answers >= kAnswersInAStall && has_data_outstanding() && !unknown_there_;
+}
+
+// Queries go by the first lane, so their answers say nothing of another lane's port.
+bool Sender::gets_nothing_through() const {
+  return has_stalled() || (request_.is_on_side_lane && is_unanswered());
+}
+
 void Sender::report_any_stall(Instant now) {
-  if (stall_.answers >= kAnswersInAStall && has_data_outstanding() && !unknown_there_) {
+  if (has_stalled()) {
     context_.steering.along(open_path_).report_stall(peer(), open_path_, now);
   }
 }

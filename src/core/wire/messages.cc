@@ -333,8 +333,8 @@ std::optional<StallWarning> StallWarning::from(const Packet& packet) {
   suspect.host = reader.get<uint16_t>();
   suspect.symptom = static_cast<Symptom>(reader.get<uint8_t>());
   suspect.lasted = Duration(static_cast<int64_t>(reader.get<uint64_t>()));
-  const bool is_valid = reader.ok() && reader.left() == 0 &&
-                        suspect.symptom <= Symptom::kRestarting && suspect.lasted >= 0s;
+  const bool is_valid =
+      reader.ok() && reader.left() == 0 && suspect.symptom <= kLastSymptom && suspect.lasted >= 0s;
   return is_valid ? std::optional(warning) : std::nullopt;
 }
 

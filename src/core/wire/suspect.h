@@ -23,7 +23,12 @@ enum class Symptom : uint8_t {
   kNotReady,  // It lacks a path set, or the news of failed links.
   kStopped,   // Its timers were late.
   kRestarting,
+
+  // A peer answers, but a stream to it gets nothing through, and no verdict says why.
+  kDataNotEchoed,  // This host's own, whose data does not come back to it either.
+  kGetsNoData,     // The peer's, since this host's data does.
 };
+inline constexpr Symptom kLastSymptom = Symptom::kGetsNoData;
 
 struct Suspect {
   HostId host = 0;

@@ -181,6 +181,22 @@ TEST_F(OverflowingCableTest, FailsIfItGoesDark) {
   EXPECT_THAT(run(100), ElementsAre("leaf0>spine0 fails"));
 }
 
+// Five probes a second are what a slow fabric affords beside its data.
+TEST_F(CableMonitorTest, AHealedMtuComesBackWithinAMinuteThoughProbesAreRare) {
+  host.links.judge({.link = kUp, .condition = Condition::kBlackholed, .spares_small_packets = true},
+                   now);
+  monitor().start_probation(now);
+  std::vector<LinkState> verdicts;
+  for (const Instant end = now + 60s; now < end && verdicts.empty(); now += 200ms) {
+    const Packet probe = monitor().next_probe(now);
+    now += timing.round_trip / 2;
+    monitor().probe_returned(probe, now, now);
+    verdicts = monitor().advance(now);
+  }
+  ASSERT_EQ(verdicts.size(), 1);
+  EXPECT_FALSE(verdicts[0].failed());
+}
+
 TEST_F(CableMonitorTest, AHealedDirectionComesBackThoughItsReverseAndMostDetoursAreDead) {
   label(kUp);
   label(kDown);

@@ -29,9 +29,10 @@ class FileTransfer : public testing::Test, private Observer {
     for (int id = 0; id < hosts; ++id) start(id);
   }
 
-  void start(HostId id) {
+  void start(HostId id) { start_with(settings_, id); }
+  void start_with(const Settings& settings, HostId id) {
     End& end = ends_[id];
-    end.host = std::make_unique<Host>(settings_, id, ++lives_, static_cast<Observer&>(*this),
+    end.host = std::make_unique<Host>(settings, id, ++lives_, static_cast<Observer&>(*this),
                                       end.disk, now_);
     end.host->install({plan_paths(settings_.shape, id)}, now_);
   }

@@ -67,6 +67,20 @@ TEST(Survive, AHostThatVotesButGetsNoDataIsLeftOut) {
               ElementsAre(6));
 }
 
+TEST(Survive, AHostThatVotesButSendsNoDataIsTheOneLeftOut) {
+  const std::string fault = "{kind = 'blackhole', link = 'host8>leaf2', data_only = true}";
+  EXPECT_THAT(who_left(survive(fault, ", hosts = '0,4,8,9,12'")), ElementsAre(8));
+}
+
+TEST(Survive, AHostWhoseDataCannotLeaveItsRackIsTheOneLeftOut) {
+  std::string faults;
+  for (int spine = 0; spine < 4; ++spine) {
+    faults +=
+        fmt::format("{{kind = 'blackhole', link = 'leaf1>spine{}', data_only = true}},", spine);
+  }
+  EXPECT_THAT(who_left(survive(faults, ", hosts = '0,4,8,9,12'")), ElementsAre(4));
+}
+
 TEST(Survive, EachGroupGoesOnByItselfOverThePlanesThatAreLeft) {
   const std::string faults =
       power_cut(2, "50us") + power_cut(8, "60us") + "{kind = 'kill', node = 'plane0', at = '3ms'}";

@@ -1,0 +1,16 @@
+# Survivors voted out sound hosts, and kept the faulty one
+
+**Found by** an outside test of the core. It breaks P112 and P31.
+
+**How it showed.** One host's link dropped only the data class, outwards, or a firewall closed the second lane's port. Up to four sound hosts of five got `WEFT_EXCLUDED`, and the faulty one could go on alone. A plain call's timeout named a sound host.
+
+**Cause.** Probes, queries and votes go by the priority class and the first lane, so nothing spoke against any host. The timeout then gave some awaited peer as its culprit, and a fruitless vote leaves the culprit out.
+
+**Mend.** A peer that only waits in a collective of three hosts or more is no culprit. A host whose stream gets nothing through to a peer that answers sends itself full-size scouts on that stream's lane, which turn back at the leaf or the spine.
+If they return it names the peer, and otherwise itself, and warns the group. A long queue looks the same, so this evidence yields to any known suspect and ends no wait early.
+
+**Tried and failed.** Naming nobody between two hosts too: in seed 4535 they wait for each other, and one must be named.
+
+**Cost.** Three packets a round on each such lane, once a queue has been idle for two rounds. Warnings have two new symptoms, which 0.4.0 counts as rejected packets, and a host of 0.4.0 still guesses. A host with a shorter `unreachable_timeout` waits for the whole timeout here, as before.
+
+**Reproducers and tests.** `Survive.AHostThatVotesButSendsNoDataIsTheOneLeftOut`, `Survive.AHostWhoseDataCannotLeaveItsRackIsTheOneLeftOut`, and `test_survivors_leave_out_the_host_whose_lane_is_closed` in `tests/system/test_closed_lanes.py`. All fail without the mend.
