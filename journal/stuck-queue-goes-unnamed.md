@@ -9,6 +9,10 @@
 **Mend.** One `Silence` counts them, for a path or for a plane's way to a host, and outlasts streams. A scout counts only once data of its stream has arrived another way. A short stream can end before a receipt comes, so it takes 32 streams in a row, or eight scouts of one as before. A first form asked 32 scouts of any stream, and `repro_data_class_blackhole.py` then showed that one step of 2 MB no longer named the path.
 A silent plane is reported as one of its paths with both hosts, so that the check for a last path suspects their cables too.
 
-**Cost.** None: no packet has changed.
+An outside test of this mend found that of two stuck paths only one was named, since a stream watched one at a time, and that scouts grew so rare that a silence was forgotten after ten minutes. A stream now watches all, and a path is scouted at least once a second while data goes its way.
 
-**Reproducer and test.** `test_no_drain_leaves_only_a_stuck_data_queue`, in `tests/system/test_kernel_switches.py`. Its three cases fail without the mend.
+**What is left.** A job of short calls names the path only after 32 of them, and a drain before that is confirmed.
+
+**Cost.** One small scout a second for each path that has rested for over 8 s.
+
+**Reproducer and test.** `test_no_drain_leaves_only_a_stuck_data_queue`, in `tests/system/test_kernel_switches.py`. Its three cases fail without the mend. `test_two_stuck_data_queues_are_both_named` and `Paths.AreScoutedEverySecondHoweverLongTheyHaveRested` have the later ones.

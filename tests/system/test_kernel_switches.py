@@ -126,6 +126,17 @@ def test_no_drain_leaves_only_a_stuck_data_queue(make_fabric, planes, count, swi
 
 
 @needs_root
+def test_two_stuck_data_queues_are_both_named(make_fabric):
+    fabric = make_fabric("--switches", "kernel", spines=3, hosts_per_leaf=1)
+    for spine in "spine1", "spine2":
+        namespace_of(fabric, "leaf0").run(f"tc qdisc replace dev {spine} parent 1:3 bfifo limit 1")
+    with Job(fabric, [0, 1], count=1 << 15):
+        wait_for_status(fabric, lambda status: {"leaf0>spine1>leaf1", "leaf0>spine2>leaf1"} <= {
+            problem["subject"] for problem in status["problems"]}, "both paths")
+        assert "would take away" in fabric.run("drain", "spine0", status=1).stderr
+
+
+@needs_root
 def test_status_names_a_dead_spine_though_no_switch_answers(make_fabric):
     fabric = make_fabric("--switches", "kernel", spines=3)
     assert "4 of 4 hosts answer; switches are not polled" in fabric.run("status", status=None).stdout

@@ -66,7 +66,7 @@ void Way::start_by_ticket(Instant now) {
 
 void Way::restart() {
   charge_windows(0);
-  scouted_path_ = kNoPath;
+  scouted_since_.clear();
   has_scouted_plane_ = false;
   missed_on_.clear();
   // Where messages are dear, a new base would be a fifth of what a small operation costs.
@@ -232,11 +232,11 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
   }
   if (paths_ == nullptr) return false;
   if (const std::optional<PathId> path = paths_->take_scout(now)) {
-    if (paths_->is_suspended(*path)) watch_scout(*path, now);
+    if (paths_->is_suspended(*path)) scouted_since_.try_emplace(*path, now);
     packet.kind = PacketKind::kScout;
     table_.address(packet, peer_, *path);
   } else if (const std::optional<PathId> again = paths_->take_retry()) {
-    watch_scout(*again, now);
+    scouted_since_.try_emplace(*again, now);
     packet = make_search_scout(*again, PathSearch::kFull, context_.start);
     wait_for_scout(*again, slots_unsent, now);
   } else {
@@ -310,16 +310,13 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
   if (ack.echo) learn_round_trip(*ack.echo, now);
 }
 
-void Way::watch_scout(PathId path, Instant now) {
-  if (std::exchange(scouted_path_, path) != path) scouted_since_ = now;
-}
-
 // Data has arrived, which shows that the receiver would have answered.
 void Way::note_missing_scouts(Instant now) {
-  const PathId path = std::exchange(scouted_path_, kNoPath);
-  if (path != kNoPath && paths_->contains(path)) {
-    paths_->note_missing_scout(path, !missed_on_.insert(path).second, scouted_since_);
+  for (const auto& [path, since] : scouted_since_) {
+    if (!paths_->contains(path)) continue;
+    paths_->note_missing_scout(path, !missed_on_.insert(path).second, since);
   }
+  scouted_since_.clear();
   if (!missed_on_.empty()) {
     std::erase_if(missed_on_, [&](PathId each) {
       return each != kNoPath && !paths_->extend_silence(each, now);

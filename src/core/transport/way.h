@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -148,7 +149,6 @@ class Way {
   void learn_search_scout(const Receipt& receipt, Duration stalled_for);
   void learn_reference(const Receipt& receipt, Duration extra_length);
   void learn_round_trip(Timestamp echo, Instant now);
-  void watch_scout(PathId path, Instant now);
   void note_missing_scouts(Instant now);
   void count_towards_silence(int packets, Instant now);
   Duration allowance_for(Duration queueing_delay) const;
@@ -170,8 +170,7 @@ class Way {
   int charged_ = 0;  // Of the packets in flight, those that count against the windows.
 
   CrawlWatch crawl_;
-  PathId scouted_path_ = kNoPath;  // One that is out of use, since data last arrived.
-  Instant scouted_since_;
+  std::map<PathId, Instant> scouted_since_;  // Those out of use, since data last arrived.
   bool has_scouted_plane_ = false;
   std::set<PathId> missed_on_;  // With kNoPath for the whole plane.
   std::optional<PathSearch> search_;

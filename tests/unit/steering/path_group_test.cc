@@ -96,6 +96,14 @@ TEST_F(Paths, GiveWayToSparesWhenTheyFailOrAreSuspended) {
   EXPECT_THAT(spines_used(), ElementsAre(2, 3));
 }
 
+TEST_F(Paths, AreScoutedEverySecondHoweverLongTheyHaveRested) {
+  start(2);
+  group_->suspend(1, {});
+  for (const Duration age : {600s, 601s, 602s}) {
+    EXPECT_EQ(group_->take_scout(Instant() + age), 1);
+  }
+}
+
 TEST_F(Paths, AvoidALinkThatIsInDoubtUntilItIsCleared) {
   start(2);
   judge(Link::down(0, 1).reversed(), Condition::kLossy);
