@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "core/collective/counts.h"
+#include "core/collective/summation.h"
 #include "lab/sim/inexact_data.h"
 
 namespace weft::soak {
@@ -105,7 +106,9 @@ class Reference {
   int roundings_at(long double magnitude) const {
     const bool is_premultiplied = call_.reduction == Reduction::kPremultipliedSum;
     const int binades = static_cast<int>(std::bit_width(ranks_ - 1U)) +
-                        (is_premultiplied && call_.element != Element::kFloat16 ? 32 : 0);
+                        (is_premultiplied && call_.element != Element::kFloat16
+                             ? binades_for_products(call_.element)
+                             : 0);
     if (std::ldexp(magnitude, binades) <= limits_.greatest) return roundings();
     return std::max(4, (is_premultiplied ? 2 : 1) * roundings());
   }
