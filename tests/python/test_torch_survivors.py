@@ -71,6 +71,10 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("early_close", [0, 0, 1, 2], [0, 1, 2, 3]),
     ("death_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("close_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),
+    ("death_before_a_subgroups_first_call", [0, 1, 2, 3], [0, 1, 2, 3]),
+    ("death_beside_a_background_thread", [0, 1, 2, 3], [0, 1, 2, 3]),
+    ("new_subgroups_after_a_commit", [0, 0, 1, 2, 3], [0, 1, 2, 3, 4]),
+    ("death_as_subgroups_are_formed", [0, 1, 2, 2, 3], [0, 1, 2, 3, 4]),
     ("close_beside_an_admission", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("different_calls", [0, 1], [0, 1]),
 ])

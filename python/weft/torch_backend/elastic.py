@@ -81,7 +81,6 @@ class ElasticJob:
         self._is_vote_open = False  # It has found no majority, and only the first word in it counts.
         self._kept_gradients: list[torch.Tensor | None] | None = None  # Of a step that such a vote has let stand.
         self._earlier_gradients: list[torch.Tensor | None] = []  # As they were when the attempt began.
-        self._subgroups = Subgroups()
         self._fruitless_votes = 0
         self._failure: Error | None = None  # That the next vote is about.
 
@@ -96,6 +95,7 @@ class ElasticJob:
             dist._reconfigure(0, founders).wait()
             self._note_group(0)
         self._is_excluded = not self._is_founder
+        self._subgroups = Subgroups(self._backend)
         self._settle()
 
     @contextlib.contextmanager
@@ -105,14 +105,15 @@ class ElasticJob:
         self._earlier_gradients = copy_gradients(self._model)
         native = extension.load()
         native.begin_recording()
-        try:
-            yield parallel
-            self._backend.await_callbacks()
-        except RuntimeError:  # backward() hides the error's class, so the calls and the group are asked.
-            if not (self._finds_loss(lambda: native.end_recording(awaits=False)) or self._has_failed()):
-                raise
-        else:  # The block may have hidden a failure, or not have waited.
-            self._has_gradients = not self._finds_loss(lambda: native.end_recording(awaits=True))
+        with self._subgroups.in_step():
+            try:
+                yield parallel
+                self._backend.await_callbacks()
+            except RuntimeError:  # backward() hides the error's class, so the calls and the group are asked.
+                if not (self._finds_loss(lambda: native.end_recording(awaits=False)) or self._has_failed()):
+                    raise
+            else:  # The block may have hidden a failure, or not have waited.
+                self._has_gradients = not self._finds_loss(lambda: native.end_recording(awaits=True))
 
     def commit(self) -> bool:
         """Whether to apply the gradients. If any rank hears yes, even one that is then lost, all that go on do."""
@@ -123,6 +124,7 @@ class ElasticJob:
         if stands:
             self.step += 1
             self._lobby.note_step()
+            self._subgroups.end_step()
             self._fruitless_votes = 0
             set_gradients(self._model, self._kept_gradients or [])
             self._kept_gradients, self._earlier_gradients = None, []
@@ -191,12 +193,14 @@ class ElasticJob:
             raise
         except ExcludedError as error:
             _log.warning("weft: %s", error)
+            self._subgroups.note_new_parent(secrets.randbits(63))
             self._is_excluded, self._is_founder, self._has_state = True, False, False
             self._offers, self._is_vote_open, self._kept_gradients = [], False, None
             self._drop_gradients()
             self._lobby.beat_for(None)
             return 0
         self._is_vote_open = False
+        self._subgroups.note_new_parent()
         self._choose_writers()
         least_held, all_have_offers = divmod(least, 2)
         if least_held <= self.step:
@@ -251,8 +255,9 @@ class ElasticJob:
                     continue
                 if has_newcomers:  # One that has died since its offer would be waited for as if late.
                     dist.barrier(timeout=unreachable_timeout(can_go_on=True) or self._timeout)
-                self._share_state()
-                self._parallel = self._wrap(self._model)
+                with self._subgroups.in_step():
+                    self._share_state()
+                    self._parallel = self._wrap(self._model)
                 if dist.get_rank() == 0:
                     self._lobby.lead(self._backend.hosts)
             except RuntimeError as error:

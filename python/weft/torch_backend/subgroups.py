@@ -1,17 +1,26 @@
 """The other process groups of an ElasticJob.
 
 A rank that votes makes no more of its attempt's calls, so nobody may go on waiting for it in any
-group. Nor may a call that it has skipped meet its next. So it aborts them all, and those that have
-lost no rank are formed again before the next attempt.
+group. Nor may a call that it has skipped meet its next. So each rank aborts the groups on which its
+attempt has called, and those that have lost no rank are formed again before the next attempt.
+
+The rest are left alone. A thread that writes a checkpoint may be between two calls, would miss the
+abort, and would then meet its peers' next checkpoint.
 """
 
 import collections
+import contextlib
+import threading
 from typing import Any, Iterator, NamedTuple
 
 import torch
 import torch.distributed as dist
 
+from .. import Error
 from . import extension
+
+_CPU = torch.device("cpu")
+_SECONDS_BETWEEN_LOOKS = 0.2
 
 
 class _Label(NamedTuple):
@@ -23,47 +32,94 @@ class _Label(NamedTuple):
 
 
 class Subgroups:
-    def __init__(self) -> None:
+    def __init__(self, world: Any) -> None:
         self.need_forming = False
+        self._world = world
         self._parent = 0
         self._labels: dict[dist.ProcessGroup, _Label | None] = {}  # None once a rank of it is lost.
+        self._in_use: set[dist.ProcessGroup] = set()  # By this step. All ranks form these again after a vote.
+        self._lock = threading.Lock()
+        self._is_watching = False
+        self._has_left = threading.Event()
+        self._watcher = threading.Thread(target=self._watch, name="weft subgroups", daemon=True)
+        self._watcher.start()
+
+    @contextlib.contextmanager
+    def in_step(self) -> Iterator[None]:
+        """Notes the block's calls, and ends them if the default group fails: a voter may not have come so far."""
+        extension.load().begin_noting_calls()
+        self._is_watching = True
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._is_watching = False
+            self._in_use.update(_called_groups())
+
+    def _watch(self) -> None:
+        while not self._has_left.wait(_SECONDS_BETWEEN_LOOKS):
+            with self._lock:
+                if self._is_watching and (called := _called_groups()):
+                    try:
+                        self._world.raise_if_failed()
+                    except Error:
+                        for backend in called.values():
+                            backend.abort()
+
+    def end_step(self) -> None:
+        if not self.need_forming:
+            self._in_use.clear()
 
     def abort(self) -> None:
-        for _, backend in _all_groups():
-            backend.abort()
+        for group, backend in _all_groups():
             self.need_forming = True
+            if group in self._in_use:
+                backend.abort()
 
     def leave(self) -> None:
         """Those who are still finishing a call are not disturbed."""
+        self._has_left.set()
+        self._watcher.join()
         for _, backend in _all_groups():
             backend.shutdown()
 
-    def note_new_parent(self, name: int) -> None:
+    def note_new_parent(self, name: int | None = None) -> None:
+        """Whenever the ranks have changed. Until they have agreed on a name, it follows from the last."""
         counts = collections.Counter[tuple[int, ...]]()
         labels = {}
         for group, _ in _all_groups():
             ranks = tuple(dist.get_process_group_ranks(group))
             counts[ranks] += group not in self._labels
             labels[group] = self._labels.get(group, _Label(self._parent, ranks, counts[ranks]))
-        self._labels, self._parent = labels, name
+        self._labels, self._parent = labels, hash((self._parent,)) if name is None else name
 
     def form_again(self) -> None:
         """For all ranks of the job, after note_new_parent()."""
         groups = {label: group for group, label in self._labels.items() if label is not None}
-        own = {label: (group.rank(), dist._get_reconfigure_handle(group)) for label, group in groups.items()}
+        own = {label: (group.rank(), dist._get_reconfigure_handle(group), group in self._in_use)
+               for label, group in groups.items()}
         dist.all_gather_object(everybodys := [own] * dist.get_world_size(), own)
+        barriers = []
         for label, group in sorted(groups.items()):
-            handles = [handle for _, handle in sorted(each[label] for each in everybodys if label in each)]
-            if len(handles) == group.size():
-                dist._reconfigure(hash((self._parent, label)), handles, group).wait()
-            else:
+            _, handles, uses = zip(*sorted(each[label] for each in everybodys if label in each))
+            if len(handles) != group.size():
                 self._labels[group] = None
+                group._get_backend(_CPU).abort()
+            elif any(uses):
+                self._in_use.add(group)
+                barriers.append(dist._reconfigure(hash((self._parent, label)), list(handles), group))
+        dist.barrier()  # Only the default group can tell a rank that has died from one that is late.
+        for barrier in barriers:
+            barrier.wait()
         self.need_forming = False
 
 
+def _called_groups() -> dict[dist.ProcessGroup, Any]:
+    return {group: backend for group, backend in _all_groups() if backend.has_noted_call()}
+
+
 def _all_groups() -> Iterator[tuple[dist.ProcessGroup, Any]]:
-    cpu = torch.device("cpu")
     for group in list(dist.distributed_c10d._world.pg_map):
-        if group is not dist.group.WORLD and cpu in group._device_types:
-            if isinstance(backend := group._get_backend(cpu), extension.load().Backend):
+        if group is not dist.group.WORLD and _CPU in group._device_types:
+            if isinstance(backend := group._get_backend(_CPU), extension.load().Backend):
                 yield group, backend

@@ -216,6 +216,77 @@ def close_among_subgroups() -> None:
     train_in_subgroups(ElasticJob.close)
 
 
+def death_before_a_subgroups_first_call() -> None:
+    """Rank 1 votes without ever having called on the group in which rank 0 waits for it."""
+    job = ElasticJob(STORE, SIZE, Sum())
+    first, second = dist.new_group([1, 3]), dist.new_group([0, 1])
+    rank = dist.get_rank()
+    while job.step < 2:
+        with job.attempt():
+            if rank in (1, 3) and dist.get_world_size() == SIZE:
+                dist.barrier(first)
+                if rank == 3:
+                    os._exit(0)
+                dist.barrier(first)
+            if rank < 2:
+                dist.barrier(second)
+        job.commit()
+    assert dist.get_world_size() == 3
+    job.close()
+
+
+def death_beside_a_background_thread() -> None:
+    """The vote finds rank 0's thread in a call, and rank 1's before it."""
+    job = ElasticJob(STORE, SIZE, Sum())
+    rank, savers, has_recovered, sums = dist.get_rank(), dist.new_group([0, 1]), threading.Event(), []
+
+    def save() -> None:
+        if rank == 1:
+            has_recovered.wait()
+        for number in 1, 10:
+            dist.all_reduce(total := torch.tensor([number]), group=savers)
+            sums.append(total.item())
+
+    saver = threading.Thread(target=save if rank < 2 else None, daemon=True)
+    saver.start()
+    while job.step < 4:
+        step_with_a_death(job, *[ME] * (rank == 3))
+    has_recovered.set()
+    saver.join(SECONDS_OF_SILENCE)
+    assert rank > 1 or sums == [2, 20], "wrong answer"
+    job.close()
+
+
+def train_in_pairs(dies: Callable[[ElasticJob, int], bool]) -> None:
+    """New pairs are made as soon as a commit has changed the ranks."""
+    job = ElasticJob(STORE, SIZE, Sum())
+    rank, size = dist.get_rank(), 0
+    while job.step < 4:
+        if dies(job, rank):
+            os._exit(0)
+        if size != dist.get_world_size():
+            size = dist.get_world_size()
+            pair = [dist.new_group(list(range(size))[first:first + 2]) for first in range(0, size, 2)][dist.get_rank() // 2]
+        with job.attempt():
+            if size == dist.get_world_size():
+                dist.barrier(pair)
+        job.commit()
+    job.close()
+
+
+def new_subgroups_after_a_commit() -> None:
+    train_in_pairs(lambda job, rank: job.step == 2 and rank == 2)
+
+
+def death_as_subgroups_are_formed() -> None:
+    def dies(job: ElasticJob, rank: int) -> bool:
+        if rank == 1:
+            vars(dist)["_reconfigure"] = lambda *_: os._exit(0)
+        return job.step == 2 and rank == 4
+
+    train_in_pairs(dies)
+
+
 def close_beside_an_admission() -> None:
     """The first rank closes after the very commit that has spread the newcomer's offer."""
     meet("started", range(SIZE))

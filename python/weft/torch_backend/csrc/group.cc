@@ -1,5 +1,7 @@
 #include "group.h"
 
+#include <torch/csrc/autograd/graph_task.h>
+
 #include <future>
 #include <list>
 #include <thread>
@@ -73,6 +75,16 @@ class Recording {
   std::mutex mutex_;
   std::thread::id thread_;
   std::optional<Entries> entries_;
+};
+
+struct NotedCalls {
+  std::atomic<std::thread::id> thread;
+  std::atomic<uint64_t> period = 0;
+
+  bool include_this_threads() const {
+    return std::this_thread::get_id() == thread || is_running_apart() ||
+           torch::autograd::get_current_graph_task_id() != -1;
+  }
 };
 
 std::vector<int> hosts_of(const weft_group* group) {
@@ -268,6 +280,20 @@ void Group::end_recording(bool awaits) {
   }
 }
 
+void Group::begin_noting_calls() {
+  of_this_process<NotedCalls>().thread = std::this_thread::get_id();
+  ++of_this_process<NotedCalls>().period;
+}
+
+bool Group::has_noted_call() const {
+  return called_in_period_ == of_this_process<NotedCalls>().period;
+}
+
+void Group::note_call() {
+  const NotedCalls& noted = of_this_process<NotedCalls>();
+  if (noted.period != 0 && noted.include_this_threads()) called_in_period_ = noted.period.load();
+}
+
 void Group::wait_before_call(const std::function<void()>& wait) {
   try {
     wait();
@@ -286,6 +312,7 @@ std::shared_ptr<Task> Group::promise(Call call) {
 }
 
 std::shared_ptr<Task> Group::make_task(Call& call, const std::shared_ptr<Task>& earlier) {
+  note_call();
   if (call.timeout <= Seconds()) call.timeout = timeout_;
   if (call.is_message()) call.timeout = std::max(call.timeout, kShortestTimeoutOfMessages);
   return std::make_shared<Task>(shared_from_this(), call, ++tasks_made_, earlier);

@@ -47,6 +47,11 @@ class Group : public std::enable_shared_from_this<Group> {
   static void begin_recording();
   static void end_recording(bool awaits);
 
+  // Whether, since the first, a call has been made here by its thread, by autograd or by a
+  // callback.
+  static void begin_noting_calls();
+  bool has_noted_call() const;
+
   // Aborts the group if `wait` throws. The other ranks have started their part of the call, which
   // would meet this rank's next one instead.
   void wait_before_call(const std::function<void()>& wait);
@@ -91,6 +96,7 @@ class Group : public std::enable_shared_from_this<Group> {
  private:
   void hold_vote(const std::function<void()>& vote);
   std::shared_ptr<Task> make_task(Call& call, const std::shared_ptr<Task>& earlier);
+  void note_call();
   Tasks unfinished();
   bool has_futures();
   void await_end_of_work(Instant deadline);
@@ -100,6 +106,7 @@ class Group : public std::enable_shared_from_this<Group> {
   const std::vector<int> hosts_;
   const Seconds unreachable_timeout_;
   std::atomic<Seconds> timeout_;
+  std::atomic<uint64_t> called_in_period_ = UINT64_MAX;
 
   std::recursive_mutex mutex_;  // Taken before any task's.
   std::shared_ptr<Handles> handles_;

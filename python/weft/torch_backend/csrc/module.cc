@@ -92,6 +92,7 @@ PYBIND11_MODULE(_weft_c10d, module) {
       .def_property_readonly("hosts", [](Backend& self) { return self.group()->hosts(); })
       .def(
           "raise_if_failed", [](Backend& self) { self.group()->throw_if_failed(); }, WithoutGil())
+      .def("has_noted_call", [](Backend& self) { return self.group()->has_noted_call(); })
       .def("await_callbacks", [](Backend& self) { await_turn(*self.group(), {}); })
       .def(
           "subset",
@@ -136,6 +137,7 @@ PYBIND11_MODULE(_weft_c10d, module) {
                return c10::make_intrusive<NamedGroup>(std::move(store), rank, size);
              });
   module.def("end_profiler_events", &ProfilerEvent::end_all, WithoutGil());
+  module.def("begin_noting_calls", &Group::begin_noting_calls);
   module.def("begin_recording", &Group::begin_recording, WithoutGil());
   module.def("end_recording", &Group::end_recording, pybind11::arg("awaits"), WithoutGil());
   module.def("close_all", &Group::close_all, WithoutGil());

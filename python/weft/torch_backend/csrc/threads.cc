@@ -12,6 +12,8 @@
 namespace weft::pytorch {
 namespace {
 
+thread_local bool is_in_pool = false;
+
 class ThreadPool {
  public:
   void post(std::function<void()> job) {
@@ -46,6 +48,7 @@ class ThreadPool {
 
   void serve() {
     pthread_setname_np(pthread_self(), "weft callbacks");
+    is_in_pool = true;
     std::unique_lock lock(mutex_);
     while (posted_.wait_for(lock, kLongestIdle, [&] { return !jobs_.empty(); }) &&
            !interpreter::is_finalizing()) {
@@ -74,6 +77,10 @@ class ThreadPool {
 
 void run_apart(std::function<void()> job) {
   of_this_process<ThreadPool>().post(std::move(job));
+}
+
+bool is_running_apart() {
+  return is_in_pool;
 }
 
 void await_jobs(Instant deadline) {

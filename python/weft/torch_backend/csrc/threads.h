@@ -46,6 +46,8 @@ State& of_this_process() {
 // GIL, or for another job. It must not throw.
 void run_apart(std::function<void()> job);
 
+bool is_running_apart();  // This thread.
+
 void await_jobs(Instant deadline);
 
 }  // namespace weft::pytorch
