@@ -23,3 +23,9 @@ A test of upgrades found that a library from before this mend asks for no barrie
 **Cost.** A job with this library can form no group that has an earlier library or daemon, even one that already had the barrier: nothing tells those apart. Groups that have begun outlast the upgrade of their daemons, and a job whose library has the barrier but no name still forms new ones.
 
 **Not chosen.** A daemon that always ran the barrier would disagree with earlier daemons, while hosts take turns under a running job.
+
+## The new library on earlier daemons
+
+A reading of the code found that those took its request for a barrier through the root for none at all. If all of a job's daemons were earlier, the roll call agreed, and rooted calls ran bare.
+
+**Mend.** The library speaks version 7, which they refuse with a reason. The daemon serves 6 too, so running jobs outlast its upgrade. **Cost:** a daemon must be upgraded no later than its library. **Test:** the last of `test_api_builds.py`.

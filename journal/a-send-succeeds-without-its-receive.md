@@ -27,10 +27,13 @@ Only a write into `weft_alloc`'s memory is still put off, since that cannot fail
 **Tests.** `tests/system/test_api_overtaking.py`, which replaces the script `send_outruns_a_deferred_receive.py`. The soak has lost its excuse for such receives.
 
 **Cost.** Private memory for the saved bytes, which calls with the same buffer share. A receive may end before the calls that it has overtaken.
-Two cases cannot overtake, and time out if the earlier call needs that sender to go on:
 
-- One earlier call has yet to read what another is to write there. The bytes do not exist yet, and two accessors may show them differently. Such a receive mostly waited before, too.
-- The receive's accessor names bytes that the daemon is using in place. A swap of that kind used to end.
+That first mend left two cases, which timed out if the earlier call needed the sender to go on. A reading of the code found both.
+
+- **One call had yet to read what another was to write there.** Overtaken tensors in plain memory now share one stand-in for those bytes, for reading and writing. `test_overtaken_calls_pass_their_results_on` draws such chains. A receive behind them now begins at once, and so takes its copy earlier.
+- **The receive's accessor named bytes that the daemon was sending in place**, so a swap that used to end timed out. The library now makes that buffer private, as for a frozen daemon, and the daemon reads on from the old pages. It goes through copies until it is freed, and a device that has pinned its pages keeps the old ones. The test is `test_a_swap_by_accessors_over_bytes_that_are_sent_in_place`.
+
+**Still open**, in `tests/open_bugs/receive_cannot_overtake.py`. Two accessors may show the same addresses differently, so no stand-in can carry a result between them. And a buffer to which the daemon is writing cannot become private. The two tests that need a sender to wait now use these cases.
 
 **Tried.** To hold the sender of a list that lies partly in `weft_alloc`'s memory deadlocked `test_a_receive_that_has_arrived_is_delivered_before_its_rank_has_left`. Such a list is now written in two parts.
 To write at once and again in its turn was dropped by reasoning: the second write can fail too.

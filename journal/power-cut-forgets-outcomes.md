@@ -11,4 +11,4 @@ A daemon reads the rings as it starts, and answers peers from them. The daemon i
 
 **Cost.** A side process and two syncs for each abort and each disconnection, unless all groups lie within one host. A disk that hangs delays each by 2 s, once. The file is new, and earlier daemons pass over it.
 
-**What no mend can cover.** If the power goes while the rank's client is still connected, and the last acknowledgement is lost too, the sender fails though the receive succeeded. To prevent that, every receive would have to sync before it ends. The rank has then died with its host, so its group fails anyway.
+**Still open.** If the power goes while the rank's client is still connected, and the last acknowledgement is lost too, the sender fails though the receive succeeded. To prevent that, every receive would have to sync before it ends. The rank has then died with its host, so its group fails anyway. That sync has not been tried, and `tests/open_bugs/power_cut_fails_a_delivered_send.py` shows the case.

@@ -90,6 +90,10 @@ class Arena {
   // daemon has other uses for them, or the process may not have them as private memory.
   bool withdraw_buffers(const InUse& in_use);
 
+  // The same for the buffer of one input, which the daemon then goes on reading as it is now. False
+  // also if it has an output there.
+  bool withdraw_input(Extent input, const InUse& all);
+
  private:
   // A private mapping of part of the file. Until it is written to, it shows what the file holds.
   struct Unmap {

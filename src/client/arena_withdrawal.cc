@@ -1,7 +1,8 @@
-// Keeps a frozen daemon, which may yet wake, from the application's buffers.
+// Keeps the daemon from buffers that it has in place, as when it is frozen and may yet wake.
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstring>
 #include <set>
 
@@ -65,11 +66,19 @@ bool Arena::withdraw_buffers(const InUse& in_use) {
   }
   for (const auto& [offset, count] : uses) {
     Block& block = blocks_.at(offset);
-    if (!make_private(offset, block)) return false;
+    if (block.is_shared && !make_private(offset, block)) return false;
     block.is_shared = false;
   }
   for (const Extent output : in_use.outputs) detach(output);
   return true;
+}
+
+bool Arena::withdraw_input(Extent input, const InUse& all) {
+  InUse in_buffer;
+  std::ranges::copy_if(all.inputs, std::back_inserter(in_buffer.inputs), [&](Extent each) {
+    return block_at(each.offset) == block_at(input.offset);
+  });
+  return !is_shared(input) || withdraw_buffers(in_buffer);
 }
 
 // A private mapping of the same file keeps every address and byte, and copies a page when it is

@@ -153,6 +153,7 @@ void Buffers::skip_if(const std::function<bool(const std::byte*)>& test) {
 
 Buffers Buffers::without_skipped() const {
   Buffers rest;
+  rest.diversion_ = diversion_;
   for (const Region& region : regions_) {
     if (region.is_skipped) continue;
     rest.regions_.push_back(region);
@@ -232,7 +233,7 @@ bool Buffers::Region::has_usable_rows(bool for_writing, const CopyMeter& meter) 
 template <Buffers::Access kAccess>
 bool Buffers::copy_around_diversion(uint64_t offset, std::span<std::byte> flat) const {
   if (diversion_ == nullptr) return copy<kAccess>(offset, flat);
-  const auto& [stretches, saved] = *diversion_;
+  const std::vector<Diversion::Stretch>& stretches = diversion_->stretches;
   const auto end_of = [](const Diversion::Stretch& each) { return each.offset + each.bytes; };
   for (auto next = std::ranges::upper_bound(stretches, offset, {}, end_of); !flat.empty();) {
     uint64_t length = flat.size();
@@ -241,8 +242,10 @@ bool Buffers::copy_around_diversion(uint64_t offset, std::span<std::byte> flat) 
       if (!copy<kAccess>(offset, flat.first(length))) return false;
     } else {
       length = std::min(length, end_of(*next) - offset);
-      if (kAccess == Access::kRead && !saved.empty()) {
-        std::memcpy(flat.data(), &saved[next->saved_at + (offset - next->offset)], length);
+      if (next->stand_in != nullptr) {
+        std::byte* const there = next->stand_in + (offset - next->offset);
+        kAccess == Access::kRead ? std::memcpy(flat.data(), there, length)
+                                 : std::memcpy(there, flat.data(), length);
       }
       ++next;
     }

@@ -116,6 +116,7 @@ class CallEngine {
 
   // call_engine_receives.cc
   void take_message(Operation& receive);
+  bool withdraw_input(const Operation& call, const Buffers& taken);
   void put_off_write(Operation& receive);
   void end_overtaking(Operation& receive, bool has_written);
   void release_sender(const Operation& receive, OutputCopy copy);

@@ -19,9 +19,12 @@ Operation* find_obstacle(const Buffers& taken, std::span<Operation* const> users
   std::vector<Operation*> writers;
   for (Operation* const user : users) {
     if (user->copy.state != kNone || !user->loan.can_divert_from(taken)) return user;
-    // What this one is to read does not exist yet.
+    // What this one is to read does not exist yet, and could reach it only through an accessor.
     for (Operation* const writer : user->call.inputs.empty() ? std::span<Operation*>() : writers) {
-      if (!user->is_input_released && writer->call.outputs.share_bytes_with(user->call.inputs)) {
+      const Buffers& result = writer->call.outputs;
+      const Buffers& input = user->call.inputs;
+      if (!user->is_input_released && (result.has_accessor() || input.has_accessor()) &&
+          result.share_bytes_with(input)) {
         return writer;
       }
     }
@@ -44,8 +47,9 @@ void CallEngine::take_message(Operation& receive) {
       return wait_behind(*obstacle, receive);
     }
     for (Operation* const user : users) {
-      overtaking->calls.push_back(
-          {user, !user->is_input_released || user->loan.may_read_input_again()});
+      if (!withdraw_input(*user, taken)) return wait_behind(*user, receive);
+      const bool is_unread = !user->is_input_released && !user->loan.shares_input();
+      overtaking->calls.push_back({user, is_unread || user->loan.may_read_input_again()});
     }
   }
   // Once the buffer is being written, the failure of its group can no longer undo the receive.
@@ -57,6 +61,15 @@ void CallEngine::take_message(Operation& receive) {
   await_copy(receive, kOvertaking);
   for (const Overtaken& each : overtaking->calls) each.call->copy.state = kTaken;
   receive.overtaking = std::move(overtaking);
+}
+
+// An accessor is about to write bytes that the daemon may be reading in place.
+bool CallEngine::withdraw_input(const Operation& call, const Buffers& taken) {
+  const std::optional<Extent> input = call.loan.input_in_place_among(taken);
+  if (!input) return true;
+  Arena::InUse in_use;
+  for (const Operation* each : requests_.unfinished()) each->loan.add_buffers_to(in_use);
+  return arena_.withdraw_input(*input, in_use);
 }
 
 // The daemon may be using these bytes in place. But the memory is the library's own and cannot be

@@ -92,9 +92,7 @@ uint64_t CallQueues::find_dependency_of_receive(const Operation& call, uint64_t 
   const Group& group = groups_.at(call.membership->number);
   const uint64_t writer =
       group.arrived > 0 ? 0 : group.outputs.find_before(call.call.outputs, place);
-  const bool gains_nothing =
-      writer != 0 && (places_.at(writer).queue->key == key_of(call) ||
-                      group.unread_inputs.find_before(call.call.outputs, place) > writer);
+  const bool gains_nothing = writer != 0 && places_.at(writer).queue->key == key_of(call);
   return gains_nothing ? writer : 0;
 }
 

@@ -320,6 +320,7 @@ Result<int> Client::ask(Question question, Duration timeout, std::string_view ta
   const Result<Operation*> taken = take_slot(Requests::Kind::kQuestion, timeout);
   if (!taken) return taken.error();
   Operation& operation = **taken;
+  operation.is_question = true;
   question.slot = operation.slot;
   slot_of(operation).limit_unreachable_timeout(unreachable_timeout);
   launch(operation, {encode(question, tail)});

@@ -235,7 +235,7 @@ class Client final : private CallEngine::Driver {
   Instant end_of_patience(const Operation& operation, Instant silent_since, Duration least,
                           double part) const;
   void watch_silence(Instant now);
-  bool give_up_group(const Operation& overdue, const Error& error);
+  bool give_up_alone(Operation& overdue, const Error& error, Instant now);
   void give_up(const Error& error, bool daemon_may_wake);
   void declare_all_left();
   uint64_t messages_unread() const;

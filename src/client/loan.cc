@@ -194,10 +194,12 @@ Status Loan::probe_output() const {
 
 // Without its own part, a tensor's offsets are not those of the call.
 bool Loan::can_divert_from(const Buffers& taken) const {
-  const auto is_shared = [&](const Piece& piece) {
-    return piece.is_in_place && piece.buffers.share_bytes_with(taken);
-  };
-  return !has_own_part_ && !is_shared(input_) && !is_shared(output_);
+  return !has_own_part_ && !(output_.is_in_place && output_.buffers.share_bytes_with(taken));
+}
+
+std::optional<Extent> Loan::input_in_place_among(const Buffers& taken) const {
+  if (!input_.is_in_place || !input_.buffers.share_bytes_with(taken)) return std::nullopt;
+  return input_.extent;
 }
 
 void Loan::divert(const std::shared_ptr<const Diversion>& input,

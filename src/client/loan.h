@@ -47,6 +47,7 @@ class Loan {
 
   // For a later receive that would write these bytes first.
   bool can_divert_from(const Buffers& taken) const;
+  std::optional<Extent> input_in_place_among(const Buffers& taken) const;
   bool may_read_input_again() const { return is_sliced() && slices_->frees_input(); }
   void divert(const std::shared_ptr<const Diversion>& input,
               const std::shared_ptr<const Diversion>& output);

@@ -74,6 +74,7 @@ struct Operation {
   Instant needs_room_by = kNever;  // Once it has been refused memory.
   Instant progress_ahead{};        // Of the calls that it waits for, on the daemon's clock.
   bool is_last_try = false;
+  bool is_question = false;   // It lends the daemon nothing but its slot.
   bool is_abandoned = false;  // It ends without a frozen daemon, which keeps its slot and loan.
   bool is_held = false;
   bool is_input_released = false;

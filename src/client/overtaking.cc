@@ -9,61 +9,104 @@
 namespace weft::clients {
 namespace {
 
-// Of addresses, or of offsets in a tensor.
-struct Range {
-  uint64_t start = 0;
-  uint64_t end = 0;
-};
+using Stretch = Diversion::Stretch;
 
-Range range_of(std::span<std::byte> row) {
-  const auto start = reinterpret_cast<uintptr_t>(row.data());
-  return {start, start + row.size()};
+uint64_t end_of(const Stretch& stretch) {
+  return stretch.offset + stretch.bytes;
 }
 
-void sort_and_join(std::vector<Range>& ranges) {
-  std::ranges::sort(ranges, {}, &Range::start);
-  size_t kept = 0;
-  for (const Range range : ranges) {
-    if (kept > 0 && range.start <= ranges[kept - 1].end) {
-      ranges[kept - 1].end = std::max(ranges[kept - 1].end, range.end);
-    } else {
-      ranges[kept++] = range;
-    }
-  }
-  ranges.resize(kept);
-}
-
-// It includes the tensor's present diversion. Null if the tensor has none of the addresses.
-std::shared_ptr<Diversion> divert(const Buffers& tensor, std::span<const Range> taken) {
-  std::vector<Range> offsets;
-  tensor.visit_rows([&](uint64_t offset, std::span<std::byte> row) {
-    const auto [start, end] = range_of(row);
-    for (auto each = std::ranges::upper_bound(taken, start, {}, &Range::end);
-         each != taken.end() && each->start < end; ++each) {
-      offsets.push_back({offset + (std::max(each->start, start) - start),
-                         offset + (std::min(each->end, end) - start)});
+// Each piece of the tensor in turn, with where its bytes now are, and whether that is a diversion.
+template <typename Visit>
+void visit_pieces(const Buffers& tensor, Visit visit) {
+  std::span<const Stretch> diverted;
+  if (tensor.diversion() != nullptr) diverted = tensor.diversion()->stretches;
+  tensor.visit_rows([&](const uint64_t start, std::span<std::byte> row) {
+    auto next = std::ranges::upper_bound(diverted, start, {}, end_of);
+    for (uint64_t at = start, end = 0; at < start + row.size(); at = end) {
+      end = start + row.size();
+      if (next == diverted.end() || at < next->offset) {
+        if (next != diverted.end()) end = std::min(end, next->offset);
+        visit(Stretch{at, end - at, &row[at - start]}, false);
+      } else {
+        end = std::min(end, end_of(*next));
+        std::byte* const there = next->stand_in ? next->stand_in + (at - next->offset) : nullptr;
+        visit(Stretch{at, end - at, there}, true);
+        ++next;
+      }
     }
   });
-  if (offsets.empty()) return nullptr;
-  if (const Diversion* const present = tensor.diversion()) {
-    for (const Diversion::Stretch& each : present->stretches) {
-      offsets.push_back({each.offset, each.offset + each.bytes});
-    }
-  }
-  sort_and_join(offsets);
-  auto diversion = std::make_shared<Diversion>();
-  uint64_t bytes = 0;
-  for (const auto [start, end] : offsets) {
-    diversion->stretches.push_back({start, end - start, bytes});
-    bytes += end - start;
-  }
-  return diversion;
 }
 
-bool save(const Buffers& tensor, Diversion& diversion, const CopyMeter& meter) {
-  diversion.saved.resize(diversion.stretches.back().saved_at + diversion.stretches.back().bytes);
-  return std::ranges::all_of(diversion.stretches, [&](const Diversion::Stretch& each) {
-    return meter.copy_in_steps(std::span(diversion.saved).subspan(each.saved_at, each.bytes),
+// The addresses that a receive is about to write, laid end to end.
+class Taken {
+ public:
+  explicit Taken(const Buffers& tensor) {
+    std::vector<Range> all;
+    visit_pieces(tensor, [&](const Stretch& piece, bool) {
+      const auto start = reinterpret_cast<uintptr_t>(piece.stand_in);
+      if (start != 0) all.push_back({start, start + piece.bytes});
+    });
+    std::ranges::sort(all, {}, &Range::start);
+    for (const Range& range : all) {
+      if (ranges_.empty() || range.start > ranges_.back().end) {
+        ranges_.push_back({range.start, range.end, bytes()});
+      }
+      ranges_.back().end = std::max(ranges_.back().end, range.end);
+    }
+  }
+
+  std::shared_ptr<std::byte[]> make_stand_in() const {
+    return std::make_unique_for_overwrite<std::byte[]>(bytes());
+  }
+
+  // It includes the tensor's present diversion. The stretches that are new are added to `moved`.
+  // Null if there are none.
+  std::shared_ptr<Diversion> divert(const Buffers& tensor,
+                                    const std::shared_ptr<std::byte[]>& stand_in,
+                                    std::vector<Stretch>& moved) const {
+    auto diversion = std::make_shared<Diversion>();
+    visit_pieces(tensor, [&](const Stretch& piece, bool is_diverted) {
+      const auto start = reinterpret_cast<uintptr_t>(piece.stand_in);
+      uint64_t done = 0;
+      const auto keep_until = [&](uint64_t end) {
+        if (!is_diverted || end == done) return;
+        diversion->stretches.push_back(
+            {piece.offset + done, end - done, start != 0 ? piece.stand_in + done : nullptr});
+      };
+      for (auto range = std::ranges::upper_bound(ranges_, start, {}, &Range::end);
+           start != 0 && range != ranges_.end() && range->start < start + piece.bytes; ++range) {
+        const uint64_t first = std::max(range->start, start);
+        keep_until(first - start);
+        done = std::min(range->end - start, piece.bytes);
+        moved.push_back({piece.offset + (first - start), done - (first - start),
+                         stand_in ? &stand_in[range->place + (first - range->start)] : nullptr});
+        diversion->stretches.push_back(moved.back());
+      }
+      keep_until(piece.bytes);
+    });
+    if (moved.empty()) return nullptr;
+    if (tensor.diversion() != nullptr) diversion->memory = tensor.diversion()->memory;
+    if (stand_in) diversion->memory.push_back(stand_in);
+    return diversion;
+  }
+
+ private:
+  struct Range {
+    uint64_t start = 0;
+    uint64_t end = 0;
+    uint64_t place = 0;  // In a stand-in.
+  };
+
+  uint64_t bytes() const {
+    return ranges_.empty() ? 0 : ranges_.back().place + (ranges_.back().end - ranges_.back().start);
+  }
+
+  std::vector<Range> ranges_;
+};
+
+bool save(const Buffers& tensor, std::span<const Stretch> stretches, const CopyMeter& meter) {
+  return std::ranges::all_of(stretches, [&](const Stretch& each) {
+    return meter.copy_in_steps({each.stand_in, each.bytes},
                                [&](uint64_t offset, std::span<std::byte> part) {
                                  return tensor.read(each.offset + offset, part);
                                });
@@ -72,24 +115,35 @@ bool save(const Buffers& tensor, Diversion& diversion, const CopyMeter& meter) {
 
 }  // namespace
 
+// Tensors in plain memory share a stand-in, through which one call's result still reaches the next.
+// An accessor may show the same addresses differently, so its input gets one of its own.
 Status Overtaking::prepare(const CopyMeter& meter) {
   if (calls.empty()) return {};
-  std::vector<Range> addresses;
-  taken.visit_rows([&](uint64_t, std::span<std::byte> row) { addresses.push_back(range_of(row)); });
-  sort_and_join(addresses);
+  const Taken addresses(taken);
+  const bool is_any_read = std::ranges::any_of(calls, [&](const Overtaken& each) {
+    const Buffers& input = each.call->call.inputs;
+    return each.reads_input && !input.has_accessor() && input.overlap(taken);
+  });
+  const std::shared_ptr<std::byte[]> shared = is_any_read ? addresses.make_stand_in() : nullptr;
   const Overtaken* last_saved = nullptr;
   for (Overtaken& each : calls) {
     const Call& call = each.call->call;
-    each.output = divert(call.outputs, addresses);
+    std::vector<Stretch> moved;
+    each.output =
+        addresses.divert(call.outputs, call.outputs.has_accessor() ? nullptr : shared, moved);
     if (each.reads_input && last_saved != nullptr &&
         call.inputs.reads_like(last_saved->call->call.inputs)) {
       each.input = last_saved->input;
       continue;
     }
-    const std::shared_ptr<Diversion> input = divert(call.inputs, addresses);
-    each.input = input;
-    if (input == nullptr || !each.reads_input) continue;
-    if (!save(call.inputs, *input, meter)) {
+    std::shared_ptr<std::byte[]> stand_in;
+    if (each.reads_input) {
+      stand_in = call.inputs.has_accessor() ? addresses.make_stand_in() : shared;
+    }
+    moved.clear();
+    each.input = addresses.divert(call.inputs, stand_in, moved);
+    if (each.input == nullptr || stand_in == nullptr) continue;
+    if (!save(call.inputs, moved, meter)) {
       return invalid(
           "an earlier call's input in this buffer is not {} bytes of usable host memory: was it "
           "freed, or is it on an accelerator?",

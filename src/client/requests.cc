@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "client/undo.h"
+
 namespace weft::clients {
 namespace {
 
@@ -122,6 +124,20 @@ void Requests::keep_for_daemon(Operation& call) {
   keeper.loan = std::exchange(call.loan, {});
   keeper.slot = std::exchange(call.slot, kNoSlot);
   by_slot_[keeper.slot] = nullptr;
+}
+
+bool Requests::abandon_question(Operation& question, const Error& error, Instant now) {
+  abandoned_.reserve(std::bit_ceil(abandoned_.size() + 1));
+  Operation& keeper = make(question.timeout, nullptr);
+  Undo drop([&] { release(keeper); });
+  if (!take_slot(keeper, Kind::kQuestion, now)) return false;
+  drop.cancel();
+  abandoned_.push_back(&keeper);
+  std::swap(keeper.slot, question.slot);
+  by_slot_[keeper.slot] = nullptr;
+  by_slot_[question.slot] = &question;
+  arena_.table().announce(keeper.slot);  // Its thread listens for that one.
+  return take_back(question, error);
 }
 
 void Requests::release_abandoned(bool has_daemon) {

@@ -42,6 +42,10 @@ class Requests {
   void keep_for_daemon(Operation& call);
   void release_abandoned(bool has_daemon);
 
+  // Ends it in another slot, since a frozen daemon may yet answer in its own. False if none is
+  // free.
+  bool abandon_question(Operation& question, const Error& error, Instant now);
+
   // Both are for one whose slot is concluded. The second records its outcome in its membership, for
   // the next daemon, and is harmless to repeat.
   Status outcome_of(const Operation& operation) const;

@@ -368,7 +368,7 @@ void Client::watch_silence(Instant now) {
     const bool is_withdrawn =
         operation->sends_file() && link_.withdraw(*operation->message.attachment);
     if (link_.is_up() && !is_withdrawn) {
-      if (give_up_group(*operation, error)) return watch_silence(now);
+      if (give_up_alone(*operation, error, now)) return watch_silence(now);
       return give_up(error, /*daemon_may_wake=*/true);
     }
     if (operation->membership != nullptr) {
@@ -381,13 +381,13 @@ void Client::watch_silence(Instant now) {
 
 // The client's other groups go on if the daemon wakes. Returns false if it has none, or if only to
 // give up all its memory keeps the daemon from the application's.
-bool Client::give_up_group(const Operation& overdue, const Error& error) {
-  if (!overdue.sequence) return false;
+bool Client::give_up_alone(Operation& overdue, const Error& error, Instant now) {
   const std::shared_ptr<Membership> membership = overdue.membership;
   const bool has_others = std::ranges::any_of(memberships_, [&](const auto& each) {
     return each.second != membership && each.second->is_admitted && !each.second->failure;
   });
-  if (!has_others || !calls_.abandon_calls(*membership, error)) return false;
+  if (has_others && overdue.is_question) return requests_.abandon_question(overdue, error, now);
+  if (!has_others || !overdue.sequence || !calls_.abandon_calls(*membership, error)) return false;
   fail(*membership, error);
   return true;
 }

@@ -25,7 +25,10 @@
 // A message is one of the structures below, then a tail whose meaning each describes.
 namespace weft::clients {
 
-inline constexpr uint32_t kProtocolVersion = 6;
+inline constexpr uint32_t kProtocolVersion = 7;
+
+// Its messages are the same, but its daemons would run our rooted calls without their barrier.
+inline constexpr uint32_t kOldestProtocolVersionServed = 6;
 inline constexpr int kMostRanks = 8 * NodeId::kMostHosts;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;

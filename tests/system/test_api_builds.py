@@ -1,4 +1,9 @@
 """Ranks or daemons whose builds end collectives differently cannot share a job, and every rank is told so."""
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -30,3 +35,16 @@ def test_a_rank_of_an_earlier_build_fails_the_first_broadcast_everywhere(fabric:
     for failure in (failure_of(each.wait) for each in requests):
         assert failure.status == MISMATCH and "library build 2, daemon build 2" in str(failure) and "one build of" in str(failure)
     assert wait_for(lambda: old.memory.outcome(1)) != protocol.SUCCEEDED and "one build of Weft" in old.memory.message(1)
+
+
+def test_the_library_greets_so_that_a_daemon_without_its_barrier_refuses_it(library: Library, tmp_path: Path) -> None:
+    """Such a daemon serves only the version that the other tests' raw clients speak."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener, ThreadPoolExecutor(1) as pool:
+        listener.bind(str(tmp_path / "s"))
+        listener.listen()
+        connecting = pool.submit(library.connect, tmp_path / "s")
+        with listener.accept()[0] as connection:
+            _, version = struct.unpack_from("II", connection.recv(64))
+            connection.send(protocol.welcome())
+            connecting.result()
+    assert version > protocol.VERSION

@@ -43,3 +43,19 @@ def test_other_groups_go_on(fabric: Fabric, library: Library, daemon_ends_by: in
     for each in (source, target) if is_shared else ():
         clients[0].free(each)
     check_sum(idle, count)
+
+
+@pytest.mark.parametrize("daemon_ends_by", [signal.SIGCONT, signal.SIGKILL], ids=["waking", "a restart"])
+def test_a_question_fails_alone(fabric: Fabric, library: Library, daemon_ends_by: int) -> None:
+    ranks = library.form(fabric, [0, 2])
+    check_sum(ranks, 10)
+    os.kill(daemon := fabric.pid("host0"), signal.SIGSTOP)
+    assert failure_of(lambda: ranks[0].client.find_host("host1", 1.0)).status == UNAVAILABLE
+    waiting = ranks[0].allreduce(total := numbers(10, 1), total)  # The late answer must not end it.
+    if daemon_ends_by == signal.SIGCONT:
+        os.kill(daemon, signal.SIGCONT)
+    else:
+        fabric.run("fault", "kill", "host0", "--for", "20ms")
+    assert ranks[0].client.find_host("host3") == 3
+    wait_all([ranks[1].allreduce(numbers(10, 2), numbers(10)), waiting])
+    assert (total == 3).all()

@@ -11,7 +11,7 @@ from fabrics import PATIENCE, Fabric
 from slow_pages import SlowPages
 from test_api_endings import status_of
 from test_api_lists import start
-from test_api_overlaps import Inverter, start_inverted
+from test_api_overlaps import Inverter
 from test_api_queues import numbers
 from weft._calls import Call, Kind
 
@@ -86,21 +86,68 @@ def test_an_overtaken_sum_in_place_reads_the_old_bytes_and_leaves_the_new(fabric
         assert (theirs == 21).all() and (array[100:200] == 4).all() and (np.delete(array, slice(100, 200)) == ~21).all()
 
 
-def test_a_sender_waits_while_an_earlier_result_has_yet_to_be_read(fabric: Fabric, library: Library) -> None:
+@pytest.mark.parametrize("count", SIZES)
+def test_overtaken_calls_pass_their_results_on(fabric: Fabric, library: Library, count: int) -> None:
+    sender, receiver = library.form(fabric, [0, 2], PATIENCE / 4)
+    draw = random.Random(count)
+    for _ in range(6):
+        array = np.arange(count, dtype=np.int32)
+        expected, requests, sums, messages = array.copy(), [], [], []
+        for tag in range(3):
+            for _ in range(2):
+                part = slice(draw.randrange(count // 2), draw.randint(count // 2, count), draw.choice([1, 1, 3]))
+                requests.append(start(receiver, Kind.ALLREDUCE, [array[part]], [array[part]]))
+                expected[part] += 20
+                sums.append(expected[part].copy())
+            part = slice(draw.randrange(count // 2), draw.randint(count // 2, count), draw.choice([1, 2]))
+            requests.append(start(receiver, Kind.RECEIVE, [], [array[part]], rank=0, tag=tag))
+            expected[part] = -np.arange(array[part].size) - tag
+            messages.append((tag, expected[part].copy()))
+        for tag, message in draw.sample(messages, len(messages)):
+            start(sender, Kind.SEND, [message], [], rank=1, tag=tag).wait()
+        for total in sums:
+            sender.allreduce(theirs := numbers(total.size, 20), theirs).wait()
+            assert (theirs == total).all()
+        wait_all(requests)
+        assert (array == expected).all()
+
+
+def test_a_sender_waits_while_a_result_has_yet_to_pass_through_an_accessor(fabric: Fabric, library: Library) -> None:
     sender, receiver = library.form(fabric, [0, 2])
-    array, theirs = numbers(1000, 1), numbers(1000, 20)
-    sums = [receiver.allreduce(array, array) for _ in range(2)]
+    array, theirs = ~numbers(1000, 1), numbers(1000, 20)
+    sums = [start_with(receiver, Kind.ALLREDUCE, array, 0, Inverter(array)) for _ in range(2)]
     receive, send = start_with(receiver, Kind.RECEIVE, array, 0, Inverter(array)), sender.send(numbers(1000, 4), 1)
     assert send.wait(0.2) == PENDING
     wait_all([*[sender.allreduce(theirs, theirs) for _ in range(2)], *sums, send, receive])
     assert (theirs == 42).all() and (array == ~4).all()
 
 
+@pytest.mark.parametrize("count", SIZES)
+def test_a_swap_by_accessors_over_bytes_that_are_sent_in_place(fabric: Fabric, library: Library, count: int) -> None:
+    ranks = library.form(fabric, [0, 2], PATIENCE / 4)
+    arrays = [rank.client.share(numbers(count, 1 + rank.rank)) for rank in ranks]
+    halves = slice(count // 2), slice(count // 2, None)
+    for expected in (~2, ~1), (1, 2):
+        requests = [rank.send(array, 1 - rank.rank) for rank, array in zip(ranks, arrays)]
+        requests += [start_with(rank, Kind.RECEIVE, array, 1 - rank.rank, Inverter(array)) for rank, array in zip(ranks, arrays)]
+        wait_all(requests)
+        assert all((array == value).all() for array, value in zip(arrays, expected))
+    for rank, array in zip(ranks, arrays):
+        rank.client.free(array)
+    arrays = [rank.client.share(numbers(count, 1 + rank.rank)) for rank in ranks]
+    requests = [rank.send(array[half], 1 - rank.rank) for rank, array in zip(ranks, arrays) for half in halves]
+    wait_all(requests + [start_with(rank, Kind.RECEIVE, array[half], 1 - rank.rank, Inverter(array[half]))
+                         for rank, array in zip(ranks, arrays) for half in halves])
+    assert (arrays[0] == ~2).all() and (arrays[1] == ~1).all()
+
+
 def test_receives_that_wait_for_each_others_senders_time_out(fabric: Fabric, library: Library) -> None:
     ranks, requests = library.form(fabric, [0, 2], 2.0), []
+    idle_id = ranks[0].client.draw_id()
     for rank in ranks:
-        array = rank.client.share(numbers(1000))  # The daemon reads it in place.
-        requests += [rank.send(array, 1 - rank.rank), start_inverted(rank, Kind.RECEIVE, array, array)]
+        array, beside = np.split(rank.client.share(numbers(2000)), 2)  # The daemon uses both in place.
+        rank.client.join(idle_id, rank.rank, [0, 2]).receive(beside, 1 - rank.rank)
+        requests += [rank.send(array, 1 - rank.rank), start_with(rank, Kind.RECEIVE, array, 1 - rank.rank, Inverter(array))]
     assert TIMED_OUT in list(map(status_of, requests[::2]))
 
 

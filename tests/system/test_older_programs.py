@@ -70,7 +70,7 @@ def test_an_older_library_is_told_why_in_the_form_that_it_reads(fabric: Fabric, 
         client.connect(str(fabric.socket(0)))
         socket.send_fds(client, [struct.pack("II", 0x77656674, version)], [memory.fileno()])
         assert client.recv(1024) == REFUSAL + (
-            b"it speaks version 6 of the protocol and the library version %d: use the library that came with it" % version)
+            b"it speaks version 7 of the protocol and the library version %d: use the library that came with it" % version)
 
 
 @pytest.mark.parametrize("is_restart", [False, True], ids=["from the start", "after a restart"])

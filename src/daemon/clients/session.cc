@@ -182,7 +182,7 @@ bool Session::greet(const Received& received, Instant now) {
   std::string_view message = received.message;
   const std::optional<Hello> hello = take<Hello>(message);
   if (!hello || hello->kind != MessageKind::kHello) return false;
-  if (hello->version != kProtocolVersion) {
+  if (hello->version < kOldestProtocolVersionServed || hello->version > kProtocolVersion) {
     turn_away(socket(), fmt::format("it speaks version {} of the protocol and the library version "
                                     "{}: use the library that came with it",
                                     kProtocolVersion, hello->version));

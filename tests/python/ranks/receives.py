@@ -80,6 +80,32 @@ def blocking_sends_in_another_order() -> None:
             assert RANK == 1 or latest.eq(tags[-1]).all()
 
 
+def blocking_sends_into_tensors_that_partly_overlap() -> None:
+    group, parts = group_with(LONG), {7: slice(0, 9, 2), 3: slice(2, 7), 5: slice(4, 12)}
+    for senders in (None, None, None), (None, 1, None), (1, None, 1):
+        for order in itertools.permutations(parts):
+            latest, expected, works = torch.zeros(12), torch.zeros(12), []
+            messages = {tag: torch.arange(12.)[part] + 100 * tag for tag, part in parts.items()}
+            for sender, (tag, part) in zip(senders, parts.items()):
+                expected[part] = messages[tag]
+                works += [dist.irecv(latest[part], sender, group, tag)] if RANK == 0 else []
+            for tag in order if RANK == 1 else ():
+                dist.send(messages[tag], 0, group, tag)
+            for work in works:
+                work.wait()
+            assert RANK == 1 or latest.equal(expected)
+
+
+def blocking_send_into_part_of_an_element() -> None:
+    group, latest = group_with(SHORT), torch.zeros(2, dtype=torch.int32)
+    tensors = {1: latest, 2: latest.view(torch.uint8)[:2]}
+    works = [dist.irecv(tensor, None, group, tag) for tag, tensor in tensors.items() if RANK == 0]
+    for tag in (2, 1) if RANK == 1 else ():
+        dist.send(tensors[tag], 0, group, tag)
+    for work in works:
+        work.wait()
+
+
 def very_many_posted() -> None:
     """To ask about every tag for each message would take a million questions."""
     for tags in range(1500), [0] * 200:

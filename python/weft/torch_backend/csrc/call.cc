@@ -1,5 +1,7 @@
 #include "call.h"
 
+#include <utility>
+
 namespace weft::pytorch {
 namespace {
 
@@ -18,14 +20,31 @@ void append_rows(std::vector<Bytes>& rows, Bytes first, std::span<const weft_axi
   }
 }
 
-std::vector<Bytes> sorted_rows_of(const Buffers& buffers) {
+std::vector<Bytes> rows_of(const Buffers& buffers) {
   std::vector<Bytes> rows;
   for (size_t each = 0; each < buffers.hulls.size(); ++each) {
     append_rows(rows, buffers.hulls[each].first(buffers.row_bytes[each]),
                 {buffers.list[each].axes, buffers.list[each].num_axes});
   }
+  return rows;
+}
+
+std::vector<Bytes> sorted_rows_of(const Buffers& buffers) {
+  std::vector<Bytes> rows = rows_of(buffers);
   std::ranges::sort(rows, {}, [](Bytes row) { return row.data(); });
   return rows;
+}
+
+// To buffers that have no axes.
+void append(Buffers& buffers, Bytes row, size_t element_bytes) {
+  if (buffers.hulls.empty() || std::to_address(buffers.hulls.back().end()) != row.data()) {
+    buffers.list.push_back({const_cast<std::byte*>(row.data()), 0});
+    buffers.hulls.push_back(row.first(0));
+    buffers.row_bytes.push_back(0);
+  }
+  buffers.list.back().count += row.size() / element_bytes;
+  buffers.row_bytes.back() += row.size();
+  buffers.hulls.back() = {buffers.hulls.back().data(), buffers.row_bytes.back()};
 }
 
 }  // namespace
@@ -46,27 +65,32 @@ bool overlap(const Buffers& first, const Buffers& second) {
   return false;
 }
 
-bool covers(const Buffers& outer, const Buffers& inner) {
-  const std::vector<Bytes> rows = sorted_rows_of(outer);
-  return std::ranges::all_of(sorted_rows_of(inner), [&](Bytes row) {
-    const auto next = std::ranges::upper_bound(rows, row.data(), {}, &Bytes::data);
-    return next != rows.begin() &&
-           row.data() + row.size() <= std::prev(next)->data() + std::prev(next)->size();
-  });
-}
-
-Buffers in_scratch(const Buffers& buffers, std::vector<std::byte>& scratch) {
-  size_t count = 0;
+std::optional<Buffers> divert(const Buffers& buffers, const Buffers& taken,
+                              std::vector<std::byte>& scratch) {
+  const std::vector<Bytes> rows = rows_of(buffers);
+  const std::vector<Bytes> taken_rows = sorted_rows_of(taken);
+  const size_t element = buffers.row_bytes.front() / buffers.list.front().count;
   size_t bytes = 0;
-  for (size_t each = 0; each < buffers.list.size(); ++each) {
-    const weft_buffer& buffer = buffers.list[each];
-    size_t rows = 1;
-    for (const weft_axis& axis : std::span(buffer.axes, buffer.num_axes)) rows *= axis.count;
-    count += rows * buffer.count;
-    bytes += rows * buffers.row_bytes[each];
-  }
+  for (const Bytes row : rows) bytes += row.size();
   scratch.resize(bytes);
-  return {.list = {{scratch.data(), count}}, .hulls = {scratch}, .row_bytes = {bytes}};
+
+  Buffers result;
+  std::byte* spare = scratch.data();
+  const auto end_of = [](Bytes row) { return row.data() + row.size(); };
+  for (Bytes row : rows) {
+    auto next = std::ranges::upper_bound(taken_rows, row.data(), {}, end_of);
+    while (!row.empty()) {
+      const bool is_taken = next != taken_rows.end() && next->data() <= row.data();
+      const std::byte* end = end_of(row);
+      if (next != taken_rows.end()) end = std::min(end, is_taken ? end_of(*next++) : next->data());
+      const size_t length = end - row.data();
+      if (length % element != 0 || (!is_taken && buffers.accessor)) return std::nullopt;
+      append(result, {is_taken ? std::exchange(spare, spare + length) : row.data(), length},
+             element);
+      row = row.subspan(length);
+    }
+  }
+  return result;
 }
 
 }  // namespace weft::pytorch

@@ -2,6 +2,7 @@
 
 #include <climits>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,11 +29,10 @@ bool may_overlap(const Buffers& first, const Buffers& second);
 
 bool overlap(const Buffers& first, const Buffers& second);
 
-// Whether each of the inner one's rows lies within a row of the outer.
-bool covers(const Buffers& outer, const Buffers& inner);
-
-// As many elements as `buffers` has, in memory that `scratch` is made to hold.
-Buffers in_scratch(const Buffers& buffers, std::vector<std::byte>& scratch);
+// The same elements, but those among `taken` lie in `scratch`, which is made to hold them. Nothing
+// if that would split an element, or a tensor on a device.
+std::optional<Buffers> divert(const Buffers& buffers, const Buffers& taken,
+                              std::vector<std::byte>& scratch);
 
 // A weft_call that owns its lists.
 struct Call {

@@ -23,12 +23,15 @@ bool Inbox::Receive::has_its_turn() const {
 void Inbox::hold(Call call, std::shared_ptr<Task> task) {
   Tasks follows = clear_the_way_for(call);
   const Task::Place place = task->place();
-  Receive& receive = held_[place] = {std::move(call), std::move(task), std::move(follows)};
+  add_to_index(held_[place] = {std::move(call), std::move(task), std::move(follows)});
+  begin_search();
+}
+
+void Inbox::add_to_index(Receive& receive) {
   for (const std::span<const std::byte> hull : receive.call.outputs.hulls) {
-    by_address_[{address_of(hull), place.second}] = &receive;
+    by_address_[{address_of(hull), receive.task->place().second}] = &receive;
     longest_hull_ = std::max(longest_hull_, hull.size());
   }
-  begin_search();
 }
 
 void Inbox::remove_from_index(const Receive& receive) {
@@ -38,22 +41,19 @@ void Inbox::remove_from_index(const Receive& receive) {
 }
 
 // Its send has come, and theirs may come only after that has ended. No other call lies between, so
-// nobody will see their bytes, and they can as well take them elsewhere.
+// nobody will see the bytes of theirs that it overwrites, and they can as well take those
+// elsewhere.
 void Inbox::pass_earlier_receives(Receive& receive) {
-  std::vector<Receive*> passed;
   for (auto& [place, earlier] : held_) {
     if (place.second >= receive.task->place().second) continue;
     if (!overlap(earlier.call.outputs, receive.call.outputs)) continue;
-    if (!covers(receive.call.outputs, earlier.call.outputs)) return;
-    passed.push_back(&earlier);
-  }
-  for (Receive* const earlier : passed) {
     const auto scratch = std::make_shared<std::vector<std::byte>>();
-    Buffers outputs = in_scratch(earlier->call.outputs, *scratch);
-    earlier->task->keep_until_end(scratch);
-    remove_from_index(*earlier);
-    earlier->call.outputs = std::move(outputs);
-    earlier->follows.clear();
+    std::optional<Buffers> outputs = divert(earlier.call.outputs, receive.call.outputs, *scratch);
+    if (!outputs) return;
+    earlier.task->keep_until_end(scratch);
+    remove_from_index(earlier);
+    earlier.call.outputs = std::move(*outputs);
+    add_to_index(earlier);
   }
   receive.follows.clear();
 }

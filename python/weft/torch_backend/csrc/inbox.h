@@ -14,8 +14,8 @@ namespace weft::pytorch {
 // script may post a receive that it never needs. So each waits here until the daemon knows of a
 // send, or, if it names its rank, until the script asks for it. The library's rules hold here too:
 //
-// - None passes an earlier one whose send it could take away, or that shares its memory, unless it
-//   would overwrite all of that one's bytes.
+// - None passes an earlier one whose send it could take away, or that shares its memory, unless
+//   that one can take the shared bytes elsewhere.
 // - None times out while one that it waits behind advances.
 // - None that names its rank fails alone while its send could come: the next would get that.
 //
@@ -60,6 +60,7 @@ class Inbox {
   Held::iterator first_from(int sender, int tag);
   Held::iterator first_for_send_from(int sender, int tag);
   void pass_earlier_receives(Receive& receive);
+  void add_to_index(Receive& receive);
   void remove_from_index(const Receive& receive);
   Tasks last_sharing_memory(const Call& call, bool (*meet)(const Buffers&, const Buffers&));
   void launch_those_asked_for();
