@@ -113,3 +113,46 @@ A model that had written none of these read them, and built and ran none. The me
 | `changed_partial_file_takes_the_name.py` also kills the daemon. | Its case is mended, and is now a system test. | Yes, for that case. But [two more are left](a-changed-partial-file-takes-the-name.md) that no script shows and the README omits: no watch to spare, and a file moved aside. | List both, and add them to the script. |
 
 The other changes only add cases, or mend a fixture (`Fabric.up`).
+
+## From `9487785f` to `4aa83559`
+
+A model that had written none of these read them, and built and ran none. It skipped most new unit tests and new scripts of open bugs.
+
+### Looser, or narrower
+
+| change | was the old one wrong? | what is loose | what would close it |
+|---|---|---|---|
+| A process whose send has failed unseen must exit with 1. | No: it checked P287. The promise was reversed, and the changelog says so. | The tests are as strict, but P287 still promises 0. And the soak of crash points now accepts a traceback that has the words "has failed". | Reword P287. Refuse a traceback, as `test_closing.py` does. |
+| The reference allows a premultiplied sum twice the roundings at the top of its range. | Yes: 0.4.0's guide gives up a bit there. | It allows that to float16 too, whose premultiplied sums are always wide and give up nothing. P87 has no such exception. | Leave float16 out, and put the exception in P87. |
+| Twenty seeds left `failing_seeds.txt`. | They pass. | Five became tests. Most of the rest pass only because they were redrawn, so their bugs may be unmended and unshown. So may the old case of `second_direction_stays_in_use.py`. | Write their faults as scenarios, and draw seeds for those. |
+| `soak --elastic` ignores a failure of the founders' barrier. | No, but a founder may now die before it. | It used to report one in a sound job. | Report it unless a founder was killed. |
+| A script whose control fails runs again alone. | Yes: it was skipped. | Stricter than that, but it is a rerun, and the first failure leaves no trace. A control that exits with 2 is still skipped. Without root, `tenantlib.py` now fails the tier. | Print the first failure. Exit with 2 only for what the machine lacks. |
+| `bearer_token_goes_to_any_listener.py` became a test of the holder of ports. | In part: its listener could read the token anyway. | Nothing shows another user's listener where no holder runs. | A script for that. |
+| `locked_and_sent` sends by a descriptor's path. | Out of date. | A locked source that moves is no longer sent by its own path. | Try both. |
+
+### As strict, or stricter
+
+| change | judgement |
+|---|---|
+| Both references, otherwise | Stricter for a named algorithm on up to 8 ranks. `inexact.py` allows nothing that it refused before. |
+| `NoiseBetweenSwitchesIsNotTakenForCongestion` | It is as the last reading asked. One run may take 1.14 for 1.125, but all 16 are held to that, and the mean's limit is lower. By a rough estimate, one redraw in ten still fails. |
+| `test_a_send_is_listed_though_its_host_goes_down_as_the_call_returns` | The old one was wrong: a daemon that is stopped may journal the send, and P90 forbids only silence. The file must then arrive, though its bytes are not compared. The other three cases are the same. |
+| `test_ranks_that_have_never_met_cannot_vote` | It demanded the breach of P112. Its lone rank must still be refused both calls. |
+| `freed_address_returns_early.py` | Rising addresses were never promised. The new test asks for the refusal, over 4 GiB for 3, though only of the first buffer. |
+| `two_builds_in_one_job.py` | It demanded success between unreleased builds, and needed an old checkout. The new test demands the same error on every rank. P72 has a script of its own. |
+| `dying_leaf_slows_its_step.py`, and the scripts that now draw seeds | The first's old case became a test. None has a looser limit. |
+| The operator's case of `test_full_limits.py`, and seed 820137008 | Each was an expected failure for a while, and must pass again. |
+| `soak --clients`, the judge's tier, the restarts of torchrun, the time of closing and a change at the rename | Each has lost an excuse, or checks more. |
+| A tenant's further call, the stand-ins of `test_many_ranks.py`, the planted bugs and shared fixtures | They follow mends or moved code, and demand the same or more. |
+
+No promise was weakened in `docs/promises.md` or in the list. Two tests now rest on open bugs, and must change with their mends: `test_receives_that_wait_for_each_others_senders_time_out` and `test_a_rank_that_gave_up_on_a_frozen_daemon_is_named_by_the_next`.
+
+### New system tests
+
+None asserts nothing.
+
+| could fail by chance | why |
+|---|---|
+| `test_receives_that_wait_for_each_others_senders_time_out`, `test_a_minority_that_has_met_nobody_does_not_go_on`, `test_the_last_step_stands_although_most_have_left` | They demand `WEFT_TIMED_OUT` after 1 or 2 s, and a stalled daemon gives `WEFT_UNAVAILABLE`. The first runs under the sanitizers too. |
+| `test_survivors_leave_out_the_host_whose_lane_is_closed`, `test_a_majority_goes_on_without_a_rank_that_never_joins` | A sound host that is silent for 3 s is left out, so a stall of 2 s leaves one to spare. |
+| `test_other_groups_go_on` | Its three calls must all start within the first one's timeout of 1 s. |
