@@ -14,12 +14,17 @@
 
 ## What that mend broke
 
-An outside test of PyTorch found three bugs in it.
+An outside test of PyTorch found these bugs in it, and beside it.
 
 - **Checkpoints mixed two steps.** A vote aborted one rank's `async_save`, while another's thread was between two calls. That went on in the group that had been formed again, and met the next save. Now a rank aborts only groups on which its step has called: from its own thread, autograd or a callback. A voter may not have reached a group in which others wait, so a thread of each rank asks five times a second whether the default group has failed, and aborts them then.
 - **A second death stalled the forming** for the subgroup's timeout, since a new group cannot tell a dead rank from a late one. A barrier in the default group now comes before that wait.
 - **A group made after `commit()` was taken for an old one** of the same ranks. Groups are now labelled as soon as a vote has changed the ranks.
+- **A lasting subgroup broadcast from another root** once a death had renumbered the ranks, as it did before that mend. PyTorch's table of its ranks is now renewed with the vote, and a group that has lost a rank is aborted for good.
+- **A call between two steps failed** in a subgroup that was whole. Only a group with an unfinished call is now aborted. One in which the loss cut a call short still takes none until the next attempt.
+- **A slow callback of a failed attempt called on the survivors' group**, which ended the job. A failed attempt now waits for its callbacks too.
+
+**Still open.** A rank that closes early never joins a subgroup that the others make afterwards, and no group fails until that one's timeout (`close_before_a_new_subgroup`, expected to fail). No mend has been tried.
 
 **Cost.** That thread and its questions, during attempts that call on subgroups. A vote no longer ends what a background thread has under way, so an attempt that waits for such a thread's calls is not released by it.
 
-**Tests.** `death_beside_a_background_thread`, `death_before_a_subgroups_first_call`, `death_as_subgroups_are_formed` and `new_subgroups_after_a_commit`, in the same file.
+**Tests.** `death_beside_a_background_thread`, `death_before_a_subgroups_first_call`, `death_as_subgroups_are_formed`, `subgroup_whose_ranks_are_renumbered`, `slow_callback_of_a_failed_attempt` and `new_subgroups_after_a_commit`, in the same file.

@@ -75,6 +75,9 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("death_beside_a_background_thread", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("new_subgroups_after_a_commit", [0, 0, 1, 2, 3], [0, 1, 2, 3, 4]),
     ("death_as_subgroups_are_formed", [0, 1, 2, 2, 3], [0, 1, 2, 3, 4]),
+    ("subgroup_whose_ranks_are_renumbered", [0, 1, 2, 3], [0, 1, 2, 3]),
+    ("slow_callback_of_a_failed_attempt", [0, 1, 2], [0, 1, 2]),
+    pytest.param("close_before_a_new_subgroup", [0, 1, 2], [0, 1, 2], marks=pytest.mark.xfail(reason="a known issue")),
     ("close_beside_an_admission", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("different_calls", [0, 1], [0, 1]),
 ])

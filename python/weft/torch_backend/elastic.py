@@ -112,6 +112,8 @@ class ElasticJob:
             except RuntimeError:  # backward() hides the error's class, so the calls and the group are asked.
                 if not (self._finds_loss(lambda: native.end_recording(awaits=False)) or self._has_failed()):
                     raise
+                with contextlib.suppress(Error):  # One that is still running would call on the survivors.
+                    self._backend.await_callbacks()
             else:  # The block may have hidden a failure, or not have waited.
                 self._has_gradients = not self._finds_loss(lambda: native.end_recording(awaits=True))
 
@@ -184,7 +186,7 @@ class ElasticJob:
         """
         self._unwrap()
         self._subgroups.abort()
-        size = dist.get_world_size()
+        size, hosts = dist.get_world_size(), self._backend.hosts
         failure, self._failure = self._failure, None
         try:
             least = self._backend.go_on_with_survivors(2 * held + bool(self._offers), _GRACE)
@@ -193,14 +195,14 @@ class ElasticJob:
             raise
         except ExcludedError as error:
             _log.warning("weft: %s", error)
-            self._subgroups.note_new_parent(secrets.randbits(63))
+            self._subgroups.note_survivors(hosts, [])
             self._is_excluded, self._is_founder, self._has_state = True, False, False
             self._offers, self._is_vote_open, self._kept_gradients = [], False, None
             self._drop_gradients()
             self._lobby.beat_for(None)
             return 0
         self._is_vote_open = False
-        self._subgroups.note_new_parent()
+        self._subgroups.note_survivors(hosts, self._backend.hosts)
         self._choose_writers()
         least_held, all_have_offers = divmod(least, 2)
         if least_held <= self.step:
@@ -272,6 +274,7 @@ class ElasticJob:
         """False if a loss has left too few to admit so many, who then offer again."""
         offers, self._offers = self._offers, []
         if offers:
+            hosts = self._backend.hosts
             try:
                 invitation = self._backend.admit([offer.ticket for offer in offers])
             except InvalidError:
@@ -279,6 +282,7 @@ class ElasticJob:
             except (TimedOutError, UnavailableError):
                 self._offers = offers  # They may yet be admitted, so the next attempt must ask again.
                 raise
+            self._subgroups.note_survivors(hosts, self._backend.hosts)
             # The newcomers' hosts now count, so those that are left may be no majority without them.
             if self._choose_writers():
                 self._lobby.invite(offers, invitation)

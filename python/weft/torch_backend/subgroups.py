@@ -1,8 +1,8 @@
 """The other process groups of an ElasticJob.
 
 A rank that votes makes no more of its attempt's calls, so nobody may go on waiting for it in any
-group. Nor may a call that it has skipped meet its next. So each rank aborts the groups on which its
-attempt has called, and those that have lost no rank are formed again before the next attempt.
+group. Nor may a call that it has skipped meet its next. So each rank aborts the groups in which its
+attempt has a call under way, and those that have lost no rank are formed again before the next.
 
 The rest are left alone. A thread that writes a checkpoint may be between two calls, would miss the
 abort, and would then meet its peers' next checkpoint.
@@ -11,7 +11,7 @@ abort, and would then meet its peers' next checkpoint.
 import collections
 import contextlib
 import threading
-from typing import Any, Iterator, NamedTuple
+from typing import Any, Iterable, Iterator, NamedTuple, Sequence
 
 import torch
 import torch.distributed as dist
@@ -63,17 +63,30 @@ class Subgroups:
                     try:
                         self._world.raise_if_failed()
                     except Error:
-                        for backend in called.values():
-                            backend.abort()
+                        _abort_unless_idle(called.values())
 
     def end_step(self) -> None:
         if not self.need_forming:
             self._in_use.clear()
 
     def abort(self) -> None:
+        groups = dict(_all_groups())
+        self.need_forming |= bool(groups)
+        _abort_unless_idle(backend for group, backend in groups.items() if group in self._in_use)
+
+    def note_survivors(self, former_hosts: Sequence[int], hosts: Sequence[int]) -> None:
+        """PyTorch looks up a call's `src` or `dst` by the present ranks. Survivors keep their order, before any newcomers."""
+        self.note_new_parent()
+        new_ranks: dict[int, int] = {}
+        for former, host in enumerate(former_hosts):
+            if len(new_ranks) < len(hosts) and hosts[len(new_ranks)] == host:
+                new_ranks[former] = len(new_ranks)
+        tables = dist.distributed_c10d._world.pg_group_ranks
         for group, backend in _all_groups():
-            self.need_forming = True
-            if group in self._in_use:
+            if self._labels.get(group) is not None and tables[group].keys() <= new_ranks.keys():
+                tables[group] = {new_ranks[former]: index for former, index in tables[group].items()}
+            else:
+                self._labels[group] = None
                 backend.abort()
 
     def leave(self) -> None:
@@ -112,6 +125,13 @@ class Subgroups:
         for barrier in barriers:
             barrier.wait()
         self.need_forming = False
+
+
+def _abort_unless_idle(backends: Iterable[Any]) -> None:
+    """No call ends unless its peers have made it too, so those of a group that is idle on all ranks still pair up."""
+    for backend in backends:
+        if not backend.is_idle():
+            backend.abort()
 
 
 def _called_groups() -> dict[dist.ProcessGroup, Any]:

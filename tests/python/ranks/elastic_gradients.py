@@ -5,6 +5,7 @@ import os
 import sys
 import threading
 import time
+from datetime import timedelta
 from typing import Callable
 
 import pytest
@@ -285,6 +286,64 @@ def death_as_subgroups_are_formed() -> None:
         return job.step == 2 and rank == 4
 
     train_in_pairs(dies)
+
+
+def subgroup_whose_ranks_are_renumbered() -> None:
+    """It is used in attempts, and between them."""
+    job = ElasticJob(STORE, SIZE, Sum())
+    me, pair = dist.get_rank(), dist.new_group([2, 3])
+
+    def check() -> None:
+        if me >= 2:
+            dist.broadcast(root := torch.tensor([me]), dist.get_world_size() - 2, pair)
+            assert root.item() == 2 and dist.get_rank(pair) == me - 2, "wrong answer"
+
+    while job.step < 4:
+        with job.attempt():
+            check()
+            dist.barrier()
+            if job.step == 2 and me == 0:
+                os._exit(0)
+        job.commit()
+        check()
+    job.close()
+
+
+def slow_callback_of_a_failed_attempt() -> None:
+    job = ElasticJob(STORE, SIZE, Sum())
+    me, called_late = dist.get_rank(), threading.Event()
+
+    def second(_: object) -> None:
+        if me == 1 and not called_late.is_set():
+            called_late.set()
+            time.sleep(1.5)
+        dist.all_reduce(torch.ones(7))
+
+    dist.barrier()
+    while job.step < 2:
+        with job.attempt():
+            if me == SIZE - 1:
+                STORE.wait(["chained"])
+                os._exit(0)
+            other, chained = dist.barrier(async_op=True), dist.barrier(async_op=True).get_future().then(second)
+            if me == 1:
+                STORE.set("chained", "")
+            other.wait()
+            chained.wait()
+        job.commit()
+        time.sleep(2 * (job.step == 0))  # For a callback that has been left running.
+    job.close()
+
+
+def close_before_a_new_subgroup() -> None:
+    job = ElasticJob(STORE, SIZE, Sum())
+    began = time.monotonic()
+    while job.step < 1 and ME != SIZE - 1:
+        with job.attempt():
+            dist.barrier(dist.new_group(timeout=timedelta(seconds=4)))
+        job.commit()
+    job.close()
+    assert time.monotonic() - began < 4
 
 
 def close_beside_an_admission() -> None:

@@ -378,6 +378,10 @@ bool Group::has_futures() {
   return !with_callbacks_.empty();
 }
 
+bool Group::is_idle() {
+  return std::ranges::all_of(unfinished(), &Task::has_ended);
+}
+
 void Group::abort(const std::string& reason) {
   const std::lock_guard lock(mutex_);
   if (handles_) weft_group_abort(handles_->group.get(), reason.c_str());

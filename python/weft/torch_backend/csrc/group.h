@@ -65,6 +65,7 @@ class Group : public std::enable_shared_from_this<Group> {
   // Drains all groups of this process that have futures, whose callbacks may go on in any other.
   static void drain_callbacks(Instant began, Instant deadline);
   void abort(const std::string& reason);
+  bool is_idle();
   // Aborts what is unfinished.
   void close();
 

@@ -93,6 +93,8 @@ PYBIND11_MODULE(_weft_c10d, module) {
       .def(
           "raise_if_failed", [](Backend& self) { self.group()->throw_if_failed(); }, WithoutGil())
       .def("has_noted_call", [](Backend& self) { return self.group()->has_noted_call(); })
+      .def(
+          "is_idle", [](Backend& self) { return self.group()->is_idle(); }, WithoutGil())
       .def("await_callbacks", [](Backend& self) { await_turn(*self.group(), {}); })
       .def(
           "subset",
