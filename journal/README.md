@@ -690,3 +690,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A link that closed a lane's port went unnamed](closed-lane-goes-unnamed.md)
 - [A file between hosts with different payloads blamed the receiver's disk](other-payload-blames-the-disk.md)
 - [A link whose MTU had been wrong stayed out for two minutes](healed-mtu-stays-out.md)
+- [A restart took a sound file back from its consumer, and delivered it again](restart-takes-a-file-from-its-consumer.md)
+- [`weft_group_has_left` said yes of a living rank](has-left-says-yes-of-a-living-rank.md)
+- [After a restart, a job that had ended kept its places for 30 s](places-stay-reserved-for-an-ended-job.md)
+- [Small sums time out if a wrong MTU parts two hosts](wrong-mtu-parts-two-hosts.md)
+- [A small call can time out if few hosts reach both of two that have parted](forwarder-is-drawn-blindly.md)
+- [A small call times out if a host's port heals just as its other one dies](stale-verdict-stops-forwarding.md)

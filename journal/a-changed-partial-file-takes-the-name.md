@@ -17,14 +17,14 @@ The wrong bytes then kept the name for good. They also did without a watch, and 
 **Mend.** The watch is now on the partial file's folder, which also shows any other file that comes under its name. The link and a note of the rename, a symbolic link, lie in `transfers/`, since operators may empty `partial/`.
 A daemon that finds the note as it starts goes by stamps, as does one without a watch: the rename stamps both files, so a wrong file that was last written before that stamp was wrong before the rename. It returns to `partial/`, where it is checked and sent again.
 
-**Cost.** About six more system calls for each file. Stamps cannot order a write in the rename's own tick. A restart undoes that one, even if it was a consumer's: the file had not been confirmed, and the earlier one had. A running daemon without a watch leaves it, and fails the send.
+**Cost.** About six more system calls for each file. Stamps cannot order a write in the rename's own tick. A restart and a daemon without a watch both [leave that one](restart-takes-a-file-from-its-consumer.md).
 
 **Tests.** `test_a_restart_takes_the_name_from_a_file_that_was_changed_before_its_rename`, `test_a_change_before_the_rename_is_undone_without_inotify_too`, and the case `moved-aside-before`, which all fail without the mend. `GuardedRenameTest` tries the call itself on a real disk.
 `test_but_leaves_what_a_consumer_has_written_since` guards the other side.
 
 ## What is left, and why
 
-The wrong bytes have the name until the daemon runs again (`tests/open_bugs/changed_partial_file_takes_the_name.py`). Only `rename` replaces a file in one step, and it takes a path, which root can give to another file after any test.
+The wrong bytes have the name until the daemon runs again, and for good if it died just after the rename and they were written in that tick (`tests/open_bugs/changed_partial_file_takes_the_name.py`). Only `rename` replaces a file in one step, and it takes a path, which root can give to another file after any test.
 
 A write through another link or a mapping is not reported to the folder, and counts as one after the rename.
 

@@ -6,6 +6,8 @@
 //   written-before, replaced-before, moved-aside-before, written-after
 //                   Each happens once, to a file as it is renamed to "latest", and is then removed.
 //   stops-at-rename Likewise, the daemon stops just after that rename.
+//   written-in-its-tick
+//                   Likewise, it is written to after that rename, before the kernel's clock has ticked.
 //   no-watches      While it exists, inotify has no watch to spare.
 //   failures-lag    While it exists, opening the list of failed sends takes a fifth of a second.
 #define _GNU_SOURCE
@@ -43,14 +45,24 @@ static void spoil_once(const char* fault, int folder, const char* name, int repl
   close(file);
 }
 
+// The rename has stamped the file that it replaced, if there was one, and the source's folder.
+static void write_in_tick_of_rename(int from_folder, int to_folder, const char* to) {
+  struct stat stamped;
+  if (fstatat(from_folder, "../replaced", &stamped, 0) != 0) fstatat(from_folder, ".", &stamped, 0);
+  spoil_once("written-in-its-tick", to_folder, to, 0);
+  utimensat(to_folder, to, (struct timespec[]){stamped.st_ctim, stamped.st_ctim}, 0);
+}
+
 int renameat(int from_folder, const char* from, int to_folder, const char* to) {
   if (strcmp(to, "latest") != 0) return renameat2(from_folder, from, to_folder, to, 0);
   spoil_once("written-before", from_folder, from, 0);
   spoil_once("replaced-before", from_folder, from, 1);
   if (is_on("moved-aside-before")) renameat2(from_folder, from, from_folder, "../aside", 0);
   spoil_once("moved-aside-before", from_folder, from, 0);
-  if (is_on("no-watches")) usleep(30000);  // Stamps order nothing within one tick.
+  // Stamps order nothing within one tick.
+  if (is_on("no-watches") || is_on("stops-at-rename")) usleep(30000);
   const int result = renameat2(from_folder, from, to_folder, to, 0);
+  if (is_on("written-in-its-tick")) write_in_tick_of_rename(from_folder, to_folder, to);
   char path[PATH_MAX];
   if (unlink(path_of("stops-at-rename", path)) == 0) raise(SIGSTOP);
   if (result == 0) spoil_once("written-after", to_folder, to, 0);

@@ -165,15 +165,64 @@ def test_a_failed_group_still_tells_who_has_left(fabric: Fabric, job: Job, libra
     wait_for(lambda: list(filter(has_left, range(5))) == [1, 3, 4])
 
 
+def start_host2_without_its_files(fabric: Fabric, job: Job) -> None:
+    for name in "memberships", "presence", "aborts":
+        path = fabric.socket(2).with_name(name)
+        path.rename(path.with_suffix(f".lost{time.monotonic_ns()}"))
+    fabric.run("fault", "heal")
+    wait_for(lambda: not job.clients[0].is_cut_off_from(2))
+
+
 def reboot_host2(fabric: Fabric, job: Job) -> None:
     """It has the last rank."""
     fabric.run("fault", "kill", "host2")
     job.clients[-1].close()
-    for name in "memberships", "presence", "aborts":
-        path = fabric.socket(2).with_name(name)
-        path.rename(path.with_suffix(".lost"))
-    fabric.run("fault", "heal")
-    wait_for(lambda: not job.clients[0].is_cut_off_from(2))
+    start_host2_without_its_files(fabric, job)
+
+
+def has_left(library: Library, asker: Player, rank: int) -> bool:
+    library.call("group_has_left", asker.group._handle, rank, ctypes.byref(answer := ctypes.c_int()))
+    return bool(answer.value)
+
+
+MEETING_RANK = """
+import sys, weft
+library = weft._library.load(sys.argv[3])
+weft._library.load = lambda _: library
+group = weft.connect(sys.argv[1]).join(bytes.fromhex(sys.argv[2]), 1, [0, 2], timeout=600)
+while True:
+    group.barrier().wait()
+"""
+
+
+@pytest.mark.parametrize("then", ["has_left", "a barrier"])
+def test_a_rank_that_was_back_between_two_absences_is_not_given_up(fabric: Fabric, job: Job, library: Library, program: Path, then: str) -> None:
+    def hide_peer() -> None:
+        peer.send_signal(signal.SIGSTOP)
+        fabric.run("fault", "kill", "host2")
+        start_host2_without_its_files(fabric, job)
+
+    def ask() -> None:
+        for _ in range(3):
+            assert not has_left(library, player, 1)
+            time.sleep(0.25)
+
+    group_id = job.connect(fabric.socket(0)).draw_group_id()
+    player = Player(job.clients[0].join(group_id, 0, [0, 2], timeout=NEVER))
+    peer = fabric.spawn(sys.executable, "-c", MEETING_RANK, fabric.socket(2), group_id.hex(), program.with_name("libweft.so"),
+                        env=os.environ | {"PYTHONPATH": str(Path(weft.__file__).parents[1])})
+    player.group.barrier().wait(PATIENCE)
+    give_up_after(library, player, 7)
+    hide_peer()
+    ask()
+    peer.send_signal(signal.SIGCONT)
+    time.sleep(7)
+    hide_peer()
+    barrier = player.group.barrier() if then == "a barrier" else None
+    ask() if barrier is None else time.sleep(2)
+    peer.send_signal(signal.SIGCONT)
+    (barrier or player.group.barrier()).wait(PATIENCE)
+    assert not has_left(library, player, 1)
 
 
 def test_a_host_that_has_forgotten_its_rank_counts_as_unreachable(fabric: Fabric, job: Job, library: Library) -> None:
@@ -239,14 +288,10 @@ def test_restarts_put_off_no_timeout(fabric: Fabric, job: Job, library: Library,
 @pytest.mark.parametrize("peer, waits_in", [("dead", "a search"), ("rebooted", "a search"), ("rebooted", "a barrier"),
                                             ("rebooted", "an unused subset"), ("rebooted", "has_left")])
 def test_restarts_put_off_no_unreachable_timeout(fabric: Fabric, job: Job, library: Library, peer: str, waits_in: str) -> None:
-    def has_left() -> bool:
-        library.call("group_has_left", player.group._handle, 1, ctypes.byref(answer := ctypes.c_int()))
-        return bool(answer.value)
-
     player, _ = job.form(fabric, [0, 2], NEVER)
     reboot_host2(fabric, job) if peer == "rebooted" else fabric.run("fault", "kill", "host2")
     give_up_after(library, player, 3)
-    waits = {"a search": lambda: wait_for(player.group.find_sender), "has_left": lambda: wait_for(has_left),
+    waits = {"a search": lambda: wait_for(player.group.find_sender), "has_left": lambda: wait_for(lambda: has_left(library, player, 1)),
              "a barrier": lambda: player.group.barrier().wait(),
              "an unused subset": lambda: player.group.subset([0, 1]).barrier().wait()}
     began, call = time.monotonic(), job.pool.submit(waits[waits_in])

@@ -1,5 +1,6 @@
 """A daemon that restarts takes back the clients that it had, and their shares stay what they were."""
 import os
+import select
 import socket
 import struct
 import subprocess
@@ -110,3 +111,21 @@ for _ in sys.stdin:
     restart_host1(fabric)
     connections += fill()
     assert is_slow_one_welcome()
+
+
+@pytest.mark.parametrize("options", [(), ("--shared",)])
+def test_no_place_is_kept_for_a_process_that_has_ended_since_the_restart(make_fabric: Callable[..., Fabric], options: tuple[str, ...]) -> None:
+    fabric = make_fabric(*options)
+    connect = f"""import socket, sys
+clients = [socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(150)]
+for client in clients:
+    client.connect({str(fabric.socket(1))!r})
+print(flush=True)
+sys.stdin.read()"""
+    ended = fabric.spawn(sys.executable, "-c", connect, stdin=subprocess.PIPE)
+    assert ended.stdout.readline() == "\n" and welcome_of_host1(fabric)  # They are accepted in order.
+    restart_host1(fabric)
+    ended.communicate(timeout=PATIENCE)
+    connections = [connection_of(0, fabric, 1) for _ in range(150)]
+    assert len(welcome_of_host1(fabric)) == len(protocol.welcome())
+    assert not select.select(connections, [], [], 0)[0]

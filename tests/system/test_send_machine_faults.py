@@ -186,6 +186,15 @@ def test_but_leaves_what_a_consumer_has_written_since(faulty: Fabric, library: L
     assert not (faulty.directory / "host3/state/transfers/replaced").exists()
 
 
+@pytest.mark.parametrize("is_taken", [True, False])
+def test_and_what_one_wrote_in_the_renames_own_tick(faulty: Fabric, library: Library, tmp_path: Path, is_taken: bool) -> None:
+    if is_taken:
+        library.connect(faulty.socket(0)).send_file("step1", 3, Path(os.__file__), "latest").wait()
+    stop_at_a_rename(faulty, library, tmp_path, "written-in-its-tick")
+    restart_receiver(faulty, library)
+    assert faulty.received(3, "latest").read_bytes().startswith(b"spoilt")
+
+
 def forbid_intents(fabric: Fabric, library: Library) -> Client:
     client = reconnect(fabric, library)
     shutil.rmtree(fabric.directory / "host0/state/intents")

@@ -14,6 +14,8 @@ constexpr Duration kBetweenSearches = 200ms;
 // A stalled operation searches once a second. After a longer gap, the rank may have been back.
 constexpr Duration kLongestGapInSearches = 3500ms;
 
+constexpr Duration kBetweenRepeatedSearches = 500ms;
+
 // Pings are full packets in the control class, which no user's clients may fill.
 constexpr Duration kPingPeriod = 40ms;
 constexpr size_t kMostPingsInPeriod = 8;
@@ -23,6 +25,10 @@ bool may_be_newcomer(const GroupVote& parent, Incarnation sought, HostId self) {
   return parent.has_ranks() && !parent.is_excluded() &&
          std::ranges::none_of(roster.ranks_of(roster.member_at(self)),
                               [&](int rank) { return parent.incarnation_of(rank) == sought; });
+}
+
+bool is_recent(std::optional<Instant> need, Instant now) {
+  return need && now <= *need + kLongestGapInSearches;
 }
 
 void forget_wait(GroupVote& vote, int rank, std::optional<Wait>& wait) {
@@ -66,6 +72,19 @@ void Service::search_in_passing(GroupId group, int rank, Instant now) {
 void Service::search_for_unjoined(const GroupVote& vote, int member, Instant now) {
   for (const int rank : vote.group().roster->ranks_of(member)) {
     if (!vote.has(rank) && !vote.has_met(rank)) begin_search(vote.group().id, rank, now);
+  }
+}
+
+// A wait runs from one answer to the next. So a rank that is unknown is sought until it is back,
+// also while nobody asks, or its next absence would count from this one. Searches that an operation
+// has just needed are left to it, since their answers can fail the group.
+void Service::repeat_searches(Entry& entry, Instant now) {
+  entry.repeat_searches_at = kNever;
+  if (!entry.vote.has_ranks()) return;
+  for (const auto& [rank, search] : entry.searches) {
+    if (!search.unknown) continue;
+    entry.repeat_searches_at = now + kBetweenRepeatedSearches;
+    if (!is_recent(search.needed_at, now)) begin_search(entry.vote.group().id, rank, now);
   }
 }
 
@@ -133,8 +152,11 @@ void Service::note_answer(const GroupRank& rank, HostId from, bool is_unknown, I
   const Wait last = search.unknown.value_or(Wait{.at = now});
   search.unknown = {last.lasted + (now - last.at), now};
   vote.keep_wait(rank.rank, *search.unknown);
-  const bool is_needed = search.needed_at && now <= *search.needed_at + kLongestGapInSearches;
-  if (is_needed && search.unknown->lasted >= search.patience) {
+  if (entry->second.repeat_searches_at == kNever) {
+    entry->second.repeat_searches_at = now + kBetweenRepeatedSearches;
+    schedule(entry->second);
+  }
+  if (is_recent(search.needed_at, now) && search.unknown->lasted >= search.patience) {
     give_up(vote.group(), rank.rank, search.unknown->lasted, now);
   }
 }

@@ -345,7 +345,8 @@ Service::Entry* Service::fail_useless_groups(Entry& entry, Instant now) {
 void Service::schedule(Entry& entry) {
   const Group& group = entry.vote.group();
   if (!std::exchange(entry.is_asking, true)) asking_[group.user].push_back(group.id);
-  if (const Instant at = entry.vote.deadline(); at != entry.timer_at) {
+  const Instant at = std::min(entry.vote.deadline(), entry.repeat_searches_at);
+  if (at != entry.timer_at) {
     timers_.erase({std::exchange(entry.timer_at, at), group.id});
     if (at != kNever) timers_.emplace(at, group.id);
   }
@@ -370,6 +371,7 @@ Service::Entry* Service::fail_successor(const GroupVote& parent, int departed_ra
 void Service::expire(Instant now) {
   while (deadline() <= now) {
     Entry& entry = groups_.at(timers_.begin()->second);
+    if (now >= entry.repeat_searches_at) repeat_searches(entry, now);
     entry.vote.expire(now);
     search_for_unjoined(entry.vote, entry.vote.group().roster->member_at(self_), now);
     follow_up(entry, now);

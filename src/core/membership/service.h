@@ -84,6 +84,7 @@ class Service {
     bool is_asking = false;
     std::vector<int> missing_in_successor;  // Ranks of that group.
     std::map<int, Search> searches;         // By rank.
+    Instant repeat_searches_at = kNever;
     std::optional<Sequence> barrier;
   };
 
@@ -114,6 +115,7 @@ class Service {
   // In peer_checks.cc.
   Search* begin_search(GroupId group, int rank, Instant now);
   void search_for_unjoined(const GroupVote& vote, int member, Instant now);
+  void repeat_searches(Entry& entry, Instant now);
   void send_searches(Instant now);
   bool is_unknown(GroupId group, const Message& search);
   void note_answer(const GroupRank& rank, HostId from, bool is_unknown, Instant now);

@@ -166,6 +166,7 @@ bool ClientServer::accept_client() {
   }
   const Result<User*> user = identify(socket.get());
   const pid_t process = process_of_peer(socket.get());
+  if (user && !check_room_for(**user, process)) places_.release_ended(has_process_ended);
   if (const Status room = user ? check_room_for(**user, process) : user.error(); !room) {
     turn_away(socket.get(), room.error().message);
     hang_up(std::move(socket), user ? *user : nullptr);

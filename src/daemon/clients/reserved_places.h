@@ -27,13 +27,23 @@ class ReservedPlaces {
 
   ReservedPlaces(RecordTable& table, const std::function<bool(pid_t)>& has_ended) : table_(table) {
     for (const auto& [row, holder] : table.read<Holder>()) {
-      if (holder.process != 0 && has_ended(holder.process)) {
-        table.erase(row);
-        continue;
-      }
       holders_[holder].rows.push_back(row);
       ++holders_[holder].reserved;
       ++vacant_[holder.share];
+    }
+    release_ended(has_ended);
+  }
+
+  // No place stays vacant for a process that has ended.
+  void release_ended(const std::function<bool(pid_t)>& has_ended) {
+    for (auto next = holders_.begin(); next != holders_.end();) {
+      auto& [holder, own] = *next;
+      if (own.taken < own.reserved && holder.process != 0 && has_ended(holder.process)) {
+        vacant_[holder.share] -= own.reserved - own.taken;
+        own.reserved = 0;
+        trim(own);
+      }
+      next = own.rows.empty() ? holders_.erase(next) : std::next(next);
     }
   }
 

@@ -83,11 +83,12 @@ uint64_t fingerprint_of(const std::optional<struct stat>& file) {
   return file ? mix(mix(file->st_ino, file->st_size), time_of(file->st_mtim).count()) | 1 : 0;
 }
 
-// By how much the rename followed the last write to a wrong file that has the name. The rename has
-// stamped the replaced file and the source's folder too. Negative if the file is the right one, or
-// has been touched since. Zero if both fell into one tick of the kernel's clock.
-std::chrono::nanoseconds lead_of_change(const UnfinishedRename& rename, const FolderEntry& from,
-                                        const FolderEntry& to, int notes) {
+// Whether stamps show that a wrong file has the name, and has not been touched since. The rename
+// has stamped the replaced file and the source's folder too. They cannot order a write in its own
+// tick of the kernel's clock. That one stays, since a quick consumer is far likelier than a change
+// before.
+bool was_changed_before(const UnfinishedRename& rename, const FolderEntry& from,
+                        const FolderEntry& to, int notes) {
   const std::optional<struct stat> placed = examine(to.folder, to.name);
   const std::optional<struct stat> kept = examine(notes, kKept);
   const std::optional<struct stat> stamped = kept ? kept : examine(from.folder, ".");
@@ -95,9 +96,9 @@ std::chrono::nanoseconds lead_of_change(const UnfinishedRename& rename, const Fo
       time_of(placed->st_mtim).count() < rename.written_at ||
       fingerprint_of(placed) == rename.replaced ||
       std::chrono::abs(time_of(placed->st_ctim) - time_of(stamped->st_ctim)) > kLongestRename) {
-    return -1ns;
+    return false;
   }
-  return time_of(stamped->st_ctim) - time_of(placed->st_mtim);
+  return time_of(placed->st_mtim) < time_of(stamped->st_ctim);
 }
 
 // The wrong file returns to its first name, where the next check finds it.
@@ -144,8 +145,8 @@ Result<Directory::Renamed> GuardedRename::run(const FolderEntry& from, uint64_t 
     outcome = disk_error("put a file at", to.path);
   } else if (const Watch::Change change = watch.change_before_move(); change == kNone) {
     outcome = Renamed::kUnchanged;
-  } else if (change == kUnknown && lead_of_change(rename, from, to, notes) <= 0ns) {
-    outcome = Renamed::kUnwatched;  // A quick consumer is far likelier than a change before.
+  } else if (change == kUnknown && !was_changed_before(rename, from, to, notes)) {
+    outcome = Renamed::kUnwatched;
   } else if (const std::optional<struct stat> placed = examine(to.folder, to.name);
              placed && (change != kWritten || placed->st_ino == checked->st_ino)) {
     undo(from, to, notes);
@@ -168,7 +169,7 @@ std::optional<UnfinishedRename> UnfinishedRename::find_in(int notes) {
 
 void UnfinishedRename::settle(const FolderEntry& source, const FolderEntry& target,
                               int notes) const {
-  if (!examine(source.folder, source.name) && lead_of_change(*this, source, target, notes) >= 0ns) {
+  if (!examine(source.folder, source.name) && was_changed_before(*this, source, target, notes)) {
     undo(source, target, notes);
   }
   clear(notes);

@@ -1,0 +1,11 @@
+# A restart took a sound file back from its consumer, and delivered it again
+
+**Found by** an outside test of files. A consumer appended a mark to each file as it appeared, and the receiver's daemon was killed just then. In one of ten such kills the mark was lost, and the file arrived twice.
+
+**Cause.** The [undoing of a rename](a-changed-partial-file-takes-the-name.md) goes by stamps, which cannot order a write in the rename's own tick. A running daemon took that write for the consumer's, and a restart took it for a change before the rename.
+
+**Mend.** Both ask `was_changed_before`, which says yes only if the write's stamp is earlier.
+
+**Cost.** A partial file that root changes in the rename's tick keeps the name, if the daemon also dies just after that rename. Both orders leave the same bytes and stamps, so no restart can be right in both, and only the consumer's write is ordinary use.
+
+**Test.** `test_and_what_one_wrote_in_the_renames_own_tick` fails without the mend. It contradicts a restart that undoes a change in that tick, so the test of a restart after a change now lets the clock tick before the rename, as the one without inotify did.
