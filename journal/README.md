@@ -696,3 +696,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Small sums time out if a wrong MTU parts two hosts](wrong-mtu-parts-two-hosts.md)
 - [A small call can time out if few hosts reach both of two that have parted](forwarder-is-drawn-blindly.md)
 - [A small call times out if a host's port heals just as its other one dies](stale-verdict-stops-forwarding.md)
+- [A receive that overtook in a large transposed matrix timed out](overtaking-in-a-transposed-matrix-times-out.md)

@@ -15,12 +15,30 @@ uint64_t end_of(const Stretch& stretch) {
   return stretch.offset + stretch.bytes;
 }
 
+// A transposed tensor has a row for each element, but mostly needs only one stretch.
+void append(std::vector<Stretch>& stretches, const Stretch& next) {
+  if (!stretches.empty()) {
+    Stretch& last = stretches.back();
+    std::byte* const after = last.stand_in != nullptr ? last.stand_in + last.bytes : nullptr;
+    if (end_of(last) == next.offset && after == next.stand_in) {
+      last.bytes += next.bytes;
+      return;
+    }
+  }
+  stretches.push_back(next);
+}
+
+// So many rows take about as long as a step of a copy.
+constexpr uint64_t kRowsPerStep = 1 << 16;
+
 // Each piece of the tensor in turn, with where its bytes now are, and whether that is a diversion.
 template <typename Visit>
-void visit_pieces(const Buffers& tensor, Visit visit) {
+void visit_pieces(const Buffers& tensor, const CopyMeter& meter, Visit visit) {
+  uint64_t rows = 0;
   std::span<const Stretch> diverted;
   if (tensor.diversion() != nullptr) diverted = tensor.diversion()->stretches;
   tensor.visit_rows([&](const uint64_t start, std::span<std::byte> row) {
+    if (++rows % kRowsPerStep == 0) meter.note_step();
     auto next = std::ranges::upper_bound(diverted, start, {}, end_of);
     for (uint64_t at = start, end = 0; at < start + row.size(); at = end) {
       end = start + row.size();
@@ -40,13 +58,9 @@ void visit_pieces(const Buffers& tensor, Visit visit) {
 // The addresses that a receive is about to write, laid end to end.
 class Taken {
  public:
-  explicit Taken(const Buffers& tensor) {
-    std::vector<Range> all;
-    visit_pieces(tensor, [&](const Stretch& piece, bool) {
-      const auto start = reinterpret_cast<uintptr_t>(piece.stand_in);
-      if (start != 0) all.push_back({start, start + piece.bytes});
-    });
-    std::ranges::sort(all, {}, &Range::start);
+  Taken(const Buffers& tensor, const CopyMeter& meter) : meter_(meter) {
+    std::vector<Range> all = list_ranges(tensor);
+    if (!std::ranges::is_sorted(all, {}, &Range::start)) std::ranges::sort(all, {}, &Range::start);
     for (const Range& range : all) {
       if (ranges_.empty() || range.start > ranges_.back().end) {
         ranges_.push_back({range.start, range.end, bytes()});
@@ -65,22 +79,24 @@ class Taken {
                                     const std::shared_ptr<std::byte[]>& stand_in,
                                     std::vector<Stretch>& moved) const {
     auto diversion = std::make_shared<Diversion>();
-    visit_pieces(tensor, [&](const Stretch& piece, bool is_diverted) {
+    visit_pieces(tensor, meter_, [&](const Stretch& piece, bool is_diverted) {
       const auto start = reinterpret_cast<uintptr_t>(piece.stand_in);
       uint64_t done = 0;
       const auto keep_until = [&](uint64_t end) {
         if (!is_diverted || end == done) return;
-        diversion->stretches.push_back(
-            {piece.offset + done, end - done, start != 0 ? piece.stand_in + done : nullptr});
+        append(diversion->stretches,
+               {piece.offset + done, end - done, start != 0 ? piece.stand_in + done : nullptr});
       };
       for (auto range = std::ranges::upper_bound(ranges_, start, {}, &Range::end);
            start != 0 && range != ranges_.end() && range->start < start + piece.bytes; ++range) {
         const uint64_t first = std::max(range->start, start);
         keep_until(first - start);
         done = std::min(range->end - start, piece.bytes);
-        moved.push_back({piece.offset + (first - start), done - (first - start),
-                         stand_in ? &stand_in[range->place + (first - range->start)] : nullptr});
-        diversion->stretches.push_back(moved.back());
+        const Stretch stretch{
+            piece.offset + (first - start), done - (first - start),
+            stand_in ? &stand_in[range->place + (first - range->start)] : nullptr};
+        append(moved, stretch);
+        append(diversion->stretches, stretch);
       }
       keep_until(piece.bytes);
     });
@@ -97,10 +113,32 @@ class Taken {
     uint64_t place = 0;  // In a stand-in.
   };
 
+  // Footprints have the rows joined and mostly in order, but know of no diversion.
+  std::vector<Range> list_ranges(const Buffers& tensor) const {
+    std::vector<Range> all;
+    if (tensor.diversion() != nullptr) {
+      visit_pieces(tensor, meter_, [&](const Stretch& piece, bool) {
+        const auto start = reinterpret_cast<uintptr_t>(piece.stand_in);
+        if (start != 0) all.push_back({start, start + piece.bytes});
+      });
+      return all;
+    }
+    for (size_t region = 0; region < tensor.count_regions(); ++region) {
+      const Footprint footprint = tensor.footprint(region);
+      for (uint64_t row = 0, rows = footprint.count_rows(); row < rows; ++row) {
+        const uint64_t start = footprint.start() + footprint.offset_of_row(row);
+        all.push_back({start, start + footprint.row_bytes()});
+        if (all.size() % kRowsPerStep == 0) meter_.note_step();
+      }
+    }
+    return all;
+  }
+
   uint64_t bytes() const {
     return ranges_.empty() ? 0 : ranges_.back().place + (ranges_.back().end - ranges_.back().start);
   }
 
+  const CopyMeter& meter_;
   std::vector<Range> ranges_;
 };
 
@@ -119,7 +157,7 @@ bool save(const Buffers& tensor, std::span<const Stretch> stretches, const CopyM
 // An accessor may show the same addresses differently, so its input gets one of its own.
 Status Overtaking::prepare(const CopyMeter& meter) {
   if (calls.empty()) return {};
-  const Taken addresses(taken);
+  const Taken addresses(taken, meter);
   const bool is_any_read = std::ranges::any_of(calls, [&](const Overtaken& each) {
     const Buffers& input = each.call->call.inputs;
     return each.reads_input && !input.has_accessor() && input.overlap(taken);

@@ -7,7 +7,7 @@ from typing import Any, Sequence
 import numpy as np
 
 from c_api import INT32, INVALID, MISMATCH, SUM, Library, Rank, Request, failure_of, wait_all
-from fabrics import PATIENCE
+from fabrics import PATIENCE, Fabric
 from weft._calls import Call, Kind
 
 
@@ -84,3 +84,21 @@ def test_the_cpp_wrappers_rooted_and_uneven_calls_and_tags(fabric: Any, program:
         "reduce | 0 0 0 0 | 5 12 21 32", "gather | 0 0 0 0 | 1 2 5 6", "scatter | 5 6 0 0 | 7 8 0 0",
         "alltoallv | 1 5 6 7 | 2 3 8 0", "allgatherv | 1 5 6 7 | 1 5 6 7", "reduce_scatterv | 5 0 0 0 | 12 21 32 0",
         "gatherv | 0 0 0 0 | 1 5 6 7", "scatterv | 5 0 0 0 | 6 7 8 0", "tags | 7 8 5 6 | 3 4 1 2"]
+
+
+def peak_kib() -> int:
+    return int(Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0])
+
+
+def test_overtaking_in_a_transposed_matrix_takes_no_memory_for_each_element(fabric: Fabric, library: Library) -> None:
+    receiver, sender = library.form(fabric, [0, 2])
+    matrix, values = np.ones((2048, 2048), np.int32).T, np.arange(2048 * 2048, dtype=np.int32)
+    Path("/proc/self/clear_refs").write_text("5")
+    before = peak_kib()
+    receives = [start(receiver, Kind.RECEIVE, [], [matrix], rank=1, tag=tag) for tag in range(3)]
+    for tag in 2, 1, 0:
+        start(sender, Kind.SEND, [values], [], rank=0, tag=tag).wait()
+        values += 1
+    wait_all(receives)
+    assert (peak_kib() - before) << 10 < 8 * matrix.nbytes
+    assert (matrix.ravel() == values - 3).all()
