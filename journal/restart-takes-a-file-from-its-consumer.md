@@ -6,6 +6,7 @@
 
 **Mend.** Both ask `was_changed_before`, which says yes only if the write's stamp is earlier.
 
-**Cost.** A partial file that root changes in the rename's tick keeps the name, if the daemon also dies just after that rename. Both orders leave the same bytes and stamps, so no restart can be right in both, and only the consumer's write is ordinary use.
+**Cost.** A partial file that root changes in the rename's tick keeps the name, if the daemon also dies just after that rename. Both orders leave the same bytes and stamps, so no restart can be right in both, and only the consumer's write is ordinary use. `tests/open_bugs/change_in_the_renames_tick_stays.py` shows it.
+The send of a file that was consumed so can fail, since its receiver [cannot tell what it has renamed](consumed-file-is-delivered-twice.md).
 
 **Test.** `test_and_what_one_wrote_in_the_renames_own_tick` fails without the mend. It contradicts a restart that undoes a change in that tick, so the test of a restart after a change now lets the clock tick before the rename, as the one without inotify did.
