@@ -37,6 +37,7 @@ A model checked every row against the documents of 0.4.1, by reading. "Listed" m
 ## Promises that had been narrowed
 
 P15, P25, P33, P37, P39, P72, P84, P108, P109 and P252 stay narrower than in 0.3, since the changelog says so.
+P287 said that unseen failures leave the exit status alone, which was itself a listed bug. It now says 1, and the changelog has the upgrade step.
 P49, P65, P71, P80, P91, P100, P214, P255, P258, P283, P306 and P307 have their stronger words back in [the list](../tests/promises/list.md).
 Of those, P214 did not hold, [and is mended](freed-address-returns-early.md). P91 does not shorten the day for which a send that nobody waits for keeps trying (P285).
 

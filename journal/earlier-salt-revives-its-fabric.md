@@ -7,16 +7,6 @@ A saved file went back to the first fabric's bytes, a confirmed drain carried da
 
 **Cause.** A controller waited for every host only if it found no record. Here it found the earlier fabric's, whose list of members the hosts then took for everyone's agreement.
 
-**Mend.** A controller notes in its state directory which fabric it serves, and which it has left for one that came to exist. It goes back to such a fabric only when every host has shown the same salt.
-A standby drops that doubt when it sees the record saved anew. A wrong salt that never served leaves no such note, so mending it waits for nobody.
-
-**Cost.** One synced empty file for each fabric.
-
-**Reproducer and test.** `test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it`, in `tests/system/test_wrong_files.py`. Without the mend the controller serves.
-
-## Without the note
-
-A controller with etcd and a new disk, or one that is restored whole, has no note, and trusts the earlier record. Its hosts went back, and confirmed a send into the earlier fabric.
 A host that doubted its salt also told nobody: `weft status` exited 0, and its sends blamed its disk.
 
 **Mend.** No list of members counts as agreement now. A host that doubts says so in its answers. The controller then polls every host of the cabling in force afresh, and gives that host no config until all have answered.
@@ -26,4 +16,8 @@ This holds for the salt that `weft init` drew too, unless the host never joined 
 **Cost.** Two optional fields in the control protocol, which are sent only during a doubt. A doubting host needs a controller that knows them, and every host running at some time after it starts; earlier membership used to be enough.
 If one cannot run, move the doubting host's state directory away.
 
-**Test.** `test_hosts_do_not_return_to_an_earlier_fabric_on_the_word_of_its_record`. Without the mend its third send exits 0.
+A host that goes back to a fabric which it has left doubts even if its key has changed too.
+
+**What failed.** A first mend had the controller note the fabrics that it had left. A restored controller had no note, and a standby or a removed host could keep it from serving for good. It is gone.
+
+**Reproducer and tests.** `test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it`, in `tests/system/test_wrong_files.py`, and `test_hosts_do_not_return_to_an_earlier_fabric_on_the_word_of_its_record`. Without the mend its third send exits 0.

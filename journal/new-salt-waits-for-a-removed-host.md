@@ -6,7 +6,7 @@
 
 **Cause.** A daemon waited for all hosts of its own machine's file to agree.
 
-**Mend.** It waits only for those that the cabling in force still has.
+**Mend.** It waits only for those of the cabling in force, which [the controller now polls for it](earlier-salt-revives-its-fabric.md).
 
 **Cost.** None.
 

@@ -104,11 +104,10 @@ class Reference {
 
   // At the top of their range, partial sums give up their last bit for more range.
   int roundings_at(long double magnitude) const {
-    const bool is_premultiplied = call_.reduction == Reduction::kPremultipliedSum;
+    const bool is_premultiplied =  // Those of float16 are wide.
+        call_.reduction == Reduction::kPremultipliedSum && call_.element != Element::kFloat16;
     const int binades = static_cast<int>(std::bit_width(ranks_ - 1U)) +
-                        (is_premultiplied && call_.element != Element::kFloat16
-                             ? binades_for_products(call_.element)
-                             : 0);
+                        (is_premultiplied ? binades_for_products(call_.element) : 0);
     if (std::ldexp(magnitude, binades) <= limits_.greatest) return roundings();
     return std::max(4, (is_premultiplied ? 2 : 1) * roundings());
   }

@@ -25,8 +25,6 @@ constexpr std::string_view kAdoption = "adopted-";
 constexpr std::string_view kLastFabric = "state-of-";
 constexpr std::string_view kLastKey = "state-under-";
 constexpr std::string_view kChange = "changed-to-";
-constexpr std::string_view kServed = "serves-";
-constexpr std::string_view kLeft = "has-left-";
 constexpr const char* kOthersFolder = "other-fabrics";
 constexpr const char* kUnmarked = "unmarked";
 
@@ -380,9 +378,10 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
   note_early_sends(state);
 
   // Only `weft init` makes a new key, and a salt with its id. A key alone may have been replaced
-  // long ago, under the running node.
+  // long ago, under the running node, so it does not vouch for a fabric that this node has left.
   const bool may_be_mistaken =
       cluster.salts_id() != cluster.plan().id ||
+      fs::exists(state / kOthersFolder / cluster.fabric_name()) ||
       fabrics_marked_in(beside, kLastKey) == std::vector{name_of_key(*keys)};
   Claim folder(cluster, state, kRecords, kDeliveries);
   const auto may_take_over = [&]() -> Status {
@@ -457,24 +456,6 @@ Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwne
 
 fs::path mark_of_change(const Cluster& cluster, NodeId node, const KeyRing& keys) {
   return mark_of(cluster.state_directory(node), name_of_key_and_fabric(keys, cluster), kChange);
-}
-
-bool has_left_fabric(const fs::path& state, const std::string& fabric) {
-  return access(mark_of(state, fabric, kLeft).c_str(), F_OK) == 0;
-}
-
-Status note_fabric_is_served(const fs::path& state, const std::string& fabric) {
-  return claim(state, [&] {
-    const std::vector<std::string> served = fabrics_marked_in(state, kServed);
-    if (served == std::vector{fabric}) return Status();
-    for (const std::string& other : served) {
-      fs::rename(mark_of(state, other, kServed), mark_of(state, other, kLeft));
-    }
-    check(make_empty_file(mark_of(state, fabric, kServed)), "cannot mark", state);
-    fs::remove(mark_of(state, fabric, kLeft));
-    sync_folder(state);
-    return Status();
-  });
 }
 
 Result<std::vector<fs::path>> adopt_records(const Cluster& cluster, bool are_marked,

@@ -38,11 +38,6 @@ Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwne
 // fabric under its right name. The caller removes it once this fabric is known to exist.
 std::filesystem::path mark_of_change(const Cluster& cluster, NodeId node, const KeyRing& keys);
 
-// A controller notes in its state directory which fabric it serves, and so which it has left for
-// another that came to exist. The record of such a fabric does not show that it should be back.
-Status note_fabric_is_served(const std::filesystem::path& state, const std::string& fabric);
-bool has_left_fabric(const std::filesystem::path& state, const std::string& fabric);
-
 // Takes the operator's word that the unmarked records of this machine's nodes are this fabric's,
 // unless they name another. Or that those under another's mark are. Returns the folders that hold
 // any.

@@ -38,7 +38,6 @@ class StoreWithFiles final : public ControlStore {
         folder_(cluster.state_directory(self)),
         fabric_id_(cluster.plan().etcd.empty() ? cluster.settings().fabric_id : 0),
         cabling_(cluster.plan().cabling),
-        fabric_(cluster.fabric_name()),
         salts_id_(cluster.salts_id()),
         has_salt_of_other_id_(!cluster.plan().id.empty() && cluster.plan().id != salts_id_),
         mark_of_change_(mark_of_change(cluster, self, keys)) {}
@@ -46,11 +45,8 @@ class StoreWithFiles final : public ControlStore {
   // A standby saves nothing, and its mark must not outlive the leader's.
   Result<Duration> claim() override {
     Result<Duration> lease = store_->claim();
-    if (lease && (!is_confirmed_ || may_be_marked_)) {
-      const Result<std::string> record = load_own();
-      if (record && !first_record_) first_record_ = *record;
-      // Nobody saves an earlier fabric's record again until every host has agreed.
-      if (record && !record->empty() && (!is_earlier_ || *record != first_record_)) confirm();
+    if (lease && may_be_marked_) {
+      if (const Result<std::string> record = load_own(); record && !record->empty()) unmark();
     }
     return lease;
   }
@@ -64,14 +60,13 @@ class StoreWithFiles final : public ControlStore {
   }
 
   Doubt doubt_of_identity() const override {
-    if (is_earlier_) return Doubt::kEarlier;
     if (has_changed_fabric_ || (has_salt_of_other_id_ && !is_new_)) return Doubt::kStrong;
     return has_salt_of_other_id_ ? Doubt::kIfContested : Doubt::kNone;
   }
 
   Status save(const std::string& record) override {
     Status saved = store_->save(record);
-    if (saved) confirm();
+    if (saved && may_be_marked_) unmark();
     return saved;
   }
 
@@ -105,16 +100,6 @@ class StoreWithFiles final : public ControlStore {
     return !id || id->size() < salts_id_.size() || id->starts_with(salts_id_);
   }
 
-  // The fabric is now known to exist.
-  void confirm() {
-    is_earlier_ = false;
-    if (!std::exchange(is_confirmed_, true)) {
-      const Status noted = note_fabric_is_served(folder_, fabric_);
-      if (!noted) spdlog::warn("event=fabric_not_noted error={:?}", noted.error().message);
-    }
-    if (may_be_marked_) unmark();
-  }
-
   void unmark() {
     if (std::exchange(has_changed_fabric_, false)) unlink(mark_of_change_.c_str());
     std::error_code tried_again_at_next_save;
@@ -127,14 +112,10 @@ class StoreWithFiles final : public ControlStore {
   std::filesystem::path folder_;
   uint64_t fabric_id_;  // 0 with etcd, where each fabric has a place of its own.
   const Cabling& cabling_;
-  std::string fabric_;
   std::string salts_id_;
   bool has_salt_of_other_id_;
   std::filesystem::path mark_of_change_;
   bool has_changed_fabric_ = access(mark_of_change_.c_str(), F_OK) == 0;
-  bool is_earlier_ = has_changed_fabric_ && has_left_fabric(folder_, fabric_);
-  std::optional<std::string> first_record_;
-  bool is_confirmed_ = false;
   bool is_new_ = false;  // As of the last load().
 
   // The mark may be on a shared disk that hangs, so a lease must not depend on looking for it.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <map>
 
 #include "core/base/text.h"
@@ -61,7 +62,8 @@ bool was_listed_after(const fs::path& state, const std::string& name, const Time
   for (const fs::path& part : fs::path(received_path(name)).parent_path()) {
     const std::optional<Times> folder = times_of(reached /= part);
     if (!folder || !folder->is_folder) break;
-    if (record.modified < folder->modified && folder->modified < record.changed) return true;
+    const bool has_copied_time = folder->modified < std::max(record.changed, folder->born);
+    if (record.modified < folder->modified && has_copied_time) return true;
   }
   return false;
 }

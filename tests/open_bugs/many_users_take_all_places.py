@@ -17,5 +17,7 @@ def admits_a_newcomer(users: int) -> bool:
 
 most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-assert most >= 8192 and admits_a_newcomer(100)
+if most < 8192:
+    sys.exit(2)
+assert admits_a_newcomer(100)
 sys.exit(int(not admits_a_newcomer(950)))

@@ -12,7 +12,8 @@ MALLORY = 2002
 
 @contextlib.contextmanager
 def shared_fabric(rate: str = "200Mbps") -> Iterator[wlib.Fabric]:
-    assert os.geteuid() == 0, "only root can act as another user"
+    if os.geteuid() != 0:
+        sys.exit(2)  # Only root can act as another user.
     with wlib.Fabric(sys.argv[1], 2, 2, 1, rate, extra=["--shared"]) as fabric:
         os.chmod(fabric.root, 0o755)
         yield fabric

@@ -6,6 +6,7 @@ import tempfile
 import threading
 import time
 import tomllib
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -84,6 +85,7 @@ def outcomes(request, program):
 def test_the_bug_is_gone(name, outcomes, program, request):
     status, output = outcomes[name].result()
     if status == supervise.CONTROL_FAILED:  # The other scripts may have starved it. They have ended by now.
+        warnings.warn(f"the control of {name} failed beside the others: {output}", stacklevel=1)
         status, output = run(name, program.parents[1], sorted(os.sched_getaffinity(0))[:cores_for(name)], SECONDS)
     assert status in (supervise.MENDED, supervise.SHOWN, supervise.NOT_SET_UP, supervise.OUT_OF_TIME), f"{name} crashed: {output}"
     request.applymarker(pytest.mark.xfail(strict=False))

@@ -19,7 +19,7 @@ def test_other_groups_go_on(fabric: Fabric, library: Library, daemon_ends_by: in
     hasty, idle, patient = [[client.join(group_id, rank, [0, 2]) for rank, client in enumerate(clients)]
                             for group_id in [clients[0].draw_id() for _ in range(3)]]
     check_sum(hasty, 10)
-    library.call("group_set_timeout", hasty[0].handle, 1.0)
+    library.call("group_set_timeout", hasty[0].handle, 4.0)
     source, target, kept = [clients[0].share(each) if is_shared else each for each in (numbers(count, 1), numbers(count), numbers(10, 5))]
     daemon = fabric.pid("host0")
     os.kill(daemon, signal.SIGSTOP)

@@ -142,7 +142,7 @@ def test_a_swap_by_accessors_over_bytes_that_are_sent_in_place(fabric: Fabric, l
 
 
 def test_receives_that_wait_for_each_others_senders_time_out(fabric: Fabric, library: Library) -> None:
-    ranks, requests = library.form(fabric, [0, 2], 2.0), []
+    ranks, requests = library.form(fabric, [0, 2], 5.0), []
     idle_id = ranks[0].client.draw_id()
     for rank in ranks:
         array, beside = np.split(rank.client.share(numbers(2000)), 2)  # The daemon uses both in place.

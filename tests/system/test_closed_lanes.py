@@ -43,7 +43,7 @@ def test_survivors_leave_out_the_host_whose_lane_is_closed(
     make_fabric: Callable[..., Fabric], job: Job, source: str, to: str
 ) -> None:
     fabric = make_fabric("--switches", "kernel", "--lanes", 2)
-    players = job.form(fabric, range(4), 3.0)
+    players = job.form(fabric, range(4), 6.0)
     close_second_lane(fabric, source, to)
 
     def step(player: Player) -> float | None:

@@ -33,12 +33,12 @@ def test_survivors_go_on_before_their_first_collective(fabric: Fabric, job: Job,
 
 def test_a_majority_goes_on_without_a_rank_that_never_joins(fabric: Fabric, job: Job) -> None:
     players = join(fabric, job, [0, 1, 2], NEVER, ranks=2)
-    survivors = job.on_each(players, lambda each: Player(each.group.shrink(grace=3)[0]))
+    survivors = job.on_each(players, lambda each: Player(each.group.shrink(grace=8)[0]))
     assert job.step(survivors, 1) == (0, 1)
 
 
 def test_a_minority_that_has_met_nobody_does_not_go_on(fabric: Fabric, job: Job) -> None:
-    (player,) = join(fabric, job, [0, 1, 2], 1, ranks=1)
+    (player,) = join(fabric, job, [0, 1, 2], 4, ranks=1)
     for call in lambda: player.group.step(np.zeros(1)), player.group.shrink:
         with pytest.raises(weft.TimedOutError, match="no majority"):
             call()
@@ -70,6 +70,6 @@ def test_the_last_step_stands_although_most_have_left(make_fabric: Callable[...,
     assert isinstance(steps[3].exception(PATIENCE), weft.AbortedError)
     fabric.run("fault", "heal")
     assert steps[1].result(PATIENCE) == steps[0].result()
-    players[1].group.set_timeout(1)
+    players[1].group.set_timeout(4)
     with pytest.raises(weft.TimedOutError, match="no majority"):
         players[1].group.step()

@@ -92,7 +92,7 @@ class Soak:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(victim, signal.SIGCONT)
         output, errors = application.communicate(timeout=2 * PATIENCE)
-        assert application.returncode in (int("has failed" in errors), -signal.SIGKILL), errors
+        assert application.returncode in (int("has failed" in errors), -signal.SIGKILL) and "Traceback" not in errors, errors
         events: Events = defaultdict(dict)
         for identity, event, at in map(str.split, output.splitlines()):
             events[identity][event] = float(at)

@@ -358,8 +358,8 @@ def serves(machines: Machines) -> bool:
     return wait_for(lambda: re.search("state=serving|starts no new fabric", machines.log("controller")), "its verdict")[0] == "state=serving"
 
 
-@pytest.mark.parametrize("others_run", [False, True])
-def test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it(machines: Machines, others_run: bool) -> None:
+@pytest.mark.parametrize("others_run, has_new_key", [(False, False), (True, False), (False, True)])
+def test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it(machines: Machines, others_run: bool, has_new_key: bool) -> None:
     fabric, some, others = machines.fabric, NODES[:3], NODES[3:]
     earlier = (fabric.directory / "salt").read_text()
     for step, salt in ("first", earlier), ("second", "ab" * 32):
@@ -368,8 +368,11 @@ def test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it(mach
         send(fabric, step)
     for node in [] if others_run else others:
         stop(machines.processes[node])
+    for node in NODES if has_new_key else []:
+        stop(machines.processes[node])
+        (machines.files(node) / "key").write_text("cd" * 32)
     restart_with_salt(machines, earlier, some)
-    assert not serves(machines)
+    wait_for(lambda: "fabric_in_doubt" in machines.log("host1"), "its doubt")
     send(fabric, "third", "500ms", status=1)
     assert fabric.received(1, "weights").read_text() == "second"
     restart_with_salt(machines, earlier, others)
@@ -390,7 +393,7 @@ def test_hosts_do_not_return_to_an_earlier_fabric_on_the_word_of_its_record(mach
     restart_with_salt(machines, "ab" * 32, NODES)
     send(fabric, "second")
 
-    # It has the earlier record and no note of having left it, as with etcd and a new disk.
+    # It has only the earlier record, as with etcd and a new disk.
     for node in NODES[:3]:
         stop(machines.processes[node])
     shutil.rmtree(controller)

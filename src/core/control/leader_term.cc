@@ -55,7 +55,7 @@ Status check_is_only_fabric(const LeaderTerm& term, bool is_new_fabric, ControlS
     return liveness.is_mismatched(now) && liveness.mismatch == kOfOtherFabric;
   });
   const std::set<NodeId>& unheard = term.poller().yet_to_show_config();
-  if (others == 0 && doubt >= ControlStore::Doubt::kStrong && !unheard.empty()) {
+  if (others == 0 && doubt == ControlStore::Doubt::kStrong && !unheard.empty()) {
     return Error{
         ErrorCode::kRefused,
         fmt::format("this controller may have a wrong `salt` or `id`, so it starts no new fabric "
@@ -240,8 +240,7 @@ void LeaderTerm::publish(Instant now) {
   if (!is_serving()) publisher_.set_members_in_doubt(!are_members_checked());
   publisher_.set_heard_everyone(has_heard_everyone());
   // As of when this try was due, since a controller that has stalled has heard no host since.
-  const bool may_be_revived = doubt_ == ControlStore::Doubt::kEarlier && !is_serving();
-  last_save_ = publisher_.is_only_planned() || may_be_revived
+  last_save_ = publisher_.is_only_planned()
                    ? check_is_only_fabric(*this, is_new_fabric_, doubt_, next_publication_)
                    : Status();
   if (last_save_) last_save_ = publisher_.publish();

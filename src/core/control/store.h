@@ -38,7 +38,6 @@ class ControlStore {
     kNone,
     kIfContested,  // A single host that has another is reason enough not to start the fabric.
     kStrong,       // Every host must have the same.
-    kEarlier,      // So they must although there is a record, since another fabric followed it.
   };
   virtual Doubt doubt_of_identity() const { return Doubt::kNone; }
 
