@@ -533,11 +533,6 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
     if (!cut.empty() && context_->steering.explain_cut(peer, /*own_cable_works=*/true).empty()) {
       error.culprit = self;
     }
-    // Survivors leave a culprit out, so a host that only waits among several must not be one.
-    // But two hosts alone can wait for each other, and then both are at fault.
-    const Request& request = first.request();
-    const bool is_of_two = request.hosts.size() <= 2 || request.id.sequence >= kFirstSendSequence;
-    if (cut.empty() && !is_of_two) error.culprit.reset();
   }
   if (!culprit) {
     return error;
