@@ -7,3 +7,5 @@
 **Mend:** Each arrival has all who wait give their handles anew, and the first `size` to do so found the job.
 
 **Test:** `test_a_founder_that_has_died_is_replaced` in `tests/python/test_lobby.py`.
+
+**What is left:** A founder that dies after giving its handle, and before the first barrier, ends the job. No mend has been tried.

@@ -18,3 +18,11 @@ A file that was consumed or replaced before its record was written, or with `tar
 A copy that takes over a day, or keeps no times, is beyond this check.
 
 **Reproducer and test.** `tests/system/test_live_backups.py`. Without the mend each case of its first test gets "saved".
+
+## What is left
+
+An outside test of restores found that files' times are too weak a proof. No mend has been tried for these. Their scripts, in `tests/open_bugs`, are expected to fail.
+
+- **`rsync` takes a record's time as it lists, and its bytes later.** A file that is saved in between is missed, yet its record looks older than its folder if another file arrived before the listing (`rsync_backup_confirms_a_missing_file.py`). The time of saving belongs inside the record.
+- **A change in a restored `received/` passes for a copied time** once `chown -R` or a second copy has moved the records' times of change past it. A missed file is then called saved (`live_backup_confirms_a_missing_file.py`).
+- **Without that second step, such a change erases the only evidence.** All files that were consumed in the last day are then in doubt, even in the copy of a stopped daemon (`touched_copy_doubts_consumed_files.py`). So are they at the upgrade of a directory that was moved under 0.4.0. A stamp file that a stopping daemon writes would keep that time.

@@ -11,3 +11,5 @@
 **Cost.** After a change of salt, the new fabric also reports sends that the earlier one lost as it ended.
 
 **Reproducer and test.** `test_a_send_that_is_lost_while_its_host_doubts_its_salt_is_reported`, in `tests/system/test_wrong_files.py`. Without the mend the send is never listed.
+
+**What is left.** Sends to a host that doubts just time out, and do not say why. Under a controller of 0.4.0, which cannot end a doubt, it lasts while `weft status` exits with 0. No mend has been tried.

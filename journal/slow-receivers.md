@@ -53,6 +53,8 @@ It takes its pace only over the times in which packets were waiting. That is in 
 | steps of those 20 runs | 10.0 to 15.8 | 10.0 to 18.1 |
 
 **The cost** is in the last two rows. Hosts that take 1.5 us are as fast as before.
+A starved receiver pays more, as an outside test of planes found. With a daemon that is stopped for 4 ms at a time and hardly runs between, 40 MB take 1.7 to 5.7 s, against 0.6 to 0.9 s before. Sums of 4 MB on six hosts take up to 1.9 s, against 0.65.
+By reading, `measure_pace` counts each stall as time spent reading, so the room shrinks. The speed returns at once, and beside one to three spinning processes there is no clear difference.
 
 **What failed.** The first form wanted 3 ms without an empty queue, and forgot the pace after 12 ms. Each lull then opened the whole ring again, so data stayed for 8.4 ms and a sound ring took 12.3.
 To ask for fewer acknowledgements from a sender that this window holds gained nothing.

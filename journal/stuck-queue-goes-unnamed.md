@@ -11,7 +11,7 @@ A silent plane is reported as one of its paths with both hosts, so that the chec
 
 An outside test of this mend found that of two stuck paths only one was named, since a stream watched one at a time, and that scouts grew so rare that a silence was forgotten after ten minutes. A stream now watches all, and a path is scouted at least once a second while data goes its way.
 
-**What is left.** A job of short calls names the path only after 32 of them, and a drain before that is confirmed.
+**What is left.** A job of short calls names the path only after 32 of them, and a drain before that is confirmed, since it does not ask whether a path is resting. `tests/open_bugs/stuck_queue_is_named_late.py` is expected to fail. Fewer would make [a false report](long-queue-is-named-as-stuck.md) come sooner.
 
 **Cost.** One small scout a second for each path that has rested for over 8 s.
 
