@@ -10,3 +10,8 @@ A comparison of the documents of 0.3 and 0.4 found it (P214). A call on the free
 The script `freed_address_returns_early.py` also demanded rising addresses, which was never promised and which the kernel does not give. It fails under this mend, with 3 GiB of distinct addresses. The test asks instead, after each of 4 GiB of buffers, that the first is still refused.
 
 **Cost.** Some GiB of addresses, and no memory. A process with a `ulimit -v` under 64 GiB, in which 0.3 could not run, keeps the old bound. A tenant without `userfaultfd` reuses offsets at once, since each that it lends counts for good.
+
+## What is left
+
+An outside test of the client found that under `ulimit -v 4000000`, a program that frees 16 MiB and keeps one page in each step fails after 184 steps. 0.4.0 passes.
+Offsets rotate over 4 GiB whatever the limit, and each small buffer keeps a window of 20 MiB mapped. No mend has been tried. `tests/open_bugs/small_buffers_use_up_addresses.py` is expected to fail.

@@ -12,3 +12,8 @@ A reading of the code found it. A receiver's outage can last for hours, and any 
 For a daemon that is stopped, `test_a_send_is_listed_though_its_host_goes_down_as_the_call_returns` now also accepts the saved file.
 
 **What is left.** If the client was still connected when the daemon ended, and never returns, the send fails and is listed (`tests/open_bugs/unanswered_send_fails_at_a_restart.py`). The next daemon cannot tell it from one that is only paused.
+
+## Just after a close
+
+**Open.** An outside test of files sent to a host that was down, closed its client, and stopped the daemon at once. One send in 20 failed, and was listed. None did with half a second between.
+By reading, `prepare_to_end` does not wait for the record that the client has gone. No mend has been tried, and no script shows it.
