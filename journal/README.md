@@ -700,3 +700,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A controller with a smaller cabling takes a wrong `salt` for everyone's](smaller-cabling-excuses-a-wrong-salt.md)
 - [A path with a long queue is reported as passing no data](long-queue-is-named-as-stuck.md)
 - [Barriers time out if two hosts are parted in one direction only](hosts-parted-one-way.md)
+- [A lone sender votes out a sound rack, and goes on alone](lone-sender-votes-out-a-rack.md)

@@ -12,3 +12,5 @@ A leader that knows of another refuses drains and cablings. The command still as
 **Cost.** With standbys, a thread, and one request to each a second. A leader must reach their HTTP ports. A paused standby delays `weft status` by 4 s, where it was 2 s.
 
 **Tests.** `test_two_leaders_are_named_and_given_no_order` and `test_the_api_and_the_command_name_a_dead_standby_alike`, in `tests/system/test_wrong_files.py`. Both fail without the mend.
+
+**What is left.** An outside test found that a leader takes 1.1 to 1.6 s to stop with one hung standby, and 5.4 s with three, against 0.1 s. `~StandbyWatch` waits for its thread, which asks them in turn, before the lease is given up. No mend has been tried.
