@@ -156,3 +156,13 @@ None asserts nothing.
 | `test_receives_that_wait_for_each_others_senders_time_out`, `test_a_minority_that_has_met_nobody_does_not_go_on`, `test_the_last_step_stands_although_most_have_left` | They demand `WEFT_TIMED_OUT` after 1 or 2 s, and a stalled daemon gives `WEFT_UNAVAILABLE`. The first runs under the sanitizers too. |
 | `test_survivors_leave_out_the_host_whose_lane_is_closed`, `test_a_majority_goes_on_without_a_rank_that_never_joins` | A sound host that is silent for 3 s is left out, so a stall of 2 s leaves one to spare. |
 | `test_other_groups_go_on` | Its three calls must all start within the first one's timeout of 1 s. |
+
+### From there to `09a8f9fb`
+
+P287, the traceback, float16, the rerun's trace and the exit without root are closed. The six tests above now have 4 to 8 s, and the same assertions. The other gaps stand.
+
+| change | judgement |
+|---|---|
+| `stops-at-rename` waits 30 ms before the rename. | Looser: a fault test's timing was changed, and the old test was right by P42. [A mend for consumers](restart-takes-a-file-from-its-consumer.md) gave that case up. It is now a known issue, with a script. |
+| The test of an earlier salt waits for a host's doubt, where it demanded that the controller not serve. | Narrower, since hosts alone now decide. The send must still fail and the file stay, and a new key is a third case. |
+| `test_a_rank_that_was_back_between_two_absences_is_not_given_up`, new | It could fail by chance: an absence of 2 s and a restart must together take under 7 s. |
