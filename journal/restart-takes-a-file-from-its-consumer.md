@@ -10,3 +10,8 @@
 The send of a file that was consumed so can fail, since its receiver [cannot tell what it has renamed](consumed-file-is-delivered-twice.md).
 
 **Test.** `test_and_what_one_wrote_in_the_renames_own_tick` fails without the mend. It contradicts a restart that undoes a change in that tick, so the test of a restart after a change now lets the clock tick before the rename, as the one without inotify did.
+
+## A consumer's own file
+
+The same test found that a restart also destroyed another file, which a consumer had put under the name 8 ms after the rename, with the received file's time. A file whose inode has changed since the rename's stamp now stays.
+`test_and_a_consumers_own_file_that_has_the_received_ones_time` shows it. One that is put there within the rename's own tick still looks like a partial file that was replaced before.

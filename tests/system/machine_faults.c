@@ -8,6 +8,7 @@
 //   stops-at-rename Likewise, the daemon stops just after that rename.
 //   written-in-its-tick
 //                   Likewise, it is written to after that rename, before the kernel's clock has ticked.
+//   replaced-soon   Likewise, another file with its times takes the name a tick later.
 //   no-watches      While it exists, inotify has no watch to spare.
 //   failures-lag    While it exists, opening the list of failed sends takes a fifth of a second.
 #define _GNU_SOURCE
@@ -53,6 +54,14 @@ static void write_in_tick_of_rename(int from_folder, int to_folder, const char* 
   utimensat(to_folder, to, (struct timespec[]){stamped.st_ctim, stamped.st_ctim}, 0);
 }
 
+static void replace_keeping_times(int folder, const char* name) {
+  struct stat received;
+  fstatat(folder, name, &received, 0);
+  usleep(11000);  // The slowest tick is 10 ms.
+  spoil_once("replaced-soon", folder, name, 1);
+  utimensat(folder, name, (struct timespec[]){received.st_atim, received.st_mtim}, 0);
+}
+
 int renameat(int from_folder, const char* from, int to_folder, const char* to) {
   if (strcmp(to, "latest") != 0) return renameat2(from_folder, from, to_folder, to, 0);
   spoil_once("written-before", from_folder, from, 0);
@@ -63,6 +72,7 @@ int renameat(int from_folder, const char* from, int to_folder, const char* to) {
   if (is_on("no-watches") || is_on("stops-at-rename")) usleep(30000);
   const int result = renameat2(from_folder, from, to_folder, to, 0);
   if (is_on("written-in-its-tick")) write_in_tick_of_rename(from_folder, to_folder, to);
+  if (is_on("replaced-soon")) replace_keeping_times(to_folder, to);
   char path[PATH_MAX];
   if (unlink(path_of("stops-at-rename", path)) == 0) raise(SIGSTOP);
   if (result == 0) spoil_once("written-after", to_folder, to, 0);

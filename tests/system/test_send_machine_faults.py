@@ -195,6 +195,13 @@ def test_and_what_one_wrote_in_the_renames_own_tick(faulty: Fabric, library: Lib
     assert faulty.received(3, "latest").read_bytes().startswith(b"spoilt")
 
 
+def test_and_a_consumers_own_file_that_has_the_received_ones_time(faulty: Fabric, library: Library, tmp_path: Path) -> None:
+    library.connect(faulty.socket(0)).send_file("step1", 3, Path(os.__file__), "latest").wait()
+    stop_at_a_rename(faulty, library, tmp_path, "replaced-soon")
+    restart_receiver(faulty, library)
+    assert faulty.received(3, "latest").read_bytes() == b"spoilt"
+
+
 def forbid_intents(fabric: Fabric, library: Library) -> Client:
     client = reconnect(fabric, library)
     shutil.rmtree(fabric.directory / "host0/state/intents")

@@ -95,10 +95,12 @@ bool was_changed_before(const UnfinishedRename& rename, const FolderEntry& from,
   if (!placed || !stamped || fingerprint_of(placed) == rename.checked ||
       time_of(placed->st_mtim).count() < rename.written_at ||
       fingerprint_of(placed) == rename.replaced ||
-      std::chrono::abs(time_of(placed->st_ctim) - time_of(stamped->st_ctim)) > kLongestRename) {
+      time_of(stamped->st_ctim) - time_of(placed->st_ctim) > kLongestRename) {
     return false;
   }
-  return time_of(placed->st_mtim) < time_of(stamped->st_ctim);
+  // A consumer can put a file of its own there, with any time of modification.
+  return time_of(placed->st_mtim) < time_of(stamped->st_ctim) &&
+         time_of(placed->st_ctim) <= time_of(stamped->st_ctim);
 }
 
 // The wrong file returns to its first name, where the next check finds it.
