@@ -212,11 +212,11 @@ def test_a_rank_that_was_back_between_two_absences_is_not_given_up(fabric: Fabri
     peer = fabric.spawn(sys.executable, "-c", MEETING_RANK, fabric.socket(2), group_id.hex(), program.with_name("libweft.so"),
                         env=os.environ | {"PYTHONPATH": str(Path(weft.__file__).parents[1])})
     player.group.barrier().wait(PATIENCE)
-    give_up_after(library, player, 7)
+    give_up_after(library, player, 12)
     hide_peer()
     ask()
     peer.send_signal(signal.SIGCONT)
-    time.sleep(7)
+    time.sleep(12)
     hide_peer()
     barrier = player.group.barrier() if then == "a barrier" else None
     ask() if barrier is None else time.sleep(2)
