@@ -766,9 +766,10 @@ A model that had written none of them [has since read these](second-reading-for-
 | `CallCounts.DoNotGrowWithTagsThatCountSteps` | It counted four nodes for two runs. | It counts the two runs. |
 | `freed_address_returns_early.py`, `two_builds_in_one_job.py` | [One](freed-address-returns-early.md) demanded rising addresses, and [the other](a-collective-succeeds-on-some-ranks.md#two-builds-in-one-job) success where an error is right. | The tests that those entries name. |
 
-## Two changes with the mends of restarts and salts
+## Changes with the mends of restarts and salts
 
 | test | change | as strict? |
 |---|---|---|
 | `test_a_restart_takes_the_name_from_a_file_that_was_changed_before_its_rename` | Its fault now waits 30 ms before the rename. | **No.** A change in the rename's own tick now stays, so that a consumer's write does. That case is an expected failure. |
 | `test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it` | It asks that the host doubts, where it asked that the controller does not serve. | The rule has moved to the hosts. It still demands that no file moves and no send succeeds, and has one more case. |
+| `test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts` | The receiver is paused while the 1,200 sends are made. | Its set-up raced: beside a busy disk, 500 were never under way at once. It demands the same. |

@@ -157,10 +157,17 @@ def among_own_descriptors(file: IO[bytes]) -> Path:
     return Path(f"/proc/thread-self/fd/{file.fileno()}")
 
 
+def leads_to(link: str | Path, file: Path) -> bool:
+    try:
+        return os.readlink(link) == str(file)
+    except (FileNotFoundError, ProcessLookupError):  # The descriptor or its thread has just gone.
+        return False
+
+
 @pytest.mark.parametrize("by_descriptor", [False, True])
 def test_sending_a_file_leaves_the_applications_lock_on_it(fabric: Fabric, library: Library, tmp_path: Path, by_descriptor: bool) -> None:
     def descriptors() -> int:
-        return sum(os.path.realpath(link) == str(source) for link in list(Path("/proc/self/fd").iterdir()))
+        return sum(leads_to(link, source) for link in list(Path("/proc/self/fd").iterdir()))
 
     def send(name: str, path: Path) -> None:
         client.send_file(name, 3, path, name).wait()
@@ -215,7 +222,7 @@ def test_a_locked_source_is_journaled_under_the_path_that_it_has_now(fabric: Fab
 
 def is_open(file: Path) -> bool:
     """In any thread's table."""
-    return any(os.path.realpath(link) == str(file) for link in glob.glob("/proc/self/task/*/fd/*"))
+    return any(leads_to(link, file) for link in glob.glob("/proc/self/task/*/fd/*"))
 
 
 def test_a_lock_of_another_process_keeps_no_source_open(fabric: Fabric, library: Library, tmp_path: Path) -> None:

@@ -361,11 +361,13 @@ def test_one_user_gets_half_of_the_transfers(fabric, connect, folder):
 
 def test_one_user_gets_half_of_a_receivers_places_from_however_many_hosts(fabric, connect, folder):
     source = file_of(MALLORY, folder, bytes(1 << 19))
+    fabric.run("fault", "pause", "host2")  # Or on a slow disk the first files would be saved before the last are sent.
     for host in 0, 1, 3:
         client = connect(MALLORY, host)
         for number in range(400):
             # A transfer that stalls for a quarter of this gives up its place, but keeps its partial file.
             client.send_file(str(number), 2, source, f"{host}-{number}", timeout=3600)
+    fabric.run("fault", "heal")
     partial = fabric.directory / "host2/state/transfers/partial"
     wait_for(lambda: partial.exists() and len(os.listdir(partial)) >= 500, "Mallory's files to begin")
     check_alice_is_served(fabric, connect, folder)
