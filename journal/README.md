@@ -701,3 +701,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A path with a long queue is reported as passing no data](long-queue-is-named-as-stuck.md)
 - [Barriers time out if two hosts are parted in one direction only](hosts-parted-one-way.md)
 - [A lone sender votes out a sound rack, and goes on alone](lone-sender-votes-out-a-rack.md)
+- [Long checks of 0.4.1](checks-of-0.4.1.md)

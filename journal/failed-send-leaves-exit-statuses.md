@@ -11,9 +11,12 @@ Python tells the library by `weft_fail_at_exit`. A forked child of `multiprocess
 **Tests.** `test_only_one_that_nobody_has_seen_changes_the_exit_status`, `test_a_dropped_request_and_an_exit_without_disconnecting_hide_no_failure` and `test_the_status_exits_with_1_until_a_failure_is_seen`.
 The last two were seen to fail without the mend. Four tests in `test_closing.py`, and the soak of crash points, asked for 0 after a failure that was printed, and now ask for 1.
 
+## Two wrong statuses in Python
+
+An outside test of files found that a forked child which ended with `sys.exit(0)` exited with 0, and that a request which was asked after `close()` had raised its failure listed it anew, so that the script exited with 1.
+A child's status now changes whenever it would have been 0, and a client remembers what its `close()` has raised. Asking the library for all outcomes at closing failed: that takes back sends which had been left to the daemon.
+`test_only_one_that_nobody_has_seen_changes_the_exit_status` has both cases, which fail without the mend.
+
 ## What is left
 
-An outside test of files found these. No mend has been tried, and their scripts in `tests/open_bugs` are expected to fail.
-
-- **A forked child that ends with `sys.exit(0)` exits with 0,** since `_run_handlers` changes the status only of one that has returned. **A request that is asked after `close()` has raised its failure** lists it anew, so the script exits with 1. Both are in `exit_status_of_python_is_wrong.py`.
-- **A failed send to a host that has been removed keeps `weft status` at 1** for a week. `weft send --cancel` looks the receiver up first, and nothing drops failures whose receiver has left the cabling (`removed_receiver_keeps_the_status_red.py`).
+A failed send to a host that has been removed keeps `weft status` at 1 for a week. `weft send --cancel` looks the receiver up first, and nothing drops failures whose receiver has left the cabling. No mend has been tried (`removed_receiver_keeps_the_status_red.py`).

@@ -210,6 +210,7 @@ class Client:
         flushed = [] if status == OK else [last_error(status)]
         if is_heard:
             self._sends.acknowledge(self._sends.unsettled())
+            self._sends.raised_by_close += "".join(map(str, flushed))
         elif os.getpid() == self._process and self._sends.has_unseen_failures(were_named=bool(flushed)):
             _endings.fail_at_exit()
         failures = self._sends.close() + flushed

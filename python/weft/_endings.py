@@ -73,7 +73,7 @@ class _CalledWhenDropped:
 class _Ending:
     def __init__(self) -> None:
         self.handlers: dict[_Handler, None] = {}
-        self.is_known = self.has_returned = self.must_fail = False
+        self.is_known = self.has_returned = self.must_fail = self._exits_with_0 = False
         self.error: BaseException | None = None
         frame = _frame_of_script()
         stack = [each for each, _ in traceback.walk_stack(frame)] if frame else []
@@ -98,6 +98,8 @@ class _Ending:
 
     def _end_child(self) -> None:
         self._record(_raised_by_child(), all(each.f_locals.get("exitcode") == 0 for each in self._frames))
+        raised = sys.exc_info()[1]
+        self._exits_with_0 = self.has_returned or (isinstance(raised, SystemExit) and raised.code in (None, 0))
         if (self.handlers or self.must_fail) and get_start_method(allow_none=True) != "spawn":
             threading.Thread(target=self._run_handlers, name="weft exit", daemon=False).start()
 
@@ -110,7 +112,7 @@ class _Ending:
             ended |= others
         for handler in reversed(list(self.handlers)):
             handler()
-        if self.must_fail and self.has_returned:
+        if self.must_fail and self._exits_with_0:
             util._flush_std_streams()  # type: ignore[attr-defined]
             os._exit(1)
 

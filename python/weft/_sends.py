@@ -28,6 +28,7 @@ class Sends:
         self._connection = weakref.ref(connection)
         self.under_way: set = set()
         self.unseen_failures: dict[int, tuple[Transfer, Error]] = {}
+        self.raised_by_close = ""  # The library's part of that error. Its requests have yet to learn of it.
         self.numbers = itertools.count()
         self._process = os.getpid()
 
@@ -102,7 +103,8 @@ class Send(Request[None]):
     def _note_failure(self, error: Error) -> None:
         if not (self._is_overridden and isinstance(error, AbortedError)):
             failure = type(error)(f"the send of {self._name} has failed: {error}")
-            self._sends.unseen_failures[self._number] = self._transfer, failure
+            if str(failure) not in self._sends.raised_by_close:
+                self._sends.unseen_failures[self._number] = self._transfer, failure
 
     def _note_failure_seen(self) -> None:
         if self._sends.unseen_failures.pop(self._number, None):

@@ -227,7 +227,8 @@ def test_every_failure_that_nobody_has_seen_is_named_once(fabric: Fabric, ending
 
 @pytest.mark.parametrize("start", ["main()", "child('fork')", "child('spawn')"])
 @pytest.mark.parametrize("ending, status", [("request.done(None)", 1), ("client.ask_file('other', 2)", 1), ("see(request.wait)", 0),
-                                            ("request.done(None); see(client.close)", 0)])
+                                            ("request.done(None); see(client.close)", 0), ("request.done(None); sys.exit(0)", 1),
+                                            ("client.ask_file('other', 2); see(client.close); request.done()", 0)])
 def test_only_one_that_nobody_has_seen_changes_the_exit_status(fabric: Fabric, tmp_path: Path, start: str, ending: str, status: int) -> None:
     (tmp_path / "script.py").write_text(textwrap.dedent(f"""
         import contextlib, multiprocessing, sys, weft
