@@ -7,7 +7,7 @@
 //                   Each happens once, to a file as it is renamed to "latest", and is then removed.
 //   stops-at-rename Likewise, the daemon stops just after that rename.
 //   written-in-its-tick
-//                   Likewise, it is written to after that rename, before the kernel's clock has ticked.
+//                   Likewise, it is written to after that rename, within the same tick.
 //   replaced-soon   Likewise, another file with its times takes the name a tick later.
 //   no-watches      While it exists, inotify has no watch to spare.
 //   failures-lag    While it exists, opening the list of failed sends takes a fifth of a second.

@@ -534,8 +534,9 @@ void Operation::report_progress(Instant now, bool is_last) {
 
 void Operation::flush_acks(Instant now) {
   for (Receiver& receiver : receivers_) {
-    if (receiver.arranged != AckNeed::kNone)
+    if (receiver.arranged != AckNeed::kNone) {
       outbox_.for_acks().push_last_ack(receiver, request_.client, now);
+    }
   }
 }
 

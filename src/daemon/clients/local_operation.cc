@@ -301,8 +301,9 @@ bool LocalOperation::has_room(Claim claim) {
   }
   // With nothing to wait for, it is refused instead.
   if (account.user == kOperator || budget.schedules == 0) return true;
-  if (claim == Claim::kAwaited)
+  if (claim == Claim::kAwaited) {
     return *ranges_ <= budget.planned_ranges && budget.schedules < kMostSchedulesOfATenant;
+  }
   return *ranges_ <= budget.planned_ranges - budget.ranges_for_awaited && budget.operations > 0;
 }
 

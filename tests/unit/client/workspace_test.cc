@@ -52,6 +52,7 @@ TEST(Workspace, HoldsTheTokensThatARootGathers) {
   for (const int members : {3, 300, 4096}) {
     Settings settings;
     settings.shape = {.leaves = members, .spines = 2, .hosts_per_leaf = 1};
+    settings.link_rate = Rate::from_bits_per_second(400e9);
     std::vector<HostId> hosts(members);
     std::iota(hosts.begin(), hosts.end(), 0);
     const Roster roster = roster_of(hosts, settings);
