@@ -1,16 +1,16 @@
 """Promised: an all-reduce completes as long as a way survives.
 
-Simulated: four hosts have two of four planes each, in a circle, so that any two have a third between them, but none reaches
-all. In the control, one host keeps all its ports."""
+Simulated: five hosts have two of six planes each, in a chain, so that only neighbours reach each other. In the control, one
+host keeps all its ports."""
 import sys
 
 from scenario import errors_of, require, result_of
 
-HOSTS = PLANES = 4
+HOSTS, PLANES = 5, 6
 
 
 def errors_if_ports_fail_on(hosts: range) -> list[str]:
-    dead = [f"host{host}-leaf{(host + step) % PLANES * HOSTS + host}" for host in hosts for step in (2, 3)]
+    dead = [f"host{host}-leaf{(host + step) % PLANES * HOSTS + host}" for host in hosts for step in range(2, PLANES)]
     return errors_of(result_of(f"""
 fabric = {{planes = {PLANES}, leaves = {HOSTS}, spines = 2, hosts_per_leaf = 1, link_rate = "100Gbps"}}
 job = [{{kind = "allreduce", algorithm = "auto", size = "8MiB", start = "5ms", timeout = "100ms"}}]
