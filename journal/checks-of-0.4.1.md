@@ -1,8 +1,8 @@
 # Long checks of 0.4.1
 
-## The audit, five times running
+## The audit, six times running
 
-`./dev audit` runs both audits. These runs were of `34377adb`, on 32 cores, beside builds and tests at normal priority. All five passed, and none was repeated.
+`./dev audit` runs both audits. These runs were of `34377adb`, on 32 cores, beside builds and tests at normal priority. All five passed, and none was repeated. So did the sixth, within CI at `859b9f02`, in 13 minutes.
 
 | run | minutes | idle | stolen | load average at its end |
 |---|---|---|---|---|

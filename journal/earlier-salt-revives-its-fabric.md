@@ -21,3 +21,5 @@ A host that goes back to a fabric which it has left doubts even if its key has c
 **What failed.** A first mend had the controller note the fabrics that it had left. A restored controller had no note, and a standby or a removed host could keep it from serving for good. It is gone.
 
 **Reproducer and tests.** `test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it`, in `tests/system/test_wrong_files.py`, and `test_hosts_do_not_return_to_an_earlier_fabric_on_the_word_of_its_record`. Without the mend its third send exits 0.
+
+**What is left.** After a deliberate return, the controller goes by the earlier record's cabling, so hosts wait for one that has been removed since.
