@@ -8,4 +8,14 @@
 
 **Test:** `test_a_founder_that_has_died_is_replaced` in `tests/python/test_lobby.py`.
 
-**What is left:** A founder that dies after giving its handle, and before the first barrier, ends the job. No mend has been tried.
+## A founder that died after it had been chosen
+
+**How it showed.** The others' constructors raised `PeerLostError`, or waited out the job's whole timeout if it had yet to join its group.
+
+**Cause.** The founders' first barrier was the one call of the job whose failure led to no vote.
+
+**Mend.** It now leads to one. It waits for a founder that never joins only as long as the barrier after an admission does: `WEFT_UNREACHABLE_TIMEOUT`.
+
+**Cost.** A founder that stalls for those 30 s just then is left out, and is admitted again. Founders that are left without a majority now wait for one, as after any later loss.
+
+**Reproducer and tests.** `founder_that_never_joins` and `founder_that_dies_in_the_first_barrier`, in `tests/python/test_torch_survivors.py`. Both fail without the mend.

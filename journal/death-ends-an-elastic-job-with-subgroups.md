@@ -20,7 +20,7 @@ An outside test of PyTorch found these bugs in it, and beside it.
 - **A second death stalled the forming** for the subgroup's timeout, since a new group cannot tell a dead rank from a late one. A barrier in the default group now comes before that wait.
 - **A group made after `commit()` was taken for an old one** of the same ranks. Groups are now labelled as soon as a vote has changed the ranks.
 - **A lasting subgroup broadcast from another root** once a death had renumbered the ranks, as it did before that mend. PyTorch's table of its ranks is now renewed with the vote, and a group that has lost a rank is aborted for good.
-- **A call between two steps failed** in a subgroup that was whole. Only a group with an unfinished call is now aborted. One in which the loss cut a call short still takes none until the next attempt.
+- **A call between two steps failed** in a subgroup that was whole. Only a group with an unfinished call is now aborted. One in which the loss cut a call short still takes none until the next attempt (`call_between_steps_in_an_interrupted_subgroup`, expected to fail).
 - **A slow callback of a failed attempt called on the survivors' group**, which ended the job. A failed attempt now waits for its callbacks too.
 
 **Still open.** A rank that closes early never joins a subgroup that the others make afterwards, and no group fails until that one's timeout (`close_before_a_new_subgroup`, expected to fail). No mend has been tried.

@@ -68,6 +68,8 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("death_on_every_host", [0, 0, 1], [0]),
     ("long_step_without_a_host", [0, 1, 2, 2], [0, 1, 2]),
     ("newcomer_that_dies", [0, 1, 1], [0, 1]),
+    ("founder_that_never_joins", [0, 1, 2], [0, 1]),
+    ("founder_that_dies_in_the_first_barrier", [0, 1, 2], [0, 1]),
     ("early_close", [0, 0, 1, 2], [0, 1, 2, 3]),
     ("death_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("close_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),
@@ -78,6 +80,8 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("subgroup_whose_ranks_are_renumbered", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("slow_callback_of_a_failed_attempt", [0, 1, 2], [0, 1, 2]),
     pytest.param("close_before_a_new_subgroup", [0, 1, 2], [0, 1, 2], marks=pytest.mark.xfail(reason="a known issue")),
+    pytest.param("call_between_steps_in_an_interrupted_subgroup", [0, 1, 2], [0, 1, 2],
+                 marks=pytest.mark.xfail(reason="a known issue")),
     ("close_beside_an_admission", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("different_calls", [0, 1], [0, 1]),
 ])

@@ -91,11 +91,13 @@ class ElasticJob:
         handle = dist._get_reconfigure_handle()
         founders = choose_founders(store, size, handle, timeout)
         self._is_founder = handle in founders
-        if self._is_founder:
-            dist._reconfigure(0, founders).wait()
-            self._note_group(0)
         self._is_excluded = not self._is_founder
         self._subgroups = Subgroups(self._backend)
+        if self._is_founder:
+            meeting = dist._reconfigure(0, founders, timeout=self._patience_for_arrivals())
+            self._note_group(0)
+            if self._finds_loss(meeting.wait):
+                self._vote(self.step)
         self._settle()
 
     @contextlib.contextmanager
@@ -155,10 +157,14 @@ class ElasticJob:
                 self._vote(self.step)
                 self._backend.set_timeout(self._timeout)
 
+    def _patience_for_arrivals(self) -> timedelta:
+        """A process that has died since it was chosen would be waited for as if late."""
+        return unreachable_timeout(can_go_on=True) or self._timeout
+
     def _has_failed(self) -> bool:
         return self._finds_loss(self._backend.raise_if_failed)
 
-    def _finds_loss(self, check: Callable[[], None]) -> bool:
+    def _finds_loss(self, check: Callable[[], object]) -> bool:
         try:
             check()
         except _LOSSES as error:
@@ -255,8 +261,8 @@ class ElasticJob:
                 if not self._admit():
                     self._vote(self.step)  # It shows the backend the ranks that are left.
                     continue
-                if has_newcomers:  # One that has died since its offer would be waited for as if late.
-                    dist.barrier(timeout=unreachable_timeout(can_go_on=True) or self._timeout)
+                if has_newcomers:
+                    dist.barrier(timeout=self._patience_for_arrivals())
                 with self._subgroups.in_step():
                     self._share_state()
                     self._parallel = self._wrap(self._model)

@@ -169,6 +169,34 @@ def newcomer_that_dies() -> None:
     job.close()
 
 
+def found_without_a_rank(has_joined: bool) -> None:
+    """The last rank dies once it has been chosen as a founder."""
+    os.environ["WEFT_UNREACHABLE_TIMEOUT"] = "5"
+    if ME == SIZE - 1:
+        join = dist._reconfigure
+        vars(dist)["_reconfigure"] = lambda *arguments, **options: (has_joined and join(*arguments, **options), os._exit(0))
+    elif has_joined:
+        join = dist._reconfigure
+        vars(dist)["_reconfigure"] = lambda *arguments, **options: (time.sleep(1), join(*arguments, **options))[1]
+    torch.nn.init.constant_((model := Sum()).terms[0], ME)
+    job, firsts = ElasticJob(STORE, SIZE, model), torch.zeros(0)
+    while len(firsts) != SIZE - 1:
+        with job.attempt():
+            dist.all_gather_into_tensor(found := torch.zeros(dist.get_world_size()), model.terms[0].detach().view(1))
+        if job.commit():
+            firsts = found
+    assert len(firsts.unique()) == 1, "the weights differ"
+    job.close()
+
+
+def founder_that_never_joins() -> None:
+    found_without_a_rank(has_joined=False)
+
+
+def founder_that_dies_in_the_first_barrier() -> None:
+    found_without_a_rank(has_joined=True)
+
+
 def early_close() -> None:
     """Rank 0 closes where the others sum a count. The other rank of its host must be admitted again."""
     job, count = ElasticJob(STORE, SIZE, Sum()), torch.tensor([0])
@@ -306,6 +334,22 @@ def subgroup_whose_ranks_are_renumbered() -> None:
                 os._exit(0)
         job.commit()
         check()
+    job.close()
+
+
+def call_between_steps_in_an_interrupted_subgroup() -> None:
+    """Rank 0 waits in the pair for rank 1, which learns of the death first, and votes."""
+    job = ElasticJob(STORE, SIZE, Sum())
+    me, pair = dist.get_rank(), dist.new_group([0, 1])
+    while job.step < 1:
+        with job.attempt():
+            if me == 2:
+                os._exit(0)
+            if me == 1 or dist.get_world_size() < SIZE:
+                dist.barrier()
+            dist.barrier(pair)
+        job.commit()
+        dist.barrier(pair)
     job.close()
 
 
