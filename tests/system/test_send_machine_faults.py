@@ -55,6 +55,7 @@ def test_a_send_is_listed_though_its_host_goes_down_as_the_call_returns(fabric: 
     is_listed = reconnect(fabric, library).find_file_failure("step9") != OK
     if "stopped" in daemon and not is_listed:  # It had time to journal the send, which then resumes.
         wait_for(fabric.received(3, "step9").exists, "the file")
+        assert fabric.received(3, "step9").read_bytes() == Path(os.__file__).read_bytes()
         return
     assert is_listed
     wait_for(lambda: "step9" in fabric.run("status", status=None).stdout, "its name to be shown")

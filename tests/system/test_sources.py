@@ -190,16 +190,18 @@ def test_sending_a_file_leaves_the_applications_lock_on_it(fabric: Fabric, libra
 
 
 @contextlib.contextmanager
-def locked_and_sent(client: Client, source: Path) -> Iterator[None]:
+def locked_and_sent(client: Client, source: Path, by_descriptor: bool = True) -> Iterator[None]:
     threads = set(os.listdir("/proc/self/task"))
     with source.open("r+b") as database:
         fcntl.lockf(database, fcntl.LOCK_EX)
-        client.send_file("rows", 3, among_own_descriptors(database), "rows").wait()
+        client.send_file("rows", 3, among_own_descriptors(database) if by_descriptor else source, "rows").wait()
         wait_for(lambda: set(os.listdir("/proc/self/task")) <= threads, "the source to be put away")
         yield
 
 
-def test_a_locked_source_is_journaled_under_the_path_that_it_has_now(fabric: Fabric, library: Library, tmp_path: Path) -> None:
+@pytest.mark.parametrize("by_descriptor", [False, True])
+def test_a_locked_source_is_journaled_under_the_path_that_it_has_now(fabric: Fabric, library: Library, tmp_path: Path,
+                                                                     by_descriptor: bool) -> None:
     def journals() -> list[bytes]:
         found = []
         for file in fabric.directory.glob("host0/state/transfers/**/*.[01]"):
@@ -209,7 +211,7 @@ def test_a_locked_source_is_journaled_under_the_path_that_it_has_now(fabric: Fab
 
     (draft := tmp_path.resolve() / "draft").write_text("rows")
     client = library.connect(fabric.socket(0))
-    with locked_and_sent(client, draft):
+    with locked_and_sent(client, draft, by_descriptor):
         (final := draft.with_name("final")).hardlink_to(draft)
         draft.unlink()
         fabric.run("fault", "kill", "host3")

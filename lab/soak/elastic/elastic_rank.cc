@@ -91,7 +91,12 @@ void ElasticRank::live(std::optional<int> first_rank) {
   world_.history.note_group(**joined);
   if (first_rank && job.begins_with_barrier) {
     called_at_ = world_.node.now();
-    std::ignore = pass_barrier(*client_, *joined);  // The first step makes up for a failure.
+    // A founder's loss may fail it, which the first step makes up for.
+    const Status met = pass_barrier(*client_, *joined);
+    if (!met && world_.history.is_sound(**joined)) {
+      world_.history.report("progress with a majority",
+                            "sound founders have not met: " + met.error().message);
+    }
   }
   while (true) {
     job.steps_begun = std::max(job.steps_begun, step_ + 1);

@@ -104,6 +104,11 @@ bool History::has_absentee(const clients::Membership& group) const {
                              [this](RankName rank) { return absentees_.contains(rank); });
 }
 
+bool History::is_sound(const clients::Membership& group) const {
+  return std::ranges::none_of(names_in(group),
+                              [&](RankName rank) { return unsound_.contains(rank); });
+}
+
 bool History::may_fail(const clients::Membership& group) {
   note_group(group);
   if (!groups_.contains(group.key)) return false;

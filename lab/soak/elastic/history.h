@@ -54,6 +54,8 @@ class History {
   // Whether this rank's host is unsound, or the sound ones are no majority.
   bool may_fail(const clients::Membership& group);
 
+  bool is_sound(const clients::Membership& group) const;  // All its ranks are.
+
   // Nobody can tell such a rank from one that is late, so the group must wait for it.
   bool has_absentee(const clients::Membership& group) const;
 
