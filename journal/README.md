@@ -702,3 +702,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Barriers time out if two hosts are parted in one direction only](hosts-parted-one-way.md)
 - [A lone sender votes out a sound rack, and goes on alone](lone-sender-votes-out-a-rack.md)
 - [Long checks of 0.4.1](checks-of-0.4.1.md)
+- [One lost host ended an `ElasticJob` whose attempt waited for a message in a subgroup](message-in-a-subgroup-ends-an-elastic-job.md)
+- [A loss that renumbers the ranks fails an `async_save` that is under way in a subgroup](renumbering-breaks-a-save.md)

@@ -73,6 +73,8 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("early_close", [0, 0, 1, 2], [0, 1, 2, 3]),
     ("death_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("close_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),
+    ("close_among_messages_of_a_subgroup", [0, 1, 2, 3], [0, 1, 2, 3]),
+    pytest.param("renumbering_beside_a_save", [0, 1, 2, 3], [0, 1, 2, 3], marks=pytest.mark.xfail(reason="a known issue")),
     ("death_before_a_subgroups_first_call", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("death_beside_a_background_thread", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("new_subgroups_after_a_commit", [0, 0, 1, 2, 3], [0, 1, 2, 3, 4]),

@@ -112,7 +112,7 @@ class ElasticJob:
                 yield parallel
                 self._backend.await_callbacks()
             except RuntimeError:  # backward() hides the error's class, so the calls and the group are asked.
-                if not (self._finds_loss(lambda: native.end_recording(awaits=False)) or self._has_failed()):
+                if not (self._finds_loss(lambda: native.end_recording(awaits=False)) or self._has_any_failed()):
                     raise
                 with contextlib.suppress(Error):  # One that is still running would call on the survivors.
                     self._backend.await_callbacks()
@@ -163,6 +163,10 @@ class ElasticJob:
 
     def _has_failed(self) -> bool:
         return self._finds_loss(self._backend.raise_if_failed)
+
+    def _has_any_failed(self) -> bool:
+        """Of the step's groups. A loss that only a subgroup's messages have met shows nowhere else."""
+        return self._has_failed() or self._finds_loss(self._subgroups.raise_if_failed)
 
     def _finds_loss(self, check: Callable[[], object]) -> bool:
         try:
@@ -270,7 +274,7 @@ class ElasticJob:
                     self._lobby.lead(self._backend.hosts)
             except RuntimeError as error:
                 # It may be a subgroup's, which a rank aborts just before it votes.
-                is_loss = isinstance(error, (ExcludedError, AbortedError, PeerLostError)) or self._has_failed()
+                is_loss = isinstance(error, (ExcludedError, AbortedError, PeerLostError)) or self._has_any_failed()
                 if self._offers or not is_loss:
                     raise
                 self._vote(self.step)

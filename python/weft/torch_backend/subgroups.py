@@ -65,6 +65,12 @@ class Subgroups:
                     except Error:
                         _abort_unless_idle(called.values())
 
+    def raise_if_failed(self) -> None:
+        """For the groups on which the block has called. To call on one that has lost a rank is the script's mistake."""
+        for group, backend in _called_groups().items():
+            if group not in self._labels or self._labels[group] is not None:
+                backend.raise_if_failed()
+
     def end_step(self) -> None:
         if not self.need_forming:
             self._in_use.clear()

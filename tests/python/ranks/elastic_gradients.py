@@ -6,7 +6,7 @@ import sys
 import threading
 import time
 from datetime import timedelta
-from typing import Callable
+from typing import Any, Callable
 
 import pytest
 import torch
@@ -243,6 +243,49 @@ def death_among_subgroups() -> None:
 
 def close_among_subgroups() -> None:
     train_in_subgroups(ElasticJob.close)
+
+
+def close_among_messages_of_a_subgroup() -> None:
+    """Only the subgroup fails, and in no collective."""
+    def wrap(model: torch.nn.Module) -> DistributedDataParallel:
+        ring[:] = [dist.new_group()]
+        return DistributedDataParallel(model, init_sync=False)
+
+    ring: list[dist.ProcessGroup] = []
+    job = ElasticJob(STORE, SIZE, Sum(), wrap=wrap)
+    while job.step < (2 if ME == SIZE - 1 else 4):
+        with job.attempt():
+            rank, size = dist.get_rank(), dist.get_world_size()
+            received = dist.irecv(step := torch.tensor([-1]), (rank - 1) % size, ring[0])
+            dist.send(torch.tensor([job.step]), (rank + 1) % size, ring[0])
+            received.wait()
+            assert step.item() == job.step, "wrong answer"
+        job.commit()
+    assert ME == SIZE - 1 or dist.get_world_size() == SIZE - 1
+    job.close()
+
+
+def renumbering_beside_a_save() -> None:
+    from torch.distributed import checkpoint  # It is slow to load.
+
+    class SlowWriter(checkpoint.FileSystemWriter):
+        def write_data(self, *arguments: Any) -> Any:
+            meet("writing", range(SIZE))
+            has_recovered.wait()
+            return super().write_data(*arguments)
+
+    job = ElasticJob(STORE, SIZE, model := Sum())
+    me, savers, has_recovered = dist.get_rank(), dist.new_group([1, 2]), threading.Event()
+    if me in (1, 2):
+        saved = checkpoint.async_save(model.state_dict(), storage_writer=SlowWriter(f"{sys.argv[2]}/saved"), process_group=savers)
+    else:
+        meet("writing", range(SIZE))
+    while job.step < 4:
+        step_with_a_death(job, *[ME] * (me == 0))
+    has_recovered.set()
+    if me in (1, 2):
+        saved.result(SECONDS_OF_SILENCE)
+    job.close()
 
 
 def death_before_a_subgroups_first_call() -> None:
