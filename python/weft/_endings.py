@@ -13,7 +13,7 @@ import os
 import sys
 import threading
 import traceback
-from multiprocessing import get_start_method, parent_process, util
+from multiprocessing import parent_process, util
 from types import FrameType
 from typing import Callable, cast
 
@@ -73,7 +73,7 @@ class _CalledWhenDropped:
 class _Ending:
     def __init__(self) -> None:
         self.handlers: dict[_Handler, None] = {}
-        self.is_known = self.has_returned = self.must_fail = self._exits_with_0 = False
+        self.is_known = self.has_returned = self.must_fail = False
         self.error: BaseException | None = None
         frame = _frame_of_script()
         stack = [each for each, _ in traceback.walk_stack(frame)] if frame else []
@@ -81,6 +81,11 @@ class _Ending:
             self._frames = stack[-1:]  # It will show how the script has ended.
         else:
             self._frames = [each for each in stack if _runs_a_child(each)][:1]
+            for each in filter(_is_forked, self._frames):
+                last = threading.Thread(target=self._run_handlers, args=(each,), name="weft exit", daemon=False)
+                start_once = util.Finalize(None, last.start, exitpriority=0)
+                if util.is_exiting():  # type: ignore[attr-defined]
+                    start_once()  # The function has left a thread behind, and the finalizers have run.
             util.Finalize(None, self._end_child, exitpriority=0)
         atexit.register(self.settled)  # Or the frame would keep the script's variables for too long.
 
@@ -98,21 +103,20 @@ class _Ending:
 
     def _end_child(self) -> None:
         self._record(_raised_by_child(), all(each.f_locals.get("exitcode") == 0 for each in self._frames))
-        raised = sys.exc_info()[1]
-        self._exits_with_0 = self.has_returned or (isinstance(raised, SystemExit) and raised.code in (None, 0))
-        if (self.handlers or self.must_fail) and get_start_method(allow_none=True) != "spawn":
-            threading.Thread(target=self._run_handlers, name="weft exit", daemon=False).start()
 
-    def _run_handlers(self) -> None:
+    def _run_handlers(self, child: FrameType) -> None:
         # As at any exit, other threads end first: they may still be using their groups.
         ended = {threading.current_thread()}
         while others := {each for each in threading.enumerate() if not each.daemon} - ended:
             for thread in others:
                 thread.join()
             ended |= others
+        exits_with_0 = child.f_locals.get("exitcode", 1) % 256 == 0
+        if not self.is_known:
+            self._record(None, exits_with_0)
         for handler in reversed(list(self.handlers)):
             handler()
-        if self.must_fail and self._exits_with_0:
+        if self.must_fail and exits_with_0:
             util._flush_std_streams()  # type: ignore[attr-defined]
             os._exit(1)
 
@@ -135,6 +139,12 @@ def _frame_of_script() -> FrameType | None:
 
 def _runs_a_child(frame: FrameType) -> bool:
     return frame.f_globals is vars(multiprocessing.process) and frame.f_code.co_name == "_bootstrap"
+
+
+def _is_forked(child: FrameType) -> bool:
+    """The start method cannot tell: it is that of the child's own children."""
+    callers = [each.f_code.co_name for each, _ in traceback.walk_stack(child)]
+    return callers[2:3] != ["spawn_main"]
 
 
 def _has_returned(frame: FrameType) -> bool:

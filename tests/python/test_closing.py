@@ -256,6 +256,37 @@ def test_only_one_that_nobody_has_seen_changes_the_exit_status(fabric: Fabric, t
     assert (process.returncode, errors.count("has failed"), "Traceback" in errors) == (status, status, False)
 
 
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+@pytest.mark.parametrize("function", ["threading.Thread(target=send_late).start()", "send(); sys.exit(256)",
+                                      "multiprocessing.set_start_method('spawn', force=True); send()"],
+                         ids=["late thread", "status that wraps", "other method"])
+def test_it_does_so_however_a_child_ends(fabric: Fabric, tmp_path: Path, method: str, function: str) -> None:
+    (tmp_path / "script.py").write_text(textwrap.dedent(f"""
+        import multiprocessing, sys, threading, weft
+
+        def send():
+            global client
+            client = weft.connect()
+            client.send_file("refused", 0, weft.__file__).done(None)
+
+        def send_late():
+            threading.main_thread().join()
+            send()
+
+        def main():
+            {function}
+
+        if __name__ == "__main__":
+            process = multiprocessing.get_context({method!r}).Process(target=main)
+            process.start()
+            process.join()
+            sys.exit(process.exitcode)
+    """))
+    process = fabric.spawn(sys.executable, tmp_path / "script.py", host=0)
+    errors = process.communicate(timeout=PATIENCE)[1]
+    assert (process.returncode, errors.count("has failed"), "Traceback" in errors) == (1, 1, False)
+
+
 def test_so_is_one_that_comes_after_closing(fabric: Fabric) -> None:
     script = textwrap.dedent("""
         import weft
