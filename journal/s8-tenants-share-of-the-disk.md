@@ -93,4 +93,13 @@ A trial on a tmpfs confirmed both: once its folder was read-only, a user still f
 
 **Cost.** Five system calls on the disk's thread for each file of a tenant. A tenant with many transfers and few files can be refused until its records have shrunk. Older releases ignore the folder.
 
-**Left.** The cancellation of a transfer that never began leaves a record too, and passes no admission. To refuse it would let a file appear that its sender wants stopped.
+### Of transfers that never began
+
+**How it showed.** By reading, the cancellation of a transfer that never began left a record too, and passed no admission. So did a send that a later one had superseded before its first offer. A file that was refused left an empty partial file until the next sweep.
+
+**Mend.** Any record without an admitted file is charged before it is written. A cancellation is refused once the tenant's records alone have its share, and then 64 more, so that sends which a full disk has refused can still be cancelled.
+That is an explicit error, after which `weft.h` has always said that the file may still appear. A transfer that has a record can always be cancelled. A refused partial file is removed at once.
+
+**Tests.** `test_so_do_the_records_of_transfers_that_it_cancels_before_they_begin` and the one after it. Both fail without the mend. The superseded send has no test of its own.
+
+**Cost.** One more job on the disk's thread for such a record. A tenant that takes its share in files and then cancels without end holds up to three quarters of what tenants may use.

@@ -96,12 +96,23 @@ The daemon wrote that word into a hole, as it did the name of an adapter, so the
 **A share for each restart, again.** What was only presumed was not passed to the next daemon. That could not see it end, so each honest job that ended during a restart would have cost its user a part of the share.
 Now `weft-watches` holds one instance of inotify for a host's daemons in turn, and `fills.presumed` lists the regions by their watches. The next daemon counts exactly those whose watch lives, and sees them end.
 **Tests:** `test_restarts_give_no_second_share_and_count_nothing_twice`, which fails without it, and the one after it. **Cost:** one more small process where `userfaultfd` is forbidden, which outlives the daemon until
-its tenants' memory is gone. If it is killed too, as when the daemon's whole container is replaced, the count starts afresh.
+its tenants' memory is gone. It [can be killed too](#when-the-watches-are-lost).
 
 An outside test of PyTorch found the other side of it. A share depends on who came first, so after a restart the larger of two honest jobs was refused if the smaller called first. The same mend keeps both their counts.
 **Test:** `test_tenants_can_lend_what_they_had_in_whatever_order_they_return`, which fails without it. Page tables are still counted afresh, but one share of those maps the machine four times.
 
 **`systemctl stop` gives no share.** That was a misreading. `fills` lies beside the real socket, in the node's folder under `/var/lib/weft`, and `/run/weft` has only links.
+
+### When the watches are lost
+
+**How it showed.** By reading: if `weft-watches` was killed with the daemon, as when their container is replaced, the count started afresh.
+
+**Mend.** That process empties the file `watches.held` when it ends by itself, so the next daemon can tell a loss. At first it removed its socket, which made an `rm -r` after `weft down` fail. That daemon counts all regions in `fills.presumed`, which now names their memory, and watches what is lent to it again.
+The end of the rest cannot be seen. So a tenant's part of it counts for no more than the least shared memory, with swap, that the machine has held at that start or at a tenant's connection since.
+
+**Tests.** `test_nor_does_the_end_of_all_the_daemons_processes` fails without the mend. `MemoryLedger.LoansThatLostTheirWatchCountOnlyWhileTheMachineHasThatMuch` has the bound.
+
+**Cost.** If an honest job ends while both processes are dead, on a machine that holds much other shared memory, its user loses that much of its share until the machine restarts or the file is removed.
 
 ## Page tables
 

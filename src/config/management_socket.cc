@@ -64,20 +64,18 @@ void ManagementSocket::keep_strangers_apart(EventLoop& loop, const Address& loca
   if (!socket) return spdlog::warn("event=one_control_queue error={:?}", socket.error().message);
   strangers_ = std::move(*socket);
   strangers_watch_.emplace(loop, strangers_.get(), [this](uint32_t) { receive(strangers_); });
-  list_senders();
+  list_passes();
 }
 
-void ManagementSocket::list_senders() const {
-  if (!strangers_.is_open()) return;
-  std::vector<Address> senders;
-  for (const NodeId node : all_nodes(cluster_.settings(), cluster_.plan().switches)) {
-    if (node.is_controller() == self_.is_controller()) continue;
-    for (const auto& address : {listed_address_of(node), second_address_of(node)}) {
-      if (address) senders.push_back(*address);
-    }
-  }
-  // If it fails, a sender that is new to the list is still heard, as a stranger.
-  static_cast<void>(expect_senders(socket_, senders));
+// If it fails, senders under a new key are still heard, as strangers.
+void ManagementSocket::list_passes() {
+  if (strangers_.is_open()) static_cast<void>(expect_passes(socket_, codec_.passes_of(self_)));
+}
+
+void ManagementSocket::refresh_keys() {
+  if (!keys_ || !keys_->refresh()) return;
+  codec_.set_keys(keys_->keys());
+  list_passes();
 }
 
 void ManagementSocket::follow(const Labels& changes) {
@@ -89,7 +87,6 @@ void ManagementSocket::follow(const Labels& changes) {
       planned_[node] = *address;
     }
   }
-  if (self_.is_controller()) list_senders();
 }
 
 std::optional<Address> ManagementSocket::listed_address_of(NodeId node) const {
@@ -133,14 +130,14 @@ void ManagementSocket::send(const ControlMessage& message) {
 }
 
 void ManagementSocket::send_to(const Address& address, const ControlMessage& message) {
-  if (keys_) keys_->refresh(codec_);
+  refresh_keys();
   // Control messages may be lost, so one that the kernel will not take is simply that.
-  const std::vector<std::byte> datagram = codec_.seal(message);
+  const std::vector<std::byte> datagram = codec_.seal(codec_.with_pass(message));
   sendto(socket_.get(), datagram.data(), datagram.size(), 0, address.raw(), address.size());
 }
 
 void ManagementSocket::receive(const Descriptor& socket) {
-  if (keys_) keys_->refresh(codec_);
+  refresh_keys();
   std::array<std::byte, 65536> datagram;
   ssize_t bytes = 0;
   for (int count = 0; count < kMostAtOnce && bytes < kMostBytesAtOnce; ++count) {

@@ -49,7 +49,8 @@ class ManagementSocket {
   void note_address(NodeId sender, const Address& from);
   void send_to(const Address& address, const ControlMessage& message);
   void keep_strangers_apart(EventLoop& loop, const Address& local);
-  void list_senders() const;
+  void list_passes();
+  void refresh_keys();
   void receive(const Descriptor& socket);
   void check_fit(NodeId sender, const Address& from, const std::optional<ControlMessage>& message);
   void complain(NodeId sender, const std::string& how);
@@ -69,8 +70,7 @@ class ManagementSocket {
   Descriptor socket_;
   Watch watch_;
 
-  // A controller's first socket is for its hosts and switches, and a host's is for the controllers.
-  // This one is for all other senders.
+  // For all datagrams that lack our pass: see ControlCodec::with_pass.
   Descriptor strangers_;
   std::optional<Watch> strangers_watch_;
 };

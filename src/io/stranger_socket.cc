@@ -2,7 +2,6 @@
 
 #include <linux/filter.h>
 
-#include <algorithm>
 #include <vector>
 
 #include "io/udp_socket.h"
@@ -10,52 +9,9 @@
 namespace weft {
 namespace {
 
-// The program counts against net.core.optmem_max, which may be 20 KB, and so does the one that it
-// replaces.
-constexpr size_t kMostRanges = 128;
-
 // The sockets of a port are numbered in the order in which they were bound.
 constexpr uint32_t kKnown = 0;
 constexpr uint32_t kStranger = 1;
-
-// Odd and large, so that a machine's other ports lie far from its neighbours' addresses.
-constexpr uint32_t kPortFactor = 0x9e3779b1;
-
-struct Range {
-  uint32_t first = 0;
-  uint32_t last = 0;
-};
-
-uint32_t key_of(const Address& sender) {
-  const uint32_t last_word =
-      sender.family() == AF_INET
-          ? reinterpret_cast<const sockaddr_in*>(sender.raw())->sin_addr.s_addr
-          : reinterpret_cast<const sockaddr_in6*>(sender.raw())->sin6_addr.s6_addr32[3];
-  return ntohl(last_word) + kPortFactor * static_cast<uint32_t>(sender.port());
-}
-
-// The same for a packet. One with options or extension headers counts as a stranger's.
-std::vector<sock_filter> load_key(int family) {
-  const auto in_ip_header = [](int offset) { return static_cast<uint32_t>(SKF_NET_OFF + offset); };
-  return {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, in_ip_header(family == AF_INET ? 20 : 40)),
-          BPF_STMT(BPF_ALU | BPF_MUL, kPortFactor), BPF_STMT(BPF_MISC | BPF_TAX, 0),
-          BPF_STMT(BPF_LD | BPF_ABS, in_ip_header(family == AF_INET ? 12 : 20)),
-          BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0)};
-}
-
-std::vector<Range> ranges_of(std::span<const Address> senders) {
-  std::vector<uint32_t> keys(senders.size());
-  std::ranges::transform(senders, keys.begin(), key_of);
-  std::ranges::sort(keys);
-  for (uint32_t gap = 1;; gap *= 2) {
-    std::vector<Range> ranges;
-    for (const uint32_t key : keys) {
-      if (ranges.empty() || key - ranges.back().last > gap) ranges.push_back({key, key});
-      ranges.back().last = key;
-    }
-    if (ranges.size() <= kMostRanges) return ranges;
-  }
-}
 
 Status attach(const Descriptor& socket, std::vector<sock_filter> program) {
   const sock_fprog whole{static_cast<uint16_t>(program.size()), program.data()};
@@ -82,12 +38,19 @@ Result<Descriptor> open_stranger_socket(const Descriptor& known, const Address& 
   return socket;
 }
 
-Status expect_senders(const Descriptor& known, std::span<const Address> senders) {
-  std::vector<sock_filter> program = load_key(senders.empty() ? AF_INET : senders[0].family());
-  for (const auto [first, last] : ranges_of(senders)) {
+// A load from outside the datagram would end the program with 0, which is kKnown.
+Status expect_passes(const Descriptor& known, std::span<const uint64_t> passes) {
+  std::vector<sock_filter> program = {
+      BPF_STMT(BPF_LD | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGE, sizeof(uint64_t), 1, 0),
+      BPF_STMT(BPF_RET, kStranger), BPF_STMT(BPF_ALU | BPF_SUB, sizeof(uint64_t)),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0)};
+  for (const uint64_t pass : passes) {
     program.insert(program.end(),
-                   {BPF_JUMP(BPF_JMP | BPF_JGT, last, 2, 0),
-                    BPF_JUMP(BPF_JMP | BPF_JGE, first, 0, 1), BPF_STMT(BPF_RET, kKnown)});
+                   {BPF_STMT(BPF_LD | BPF_IND, 0),
+                    BPF_JUMP(BPF_JMP | BPF_JEQ, static_cast<uint32_t>(pass >> 32), 0, 3),
+                    BPF_STMT(BPF_LD | BPF_IND, sizeof(uint32_t)),
+                    BPF_JUMP(BPF_JMP | BPF_JEQ, static_cast<uint32_t>(pass), 0, 1),
+                    BPF_STMT(BPF_RET, kKnown)});
   }
   program.push_back(BPF_STMT(BPF_RET, kStranger));
   return attach(known, std::move(program));

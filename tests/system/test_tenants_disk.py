@@ -8,7 +8,7 @@ from typing import Iterator
 
 import pytest
 
-from c_api import OK, Failure, Library
+from c_api import FILE_CANCELLED, OK, Failure, Library
 from fabrics import Fabric, wait_for
 from test_tenants import ALICE, MALLORY, acting_as, file_of, folder, pytestmark  # A fixture, and marks.
 
@@ -269,3 +269,28 @@ def test_the_records_of_a_tenants_transfers_count_after_its_files_have_gone(disk
     disk.restart_receiver()
     assert not disk.takes(MALLORY, "later", DISK // 16)
     assert disk.takes(ALICE, "hers", DISK // 16)
+
+
+def cancel_anew(disk: SmallDisk, user: int) -> None:
+    assert disk.client(user).cancel_file(os.urandom(8).hex(), 1).state == FILE_CANCELLED
+
+
+def test_so_do_the_records_of_transfers_that_it_cancels_before_they_begin(disk: SmallDisk) -> None:
+    assert disk.client(MALLORY).cancel_file("first", 1).state == FILE_CANCELLED
+    with pytest.raises(Failure, match="cannot record the cancellation: with the records of its transfers"):
+        while disk.used() < DISK * 2 // 3:
+            cancel_anew(disk, MALLORY)
+    assert disk.client(MALLORY).cancel_file("first", 1).state == FILE_CANCELLED
+    disk.restart_receiver()
+    assert not disk.takes(MALLORY, "later", DISK // 16)
+    assert disk.takes(ALICE, "hers", DISK // 16)
+    cancel_anew(disk, ALICE)
+
+
+def test_a_refused_file_leaves_nothing_and_can_be_cancelled_on_a_disk_without_room_for_tenants(disk: SmallDisk) -> None:
+    (disk.state / "filler").write_bytes(bytes(DISK * 63 // 64 - disk.used()))
+    send = disk.client(ALICE).send_file("refused", 1, file_of(ALICE, disk.folder, b"."), "hers")
+    with pytest.raises(Failure, match="more of the disk than it leaves free"):
+        send.wait()
+    assert not any((disk.state / "transfers/partial").iterdir())
+    assert disk.client(ALICE).cancel_file("refused", 1).state == FILE_CANCELLED

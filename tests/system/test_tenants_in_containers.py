@@ -1,6 +1,8 @@
 """A daemon that may not use userfaultfd, as in Docker, cannot tell which of a tenant's pages it has filled."""
 import os
 import resource
+import signal
+import socket
 import struct
 from pathlib import Path
 from typing import Callable, Iterator
@@ -55,6 +57,32 @@ def test_restarts_give_no_second_share_and_count_nothing_twice(fabric: Fabric) -
     first = Lender(fabric, host=1, memory=first.client.file)
     first.count = 1  # The first copy's slot says that it is done.
     assert first.copy(FIRST, SHARE // 2)
+
+
+def kill_watcher_of_host1(fabric: Fabric) -> None:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as asker:
+        asker.connect(str(fabric.directory / "host1/watches"))
+        daemon = struct.unpack("3i", asker.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+    children = Path(f"/proc/{daemon}/task/{daemon}/children").read_text().split()
+    [watcher] = [child for child in children if Path(f"/proc/{child}/comm").read_text() == "weft-watches\n"]
+    os.kill(int(watcher), signal.SIGKILL)
+    wait_for(lambda: not Path(f"/proc/{watcher}/exe").exists(), "its end")
+
+
+def test_nor_does_the_end_of_all_the_daemons_processes(fabric: Fabric) -> None:
+    first = Lender(fabric, host=1)
+    assert first.copy(FIRST, SHARE // 2)
+    kill_watcher_of_host1(fabric)
+    for _ in range(2):
+        restart_host1(fabric, SHARE)
+        assert not Lender(fabric, host=1).copy(FIRST, SHARE // 2)
+    first = Lender(fabric, host=1, memory=first.client.file)
+    first.count = 1
+    assert first.copy(FIRST, SHARE // 2)
+    restart_host1(fabric, SHARE)
+    assert not Lender(fabric, host=1).copy(FIRST, SHARE // 2)
+    del first
+    wait_for(lambda: Lender(fabric, host=1).copy(FIRST, SHARE // 2), "the share to come back")
 
 
 def test_tenants_can_lend_what_they_had_in_whatever_order_they_return(fabric: Fabric) -> None:

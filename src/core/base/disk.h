@@ -134,6 +134,10 @@ class Directory {
                         const std::string& /*folder*/, uint64_t /*size*/) {
     return {};
   }
+
+  // For a tenant's transfer that leaves a record, but no file that was assigned. With `may_refuse`
+  // it fails if that tenant's records have taken its share of the disk.
+  virtual Status charge_record(UserId /*tenant*/, bool /*may_refuse*/) { return {}; }
 };
 
 // Applications' files anywhere on the machine, as a job sees them. Every call may block.

@@ -76,7 +76,7 @@ IncomingFile::IncomingFile(FileContext& context, HostId sender, TransferKey key,
     : context_(context),
       sender_(sender),
       user_(user),
-      file_(context, key, now),
+      file_(context, key, user, now),
       last_offer_(now),
       created_at_(now),
       disk_worked_at_(now),
@@ -222,6 +222,12 @@ Status IncomingFile::serve(Instant now) {
 files::Answer IncomingFile::make_answer() const {
   if (!status_) {
     const Error& error = status_.error();
+    if (offer_.cancels() && !has_place_) {
+      return failure(error.code,
+                     fmt::format("{} cannot record the cancellation: {}; once that is mended, "
+                                 "cancel again",
+                                 host_name(context_.self), error.message));
+    }
     return failure(error.code,
                    fmt::format("{} cannot save the file: {}; once that is mended, send it "
                                "again under the same identity",

@@ -46,8 +46,8 @@ class Pause final : public DiskTask<std::monostate> {
 
 }  // namespace
 
-PartialFile::PartialFile(FileContext& context, TransferKey key, Instant now)
-    : context_(context), key_(key), record_(context.disk, record_path(key)) {
+PartialFile::PartialFile(FileContext& context, TransferKey key, UserId user, Instant now)
+    : context_(context), key_(key), record_(context.disk, record_path(key)), user_(user) {
   std::ignore = take_step(
       now, [key](Directory& directory) { return load_transfer(directory, key); },
       [this](const StoredTransfer& found, Instant then) { return follow_stored(found, then); });
@@ -76,6 +76,7 @@ Status PartialFile::follow_stored(const StoredTransfer& found, Instant now) {
     return {};
   }
   manifest_hash_ = hash_of(manifest());
+  is_record_charged_ = true;
   stage_ = Stage::kResuming;
   return {};
 }
@@ -264,6 +265,7 @@ Status PartialFile::start_over(Instant now) {
 
 void PartialFile::start_filling(std::shared_ptr<File> file, Instant now) {
   file_ = std::move(file);
+  is_record_charged_ = true;
   arrived_ = syncing_ = synced_ = journal_.saved();
   buffer_.emplace(context_, file_, arrived_, size());
   last_sync_ = now;
@@ -459,7 +461,14 @@ Status PartialFile::conclude(Outcome outcome, Instant now) {
   const bool is_in_doubt = outcome != Journal::SAVED && journal_.may_have_appeared();
   journal_.set_outcome(is_in_doubt ? Journal::IN_DOUBT : outcome);
   stage_ = Stage::kConcluding;
-  return store_journal(now);
+  if (is_record_charged_ || user_ == kOperator) return store_journal(now);
+  // Any other outcome takes a later file of that name, which the share has to admit.
+  const auto charge = [user = user_,
+                       may_refuse = outcome == Journal::CANCELLED](Directory& directory) {
+    return directory.charge_record(user, may_refuse);
+  };
+  return take_step(now, charge,
+                   [this](std::monostate, Instant then) { return store_journal(then); });
 }
 
 Status PartialFile::store_journal(Instant now) {

@@ -50,7 +50,7 @@ class PartialFile final : public Storage {
     kConcluded,
   };
 
-  PartialFile(FileContext& context, TransferKey key, Instant now);
+  PartialFile(FileContext& context, TransferKey key, UserId user, Instant now);
 
   Status begin(const files::Manifest& manifest, const files::Turn& turn, Instant now);
 
@@ -130,6 +130,8 @@ class PartialFile final : public Storage {
   FileContext& context_;
   TransferKey key_;
   DurableValue record_;
+  UserId user_;
+  bool is_record_charged_ = false;  // To its user's share of the disk.
   files::ReceiverJournal journal_;
   uint64_t manifest_hash_ = 0;
   Stage stage_ = Stage::kLoading;

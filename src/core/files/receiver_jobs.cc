@@ -56,7 +56,12 @@ Result<std::shared_ptr<File>> reopen_partial_file(Directory& directory, Transfer
 Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKey key,
                                                 const files::Manifest& manifest) {
   if (Status removed = directory.remove(partial_path(key)); !removed) return removed.error();
-  return open_partial_file(directory, key, manifest);
+  Result<std::shared_ptr<File>> file = open_partial_file(directory, key, manifest);
+  // No share counts a file that was refused, and even an empty one takes an inode.
+  if (!file && split_full_name(manifest.name()).first != kOperator) {
+    std::ignore = directory.remove(partial_path(key));
+  }
+  return file;
 }
 
 Result<bool> is_still_partial(Directory& directory, TransferKey key, File& file) {

@@ -17,6 +17,18 @@ Tag tag_of(std::span<const std::byte> datagram, Cmac& cmac) {
   return load<Tag>(whole.data());
 }
 
+struct PassField {
+  std::array<uint8_t, 2> key = {0xf9, 0x7f};  // Field 2047, a fixed64.
+  BigEndian<uint64_t> pass;
+};
+static_assert(sizeof(PassField) == 10);
+
+// No tag covers as few bytes as this, so a pass is never part of one.
+uint64_t pass_of(NodeId node, Cmac& cmac) {
+  const BigEndian<uint16_t> name = node.bits();
+  return load<BigEndian<uint64_t>>(cmac.of(std::as_bytes(std::span(&name, 1))).data());
+}
+
 }  // namespace
 
 void ControlCodec::set_keys(const KeyRing& keys) {
@@ -54,6 +66,22 @@ std::optional<ControlMessage> ControlCodec::open(std::span<const std::byte> data
     return ControlMessage{from, to, {datagram.begin() + sizeof(Header), datagram.end()}};
   }
   return std::nullopt;
+}
+
+ControlMessage ControlCodec::with_pass(ControlMessage message) {
+  std::vector<Cmac>& cmacs = cmacs_between(message.from, message.to);
+  const size_t size = message.body.size();
+  if (cmacs.empty() || size == 0) return message;
+  message.body.resize(size + sizeof(PassField));
+  store(PassField{.pass = pass_of(message.to, cmacs.front())}, &message.body[size]);
+  return message;
+}
+
+std::vector<uint64_t> ControlCodec::passes_of(NodeId node) {
+  std::vector<uint64_t> passes;
+  for (Cmac& cmac : for_others_) passes.push_back(pass_of(node, cmac));
+  if (!node.is_host()) passes.push_back(pass_of(node, for_switches_.front()));
+  return passes;
 }
 
 NodeId ControlCodec::claimed_sender(std::span<const std::byte> datagram) {

@@ -30,6 +30,14 @@ class ControlCodec {
   // Whom a datagram says that it is from, unchecked.
   static NodeId claimed_sender(std::span<const std::byte> datagram);
 
+  // A tag can be checked only once its datagram has taken room in a socket. So a body also ends in
+  // its addressee's *pass*, a secret that the kernel can compare. That is a field which no protobuf
+  // message has, so readers skip it. An empty body stays empty: it may go to a stranger.
+  ControlMessage with_pass(ControlMessage message);
+
+  // The last eight bytes of what is sent to this node, under each key that it accepts.
+  std::vector<uint64_t> passes_of(NodeId node);
+
  private:
   // The one to send under comes first. A datagram has no key number, so each is tried in turn.
   std::vector<Cmac>& cmacs_between(NodeId from, NodeId to);

@@ -326,6 +326,10 @@ class RealDirectory final : public Directory {
     return tenants_.assign(name, tenant, folder, size);
   }
 
+  Status charge_record(UserId tenant, bool may_refuse) override {
+    return tenants_.charge_record(tenant, may_refuse);
+  }
+
   const std::shared_ptr<DiskSteps>& steps() const { return syncer_.steps(); }
 
   void start_sync(std::shared_ptr<std::promise<Status>> outcome) {

@@ -28,6 +28,16 @@ constexpr std::chrono::milliseconds kLongestWaitForWalk(50);
 // The ledger is counted again at this length, to forget the files that have arrived.
 constexpr size_t kUsualMostArriving = 4096;
 
+// A tenant must be able to cancel the sends that a full disk has refused.
+constexpr int kMostRecordsBeyondShare = 64;
+
+Error too_many_records(UserId tenant) {
+  return {ErrorCode::kStorage,
+          fmt::format("with the records of its transfers, user {} would hold more of the disk than "
+                      "it leaves free; those shrink within two days",
+                      tenant)};
+}
+
 uint64_t bytes_missing(const struct stat& facts, uint64_t size) {
   return size - std::min<uint64_t>(size, facts.st_blocks * 512);
 }
@@ -61,8 +71,7 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
       return added;
     }
     ledger.held_bytes += size + kBytesBesideFile;
-    records_.add(tenant);
-    ledger.record_bytes += RecordCounts::kBytesAtFirst;
+    add_record(tenant, ledger);
   }
   ledger.tenants.insert(tenant);
   if (ledger.arriving.emplace(file, size).second) {
@@ -71,6 +80,34 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
 
   const Status given = give_folder_to_tenant(state_ / folder, links_of(tenant), tenant);
   return given ? let_tenant_read(state_ / file, tenant) : given;
+}
+
+// Its files are left out, or a tenant that has its share of those could cancel nothing.
+Status TenantFolders::charge_record(UserId tenant, bool may_refuse) {
+  Ledger& own = ledgers_[share_of(tenant)];
+  own.tenants.insert(tenant);
+  const auto has_room = [&] {
+    uint64_t bytes = 0;
+    for (const UserId each : own.tenants) bytes += records_.bytes_of(each);
+    return is_within_share(tenant, bytes, unused_bytes(), RecordCounts::kBytesAtFirst);
+  };
+  if (!has_room()) {
+    for (auto& [share, ledger] : ledgers_) count(ledger, "");
+  }
+  if (has_room()) {
+    own.records_beyond_share = 0;
+  } else if (own.records_beyond_share < kMostRecordsBeyondShare) {
+    ++own.records_beyond_share;
+  } else if (may_refuse) {
+    return too_many_records(tenant);
+  }
+  add_record(tenant, own);
+  return {};
+}
+
+void TenantFolders::add_record(UserId tenant, Ledger& ledger) {
+  records_.add(tenant);
+  ledger.record_bytes += RecordCounts::kBytesAtFirst;
 }
 
 void TenantFolders::restore_access_lists(const std::string& parent) {
@@ -118,12 +155,7 @@ Status TenantFolders::admit(UserId tenant, Ledger& own, const std::string& folde
   // Others' figures matter too: their files may have arrived long ago, and have been removed since.
   for (auto& [share, ledger] : ledgers_) count(ledger, &ledger == &own ? folder : "");
   if (has_room()) return {};
-  if (own.record_bytes > own.held_bytes && own.record_bytes > size) {
-    return Error{ErrorCode::kStorage,
-                 fmt::format("with the records of its transfers, user {} would hold more of the "
-                             "disk than it leaves free; those shrink within two days",
-                             tenant)};
-  }
+  if (own.record_bytes > own.held_bytes && own.record_bytes > size) return too_many_records(tenant);
   if (own.held_bytes + own.other_bytes == 0) {
     return Error{ErrorCode::kStorage,
                  fmt::format("with this file alone, user {} would hold more of the disk than it "

@@ -35,6 +35,9 @@ class TenantFolders {
   // walked once, since only that finds the files which an earlier daemon kept no link to.
   Status assign(const std::string& file, UserId tenant, const std::string& folder, uint64_t size);
 
+  // See Directory::charge_record.
+  Status charge_record(UserId tenant, bool may_refuse);
+
   // For a daemon's start: a copy of the state may have lost them. `parent` holds tenants' folders.
   void restore_access_lists(const std::string& parent);
 
@@ -51,6 +54,7 @@ class TenantFolders {
     uint64_t held_bytes = 0;                   // Of its HeldFiles, at their whole sizes.
     uint64_t other_bytes = 0;                  // Whatever else lies in its folder.
     uint64_t record_bytes = 0;                 // Of the records of all its transfers.
+    int records_beyond_share = 0;              // Since one last fitted.
     bool is_counted = false;
     bool is_walked = false;
     Clock::time_point next_count;
@@ -68,6 +72,7 @@ class TenantFolders {
   UserId share_of(UserId tenant);
   Status admit(UserId tenant, Ledger& own, const std::string& folder, uint64_t size,
                uint64_t missing);
+  void add_record(UserId tenant, Ledger& ledger);
   uint64_t unused_bytes() const;
   void count(Ledger& ledger, const std::string& folder_to_walk);
   void count_promises(Ledger& ledger) const;

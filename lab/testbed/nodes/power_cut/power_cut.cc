@@ -80,6 +80,9 @@ class LoggedDirectory final : public Directory {
                 uint64_t size) override {
     return real_.assign(name, tenant, folder, size);
   }
+  Status charge_record(UserId tenant, bool may_refuse) override {
+    return real_.charge_record(tenant, may_refuse);
+  }
 
  private:
   Status before_removing(const std::string& name) {
