@@ -706,3 +706,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A loss that renumbers the ranks fails an `async_save` that is under way in a subgroup](renumbering-breaks-a-save.md)
 - [A forked child exited with 0 over a failed send, and counted as dead](childs-late-thread-ends-unheard.md)
 - [A send times out if its receive is behind an all-to-all with a large own part](receive-behind-an-own-part.md)
+- [A background thread's asynchronous call stalled an `ElasticJob`'s step](background-wait-stalls-an-elastic-job.md)

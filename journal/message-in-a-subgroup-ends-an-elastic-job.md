@@ -11,3 +11,5 @@
 **Cost.** One question for each such group, after an error.
 
 **Test.** `close_among_messages_of_a_subgroup` in `tests/python/test_torch_survivors.py`, which fails without the mend.
+
+The same test of PyTorch found a sibling (`repro_silent_host_during_wrap_ends_an_elastic_job.py`): a timeout in a subgroup on which `wrap` called ended the job. The same mend covers it, and its test is `timeout_in_a_subgroup_of_wrap`.

@@ -59,6 +59,8 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("failed_attempt", [0, 1, 2], [0, 1]),
     ("call_that_the_library_refuses", [0, 1], [0, 1]),
     ("call_of_a_background_thread", [0, 1], [0, 1]),
+    ("asynchronous_call_of_a_background_thread", [0, 1], [0, 1]),
+    ("timeout_in_a_subgroup_of_wrap", [0, 1, 2], [0, 1]),
     ("failure_that_a_callback_hides", [0, 1, 2], [0, 1]),
     ("failure_that_nobody_waits_for", [0, 1, 2], [0, 1]),
     ("failure_in_another_group", [0, 1, 2], [0, 1, 2]),

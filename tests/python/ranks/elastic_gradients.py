@@ -65,10 +65,10 @@ def call_that_the_library_refuses() -> None:
     job.close()
 
 
-def call_of_a_background_thread() -> None:
-    """As async_save makes them. Its peer comes only after the step."""
+def step_beside(call: Callable[[dist.ProcessGroup], object]) -> None:
+    """Of a background thread, whose peer comes only after the step."""
     job = ElasticJob(STORE, SIZE, Sum())
-    saver = threading.Thread(target=dist.barrier, args=(dist.new_group(),))
+    saver = threading.Thread(target=call, args=(dist.new_group(),))
     with job.attempt():
         if ME == 0:
             saver.start()
@@ -78,6 +78,32 @@ def call_of_a_background_thread() -> None:
     if ME != 0:
         saver.start()
     saver.join()
+    job.close()
+
+
+def call_of_a_background_thread() -> None:
+    """As async_save makes them."""
+    step_beside(dist.barrier)
+
+
+def asynchronous_call_of_a_background_thread() -> None:
+    """As a DTensor makes them."""
+    step_beside(lambda group: dist.barrier(group, async_op=True).wait())
+
+
+def timeout_in_a_subgroup_of_wrap() -> None:
+    """The last rank is silent in a group that only `wrap` has called on."""
+    def wrap(model: torch.nn.Module) -> DistributedDataParallel:
+        group = dist.new_group(timeout=timedelta(seconds=5))
+        if ME == SIZE - 1:
+            STORE.wait(["trained"])
+            os._exit(0)
+        return DistributedDataParallel(model, process_group=group)
+
+    meet("started", range(SIZE))
+    job = ElasticJob(STORE, SIZE, Sum(), wrap=wrap, timeout=timedelta(seconds=SECONDS_OF_SILENCE))
+    assert step_with_a_death(job) and dist.get_world_size() == SIZE - 1
+    STORE.set("trained", "")
     job.close()
 
 

@@ -48,13 +48,19 @@ class Registry {
   std::list<std::weak_ptr<Group>> groups_;
 };
 
+// A step also makes calls from callbacks, and from autograd's threads.
+bool works_for(std::thread::id steps_thread) {
+  return std::this_thread::get_id() == steps_thread || is_running_apart() ||
+         torch::autograd::get_current_graph_task_id() != -1;
+}
+
 // The collectives that any of the process's groups start meanwhile.
 class Recording {
  public:
   struct Entry {
     std::shared_ptr<Task> task;
-    // Another thread is blocked in it, as one that writes a checkpoint may be for long. If the
-    // recording thread needs its result, it has waited for that thread.
+    // Another thread is blocked in it or has made it for itself, as one that writes a checkpoint
+    // does. If the recording thread needs its result, it has waited for that.
     bool is_left_to_its_thread = false;
   };
   using Entries = std::vector<Entry>;
@@ -62,7 +68,8 @@ class Recording {
   void add(const std::shared_ptr<Task>& collective, bool is_blocking) {
     const std::lock_guard lock(mutex_);
     if (!entries_) return;
-    entries_->push_back({collective, is_blocking && std::this_thread::get_id() != thread_});
+    const bool is_blocked_elsewhere = is_blocking && std::this_thread::get_id() != thread_;
+    entries_->push_back({collective, is_blocked_elsewhere || !works_for(thread_)});
   }
 
   Entries replace(std::optional<Entries> next) {
@@ -80,11 +87,6 @@ class Recording {
 struct NotedCalls {
   std::atomic<std::thread::id> thread;
   std::atomic<uint64_t> period = 0;
-
-  bool include_this_threads() const {
-    return std::this_thread::get_id() == thread || is_running_apart() ||
-           torch::autograd::get_current_graph_task_id() != -1;
-  }
 };
 
 std::vector<int> hosts_of(const weft_group* group) {
@@ -291,7 +293,7 @@ bool Group::has_noted_call() const {
 
 void Group::note_call() {
   const NotedCalls& noted = of_this_process<NotedCalls>();
-  if (noted.period != 0 && noted.include_this_threads()) called_in_period_ = noted.period.load();
+  if (noted.period != 0 && works_for(noted.thread)) called_in_period_ = noted.period.load();
 }
 
 void Group::wait_before_call(const std::function<void()>& wait) {
