@@ -11,7 +11,8 @@ The script `freed_address_returns_early.py` also demanded rising addresses, whic
 
 **Cost.** Some GiB of addresses, and no memory. A process with a `ulimit -v` under 64 GiB, in which 0.3 could not run, keeps the old bound. A tenant without `userfaultfd` reuses offsets at once, since each that it lends counts for good.
 
-## What is left
+## What that mend broke
 
-An outside test of the client found that under `ulimit -v 4000000`, a program that frees 16 MiB and keeps one page in each step fails after 184 steps. 0.4.0 passes.
-Offsets rotate over 4 GiB whatever the limit, and each small buffer keeps a window of 20 MiB mapped. No mend has been tried. `tests/open_bugs/small_buffers_use_up_addresses.py` is expected to fail.
+An outside test of the client found that under `ulimit -v 4000000`, a program that frees 16 MiB and keeps one page in each step failed after 184 steps. 0.4.0 passes.
+Offsets rotated over 4 GiB whatever the limit, and each small buffer keeps a window of 20 MiB mapped. Under such a limit they rotate over 1 GiB again, at the cost of one `getrlimit` for each new block.
+`test_small_buffers_between_large_ones_do_not_use_up_the_addresses` sets the limit before and after connecting, and fails in both ways without the mend.

@@ -1,18 +1,31 @@
 #include "client/address_space.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "client/undo.h"
+#include "client_protocol/slot.h"
 
 namespace weft::clients {
 namespace {
 
 constexpr int kMostGapsTriedInTurn = 256;
 
+// Small blocks that live long are strewn over all offsets that are handed out in turn, and keep
+// their surroundings mapped.
+constexpr uint64_t kRotatedBytesIfShort = uint64_t{1} << 30;
+
 }  // namespace
 
+bool is_short_of_addresses() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < kClientMemoryBytes;
+}
+
 AddressSpace::AddressSpace(uint64_t reserved, uint64_t bytes)
-    : rotated_bytes_(std::min(kRotatedBytes + reserved, bytes / 2)),
+    : reserved_(reserved),
+      bytes_(bytes),
       stretches_{{0, {reserved, bytes - reserved}}},
       gaps_{{bytes - reserved, 0}} {}
 
@@ -39,21 +52,28 @@ void AddressSpace::give_back(uint64_t offset) {
   stretches_.erase(stretch);
 }
 
+// The limit can be set at any time.
+uint64_t AddressSpace::end_of_turn() const {
+  const uint64_t rotated = is_short_of_addresses() ? kRotatedBytesIfShort : kRotatedBytes;
+  return std::min(reserved_ + rotated, bytes_ / 2);
+}
+
 // Goes on from the last stretch, so that a freed address is not soon handed out again, and its use
 // is caught.
 std::optional<uint64_t> AddressSpace::find_next_in_turn(uint64_t bytes) {
+  const uint64_t end = end_of_turn();
   uint64_t from = cursor_;
   auto before = std::prev(stretches_.upper_bound(from));
   bool has_wrapped = false;
   for (int tried = 0; tried < kMostGapsTriedInTurn; ++tried) {
-    if (before == stretches_.end() || from + bytes > rotated_bytes_) {
+    if (before == stretches_.end() || from + bytes > end) {
       if (std::exchange(has_wrapped, true)) return std::nullopt;
       before = stretches_.begin();
       from = 0;
     }
     const uint64_t start = before->first + before->second.bytes;
     from = std::max(from, start);
-    if (from + bytes <= std::min(start + before->second.gap, rotated_bytes_)) {
+    if (from + bytes <= std::min(start + before->second.gap, end)) {
       cursor_ = from + bytes;
       return from;
     }

@@ -12,6 +12,9 @@ namespace weft::clients {
 // blocks that live long would be strewn over all, and leave no gap for a large tensor's scratch.
 inline constexpr uint64_t kRotatedBytes = uint64_t{4} << 30;
 
+// Under `ulimit -v`. The application then needs them for its own memory.
+bool is_short_of_addresses();
+
 // Hands out stretches of a range of offsets, each in a time that hardly grows with their number.
 class AddressSpace {
  public:
@@ -29,11 +32,13 @@ class AddressSpace {
   };
   using Position = std::map<uint64_t, Stretch>::iterator;
 
+  uint64_t end_of_turn() const;
   std::optional<uint64_t> find_next_in_turn(uint64_t bytes);
   std::optional<uint64_t> find_smallest_gap(uint64_t bytes) const;
   void set_gap(Position stretch, uint64_t gap);
 
-  uint64_t rotated_bytes_;
+  uint64_t reserved_;
+  uint64_t bytes_;
   std::map<uint64_t, Stretch> stretches_;         // By offset.
   std::set<std::pair<uint64_t, uint64_t>> gaps_;  // Each stretch's gap and offset.
   uint64_t cursor_ = 0;

@@ -2,10 +2,8 @@
 
 #include <fmt/core.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 
 #include "client/address_space.h"
-#include "client_protocol/slot.h"
 #include "io/descriptor.h"
 #include "io/huge_pages.h"
 
@@ -20,12 +18,6 @@ constexpr uint64_t kMostIdleBytes = 1 << 30;
 Extent mapping_for(Extent block) {
   if (block.bytes > kLargestSmallBlock) return block;
   return {block.offset - block.offset % kWindowBytes, kWindowBytes + kLargestSmallBlock};
-}
-
-// The application then needs them for its own memory.
-bool is_short_of_addresses() {
-  rlimit limit{};
-  return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < kClientMemoryBytes;
 }
 
 }  // namespace
