@@ -23,7 +23,14 @@ It calls no file system, so it may be waited for under the client's lock. The si
 
 **Test.** `test_a_stalled_closing_takes_no_lock_and_holds_no_pipe`. It fails without the mend.
 
+## Without `close_range`
+
+Kernels before 5.9 lack that call, and some sandboxes forbid it. The thread and the readers then leave the table by `unshare`, and close their copies of the application's descriptors, which releases none of its locks.
+Pipes and sockets go first, so a file whose closing hangs holds none of them. `/dev/stdin` is now opened from outside, like `/dev/fd/0`.
+That costs three passes over the application's descriptors for each reader and each table, on those systems only. The same test has both cases, which fail without the mend.
+
 ## What is left
 
-The earlier way, with its race, remains where there can be no such table: without `close_range`, and under ThreadSanitizer, which knows descriptors only by number.
-It also serves a path that exists only among the application's descriptors, other than `/dev/fd/N` and `/proc/self/fd/N`, and a source that the kernel will not pass: `tests/open_bugs/closing_a_source_harms_its_application.py`.
+The earlier way, with its race, remains where there can be no such table: without both calls, and under ThreadSanitizer, which knows descriptors only by number.
+The C library starts no thread with a table of its own, and every way of taking a descriptor out of the application's table releases its locks.
+The earlier way also serves a path in `/proc/thread-self`, and a source that the kernel will not pass: `tests/open_bugs/closing_a_source_harms_its_application.py`.

@@ -1,7 +1,9 @@
 #include "client/side_process.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,6 +12,7 @@
 #include <cstddef>
 #include <future>
 
+#include "client/open_descriptors.h"
 #include "io/thread.h"
 
 extern "C" [[gnu::weak]] void thread_sanitizer() asm("__tsan_init");
@@ -31,7 +34,7 @@ struct Child {
 
 int run_child(void* argument) {
   const Child& child = *static_cast<Child*>(argument);
-  if (child.descriptors == Descriptors::kNone) close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+  if (child.descriptors == Descriptors::kNone) leave_applications_descriptors();
   if (child.dies_with_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "weft-source");
   while (!__atomic_load_n(&child.is_parent_idle, __ATOMIC_ACQUIRE) && getppid() == child.parent) {
@@ -68,6 +71,22 @@ std::shared_ptr<ProcessEnd> start(Descriptors descriptors, bool dies_with_parent
 }
 
 }  // namespace
+
+// Kernels before 5.9 lack close_range(), and so do the filters of some sandboxes. unshare() copies
+// all descriptors, and to close a copy releases none of the application's locks. A file's closing
+// can hang, so those come last, when no pipe or socket is held any more.
+bool leave_applications_descriptors() {
+  if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0) return true;
+  const auto close_unless_file = [](int number) {
+    struct statx facts {};
+    const bool is_known =
+        statx(number, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &facts) == 0;
+    if (is_known && !S_ISREG(facts.stx_mode)) close(number);
+  };
+  return visit_descriptors([](int) {}) && unshare(CLONE_FILES) == 0 &&
+         visit_descriptors(close_unless_file) &&
+         visit_descriptors([](int number) { close(number); });
+}
 
 bool has_thread_sanitizer() {
   return &thread_sanitizer != nullptr;

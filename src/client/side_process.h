@@ -18,6 +18,10 @@ namespace weft::clients {
 // One with none must first close its copies of the lowest 64, and can hang on any of those.
 enum class Descriptors { kNone, kShared };
 
+// Gives this thread an empty table of descriptors of its own, unless a sandbox forbids it. It takes
+// no lock and allocates nothing.
+bool leave_applications_descriptors();
+
 bool has_thread_sanitizer();  // In the application, however this library was built.
 
 // Not a future, whose ordering an application's ThreadSanitizer cannot see inside this library.

@@ -1,22 +1,19 @@
 #include "client/source_closer.h"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <array>
 #include <cerrno>
-#include <charconv>
 #include <csignal>
 #include <cstdint>
-#include <cstring>
 #include <list>
 #include <mutex>
 #include <optional>
 #include <utility>
 
+#include "client/open_descriptors.h"
 #include "client/side_process.h"
 
 namespace weft::clients {
@@ -41,28 +38,17 @@ std::optional<bool> is_same_file(int first, int second) {
          one.stx_dev_minor == other.stx_dev_minor;
 }
 
-// Whether the application has a descriptor of the file. Nothing if that cannot be told. A side
-// process must not allocate, as readdir() would.
+// Whether the application has a descriptor of the file. Nothing if that cannot be told.
 std::optional<bool> is_open_in_application(int number) {
-  const Descriptor table(open("/proc/thread-self/fd", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  std::array<dirent64, 16> entries{};
-  char* const bytes = reinterpret_cast<char*>(entries.data());
-  ssize_t length = 0;
+  bool is_open = false;
   bool is_in_doubt = false;
-  // The last entry is spare, so that a whole one lies behind each record's start.
-  while ((length = getdents64(table.get(), bytes, sizeof(entries) - sizeof(dirent64))) > 0) {
-    for (ssize_t at = 0; at < length;) {
-      const auto* const entry = reinterpret_cast<const dirent64*>(bytes + at);
-      at += entry->d_reclen;
-      int other = number;
-      std::from_chars(entry->d_name, entry->d_name + std::strlen(entry->d_name), other);
-      if (other == number || fcntl(other, F_GETSIG) == kMarkOfASource) continue;
-      const std::optional<bool> is_same = is_same_file(number, other);
-      if (is_same.value_or(false)) return true;
-      is_in_doubt |= !is_same.has_value();
-    }
-  }
-  return length < 0 || is_in_doubt ? std::nullopt : std::optional(false);
+  const bool is_listed = visit_descriptors([&](int other) {
+    if (is_open || other == number || fcntl(other, F_GETSIG) == kMarkOfASource) return;
+    const std::optional<bool> is_same = is_same_file(number, other);
+    is_open = is_same.value_or(false);
+    is_in_doubt |= !is_same.has_value();
+  });
+  return is_open || (is_listed && !is_in_doubt) ? std::optional(is_open) : std::nullopt;
 }
 
 struct OpenSource {

@@ -25,6 +25,7 @@ constexpr Duration kLongestStart = 500ms;
 
 // The application's descriptors, as another process sees them. Empty for any other path.
 std::string path_from_outside(std::string_view path) {
+  if (path == "/dev/stdin") path = "/dev/fd/0";
   for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
     if (!path.starts_with(folder)) continue;
     std::error_code error;  // /proc may count processes otherwise than getpid().
@@ -149,7 +150,7 @@ bool SourceReader::wait(Duration at_most) {
   const bool has_ended = end_->wait(at_most);
   if (shares_descriptors_) return has_ended;
   if (has_ended) {
-    // A path such as /dev/stdin exists only among the application's descriptors. And the
+    // A path in /proc/thread-self exists only among the application's descriptors. And the
     // kernel passes none while this user has more in flight than `ulimit -n`.
     const bool is_missing = reading_->outcome == kNotOpened && reading_->error == ENOENT;
     if (!is_missing && reading_->outcome != kNotPassed) return true;

@@ -107,7 +107,7 @@ bool SourceTable::start() {
 }
 
 void SourceTable::serve(const SideAddress& address) {
-  const bool is_apart = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+  const bool is_apart = leave_applications_descriptors();
   // Whatever is printed on this thread must reach no socket.
   if (is_apart) occupy_standard_descriptors();
   const Descriptor far_end = is_apart ? address.connect() : Descriptor();

@@ -1,8 +1,8 @@
-"""Without close_range(), the library closes a source by a process that shares the application's descriptors. Here that stalls just before its close().
+"""Without close_range() and unshare(), the library closes a source by a process that shares the application's descriptors. Here that stalls just before its close().
 
 A lock that the application takes by a new descriptor meanwhile is released. And if the application exits meanwhile, its pipes stay open.
 
-A mend: a table for sources that needs no close_range().
+A mend: a table for sources that needs neither.
 """
 import fcntl
 import subprocess
@@ -12,6 +12,7 @@ import fileslib
 
 STALL = """
 int close_range(unsigned first, unsigned last, int flags) { return -1; }
+int unshare(int flags) { return -1; }
 int fcntl(int file, int command, ...) {
   va_list rest;
   va_start(rest, command);

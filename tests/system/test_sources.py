@@ -283,7 +283,10 @@ import fcntl, os, sys
 from c_api import Library
 client = Library(sys.argv[1]).connect(os.environ["WEFT_SOCKET"])
 with open("database") as source:
+    orders = os.dup(0)
+    os.dup2(source.fileno(), 0)
     request = client.send_file("rows", 3, sys.argv[2].format(source.fileno()).encode(), "rows")
+    os.dup2(orders, 0)
 open("saved", "w").close()
 request.wait()
 input()
@@ -293,10 +296,11 @@ input()
 """
 
 
-@pytest.mark.parametrize("path", ["database", "/dev/fd/{}"])
+@pytest.mark.parametrize("path, lacks_close_range", [("database", False), ("/dev/fd/{}", False), ("/dev/stdin", False), ("database", True)])
 @pytest.mark.parametrize("harm", ["lock", "pipes"])
-def test_a_stalled_closing_takes_no_lock_and_holds_no_pipe(fabric: Fabric, program: Path, tmp_path: Path, path: str, harm: str) -> None:
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "stall.so"], input=STALLED_CLOSING, text=True, check=True)
+def test_a_stalled_closing_takes_no_lock_and_holds_no_pipe(fabric: Fabric, program: Path, tmp_path: Path, path: str, lacks_close_range: bool, harm: str) -> None:
+    shim = STALLED_CLOSING + ("int close_range(unsigned first, unsigned last, int flags) { return -1; }" if lacks_close_range else "")
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "stall.so"], input=shim, text=True, check=True)
     (tmp_path / "database").write_text("rows")
     (tmp_path / "closes").touch()
     environment = {**fabric.environment(0), "LD_PRELOAD": f"{os.environ.get('LD_PRELOAD', '')} {tmp_path / 'stall.so'}",
