@@ -707,3 +707,6 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A forked child exited with 0 over a failed send, and counted as dead](childs-late-thread-ends-unheard.md)
 - [A send times out if its receive is behind an all-to-all with a large own part](receive-behind-an-own-part.md)
 - [A background thread's asynchronous call stalled an `ElasticJob`'s step](background-wait-stalls-an-elastic-job.md)
+- [A file on its way was refused after its receiver's state directory was copied](restore-refuses-a-file-on-its-way.md)
+- [A tenant's send did not resume without its application](tenants-file-needs-its-application.md)
+- [A live backup held half of a tenant's file under its final name](backup-keeps-half-of-a-tenants-file.md)

@@ -17,6 +17,14 @@ An outside test of files found that a forked child which ended with `sys.exit(0)
 A child's status now changes whenever it would have been 0, and a client remembers what its `close()` has raised. Asking the library for all outcomes at closing failed: that takes back sends which had been left to the daemon.
 `test_only_one_that_nobody_has_seen_changes_the_exit_status` has both cases, which fail without the mend.
 
-## What is left
+## Failures that nobody could clear
 
-A failed send to a host that has been removed keeps `weft status` at 1 for a week. `weft send --cancel` looks the receiver up first, and nothing drops failures whose receiver has left the cabling. No mend has been tried (`removed_receiver_keeps_the_status_red.py`).
+Two outside tests found that `weft status` stayed at 1 for a week: after a failed send to a host that was then removed, after one to the sender itself, and after over 4,096 of a tenant's.
+No receiver answers a cancellation of the first two, and the line that counts dropped failures was taken for the operator's.
+
+**Mend.** `weft send --cancel` then clears the failure at the sender. For a name that is unknown it clears only those whose receiver has left the cabling, so a misspelt one hides nothing else.
+To leave them out of the exit status would have hidden a failure that nobody had seen. A send that the dispatcher refuses now records its receiver's key, without which it could not be cancelled once that host had moved.
+The count of dropped failures no longer changes the exit status. The 4,096 that are listed beside it do, if they are the operator's.
+
+**Tests.** `test_a_failed_send_can_be_cancelled_whatever_has_become_of_its_receiver` and `test_one_to_its_own_host_can_be_cancelled`, which fail without the mend, and `TheCountOfATenantsDroppedFailuresIsNotLeftToTheOperator`.
+A list of failures that is damaged still keeps the status at 1 for a week, since it stands for sends that nobody can name.

@@ -15,5 +15,11 @@ For a daemon that is stopped, `test_a_send_is_listed_though_its_host_goes_down_a
 
 ## Just after a close
 
-**Open.** An outside test of files sent to a host that was down, closed its client, and stopped the daemon at once. One send in 20 failed, and was listed. None did with half a second between.
-By reading, `prepare_to_end` does not wait for the record that the client has gone. No mend has been tried, and no script shows it.
+An outside test of files sent to a host that was down, closed its client, and stopped the daemon at once. One send in 20 failed, and was listed.
+
+**Cause.** The first guess, a write that the stop did not wait for, was at most a part. The journal says that its clients have gone only once the receiver's key is known, and a daemon whose peers do not answer relies on its cabling only some 0.3 s after its start.
+With 0.15 s between start and send, 79 of 80 failed. With 0.4 s none of 20 did.
+
+**Mend.** A daemon that is stopped waits for that record, within the 3 s for which it waits for the list of failures. To resume without the key could deliver to another host that has got the number.
+
+**Test.** `test_so_it_does_if_its_daemon_is_stopped_as_soon_as_its_client_has_gone`, which fails without the mend.

@@ -642,7 +642,8 @@ WEFT_API weft_status weft_find_file_failure_to(weft_client* client, const char* 
                                                weft_status* failure);
 
 /* Clears that failure too. It is for a wrapper that has now shown its application an outcome from
- * weft_reap, or from a flush after weft_prepare_exit. It never waits for the daemon. */
+ * weft_reap, or from a flush after weft_prepare_exit. It never waits for the daemon. -1 is any
+ * host that has left the cabling, and so can answer no cancellation. */
 WEFT_API weft_status weft_forget_file_failure(weft_client* client, const char* identity,
                                               int to_host);
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <future>
 #include <memory>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -62,6 +63,21 @@ Result<Route> route_in_fabric(const SendOptions& options) {
                to ? find_state_directory(*cluster, *to) / kReceivedFolder : ""};
 }
 
+// No cancellation is answered by the sender itself, or by a host that has left the cabling (-1),
+// and nothing else would take such a failed send off the list. Returns whether there was one, and
+// is none now.
+bool clear_failure(weft_client* client, const std::string& identity, int to,
+                   double timeout_seconds) {
+  const auto is_listed = [&]() -> std::optional<bool> {
+    weft_status failure = WEFT_OK;
+    const weft_status status =
+        weft_find_file_failure(client, identity.c_str(), timeout_seconds, &failure);
+    return status == WEFT_OK ? std::optional(failure != WEFT_OK) : std::nullopt;
+  };
+  return is_listed() == true && weft_forget_file_failure(client, identity.c_str(), to) == WEFT_OK &&
+         is_listed() == false;
+}
+
 Result<Transfer> prepare(const SendOptions& options) {
   const Result<Route> route = options.from.empty() ? Route() : route_in_fabric(options);
   if (!route) return route.error();
@@ -77,7 +93,14 @@ Result<Transfer> prepare(const SendOptions& options) {
   // The daemon is asked, since this machine's copy of the plan may give the name another's number.
   int to = 0;
   const weft_status found = weft_find_host(client, options.to.c_str(), to_seconds(*timeout), &to);
-  if (found != WEFT_OK) return status_of(found).error();
+  if (found != WEFT_OK) {
+    Error error = status_of(found).error();
+    if (options.cancel && found == WEFT_REFUSED &&
+        clear_failure(client, options.identity, -1, to_seconds(*timeout))) {
+      error.message += ". The failed send is no longer listed, but may have been saved there";
+    }
+    return error;
+  }
   return Transfer{
       std::move(owned),
       static_cast<HostId>(to),
@@ -143,9 +166,15 @@ ExitStatus report_outcome(const Transfer& transfer) {
 }
 
 ExitStatus cancel(const Transfer& transfer) {
+  weft_client* const client = transfer.client.get();
   weft_file_outcome outcome{};
-  const weft_status status = weft_cancel_file(transfer.client.get(), transfer.identity.c_str(),
-                                              transfer.to, transfer.timeout_seconds, &outcome);
+  const bool was_to_itself =
+      transfer.to == weft_host(client) &&
+      clear_failure(client, transfer.identity, transfer.to, transfer.timeout_seconds);
+  const weft_status status = was_to_itself
+                                 ? WEFT_OK
+                                 : weft_cancel_file(client, transfer.identity.c_str(), transfer.to,
+                                                    transfer.timeout_seconds, &outcome);
   if (status != WEFT_OK) return report(status_of(status).error());
   if (outcome.state == WEFT_FILE_SAVED) {
     fmt::print("too late: {} has saved it already\n", transfer.receiver);

@@ -105,14 +105,14 @@ Instant HostDaemon::poll() {
   return link_.deadline();
 }
 
-// The first turn hears of the failed sends that applications have just seen. Unless their list is
-// stored, the next daemon shows those again.
+// The first turn hears of the failed sends that applications have just seen, and of the clients
+// that have just gone. Unless that is stored, the next daemon shows those again, and fails their
+// sends.
 void HostDaemon::prepare_to_end() {
   constexpr Duration kLongestWait = 3s;
   const Instant deadline = loop_.refresh_now() + kLongestWait;
   loop_.run_once(loop_.now());
-  for (Instant next = poll(); host_.files().failures().is_storing() && loop_.now() < deadline;
-       next = poll()) {
+  for (Instant next = poll(); host_.files().is_storing() && loop_.now() < deadline; next = poll()) {
     loop_.run_once(std::min(next, deadline));
   }
 }

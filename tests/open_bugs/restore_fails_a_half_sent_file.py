@@ -1,6 +1,6 @@
 """A receiver's files are restored from a copy while a newer one is on its way. The newer one is refused.
 
-The restored file has another inode, so the receiver cannot tell it from a later one. In the control nothing is restored.
+The restored file has another inode and, as from tar, only the seconds of its time, so the receiver cannot tell it from a later one. In the control nothing is restored.
 """
 import glob
 import os
@@ -16,7 +16,9 @@ def is_refused(restores: bool) -> bool:
         assert fileslib.until(lambda: glob.glob(fabric.state(2) + "/transfers/partial/*"), 20)
         fabric.must("fault", "kill", "host2")
         if restores:
-            os.rename(shutil.copy2(fabric.received(2, "latest"), fabric.root + "/copy"), fabric.received(2, "latest"))
+            copy = shutil.copy2(fabric.received(2, "latest"), fabric.root + "/copy")
+            os.utime(copy, (int(os.path.getmtime(copy)),) * 2)
+            os.rename(copy, fabric.received(2, "latest"))
         fabric.must("fault", "heal")
         try:
             newer.wait()

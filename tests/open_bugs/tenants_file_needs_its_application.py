@@ -1,13 +1,15 @@
-"""A tenant sends a file that it may read but does not own, and ends. After a restart of its daemon, the send fails.
+"""A tenant sends a file that only it may read, and ends. After a restart of its daemon, the send fails.
 
-A mend: keep the open source beyond the daemon's life. In the control the tenant owns the file. It needs root.
+A mend: keep the open source beyond the daemon's life. In the control the daemon may read the file. It needs root.
 """
+import ctypes
 import glob
 import os
 
 import fileslib
 
 TENANT = 61234
+PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH = 24, 1, 2
 JOB = f"""
 import os, sys, weft
 weft._library.library()
@@ -17,11 +19,11 @@ with weft.connect(sys.argv[1]) as client:
 """
 
 
-def fails(owner: int) -> bool:
+def fails(mode: int) -> bool:
     with fileslib.Fabric("--shared") as fabric:
         os.chmod(fabric.root, 0o755)
-        os.chown(source := fabric.source("source", b"step 9", 20 << 20), owner, 0)
-        os.chmod(source, 0o644)
+        os.chown(source := fabric.source("source", b"step 9", 20 << 20), TENANT, TENANT)
+        os.chmod(source, mode)
         job = fabric.script(JOB, fabric.socket(0), source)
         assert fileslib.until(lambda: glob.glob(fabric.state(2) + "/transfers/partial/*"), 20), job.communicate()
         assert job.wait(20) == 0
@@ -33,8 +35,10 @@ def fails(owner: int) -> bool:
 
 
 def test() -> bool:
-    assert not fails(TENANT), "the control failed"
-    return fails(0)
+    for capability in CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH:  # As the service's daemon lacks them.
+        assert ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, ctypes.c_ulong(capability)) == 0
+    assert not fails(0o644), "the control failed"
+    return fails(0o600)
 
 
 fileslib.main(test)

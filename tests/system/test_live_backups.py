@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from fabrics import Fabric, wait_for
+from fabrics import PATIENCE, Fabric, wait_for
 
 
 def send(fabric: Fabric, step: str, name: str, status: int = 0) -> str:
@@ -75,3 +75,23 @@ def test_a_copy_of_a_stopped_receiver_doubts_no_file_that_was_consumed_at_once(f
     fabric.up()
     send(fabric, "step1", "queue/next")
     assert not fabric.received(1, "queue/next").exists()
+
+
+@pytest.mark.parametrize("older", ["copied", "rewritten"])
+def test_a_file_on_its_way_replaces_the_copy_of_an_older_one_and_no_other(fabric: Fabric, tmp_path: Path, older: str) -> None:
+    state = fabric.directory / "host1/state"
+    send(fabric, "step1", "weights")
+    os.utime(fabric.received(1, "weights"), ns=(1_000_000_001,) * 2)  # Whatever the clock's grain.
+    (tmp_path / "step2").write_bytes(newer := os.urandom(30 << 20))
+    sending = fabric.start("send", tmp_path / "step2", "--as", "weights", "--from", "host0", "--to", "host1", "--timeout", "100s")
+    wait_for(lambda: len({record.stem for record in state.glob("transfers/records/*.1")}) == 2, "its journal")
+    fabric.run("fault", "kill", "host1")
+    if fabric.received(1, "weights").stat().st_size == len(newer):
+        pytest.skip("the file was saved before its receiver was killed")
+    shutil.move(state, tmp_path / "old")
+    copy("cp", list((tmp_path / "old").iterdir()), state)
+    if older == "rewritten":
+        fabric.received(1, "weights").write_text("step3")
+    fabric.run("fault", "heal")
+    assert sending.wait(PATIENCE) == (0 if older == "copied" else 1)
+    assert fabric.received(1, "weights").read_bytes() == (newer if older == "copied" else b"step3")

@@ -295,3 +295,21 @@ def test_a_send_that_no_daemon_took_is_not_listed_as_one_to_its_receivers_succes
     site.change(newcomer=0, spare=1, trainer=3)
     wait_for_status(site, lambda status: status["failed_sends"], "the failure")
     wait_for(lambda: "to (unknown)" in site.run("status", status=None).stdout, "its receiver to be shown as gone")
+
+
+@pytest.mark.parametrize("later", [{"newcomer": 0}, {}, {"store": 2}], ids=["replaced", "removed", "moved"])
+def test_a_failed_send_can_be_cancelled_whatever_has_become_of_its_receiver(site: Site, library: Library, weights: Path, later: dict[str, int]) -> None:
+    def cancel(receiver: str) -> str:
+        return site.command("--cancel", sender="trainer", receiver=receiver, status=1).stderr
+
+    library.connect(site.socket("trainer")).send_file("step9", 0, weights, "../weights")
+    wait_for_status(site, lambda status: status["failed_sends"], "the failure")
+    assert "no longer listed" not in cancel("misspelt")
+    site.change(spare=1, trainer=3, **later)
+    wait_for_status(site, lambda status: status["failed_sends"], "the failure to stay")
+    if "store" in later:
+        assert "no longer listed" not in cancel("misspelt")
+        site.command("--cancel", sender="trainer")
+    else:
+        assert "no longer listed" in cancel("store")
+    wait_for(lambda: site.run("status", status=None).returncode == 0, "all to be well")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from c_api import FILE_CANCELLED, PENDING, Client, Library, failure_of
+from c_api import FILE_CANCELLED, PENDING, Client, Failure, Library, failure_of
 from fabrics import Fabric, wait_for
 from local_protocol import SUCCEEDED, RawClient, file_order
 from operating import page_of, request
@@ -33,6 +33,13 @@ def leave_a_send(fabric: Fabric, library: Library, source: Path) -> None:
     fabric.run("send", "--ask", *ROUTE, "--timeout", "2.2s", status=1)
 
 
+def try_to_connect(library: Library, path: Path) -> Client | None:
+    try:
+        return library.connect(path)
+    except Failure:
+        return None
+
+
 def ask(fabric: Fabric) -> subprocess.CompletedProcess:
     return fabric.run("send", "--ask", *ROUTE, status=None)
 
@@ -50,6 +57,24 @@ def test_it_arrives_though_its_daemon_restarts_before_the_first_answer(fabric: F
     wait_for(fabric.received(3, "step9").exists, "the file")
 
 
+def test_so_it_does_if_its_daemon_is_stopped_as_soon_as_its_client_has_gone(fabric: Fabric, library: Library, source: Path) -> None:
+    """The daemon has just started, and no peer answers. So it does not yet rely on its cabling."""
+    for peer in "host1", "host2", "host3":
+        fabric.run("fault", "pause", peer)
+    earlier = fabric.pid("host0")
+    os.kill(earlier, signal.SIGKILL)
+    wait_for(lambda: fabric.pid("host0") not in (None, earlier), "the next daemon")
+    client = wait_for(lambda: try_to_connect(library, fabric.socket(0)), "its socket")
+    client.send_file("step9", 3, source, "step9")
+    daemon = fabric.pid("host0")
+    client.close()
+    os.kill(daemon, signal.SIGTERM)
+    wait_for(lambda: fabric.pid("host0") != daemon, "its end")
+    fabric.run("fault", "heal")
+    wait_for(lambda: fabric.received(3, "step9").exists() or "failed: " in ask(fabric).stdout, "the send to end")
+    assert fabric.received(3, "step9").exists()
+
+
 def test_the_status_exits_with_1_until_a_failure_is_seen(fabric: Fabric, library: Library, source: Path) -> None:
     wait_for(lambda: fabric.run("status", status=None).returncode == 0, "all to be well")
     request = library.connect(fabric.socket(0)).send_file("step9", 0, source, "step9")
@@ -57,6 +82,14 @@ def test_the_status_exits_with_1_until_a_failure_is_seen(fabric: Fabric, library
     fabric.run("status", status=1)
     failure_of(request.wait)
     wait_for(lambda: fabric.run("status", status=None).returncode == 0, "all to be well again")
+
+
+def test_one_to_its_own_host_can_be_cancelled(fabric: Fabric, library: Library, source: Path) -> None:
+    library.connect(fabric.socket(0)).send_file("step9", 0, source, "step9")
+    wait_for(lambda: is_listed(fabric, "step9"), "the status to show it")
+    fabric.run("send", "--cancel", *ROUTE[:4], "--to", "host0")
+    wait_for(lambda: not is_listed(fabric, "step9"), "the status to drop it")
+    fabric.run("send", "--cancel", *ROUTE[:4], "--to", "host0", status=2)
 
 
 def test_asking_does_not_show_the_refusal_of_a_send_to_another_receiver(fabric: Fabric, library: Library, source: Path) -> None:

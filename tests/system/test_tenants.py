@@ -19,7 +19,7 @@ import numpy as np
 import pytest
 
 import local_protocol as protocol
-from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, TIMED_OUT, Failure, check_sum,
+from c_api import (FILE_CANCELLED, FILE_SAVED, FILE_UNKNOWN, INVALID, OK, PENDING, TIMED_OUT, Failure, Library, check_sum,
                    failure_of, wait_all)
 from fabrics import PATIENCE, Fabric, wait_for
 from local_protocol import INPUT, OUTPUT, SUCCEEDED, RawClient
@@ -193,6 +193,31 @@ def test_only_the_descriptor_that_was_passed_is_read(fabric, folder):
         client.memory.describe_source(1, (fabric.directory / "key").read_bytes())
         assert client.request(protocol.file_order(2, b"key"), 1, [unopened]) > SUCCEEDED
         assert "open for reading" in client.memory.message(1)
+
+
+@pytest.mark.parametrize("change", ["none", "mode", "link"])
+def test_a_source_of_another_owner_resumes_only_as_the_file_that_was_passed(program: Path, library: Library, folder: Path, change: str) -> None:
+    with contextlib.closing(Fabric(program, folder / "fabric")) as fabric:
+        fabric.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2)
+        (inner := folder / "inner").mkdir()
+        (source := file_of(0, inner, b"for all")).chmod(0o644)
+        fabric.run("fault", "kill", "host2")
+        with acting_as(ALICE):
+            client = library.connect(fabric.socket(0))
+        client.send_file("id", 2, source, "weights", 2.0)
+        client.close()
+        fabric.run("send", "--ask", "--id", "id", "--from", "host0", "--to", "host2", "--timeout", "2.2s", status=1)
+        fabric.run("fault", "kill", "host0")
+        if change == "mode":
+            source.chmod(0o600)
+        if change == "link":
+            inner.rename(folder / "moved")
+            inner.mkdir()
+            source.symlink_to(file_of(0, folder, b"for all"))
+        fabric.run("fault", "heal")
+        saved = received(fabric, ALICE, "weights")
+        wait_for(lambda: saved.exists() or "send_failed" in (fabric.directory / "host0/log").read_text(), "its end")
+        assert saved.exists() == (change == "none")
 
 
 def test_one_user_gets_half_of_the_clients(fabric, connect, folder):

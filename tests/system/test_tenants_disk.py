@@ -3,6 +3,7 @@ import contextlib
 import itertools
 import os
 import shutil
+import subprocess
 from pathlib import Path
 from typing import Iterator
 
@@ -22,11 +23,11 @@ class SmallDisk(Fabric):
         super().__init__(program, folder / "fabric")
         self.library, self.folder, self.clients = library, folder, {}
 
-    def begin(self, *wrapper):
+    def begin(self, *wrapper, device=f"-t tmpfs -o size={DISK} small"):
         mounted = self.directory / "host1/state"
         mounted.mkdir(parents=True)
         self.launcher = self.spawn(
-            "unshare", "--mount", "sh", "-c", f'mount -t tmpfs -o size={DISK} small {mounted} && exec "$@"', "sh",
+            "unshare", "--mount", "sh", "-c", f'mount {device} {mounted} && exec "$@"', "sh",
             *wrapper, self.program, "up", "--foreground", "--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
         assert " is up" in self.launcher.stdout.readline()
         self.state = Path(f"/proc/{self.launcher.pid}/root{mounted}")
@@ -251,6 +252,52 @@ def test_a_file_that_was_admitted_is_resumed(disk):
     (disk.state / "other").write_bytes(bytes(DISK * 6 // 10))
     disk.restart_receiver()
     assert request.wait() == OK
+
+
+def test_a_file_has_one_name_until_it_is_whole(disk: SmallDisk) -> None:
+    """A backup tool reads an inode with several names only once, and would keep half of the file under its final one."""
+    def is_half_there() -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            for facts in map(Path.stat, disk.state.glob("transfers/partial/*")):
+                assert facts.st_nlink == 1 or facts.st_size == DISK // 4
+                return facts.st_size > 0
+        return (disk.state / f"users/{ALICE}/weights").exists()
+
+    disk.run("fault", "degrade", "host0-leaf0", "--share", 0.1)
+    request = disk.send(ALICE, "weights", DISK // 4)
+    wait_for(is_half_there, "the first bytes")
+    disk.run("fault", "heal")
+    assert request.wait() == OK
+    assert (disk.state / f"users/{ALICE}/weights").stat().st_nlink == 2
+
+
+def test_no_file_gets_the_inode_of_one_that_a_running_backup_may_have_read(program: Path, library: Library, folder: Path) -> None:
+    """Backup tools would store it as a link to the earlier file. Unlike tmpfs, ext4 uses inodes again at once."""
+    if subprocess.run(["unshare", "--mount", "sh", "-c", f"mkfs.ext4 -q {folder}/image 64M && mount -o loop {folder}/image /mnt"]).returncode:
+        pytest.skip("this machine cannot mount an ext4 image")
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin(device=f"-o loop {folder}/image")
+        inodes = []
+        for step in range(3):
+            for name in map(str, range(8)):
+                assert disk.takes(ALICE, name, 1000)
+            for file in (disk.state / f"users/{ALICE}").iterdir():
+                inodes.append(file.stat().st_ino)
+                file.unlink()
+            wait_for(lambda: not any((disk.state / f"transfers/held/{ALICE}").iterdir()), "the files to be freed")
+            if step == 1:
+                disk.restart_receiver()
+        assert len(set(inodes)) == len(inodes)
+
+
+def test_a_file_that_was_cancelled_on_its_way_counts_no_more(disk: SmallDisk) -> None:
+    disk.run("fault", "degrade", "host0-leaf0", "--share", 0.1)
+    disk.client(ALICE).send_file("first", 1, file_of(ALICE, disk.folder, bytes(DISK // 3)), "weights")
+    wait_for(lambda: disk.used() > DISK // 32, "the first bytes")
+    disk.client(ALICE).cancel_file("first", 1)
+    disk.run("fault", "heal")
+    (disk.state / f"users/{ALICE}/weights").unlink(missing_ok=True)
+    assert disk.takes(ALICE, "second", DISK // 3)
 
 
 def test_the_records_of_a_tenants_transfers_count_after_its_files_have_gone(disk: SmallDisk) -> None:

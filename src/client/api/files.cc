@@ -113,9 +113,10 @@ weft_status weft_find_file_failure_to(weft_client* owner, const char* identity, 
 
 weft_status weft_forget_file_failure(weft_client* owner, const char* identity, int to_host) {
   return with_client(client_of(owner), [&](Client& client) -> Status {
-    const Result<FileOrder> order =
-        make_file_order(client, identity, to_host, /*timeout_seconds=*/1);
+    Result<FileOrder> order = make_file_order(
+        client, identity, to_host == -1 ? client.host() : to_host, /*timeout_seconds=*/1);
     if (!order) return order.error();
+    if (to_host == -1) order->receiver = UINT32_MAX;  // No host has it.
     client.forget_failure_of_file(*order);
     return {};
   });

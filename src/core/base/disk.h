@@ -55,6 +55,7 @@ struct FileFacts {
   uint64_t inode = 0;     // No two files that exist at once share it. A rename keeps it.
   CalendarTime modified;  // When its bytes last changed.
   UserId owner = 0;
+  uint64_t device = 0;  // Its file system's number, which a reboot may change.
 };
 
 // An open file. Anybody may hold it, drop it or ask for its digest, none of which waits. The other

@@ -173,6 +173,21 @@ void FailedSends::forget(TransferId id, HostId receiver, Instant now) {
   }
 }
 
+bool FailedSends::has_receiver_left(const FailedSend& failure) const {
+  const Transport& transport = context_.transport;
+  if (!transport.is_ready() || transport.is_member(receiver_to_show(failure))) return false;
+  for (HostId host = 0; failure.receiver_key && host < context_.settings.shape.hosts(); ++host) {
+    if (transport.is_member(host) && transport.key_of(host) == failure.receiver_key) return false;
+  }
+  return true;
+}
+
+void FailedSends::forget_if_receiver_has_left(TransferId id, Instant now) {
+  for (const Number number : numbers_of(id)) {
+    if (has_receiver_left(failures_.at(number))) settle(number, now);
+  }
+}
+
 void FailedSends::note_sent_again(TransferId id, HostId receiver, Instant now) {
   if (journals_.erase(id) > 0) remove_journal(id, now);
   forget(id, receiver, now);

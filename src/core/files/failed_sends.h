@@ -87,6 +87,9 @@ class FailedSends {
   // An application has been told of it, or has cancelled the transfer.
   void forget(TransferId id, HostId receiver, Instant now);
 
+  // For a cancellation that no receiver can answer, because it has left the cabling.
+  void forget_if_receiver_has_left(TransferId id, Instant now);
+
   // Both forget it too. The first must come before the new send writes its journal. The second
   // spares a mismatch, since the file that is saved under the identity is then another.
   void note_sent_again(TransferId id, HostId receiver, Instant now);
@@ -97,6 +100,11 @@ class FailedSends {
 
   // Those of the last week, each with its age, the latest first.
   std::vector<std::pair<const FailedSend*, Duration>> recent(Instant now) const;
+
+  // Nobody can clear the count of those for which there was no room.
+  bool is_operators_to_clear(const FailedSend& listed) const {
+    return listed.user == kOperator && &listed != &in_place_of_dropped_;
+  }
 
   // Unknown once another host has its number.
   HostId receiver_to_show(const FailedSend& failure) const;
@@ -121,6 +129,7 @@ class FailedSends {
   void note_dropped(uint64_t count, CalendarTime time);
   std::vector<Number> numbers_of(TransferId id) const;
   bool is_to(const FailedSend& failure, HostId receiver) const;
+  bool has_receiver_left(const FailedSend& failure) const;
   void settle(Number number, Instant now);
   void note_change();
   void retry_store();

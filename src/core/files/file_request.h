@@ -90,6 +90,7 @@ struct FileRequest {
 
   // The file system of the source. Another may hold a file of the same version.
   uint64_t source_device = 0;
+  uint64_t source_inode = 0;  // Like the device, as the daemon has seen it through `opened`.
 
   // A place has been kept for this send, so it is not refused for want of one.
   bool has_place = false;

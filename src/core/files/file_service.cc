@@ -161,6 +161,12 @@ bool FileService::is_only_in_memory(TransferId id) const {
   return !failures_.is_loaded();  // Sends are held until then.
 }
 
+bool FileService::is_storing() const {
+  return failures_.is_storing() || std::ranges::any_of(outgoing_, [](const auto& entry) {
+           return entry.second->is_noting_departure();
+         });
+}
+
 void FileService::note_replaced(TransferId id) {
   if (const auto file = outgoing_.find(id); file != outgoing_.end()) file->second->note_replaced();
 }

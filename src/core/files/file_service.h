@@ -54,6 +54,9 @@ class FileService {
   // Whether a send that was taken would leave no trace if this daemon were killed now.
   bool is_only_in_memory(TransferId id) const;
 
+  // Whether the next daemon would fail a send, or list one, for want of a write that is due.
+  bool is_storing() const;
+
   // Its application has sent a later file to the same name, so being overtaken is no failure.
   void note_replaced(TransferId id);
 

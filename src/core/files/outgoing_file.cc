@@ -177,8 +177,7 @@ void OutgoingFile::take_source(const FileRequest& request, Instant now) {
     record_.store(journal_.SerializeAsString());
   }
   if (request.source != journal_.source() || request.source_device != journal_.source_device()) {
-    journal_.set_source(request.source);
-    journal_.set_source_device(request.source_device);
+    set_place_of_source(journal_, request);
     if (journal_.has_turn()) record_.store(journal_.SerializeAsString());
   }
   if (opened_ || !request.opened) return;
@@ -361,26 +360,27 @@ void OutgoingFile::enter(FilePhase phase, Instant now) {
 
 void OutgoingFile::open_source(Instant now) {
   if (needs_application_ && !opened_) return;
-  source_step_.await(SourceFile::open(context_.disk,
-                                      {journal_.source(), journal_.source_version(), user(),
-                                       opened_, must_prove_version_},
-                                      now),
-                     [this](std::optional<SourceFile> source, Instant then) {
-                       needs_application_ = !source;
-                       if (!source) return Status();
-                       if (journal_.is_hashed() && source->size() != journal_.manifest().size()) {
-                         return Status(source->change());
-                       }
-                       journal_.set_source_version(source->version());
-                       journal_.mutable_manifest()->set_size(source->size());
-                       progress_.bytes_in_all = source->size();
-                       source_ = std::move(source);
-                       must_prove_version_ = false;
-                       // A resumed transfer opens its source only once bytes are wanted. The next
-                       // answer starts the stream.
-                       if (progress_.phase == FilePhase::kSending) exchange_.offer_now(then);
-                       return Status();
-                     });
+  source_step_.await(
+      SourceFile::open(context_.disk,
+                       {journal_.source(), journal_.source_version(), user(), opened_,
+                        must_prove_version_, journal_.source_device(), journal_.source_inode()},
+                       now),
+      [this](std::optional<SourceFile> source, Instant then) {
+        needs_application_ = !source;
+        if (!source) return Status();
+        if (journal_.is_hashed() && source->size() != journal_.manifest().size()) {
+          return Status(source->change());
+        }
+        journal_.set_source_version(source->version());
+        journal_.mutable_manifest()->set_size(source->size());
+        progress_.bytes_in_all = source->size();
+        source_ = std::move(source);
+        must_prove_version_ = false;
+        // A resumed transfer opens its source only once bytes are wanted. The next
+        // answer starts the stream.
+        if (progress_.phase == FilePhase::kSending) exchange_.offer_now(then);
+        return Status();
+      });
 }
 
 void OutgoingFile::hash(Instant now) {

@@ -43,6 +43,13 @@ class OutgoingFile final : private Storage {
     return (journal_.has_turn() || is_journaled_without_turn_) && record_.is_saved();
   }
 
+  // Whether it has yet to note that its clients have gone, without which it cannot resume. That
+  // waits for the receiver's key, which a daemon learns only a moment after its start.
+  bool is_noting_departure() const {
+    return !journal_.has_turn() && have_clients_gone() &&
+           !(journal_.is_left() && record_.is_saved());
+  }
+
   void journal_without_turn();
   void note_replaced() { is_unwanted_ = true; }
 
@@ -104,6 +111,7 @@ class OutgoingFile final : private Storage {
   void follow_earlier_sends(Instant now);
   bool is_given_up() const;
   void note_ends(HostKey receiver_key);
+  bool have_clients_gone() const;
   void note_whether_left();
   Status take_turn(files::Turn turn, Instant now);
   void keep_turn(const files::Turn& turn, Instant now);

@@ -23,15 +23,18 @@ void OutgoingFile::journal_without_turn() {
   record_.store(journal_.SerializeAsString());
 }
 
+bool OutgoingFile::have_clients_gone() const {
+  return !callers_.is_awaited() && !is_given_up() &&
+         std::ranges::all_of(turn_watchers_,
+                             [](const auto& each) { return each.caller == kNoCaller; });
+}
+
 // A client that is still there gives its orders again, in the order of their calls, and none that
 // has resumed may come before those. It may also have told its application of a failure by then.
 void OutgoingFile::note_whether_left() {
   if (journal_.has_turn()) return;
   const std::optional<HostKey> key = exchange_.intended_receiver();
-  const bool is_left = key && !callers_.is_awaited() && !is_given_up() &&
-                       std::ranges::all_of(turn_watchers_, [](const auto& each) {
-                         return each.caller == kNoCaller;
-                       });
+  const bool is_left = key && have_clients_gone();
   if (is_left == journal_.is_left()) return;
   journal_.set_is_left(is_left);
   if (is_left) note_ends(*key);

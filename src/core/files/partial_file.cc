@@ -168,11 +168,21 @@ Status PartialFile::resume(Instant now) {
   // This early test only avoids sending a file that cannot be placed. The test at the rename is the
   // one that counts.
   const bool is_new = std::exchange(stage_, Stage::kResuming) == Stage::kUnknown;
-  const auto test = [journal = journal_, incarnation = context_.cookie](Directory& directory) {
-    return may_take_name(directory, journal.manifest().name(), journal.turn(), incarnation);
+  struct Finding {
+    bool is_allowed = false;
+    uint64_t replaceable = 0;
   };
-  return take_step(now, test, [this, is_new](bool is_allowed, Instant then) {
-    if (!is_allowed) return look_under_name(Journal::SUPERSEDED, then);
+  const auto test = [journal = journal_,
+                     incarnation = context_.cookie](Directory& directory) -> Result<Finding> {
+    const std::string& name = journal.manifest().name();
+    const files::Turn turn = turn_after_restore(directory, journal, incarnation);
+    const Result<bool> is_allowed = may_take_name(directory, name, turn, incarnation);
+    if (!is_allowed) return is_allowed.error();
+    return Finding{*is_allowed, describe_replaceable(directory, name, turn)};
+  };
+  return take_step(now, test, [this, is_new](const Finding& found, Instant then) {
+    if (!found.is_allowed) return look_under_name(Journal::SUPERSEDED, then);
+    if (is_new) journal_.set_replaceable(found.replaceable);
     return is_new ? start_over(then) : open_or_start_over(then);
   });
 }
@@ -297,7 +307,8 @@ Status PartialFile::note_progress(bool may_seal, Instant now) {
     if (!is_apart) return is_apart.error();
     if (!*is_apart || !may_seal) return Finding{*is_apart};
     const Result<std::optional<TurnNote>> note =
-        announce_turn(directory, checked, journal.manifest().name(), journal.turn(), incarnation);
+        announce_turn(directory, checked, journal.manifest().name(),
+                      turn_after_restore(directory, journal, incarnation), incarnation);
     if (!note) return note.error();
     return Finding{true, *note};
   };
@@ -346,7 +357,9 @@ Instant PartialFile::next_sync() const {
 
 Status PartialFile::check(Instant now) {
   if (!hashing_) {
-    const auto examine = [file = file_](Directory&) { return file->facts(); };
+    const auto examine = [key = key_, manifest = manifest(), file = file_](Directory& directory) {
+      return examine_whole_file(directory, key, manifest, *file);
+    };
     return take_step(now, examine, [this](const FileFacts& facts, Instant then) {
       checked_ = facts;
       hashing_ = file_->digest(then);

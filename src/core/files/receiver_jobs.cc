@@ -10,13 +10,17 @@ Result<std::shared_ptr<File>> shared(Result<std::unique_ptr<File>> opened) {
   return std::shared_ptr<File>(std::move(*opened));
 }
 
+Status assign_to_user(Directory& directory, TransferKey key, const files::Manifest& manifest) {
+  const UserId user = split_full_name(manifest.name()).first;
+  if (user == kOperator) return {};
+  return directory.assign(partial_path(key), user, folder_of(user), manifest.size());
+}
+
 Result<std::shared_ptr<File>> open_partial_file(Directory& directory, TransferKey key,
                                                 const files::Manifest& manifest) {
   Result<std::shared_ptr<File>> file = shared(directory.open(partial_path(key)));
-  const UserId user = split_full_name(manifest.name()).first;
-  if (!file || user == kOperator) return file;
-  const Status assigned =
-      directory.assign(partial_path(key), user, folder_of(user), manifest.size());
+  if (!file) return file;
+  const Status assigned = assign_to_user(directory, key, manifest);
   return assigned ? file : assigned.error();
 }
 
@@ -70,6 +74,18 @@ Result<bool> is_still_partial(Directory& directory, TransferKey key, File& file)
   const Result<FileFacts> held = file.facts();
   if (!held) return held.error();
   return *named && (*named)->inode == held->inode;
+}
+
+// A file that has lost its name is sent again, so that is no error here.
+Result<FileFacts> examine_whole_file(Directory& directory, TransferKey key,
+                                     const files::Manifest& manifest, File& file) {
+  if (split_full_name(manifest.name()).first != kOperator) {
+    const Result<bool> is_apart = is_still_partial(directory, key, file);
+    if (!is_apart) return is_apart.error();
+    const Status assigned = *is_apart ? assign_to_user(directory, key, manifest) : Status();
+    if (!assigned) return assigned.error();
+  }
+  return file.facts();
 }
 
 Result<std::shared_ptr<File>> open_under_name(Directory& directory,

@@ -26,6 +26,11 @@ Result<std::shared_ptr<File>> make_partial_file(Directory& directory, TransferKe
 // Whether `file` still has the partial file's name.
 Result<bool> is_still_partial(Directory& directory, TransferKey key, File& file);
 
+// For a partial file that has all its bytes. A tenant's is first assigned once more, by which the
+// disk learns that it is whole. That changes its version.
+Result<FileFacts> examine_whole_file(Directory& directory, TransferKey key,
+                                     const files::Manifest& manifest, File& file);
+
 // The file that has the manifest's name. Null unless there is one, of the manifest's size. The
 // next sync covers it, whoever wrote it.
 Result<std::shared_ptr<File>> open_under_name(Directory& directory,

@@ -16,13 +16,18 @@ void set_digest(files::SenderJournal& journal, Digest digest) {
   journal.set_is_hashed(true);
 }
 
+void set_place_of_source(files::SenderJournal& journal, const FileRequest& request) {
+  journal.set_source(request.source);
+  journal.set_source_device(request.source_device);
+  if (request.user != kOperator) journal.set_source_inode(request.source_inode);
+}
+
 files::SenderJournal journal_of(const FileRequest& request) {
   files::SenderJournal journal;
   journal.set_id(request.id);
   journal.set_receiver(request.receiver);
-  journal.set_source(request.source);
+  set_place_of_source(journal, request);
   journal.set_source_version(request.source_version);
-  journal.set_source_device(request.source_device);
   journal.set_timeout_ticks(request.timeout.count());
   journal.mutable_manifest()->set_name(full_name_of(request.user, request.name));
   if (request.source_digest != Digest()) {

@@ -12,6 +12,7 @@ namespace weft {
 
 std::string journal_name(TransferId id);  // Of a DurableValue.
 
+void set_place_of_source(files::SenderJournal& journal, const FileRequest& request);
 files::SenderJournal journal_of(const FileRequest& request);
 void set_digest(files::SenderJournal& journal, Digest digest);
 

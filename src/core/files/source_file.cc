@@ -13,14 +13,22 @@ Error changed(const std::string& path) {
           fmt::format("{} changed while it was being sent; send it under a new identity", path)};
 }
 
+// The version rules out another file that has come by the inode, and a change of who may read it.
+bool was_passed(const FileFacts& facts, const SourceFile::Origin& origin) {
+  return origin.inode != 0 && facts.inode == origin.inode && facts.device == origin.device &&
+         facts.version == origin.version;
+}
+
 // Null if only the application may. The path is a tenant's to redirect, say to the fabric's key,
-// and a version can be forged. So the daemon opens for a tenant only what that tenant owns, and
-// does not even say why it could not.
+// and a version can be forged. So the daemon opens for a tenant only what that tenant owns or has
+// shown that it may read, and does not even say why it could not.
 Result<std::shared_ptr<File>> open_by_path(Sources& sources, const SourceFile::Origin& origin) {
   Result<std::unique_ptr<File>> file = sources.open_source(origin.path);
   if (origin.user != kOperator) {
     const Result<FileFacts> facts = file ? (*file)->facts() : file.error();
-    if (!facts || facts->owner != origin.user) return std::shared_ptr<File>();
+    if (!facts || (facts->owner != origin.user && !was_passed(*facts, origin))) {
+      return std::shared_ptr<File>();
+    }
   }
   if (file) return std::shared_ptr<File>(std::move(*file));
   if (file.error().code == ErrorCode::kUnavailable) return std::shared_ptr<File>();

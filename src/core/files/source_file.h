@@ -22,6 +22,10 @@ class SourceFile {
     UserId user = kOperator;
     std::shared_ptr<File> opened;
     bool must_prove_version = false;  // Only that ties the send's digest to its call.
+
+    // Of the file that its user has passed to a daemon. The inode is 0 if that is not known.
+    uint64_t device = 0;
+    uint64_t inode = 0;
   };
 
   // Nothing if it is not open yet, and only its application may open it.

@@ -15,6 +15,11 @@ uint64_t fingerprint_of(const FileFacts& facts) {
   return mix(mix(facts.inode, facts.size), facts.modified.time_since_epoch().count()) | 1;
 }
 
+uint64_t size_and_time_of(const std::optional<FileFacts>& facts) {
+  if (!facts || facts->modified.time_since_epoch() % 1ms == 0ns) return kNoFile;
+  return mix(facts->size, facts->modified.time_since_epoch().count()) | 1;
+}
+
 Result<uint64_t> fingerprint_under(Directory& directory, const std::string& name) {
   const Result<std::optional<FileFacts>> facts = directory.look_up(received_path(name));
   if (!facts) return facts.error();
@@ -78,6 +83,25 @@ Result<bool> may_take_name(Directory& directory, const std::string& name, const 
   const Result<uint64_t> present = fingerprint_under(directory, name);
   if (!present) return present.error();
   return allows(directory, name, *present, turn, incarnation);
+}
+
+uint64_t describe_replaceable(Directory& directory, const std::string& name,
+                              const files::Turn& turn) {
+  const Result<std::optional<FileFacts>> facts = directory.look_up(received_path(name));
+  const bool was_found = facts && *facts && fingerprint_of(**facts) == turn.found();
+  return was_found ? size_and_time_of(*facts) : kNoFile;
+}
+
+// Under a running daemon nothing is restored, so another inode is then another program's file.
+files::Turn turn_after_restore(Directory& directory, const files::ReceiverJournal& journal,
+                               uint64_t incarnation) {
+  files::Turn turn = journal.turn();
+  if (journal.replaceable() == kNoFile || turn.incarnation() == incarnation) return turn;
+  const auto facts = directory.look_up(received_path(journal.manifest().name()));
+  if (facts && size_and_time_of(*facts) == journal.replaceable()) {
+    turn.set_found(fingerprint_of(**facts));
+  }
+  return turn;
 }
 
 Result<std::optional<TurnNote>> announce_turn(Directory& directory, const FileFacts& checked,

@@ -38,6 +38,16 @@ files::Turn issue_turn(Directory& directory, const std::string& name, uint64_t i
 Result<bool> may_take_name(Directory& directory, const std::string& name, const files::Turn& turn,
                            uint64_t incarnation);
 
+// A state directory that is copied or restored gives each file another inode, and so another
+// fingerprint. A send's journal therefore keeps a hash of the size and the time of the file that
+// its turn found. That is 0 if it has gone, or if its time is too coarse to tell it from others.
+uint64_t describe_replaceable(Directory& directory, const std::string& name,
+                              const files::Turn& turn);
+
+// The journal's turn, as if it had found the copy of that file which may have the name by now.
+files::Turn turn_after_restore(Directory& directory, const files::ReceiverJournal& journal,
+                               uint64_t incarnation);
+
 // Notes that `turn` is about to take the name, and returns that note. Nothing if it may not.
 Result<std::optional<TurnNote>> announce_turn(Directory& directory, const FileFacts& checked,
                                               const std::string& name, const files::Turn& turn,

@@ -51,7 +51,7 @@ void report_failed_sends(const FailedSends& failures, Instant now, pb::Telemetry
   auto recent = failures.recent(now);
   telemetry.set_failed_sends_in_all(recent.size());
   telemetry.set_tenants_failed_sends(std::ranges::count_if(
-      recent, [](const auto& each) { return each.first->user != kOperator; }));
+      recent, [&](const auto& each) { return !failures.is_operators_to_clear(*each.first); }));
   recent.resize(std::min(recent.size(), kMostFailedSends));
   for (const auto& [send, age] : recent) {
     pb::Telemetry::FailedSend& out = *telemetry.add_failed_sends();

@@ -387,6 +387,7 @@ Status FileDispatcher::follow_proof(Order& order, const Order* earlier, Instant 
     request.action = FileAction::kSend;
     request.source = (*proven)->path;
     request.source_device = (*proven)->device;
+    request.source_inode = (*proven)->inode;
     request.opened = (*proven)->file;
     order.advanced_at = now;
   }

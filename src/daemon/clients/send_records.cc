@@ -72,6 +72,7 @@ void SendRecords::fail(const FileRequest& request, const Reply& reply, const Err
   SendNotes& notes = reply.send_notes();
   if (error.code != ErrorCode::kAborted && notes.owner != SendNotes::Owner::kApplication) {
     FailedSend failure = failure_of(request, error);
+    if (!failure.receiver_key) failure.receiver_key = daemon_.host.files().key_of(request.receiver);
     if (request.is_awaited) failure.client = &reply.account();
     failures().add(std::move(failure), now);
   }
@@ -133,7 +134,10 @@ void SendRecords::take_notice(const User& user, const Account& account, const Fa
                               std::string_view name, Instant now) {
   const HostId receiver = receiver_in(notice.receiver);
   if (notice.kind == MessageKind::kForgetFileFailure) {
-    return failures().forget(user.transfer_id(notice.transfer), receiver, now);
+    const TransferId id = user.transfer_id(notice.transfer);
+    return receiver == FailedSend::kUnknownReceiver
+               ? failures().forget_if_receiver_has_left(id, now)
+               : failures().forget(id, receiver, now);
   }
   SlotTable& table = account.memory->table();
   const Slot& slot = table.slots[notice.slot];

@@ -30,12 +30,17 @@ namespace fs = std::filesystem;
 using SharedDescriptor = std::shared_ptr<Descriptor>;
 
 // Its folder is out of tenants' reach, and not one that operators empty.
+constexpr char kArrivingFolder[] = "transfers/partial/";
 constexpr char kRenameNote[] = "transfers/renaming";
 
 FileFacts facts_in(const struct stat& facts) {
   const CalendarTime modified(facts.st_mtim.tv_sec * 1s + facts.st_mtim.tv_nsec * 1ns);
-  return {static_cast<uint64_t>(facts.st_size), version_of(facts), facts.st_ino, modified,
-          facts.st_uid};
+  return {static_cast<uint64_t>(facts.st_size),
+          version_of(facts),
+          facts.st_ino,
+          modified,
+          facts.st_uid,
+          facts.st_dev};
 }
 
 Result<FileFacts> facts_of(int file, const std::string& name) {
@@ -218,7 +223,13 @@ class RealDirectory final : public Directory {
       // Tenants can reach the top of a shared directory. Other files have their folders'
       // protection.
       const mode_t mode = entry->folder_name.empty() ? 0600 : 0666;
+      const bool may_get_second_name = entry->folder_name == kArrivingFolder;
       number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, mode);
+      while (number >= 0 && may_get_second_name &&
+             tenants_.retired_inodes().set_aside(entry->at(), entry->name)) {
+        ::close(number);
+        number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, mode);
+      }
     }
     if (number < 0) return disk_error("open", name);
     auto file = share_descriptor(Descriptor(number));
@@ -522,10 +533,9 @@ Result<ProvenSource> prove_source(const SharedDescriptor& file) {
   }
   const Result<FileFacts> facts = facts_of(descriptor, path);
   if (!facts) return facts.error();
-  struct stat place {};
-  if (::fstat(descriptor, &place) != 0) return disk_error("examine", path);
   ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_SEQUENTIAL);
-  return ProvenSource{path, place.st_dev, std::make_shared<RealFile>(nullptr, file, path)};
+  return ProvenSource{path, facts->device, facts->inode,
+                      std::make_shared<RealFile>(nullptr, file, path)};
 }
 
 }  // namespace weft

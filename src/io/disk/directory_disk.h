@@ -22,6 +22,7 @@ Result<std::unique_ptr<Disk>> open_directory_disk(const std::filesystem::path& d
 struct ProvenSource {
   std::string path;
   uint64_t device = 0;
+  uint64_t inode = 0;
   std::shared_ptr<File> file;  // Reads through the descriptor.
 };
 Result<ProvenSource> prove_source(const std::shared_ptr<Descriptor>& file);

@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr Clock::duration kSweepPeriod = 1s;
+constexpr Clock::duration kForgettingPeriod = 1h;
 constexpr int kRestAfterSweeping = 100;  // Times as long as the sweep took.
 constexpr Clock::duration kLongestRest = 1min;
 constexpr Clock::duration kMostRestSaved = 5s;
@@ -63,11 +64,19 @@ bool remove_if_superseded(const fs::path& link, uint64_t inode) {
   return proper != link && fs::equivalent(link, proper, missing) && unlink(link.c_str()) == 0;
 }
 
+// Whether a link still leads to the file that it is named for.
+bool leads_to_its_file(const fs::path& link) {
+  struct stat facts {};
+  return stat(link.c_str(), &facts) == 0 &&
+         link.filename() == link_name(facts.st_ino, size_named_by(link));
+}
+
 }  // namespace
 
 HeldFiles::HeldFiles(fs::path folder, fs::path delivered)
     : folder_(std::move(folder)),
       delivered_(std::move(delivered)),
+      retired_(folder_.parent_path() / "retired"),
       inodes_(folder_.parent_path() / "unlinked") {
   if (access(folder_.c_str(), F_OK) == 0) start_sweeping();
 }
@@ -91,8 +100,7 @@ bool HeldFiles::has(UserId tenant, uint64_t inode, uint64_t size) {
   inodes_.note_found(inode);
   if (inodes_.is_watched(inode)) return true;
   // In a copy of the state directory, the names no longer match the inodes.
-  struct stat facts {};
-  return lstat(link_of(tenant, inode, size).c_str(), &facts) == 0 && facts.st_ino == inode;
+  return leads_to_its_file(link_of(tenant, inode, size));
 }
 
 Status HeldFiles::add(UserId tenant, UserId share, uint64_t inode, uint64_t size,
@@ -108,7 +116,9 @@ Status HeldFiles::add(UserId tenant, UserId share, uint64_t inode, uint64_t size
                              tenant)};
   }
   unlink(name.c_str());
-  if (link(file.c_str(), name.c_str()) != 0) return disk_error("make a link to", file);
+  if (symlink(file.lexically_relative(name.parent_path()).c_str(), name.c_str()) != 0) {
+    return disk_error("make a link to", file);
+  }
   inodes_.pin({tenant, share, inode, size, file, name});
   start_sweeping();
   // A job often removes one checkpoint to make room for the next.
@@ -121,6 +131,15 @@ void HeldFiles::resume(UserId tenant, UserId share, uint64_t inode, uint64_t siz
                        const fs::path& file) {
   const std::lock_guard lock(freeing_);
   inodes_.pin({tenant, share, inode, size, file, link_of(tenant, inode, size)});
+}
+
+Status HeldFiles::note_whole(UserId tenant, uint64_t inode, uint64_t size, const fs::path& file) {
+  const fs::path name = link_of(tenant, inode, size);
+  const std::lock_guard lock(freeing_);
+  struct stat facts {};
+  if (lstat(name.c_str(), &facts) != 0 || !S_ISLNK(facts.st_mode)) return {};
+  unlink(name.c_str());
+  return link(file.c_str(), name.c_str()) == 0 ? Status() : disk_error("make a link to", file);
 }
 
 std::vector<UserId> HeldFiles::tenants() const {
@@ -142,16 +161,28 @@ uint64_t HeldFiles::count(UserId tenant) {
 
 uint64_t HeldFiles::sweep(const fs::path& links) {
   uint64_t bytes = 0;
+  bool has_lost_partial_file = false;
   for_each_in(links, [&](const fs::path& link) {
     // Even a look at a link would, if it ended after the removal, be taken for the file's end.
     const std::lock_guard lock(freeing_);
     struct stat facts {};
-    if (lstat(link.c_str(), &facts) != 0 || remove_if_superseded(link, facts.st_ino)) return;
+    if (lstat(link.c_str(), &facts) != 0) return;
+    if (S_ISLNK(facts.st_mode)) {
+      if (leads_to_its_file(link)) {
+        bytes += size_named_by(link) + kBytesBesideFile;
+      } else {
+        has_lost_partial_file |= unlink(link.c_str()) == 0;
+      }
+      return;
+    }
+    if (remove_if_superseded(link, facts.st_ino)) return;
     if (facts.st_nlink == 1 && free_if_unused(link)) return;
     // A file that has been removed grows no further.
     const uint64_t size = facts.st_nlink > 1 ? size_named_by(link) : 0;
     bytes += std::max<uint64_t>(size, facts.st_blocks * 512) + kBytesBesideFile;
   });
+  const std::lock_guard lock(freeing_);
+  if (has_lost_partial_file) inodes_.unpin_nameless();
   return bytes;
 }
 
@@ -161,8 +192,9 @@ bool HeldFiles::free_if_unused(const fs::path& link) {
   if (is_in_use(link)) return false;
   struct stat facts {};
   if (lstat(link.c_str(), &facts) != 0) return errno == ENOENT;
-  return facts.st_nlink == 1 &&
-         inodes_.unlink_and_watch(tenant_named_by(link.parent_path()), link, facts.st_ino);
+  if (facts.st_nlink != 1) return false;
+  retired_.add(facts.st_ino);
+  return inodes_.unlink_and_watch(tenant_named_by(link.parent_path()), link, facts.st_ino);
 }
 
 // A file is examined again through its descriptor, since the tenant can put another in its place.
@@ -198,12 +230,17 @@ void HeldFiles::start_sweeping() {
 void HeldFiles::sweep_until_stopped() {
   find_missing();
   Clock::time_point rested;
+  Clock::time_point next_forgetting;
   std::unique_lock lock(mutex_);
   while (!changed_.wait_until(lock, rested, [this] { return is_stopping_; })) {
     changed_.wait_for(lock, kSweepPeriod, [this] { return is_stopping_ || has_new_file_; });
     if (is_stopping_) return;
     has_new_file_ = false;
     lock.unlock();
+    if (Clock::now() >= next_forgetting) {
+      retired_.forget_old();
+      next_forgetting = Clock::now() + kForgettingPeriod;
+    }
     const Clock::time_point start = Clock::now();
     for_each_in(folder_, [this](const fs::path& links) { sweep(links); });
     {

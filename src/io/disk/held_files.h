@@ -11,6 +11,7 @@
 #include "core/base/result.h"
 #include "core/base/users.h"
 #include "io/disk/live_inodes.h"
+#include "io/disk/retired_inodes.h"
 
 namespace weft {
 
@@ -18,6 +19,10 @@ namespace weft {
 // where the daemon cannot look, so each has a second name here, a hard link, out of its reach.
 // When that is a file's last name and nobody has it open, it is removed. The file then counts until
 // LiveInodes sees its end.
+//
+// Until a file is whole, its link is a symbolic one. A backup tool reads an inode with several
+// names only once, and would give the saved file the bytes that it had read while that was on its
+// way.
 class HeldFiles {
  public:
   // `delivered` has a folder for each tenant, to which its files are moved when they have arrived.
@@ -33,6 +38,10 @@ class HeldFiles {
   void resume(UserId tenant, UserId share, uint64_t inode, uint64_t size,
               const std::filesystem::path& file);
 
+  // For a file that it has, and that has grown to its size. This must come before it is moved.
+  Status note_whole(UserId tenant, uint64_t inode, uint64_t size,
+                    const std::filesystem::path& file);
+
   // Every user who has been sent a file.
   std::vector<UserId> tenants() const;
 
@@ -41,6 +50,8 @@ class HeldFiles {
 
   // Frees what the tenant has let go of, and returns how much of the disk the rest takes or will.
   uint64_t count(UserId tenant);
+
+  const RetiredInodes& retired() const { return retired_; }
 
  private:
   std::filesystem::path link_of(UserId tenant, uint64_t inode, uint64_t size) const;
@@ -52,6 +63,7 @@ class HeldFiles {
 
   std::filesystem::path folder_;
   std::filesystem::path delivered_;
+  RetiredInodes retired_;
   std::mutex freeing_;  // Two threads that had one file open would each take it to be in use.
   LiveInodes inodes_;   // Under that lock too.
   std::mutex mutex_;

@@ -34,6 +34,7 @@ Result<Inodes> restore_files(const fs::path& links, UserId tenant) {
        link.increment(error)) {
     struct stat facts {};
     if (lstat(link->path().c_str(), &facts) != 0) continue;  // It has just been freed.
+    if (!S_ISREG(facts.st_mode)) continue;  // Its file gets its list when it is resumed.
     if (const Status set = let_tenant_read(*link, tenant); !set) return set.error();
     delivered.emplace(facts.st_dev, facts.st_ino);
   }

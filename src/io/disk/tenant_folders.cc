@@ -73,6 +73,11 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
     ledger.held_bytes += size + kBytesBesideFile;
     add_record(tenant, ledger);
   }
+  if (static_cast<uint64_t>(facts.st_size) == size) {
+    if (Status held = held_.note_whole(tenant, facts.st_ino, size, state_ / file); !held) {
+      return held;
+    }
+  }
   ledger.tenants.insert(tenant);
   if (ledger.arriving.emplace(file, size).second) {
     ledger.promised_bytes += missing + kBytesBesideFile;

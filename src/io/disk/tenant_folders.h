@@ -41,6 +41,8 @@ class TenantFolders {
   // For a daemon's start: a copy of the state may have lost them. `parent` holds tenants' folders.
   void restore_access_lists(const std::string& parent);
 
+  const RetiredInodes& retired_inodes() const { return held_.retired(); }
+
  private:
   static constexpr char kHeldFolder[] = "transfers/held";
 

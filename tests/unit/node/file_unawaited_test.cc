@@ -264,6 +264,17 @@ TEST_F(UnawaitedFile, ARestartDropsNoRecordAndAFullListSaysHowManyItHasLost) {
   EXPECT_EQ(sender().failures().recent(now_).front().first->name, "(3 more)");
 }
 
+TEST_F(UnawaitedFile, TheCountOfATenantsDroppedFailuresIsNotLeftToTheOperator) {
+  FailedSends& failures = sender().failures();
+  for (TransferId id = 0; id <= FailedSends::kMost; ++id) {
+    failures.add({.id = id, .user = 2001}, now_);
+  }
+  ASSERT_EQ(failures.recent(now_).size(), FailedSends::kMost + 1);
+  for (const auto& [failure, age] : failures.recent(now_)) {
+    ASSERT_FALSE(failures.is_operators_to_clear(*failure)) << failure->name;
+  }
+}
+
 TEST_F(UnawaitedFile, IsNotListedOnceSavedThoughTheDiskWasFullWhenItsFailureWasSeen) {
   FailedSends& failures = sender().failures();
   failures.add(failure_of(request_, {ErrorCode::kTimedOut, "lost"}), now_);
