@@ -710,3 +710,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A file on its way was refused after its receiver's state directory was copied](restore-refuses-a-file-on-its-way.md)
 - [A tenant's send did not resume without its application](tenants-file-needs-its-application.md)
 - [A live backup held half of a tenant's file under its final name](backup-keeps-half-of-a-tenants-file.md)
+- [After a second restore, a tenant could read none of its files](second-restore-locks-a-tenant-out.md)

@@ -71,6 +71,18 @@ bool leads_to_its_file(const fs::path& link) {
          link.filename() == link_name(facts.st_ino, size_named_by(link));
 }
 
+// In a copy of the state directory, a new file can have the inode that another's link is named for.
+void vacate(const fs::path& link) {
+  std::error_code reported_later;
+  if (!fs::is_regular_file(fs::symlink_status(link, reported_later))) {
+    unlink(link.c_str());
+    return;
+  }
+  fs::path spare = link;
+  while (fs::exists(spare, reported_later)) spare += "+";
+  rename(link.c_str(), spare.c_str());
+}
+
 }  // namespace
 
 HeldFiles::HeldFiles(fs::path folder, fs::path delivered)
@@ -115,7 +127,7 @@ Status HeldFiles::add(UserId tenant, UserId share, uint64_t inode, uint64_t size
                              "remove some, or raise fs.inotify.max_user_watches",
                              tenant)};
   }
-  unlink(name.c_str());
+  vacate(name);
   if (symlink(file.lexically_relative(name.parent_path()).c_str(), name.c_str()) != 0) {
     return disk_error("make a link to", file);
   }
