@@ -26,4 +26,8 @@ Operations under way have a bound of their own, 16,384. The requests are bounded
 
 **Test.** `test_a_tenants_calls_beyond_its_share_wait_their_turn`.
 
-**Still open** beyond that number, which takes nine processes with some 32,000 tags or groups each: `tests/open_bugs/tenants_further_call_fails.py`. The daemon could stop reading such a client, but would then not hear it abort or leave, which is worse than the error.
+**Still open** beyond that number, which takes nine processes with some 32,000 tags or groups each: `tests/open_bugs/tenants_further_call_fails.py`.
+
+**An attempt.** The daemon was made to stop reading a client that had over 32 requests once its tenant's were used up. The ninth client's calls then waited, and none failed. But the daemon no longer heard its pings, so a library would take it for frozen and fail all its groups.
+Nor did the daemon notice that client's end, so its peers would wait out their timeouts. That is worse than the error, and was not kept.
+Nor can the bound simply go: each full client took 32 MB of the daemon's memory, which is 4 GB for one tenant's 128. The daemon would have to hand requests back, which changes its protocol with the library.

@@ -26,3 +26,13 @@ The cost is real: after `weft down` and `weft up` of a host whose 256 places wer
 **Tests.** `test_a_new_process_does_not_get_the_place_of_one_that_has_yet_to_return`, and `ReservedPlacesTest`. The script that showed the bug passes.
 
 **Cost.** A process that lives, and does not come back, keeps its place for the 30 s. Processes of one user in a namespace that the daemon cannot see into count as one.
+
+### Places that stayed reserved for nobody
+
+**How it showed.** An outside test of the operator's tools upgraded a daemon of 0.4.0 that had 120 clients of one tenant. For 30 s the restarted job got only 8. So did the next job after a process had returned, closed its clients and lived on.
+
+**Cause.** The records of 0.4.0 name no process, and were taken for those of an unseen one. A place stayed reserved even after its client had ended in order. By reading, a process's number also counted after a reboot.
+
+**Mend.** A record without a process serves any of its user, as in 0.4.0. A client that ends in order frees its place, and records name the boot.
+
+**Tests.** The last two of `ReservedPlacesTest`. The script that showed the bug passes in both cases.

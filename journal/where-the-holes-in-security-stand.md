@@ -12,6 +12,7 @@ C1's packets and C9 need features, and stay stated limits.
 | C7 | a tenant takes a node's port | [Mended](tenant-takes-a-port.md), but for the machine's start |
 | C8 | records and the archive | [Mended](s8-tenants-share-of-the-disk.md#the-records-of-transfers), for cancellations too |
 | | page tables | Mended: they have [a share](../docs/service.md#shares) |
+| | the successes that a daemon remembers | [Mended](n-dropped-for-recalling-too-much.md#one-share-for-all-successes): they have a share |
 | | a tenant's own folder | [Only quotas can bound it](s8-tenants-share-of-the-disk.md#what-a-tenant-writes-itself), by a trial |
 | C10 | a cloned daemon repeats nonces | Open. [An attempt worked](cloned-daemon-repeats-nonces.md), but no mend can keep the wire format |
 | C11 | 800 users take all places | [No mend is possible](s11-many-user-ids.md) |

@@ -45,8 +45,8 @@ struct Budget {
   int64_t members = 0;       // Ranks in groups.
   int64_t roster_ranks = 0;  // The sizes of those groups, added up.
   int64_t requests = 0;
-  int64_t operations = 0;      // In the transport. The ranks of a host make one of a collective.
-  int64_t past_successes = 0;  // These are never given back.
+  int64_t operations = 0;  // In the transport. The ranks of a host make one of a collective.
+  int64_t past_departures = 1 << 20;  // From before this daemon. These are never given back.
   int64_t planned_ranges = 0;
   int64_t dependencies = 1 << 17;  // See Dependency.
 

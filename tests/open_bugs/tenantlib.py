@@ -1,7 +1,7 @@
 """For the scripts: a shared fabric of two hosts, and tenants that speak to its daemons without the library."""
-import contextlib, os, sys, time
+import contextlib, os, struct, sys, time
 from pathlib import Path
-from typing import Callable, Iterator
+from typing import Callable, Iterable, Iterator
 import wlib
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
@@ -46,3 +46,14 @@ def comes_true(condition: Callable[[], object], seconds: float = 6) -> bool:
 
 def is_replaced(fabric: wlib.Fabric, old_daemon: int) -> bool:
     return comes_true(lambda: fabric.pid("host0") not in (None, old_daemon) and raw_client(fabric, 0))
+
+
+def say_all(client: protocol.RawClient, messages: Iterable[bytes]) -> None:
+    """Through the ring, as the library does, which is far quicker than the socket. At most 16 MB of them."""
+    ring, packed = client.memory.ring, b"".join(struct.pack("I", len(each)) + each for each in messages)
+    written = struct.unpack_from("Q", ring, 8)[0]
+    ring[32:32 + len(packed)] = packed
+    ring[0:8] = struct.pack("Q", written)
+    ring[8:16] = struct.pack("Q", written + len(packed))
+    client.socket.send(struct.pack("I", protocol.PING))
+    assert comes_true(lambda: ring[8:16] == ring[16:24], 100)

@@ -59,6 +59,10 @@ class Memory:
         """Whether the operation has been handed to the transport: its ranks are identified then."""
         return struct.unpack_from("Q", self.bytes, self._slot(slot) + 8)[0] != 0
 
+    def note_incarnation(self, slot: int) -> None:
+        """As a daemon does when it starts the operation."""
+        struct.pack_into("Q", self.bytes, self._slot(slot) + 8, INCARNATION)
+
     def awaits_place(self, slot: int) -> bool:
         return struct.unpack_from("i", self.bytes, self._slot(slot) + 20)[0] == AWAITS_PLACE
 

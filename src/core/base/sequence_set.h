@@ -38,7 +38,29 @@ class SequenceSet {
       latest_.push_back(last);
     }
     add(first, last);
-    if (runs_.size() <= most_runs) return;
+    if (runs_.size() > most_runs) forget_old(most_runs, last);
+  }
+
+  // Of what it holds, by the same rules. The run of a group's collectives stays.
+  void forget_half() {
+    const size_t most_runs = std::max({runs_.size(), latest_.size(), size_t{16}}) / 2;
+    thin_out_latest(most_runs);
+    if (runs_.size() > most_runs) forget_old(most_runs, 0);
+    latest_.shrink_to_fit();
+  }
+
+  size_t bytes() const {
+    constexpr size_t kBytesOfRun = 80;  // With its node in the map.
+    return runs_.size() * kBytesOfRun + latest_.capacity() * sizeof(Sequence);
+  }
+
+  // From each run's first number to its last.
+  const std::map<Sequence, Sequence>& runs() const { return runs_; }
+
+ private:
+  static bool reaches(Sequence last, Sequence first) { return last >= first || last + 1 == first; }
+
+  void forget_old(size_t most_runs, Sequence last) {
     thin_out_latest(most_runs);
     std::vector<Sequence> spared = latest_;
     std::ranges::sort(spared);
@@ -51,12 +73,6 @@ class SequenceSet {
       run = run->first <= last && last <= run->second ? std::next(run) : runs_.erase(run);
     }
   }
-
-  // From each run's first number to its last.
-  const std::map<Sequence, Sequence>& runs() const { return runs_; }
-
- private:
-  static bool reaches(Sequence last, Sequence first) { return last >= first || last + 1 == first; }
 
   // A peer that is cut off asks only when it is back, however busy the others have been. So beside
   // the latest of all, each pair of ranks keeps an equal number of its own latest.

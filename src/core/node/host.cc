@@ -244,8 +244,8 @@ void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& e
 }
 
 void Host::restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
-                             Sequence last_sequence) {
-  transport_.restore_successes(group, incarnation, first_sequence, last_sequence);
+                             Sequence last_sequence, UserId user) {
+  transport_.restore_successes(group, incarnation, first_sequence, last_sequence, user);
 }
 
 std::vector<PathReport> Host::paths_to(LeafId leaf) const {

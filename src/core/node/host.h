@@ -139,7 +139,7 @@ class Host : private Reporter {
   // Tells a restarted daemon that these operations of a group had succeeded here, so that it can
   // answer a peer who missed the last acknowledgement.
   void restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
-                         Sequence last_sequence);
+                         Sequence last_sequence, UserId user = kOperator);
 
   // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
   void keep_successes_in(RecordTable& table) { transport_.keep_successes_in(table); }

@@ -87,11 +87,11 @@ void Transport::slice_ended(const Completion& completion, Instant now) {
 void Transport::share_success(const Request& request) {
   constexpr size_t kSuccessesPerVisit = 256;
   if (context_.side_lanes == nullptr || request.is_file()) return;
-  unshared_successes_.emplace_back(request.id, request.own_incarnation());
+  unshared_successes_.emplace_back(request.id, request.own_incarnation(), request.user);
   if (unshared_successes_.size() < kSuccessesPerVisit) return;
   context_.side_lanes->for_each(Instant::min(), [&](int, Transport& lane, Instant) {
-    for (const auto& [each, ranks] : unshared_successes_) {
-      lane.outcomes_.record_success(each.group, ranks, each.sequence, each.sequence);
+    for (const auto& [each, ranks, user] : unshared_successes_) {
+      lane.outcomes_.record_success(each.group, ranks, each.sequence, each.sequence, user);
     }
   });
   unshared_successes_.clear();

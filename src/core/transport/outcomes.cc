@@ -1,11 +1,18 @@
 #include "core/transport/outcomes.h"
 
+#include <bit>
+
 namespace weft {
 namespace {
 
 constexpr size_t kMostGroups = 8192;
 constexpr size_t kMostRunsPerGroup = 1 << 16;
 constexpr size_t kMostIncarnationsPerGroup = 2048;  // Twice the ranks that a host can have.
+
+constexpr size_t kBytesBesideRuns = 256;
+
+// A group that has no more forgets them all.
+constexpr size_t kLeastBytesToHalve = 2048;
 
 }  // namespace
 
@@ -25,13 +32,44 @@ void Outcomes::keep(GroupId group, bool is_kept) {
   }
 }
 
-void Outcomes::record_success(GroupId group, Incarnation incarnation, Sequence first,
-                              Sequence last) {
+void Outcomes::record_success(GroupId group, Incarnation incarnation, Sequence first, Sequence last,
+                              UserId user) {
   auto& by_incarnation = touch(group).succeeded;
   if (by_incarnation.size() == kMostIncarnationsPerGroup && !by_incarnation.contains(incarnation)) {
     return;
   }
-  by_incarnation[incarnation].add_and_forget_old(first, last, kMostRunsPerGroup);
+  Successes& own = by_incarnation[incarnation];
+  own.sequences.add_and_forget_old(first, last, kMostRunsPerGroup);
+  if (own.user == kOperator) own.user = user;  // An earlier daemon's log names no user.
+  if (own.user == kOperator) return;
+  charge(group, incarnation, own, own.sequences.bytes() + kBytesBesideRuns);
+  keep_within_share(own.user);
+}
+
+void Outcomes::charge(GroupId group, Incarnation incarnation, Successes& successes, size_t bytes) {
+  const size_t before = std::exchange(successes.bytes, bytes);
+  if (bytes == before) return;
+  Tenant& tenant = tenants_[successes.user];
+  tenant.bytes = tenant.bytes - before + bytes;
+  if (std::bit_width(bytes) == std::bit_width(before)) return;
+  tenant.by_size.erase({std::bit_width(before), group, incarnation});
+  if (bytes > 0) tenant.by_size.emplace(std::bit_width(bytes), group, incarnation);
+  if (tenant.bytes == 0) tenants_.erase(successes.user);
+}
+
+void Outcomes::keep_within_share(UserId user) {
+  while (tenants_.contains(user) && tenants_[user].bytes > bytes_of_tenant_) {
+    const auto [size, group, incarnation] = *tenants_[user].by_size.rbegin();
+    auto& by_incarnation = groups_.at(group).succeeded;
+    Successes& largest = by_incarnation.at(incarnation);
+    if (largest.bytes > kLeastBytesToHalve) {
+      largest.sequences.forget_half();
+      charge(group, incarnation, largest, largest.sequences.bytes() + kBytesBesideRuns);
+    } else {
+      charge(group, incarnation, largest, 0);
+      by_incarnation.erase(incarnation);
+    }
+  }
 }
 
 void Outcomes::record_failure(GroupId group, const Error& error, UserId user) {
@@ -42,14 +80,18 @@ void Outcomes::record_failure(GroupId group, const Error& error, UserId user) {
 
 void Outcomes::forget(GroupId group) {
   by_use_.take(group);
-  groups_.erase(group);
+  const auto gone = groups_.extract(group);
+  if (!gone) return;
+  for (auto& [incarnation, successes] : gone.mapped().succeeded) {
+    charge(group, incarnation, successes, 0);
+  }
 }
 
 std::optional<Incarnation> Outcomes::succeeded_for(const OperationId& id) const {
   const auto group = groups_.find(id.group);
   if (group == groups_.end()) return std::nullopt;
-  for (const auto& [incarnation, sequences] : group->second.succeeded) {
-    if (sequences.contains(id.sequence)) return incarnation;
+  for (const auto& [incarnation, successes] : group->second.succeeded) {
+    if (successes.sequences.contains(id.sequence)) return incarnation;
   }
   return std::nullopt;
 }

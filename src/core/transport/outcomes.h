@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 
 #include "core/base/lru_map.h"
 #include "core/base/sequence_set.h"
@@ -13,10 +14,17 @@ namespace weft {
 // How operations ended here, kept after they are gone, for the peer who missed the last
 // acknowledgement or the news of a failure. When it is full the group unused for longest is
 // forgotten, which can turn an answer into a timeout but never into a wrong one.
+//
+// A tenant's successes have a share of memory. Beyond it the group of its that has the most forgets
+// its older half, so a quiet group loses nothing to a busy one.
 class Outcomes {
  public:
+  static constexpr size_t kBytesOfTenant = 320 << 20;  // Four million queues without tags.
+
+  explicit Outcomes(size_t bytes_of_tenant = kBytesOfTenant) : bytes_of_tenant_(bytes_of_tenant) {}
+
   void record_success(GroupId group, Incarnation incarnation, Sequence first_sequence,
-                      Sequence last_sequence);
+                      Sequence last_sequence, UserId user = kOperator);
   void record_failure(GroupId group, const Error& error, UserId user = kOperator);
   void forget(GroupId group);
 
@@ -29,14 +37,30 @@ class Outcomes {
   UserId user_of_failed(GroupId group) const;
 
  private:
+  struct Successes {
+    SequenceSet sequences;
+    UserId user = kOperator;
+    size_t bytes = 0;  // As charged to that user.
+  };
+
+  struct Tenant {
+    size_t bytes = 0;
+    // By the logarithm of their bytes, which seldom changes.
+    std::set<std::tuple<int, GroupId, Incarnation>> by_size;
+  };
+
   struct Group {
-    std::map<Incarnation, SequenceSet> succeeded;
+    std::map<Incarnation, Successes> succeeded;
     std::optional<Error> failure;
     UserId user = kOperator;  // Who pays for telling peers of the failure.
   };
 
   Group& touch(GroupId id);
+  void charge(GroupId group, Incarnation incarnation, Successes& successes, size_t bytes);
+  void keep_within_share(UserId user);
 
+  size_t bytes_of_tenant_;
+  std::map<UserId, Tenant> tenants_;
   std::map<GroupId, Group> groups_;
   LruMap<GroupId, std::monostate> by_use_;  // Those that are not kept.
   std::set<GroupId> kept_;

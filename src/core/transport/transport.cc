@@ -161,7 +161,8 @@ void Transport::follow_up(Operation& operation, Instant now) {
   }
   if (request.relief) {
     for_each_side_slice(operation, now, [&](Transport& lane, const Operation& slice, Instant) {
-      lane.outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
+      lane.outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence,
+                                    request.user);
       lane.remove(slice);
     });
   }
@@ -169,7 +170,8 @@ void Transport::follow_up(Operation& operation, Instant now) {
   if (!request.is_on_side_lane) operation.progress().advance(now);
   operation.report_progress(now, /*is_last=*/true);
   if (Operation* next = next_in_queue(id)) next->progress().follow(operation.progress());
-  outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence);
+  outcomes_.record_success(id.group, request.own_incarnation(), id.sequence, id.sequence,
+                           request.user);
   if (success_log_ && !request.is_file()) success_log_->append(id, request.own_incarnation());
   early_opens_.note_successes(id.group, id.sequence, id.sequence);
   share_success(request);
@@ -278,13 +280,13 @@ void Transport::forget(GroupId group) {
 }
 
 void Transport::restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
-                                  Sequence last_sequence) {
+                                  Sequence last_sequence, UserId user) {
   if (first_sequence > last_sequence) return;
-  outcomes_.record_success(group, incarnation, first_sequence, last_sequence);
+  outcomes_.record_success(group, incarnation, first_sequence, last_sequence, user);
   early_opens_.note_successes(group, first_sequence, last_sequence);
   if (context_.side_lanes == nullptr) return;
   context_.side_lanes->for_each(Instant::min(), [&](int, Transport& lane, Instant) {
-    lane.restore_successes(group, incarnation, first_sequence, last_sequence);
+    lane.restore_successes(group, incarnation, first_sequence, last_sequence, user);
   });
 }
 

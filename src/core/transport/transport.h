@@ -58,7 +58,7 @@ class Transport {
   // Drops a group's operations and records, here only, so that their ids can be submitted afresh.
   void forget(GroupId group);
   void restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
-                         Sequence last_sequence);
+                         Sequence last_sequence, UserId user = kOperator);
   void keep_successes_in(RecordTable& table);
   void keep_outcomes(GroupId group, bool is_kept);
   const Outcomes& outcomes() const { return outcomes_; }
@@ -248,7 +248,8 @@ class Transport {
   std::map<UserId, Outbox> tenants_answers_;  // To offers of files. `outbox_` serves them.
   Outcomes outcomes_;
   std::optional<SuccessLog> success_log_;
-  std::vector<std::pair<OperationId, Incarnation>> unshared_successes_;  // With the side lanes.
+  // Not yet shared with the side lanes.
+  std::vector<std::tuple<OperationId, Incarnation, UserId>> unshared_successes_;
 
   std::map<GroupId, StallNews> news_;  // While the group has operations, or superseded ones.
   std::map<OperationId, std::unique_ptr<Operation>> operations_;

@@ -89,7 +89,7 @@ ClientServer::ClientServer(EventLoop& loop, const Daemon& daemon, RecordTable& r
       listener_rest_(loop, [this] { listener_watch_.change(EPOLLIN); }),
       resumption_(loop, [this] { resume_clients(); }),
       salt_(salt),
-      places_(records, has_process_ended),
+      places_(records, has_process_ended, read_boot_id()),
       end_of_reservations_(loop, [this] { places_.stop_reserving(); }),
       access_(loop, path_),
       groups_(daemon_, records, std::move(presences), loop.refresh_now()),
@@ -165,7 +165,8 @@ bool ClientServer::accept_client() {
     return false;
   }
   const Result<User*> user = identify(socket.get());
-  const pid_t process = process_of_peer(socket.get());
+  const pid_t seen = process_of_peer(socket.get());
+  const pid_t process = seen > 0 ? seen : ReservedPlaces::kUnseen;
   if (user && !check_room_for(**user, process)) places_.release_ended(has_process_ended);
   if (const Status room = user ? check_room_for(**user, process) : user.error(); !room) {
     turn_away(socket.get(), room.error().message);
@@ -344,7 +345,8 @@ void ClientServer::drop(Session& session) {
   polled_.erase(socket.get());
   auto connection = connections_.extract(socket.get());
   connection.mapped().watch.reset();
-  places_.note_departure(connection.mapped().holder);
+  const ReservedPlaces::Holder& holder = connection.mapped().holder;
+  session.has_left_all() ? places_.note_goodbye(holder) : places_.note_departure(holder);
   hang_up(std::move(socket), &session.user(), std::move(connection.mapped().kept), session.place());
 }
 

@@ -168,12 +168,9 @@ Instant GroupTable::review_timeouts(LocalGroup& group, Instant now) {
   return look_by(group, now);
 }
 
-void GroupTable::keep_successes(const User& user, const PastSuccesses& past) {
-  daemon_.host.restore_successes(user.group_id(past.key), past.incarnation, past.first_sequence,
-                                 past.last_sequence);
-}
-
 void GroupTable::restore(const User& user, const PastSuccesses& past, Instant now) {
+  daemon_.host.restore_successes(user.group_id(past.key), past.incarnation, past.first_sequence,
+                                 past.last_sequence, user.share_id());
   if (const auto entry = groups_.find(user.group_id(past.key)); entry != groups_.end()) {
     entry->second.group->restore(past, now);
   }

@@ -35,8 +35,7 @@ class GroupTable : public RankDirectory, private RankService {
   Instant add(LocalGroup& group, const Submit& submit, Finish finish, Part part, Instant now);
   Instant review_timeouts(LocalGroup& group, Instant now);
 
-  // The first keeps a success for the ranks that ask later. The second ends what waits for it now.
-  void keep_successes(const User& user, const PastSuccesses& past);
+  // Keeps a success for the ranks that ask later, and ends what waits for it now.
   void restore(const User& user, const PastSuccesses& past, Instant now);
   Instant look_by(LocalGroup& group, Instant at);
   Instant complete(const Completion& completion, Instant now);

@@ -53,7 +53,7 @@ void OutcomeLoader::poll() {
     if (user == nullptr) continue;
     for (const PastSuccesses& past : outcomes.successes) {
       host.restore_successes(user->group_id(past.key), past.incarnation, past.first_sequence,
-                             past.last_sequence);
+                             past.last_sequence, user->share_id());
     }
     for (const LoggedAbort& abort : outcomes.aborts) {
       host.abort(user->group_id(abort.key), {}, abort.error, loop_.now(), user->share_id());

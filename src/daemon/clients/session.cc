@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <linux/sockios.h>
-#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -19,9 +18,6 @@ namespace {
 // The kernel counts a descriptor against the daemon's limit until the client reads it, which a
 // tenant need never do. One that has left so many unread is passed no more.
 constexpr int kMostUnreadWelcomes = 16;
-
-// Twice what 256 clients remember, so that departures are heard however many successes came first.
-constexpr int64_t kSpareForDepartures = 1 << 17;
 
 Error out_of_descriptors(const Daemon& daemon) {
   return {ErrorCode::kUnavailable,
@@ -138,8 +134,12 @@ bool Session::must_wait_for_room() const {
          !FileDispatcher::has_room_for_detached(user_);
 }
 
+bool Session::has_left_all() const {
+  return account_ != nullptr && account_->memory->table().has_left_all != 0;
+}
+
 void Session::close(Instant now) {
-  const bool has_left = !members_.empty() && account_->memory->table().has_left_all != 0;
+  const bool has_left = has_left_all();
   for (const auto& [number, member] : members_) {
     release(member, has_left ? Departure::kLeft : Departure::kLost, now);
   }
@@ -284,13 +284,6 @@ void Session::attach_record(LocalGroup& group, const Join& join, Instant now) {
 bool Session::restore(std::string_view message, Instant now) {
   const std::optional<PastSuccesses> past = take<PastSuccesses>(message);
   if (!past || past->first_sequence > past->last_sequence) return false;
-  // An honest client can pass the budget too. What is not kept can only turn an answer into a
-  // timeout, for an operation that the restart caught between its ranks' ends.
-  int64_t& room = account_->budget->past_successes;
-  if (room > 0) {
-    services_.groups.keep_successes(user_, *past);
-    if (--room == 0) spdlog::warn("event=past_successes_exhausted user={}", user_.id());
-  }
   services_.groups.restore(user_, *past, now);
   return true;
 }
@@ -422,8 +415,7 @@ bool Session::leave(std::string_view message, Instant now) {
   if (const auto member = members_.extract(leave->member)) {
     release(member.mapped(), Departure::kLeft, now);
   } else if (const std::optional<FormerMember> former = take<FormerMember>(message)) {
-    if (former->rank < 0 || former->rank >= kMostRanks ||
-        --account_->budget->past_successes < -kSpareForDepartures) {
+    if (former->rank < 0 || former->rank >= kMostRanks || --account_->budget->past_departures < 0) {
       return false;
     }
     services_.groups.depart({user_.group_id(former->key), static_cast<int>(former->rank)},

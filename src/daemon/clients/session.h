@@ -55,6 +55,9 @@ class Session {
   // Whether its further messages must stay in the socket, which holds their descriptors for free.
   bool must_wait_for_room() const;
 
+  // Whether its client has ended in order, and so will not connect again.
+  bool has_left_all() const;
+
   // The client has gone. Fails every group that it had not left.
   void close(Instant now);
 

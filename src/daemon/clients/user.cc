@@ -8,12 +8,11 @@
 namespace weft::clients {
 namespace {
 
-// Roughly 50 MB of rosters, 100 MB of restored outcomes and 100 MB of schedules.
+// Roughly 50 MB of rosters and 100 MB of schedules.
 constexpr Budget kClientBudget{.members = 4096,
                                .roster_ranks = 1 << 22,
                                .requests = kSlots,
                                .operations = 1024,
-                               .past_successes = 1 << 20,
                                .planned_ranges = 1 << 21};
 
 // Two all-to-alls of 16,384 ranks.
@@ -25,7 +24,6 @@ constexpr Budget kTenantBudget{.members = 8192,
                                .roster_ranks = 1 << 24,
                                .requests = int64_t{8} * kSlots,
                                .operations = 2048,
-                               .past_successes = 1 << 20,
                                .planned_ranges = (1 << 22) + kRangesForAwaited,
                                .reserved_operations = 512,
                                .reserved_ranges = (1 << 21) + kRangesForAwaited,

@@ -51,5 +51,38 @@ TEST(ReservedPlacesTest, APlaceIsKeptOnlyForItsProcessAndOnlyIfThatLives) {
   EXPECT_EQ(second.vacant(), 1);
 }
 
+TEST(ReservedPlacesTest, APlaceIsFreeOnceItsClientHasSaidGoodbyeOrTheMachineHasRestarted) {
+  std::array<uint64_t, 8 * RecordTable::kRowWords> words{};
+  RecordTable table(words, 0);
+  ReservedPlaces first(table, none_has_ended, 1);
+  for (const auto& holder : {kTenant, kTenant}) first.note_arrival(holder);
+
+  ReservedPlaces second(table, none_has_ended, 1);
+  second.note_arrival(kTenant);
+  second.note_goodbye(kTenant);
+  EXPECT_EQ(second.vacant(), 1);
+  EXPECT_EQ(ReservedPlaces(table, none_has_ended, 1).vacant(), 1);
+  EXPECT_EQ(ReservedPlaces(table, none_has_ended, 2).vacant(), 0);
+}
+
+struct RecordWithoutProcess {
+  static constexpr RecordTable::Kind kKind = RecordTable::Kind::kClient;
+  UserId share = kTenant.share;
+};
+
+TEST(ReservedPlacesTest, APlaceThatNamesNoProcessGoesToAnyOfItsUser) {
+  std::array<uint64_t, 8 * RecordTable::kRowWords> words{};
+  RecordTable table(words, 0);
+  table.add(RecordWithoutProcess{});
+  ReservedPlaces places(table, none_has_ended, 1);
+  EXPECT_FALSE(places.awaits(kOwn));
+  EXPECT_TRUE(places.awaits(kTenant));
+  places.note_arrival(kTenant);
+  EXPECT_FALSE(places.awaits(kTenant));
+  EXPECT_EQ(places.vacant(), 0);
+  places.note_departure(kTenant);
+  EXPECT_EQ(ReservedPlaces(table, none_has_ended, 1).vacant(), 0);
+}
+
 }  // namespace
 }  // namespace weft::clients

@@ -48,14 +48,14 @@ class SessionTest : public testing::Test {
   std::unique_ptr<Session> session;
 };
 
-TEST_F(SessionTest, PastSuccessesBeyondTheBudgetAreNotKeptButTheirClientIs) {
-  share->budget->past_successes = 2;
-  for (uint64_t sequence = 0; sequence < 4; ++sequence) {
-    EXPECT_TRUE(say(encode(PastSuccesses{
-        .key = kKey, .incarnation = 1, .first_sequence = sequence, .last_sequence = sequence})));
-    const auto kept = daemon.host.outcomes().succeeded_for({user.group_id(kKey), sequence});
-    EXPECT_EQ(kept.has_value(), sequence < 2);
-  }
+TEST_F(SessionTest, APastSuccessIsKeptHoweverManyCameBeforeIt) {
+  const auto tell = [this](Sequence sequence) {
+    return say(encode(PastSuccesses{
+        .key = kKey, .incarnation = 1, .first_sequence = sequence, .last_sequence = sequence}));
+  };
+  for (int count = 0; count < 1 << 20; ++count) ASSERT_TRUE(tell(0));
+  EXPECT_TRUE(tell(1));
+  EXPECT_TRUE(daemon.host.outcomes().succeeded_for({user.group_id(kKey), 1}));
   EXPECT_TRUE(say(encode(Leave{.member = 7}, encode(FormerMember{.key = kKey}))));
 }
 

@@ -60,5 +60,56 @@ TEST(Outcomes, KeepsTheLatestMessagesOfAQuietPeerHoweverBusyOthersAre) {
   }
 }
 
+constexpr size_t kSmallShare = 1 << 20;
+constexpr UserId kTenant = 2002;
+
+TEST(Outcomes, ATenantsBusyGroupsForgetTheirOldestAndNobodyElseLosesAny) {
+  constexpr uint32_t kTags = 20'000;
+  const auto send = [](uint32_t tag) { return with_tag(kFirstSendSequence, tag); };
+  Outcomes outcomes(kSmallShare);
+  const auto record = [&](GroupId group, UserId user, uint32_t tags) {
+    outcomes.record_success(group, 9, 0, 5, user);
+    for (uint32_t tag = tags; tag > 0; --tag) {
+      outcomes.record_success(group, 9, send(tag), send(tag), user);
+    }
+  };
+  const auto count_known = [&](GroupId group, uint32_t tags) {
+    uint32_t known = 0;
+    for (uint32_t tag = 1; tag <= tags; ++tag)
+      known += !!outcomes.succeeded_for({group, send(tag)});
+    return known;
+  };
+  record(100, kOperator, kTags);
+  record(101, kTenant + 1, 5000);
+  record(102, kTenant, 100);
+  for (GroupId group = 0; group < 8; ++group) record(group, kTenant, kTags);
+  size_t known = 0;
+  for (GroupId group = 0; group < 8; ++group) {
+    known += count_known(group, kTags);
+    EXPECT_EQ(count_known(group, 100), 100) << "the latest";
+    EXPECT_TRUE(outcomes.succeeded_for({group, 5}));
+    outcomes.forget(group);
+  }
+  EXPECT_LT(known, kSmallShare / 80);
+  EXPECT_EQ(count_known(100, kTags), kTags);
+  EXPECT_EQ(count_known(101, 5000), 5000);
+  EXPECT_EQ(count_known(102, 100), 100);
+  record(103, kTenant, 5000);
+  EXPECT_EQ(count_known(103, 5000), 5000) << "the share has come back";
+}
+
+TEST(Outcomes, ATenantsShareBoundsItsIncarnationsToo) {
+  Outcomes outcomes(kSmallShare);
+  size_t known = 0;
+  for (const bool is_counting : {false, true}) {
+    for (uint64_t each = 0; each < 20'000; ++each) {
+      if (!is_counting) outcomes.record_success(each % 500, each, each, each, kTenant);
+      if (is_counting && outcomes.succeeded_for({each % 500, each})) ++known;
+    }
+  }
+  EXPECT_GT(known, kSmallShare / 1024);
+  EXPECT_LT(known, kSmallShare / 256);
+}
+
 }  // namespace
 }  // namespace weft
