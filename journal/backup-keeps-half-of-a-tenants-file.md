@@ -19,4 +19,4 @@ A restored daemon cannot tell that from a file that its tenant has renamed. And 
 
 **Cost.** One inode for a day or two for each file of a tenant's that is removed, and two system calls for each file that arrives. A backup that takes over a day is not covered.
 
-**Test.** `test_no_file_gets_the_inode_of_one_that_a_running_backup_may_have_read`, which fails without the mend.
+**Test.** The outside test passes, and so does `test_no_file_gets_the_inode_of_one_that_a_running_backup_may_have_read`, which fails without the mend.

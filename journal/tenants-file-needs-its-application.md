@@ -13,3 +13,6 @@ A reading of the code found it. After a restart the send failed, and was listed,
 ## What is left
 
 A daemon without privilege cannot open a file that only the tenant may read: `tests/open_bugs/tenants_file_needs_its_application.py`.
+
+**Tried, and not kept.** The daemon forked a process for each source that it could not open itself, which held the descriptor and passed it to the next daemon. The script passed. It failed again once that process was killed too, as a reboot or a power cut does.
+Such a process would also keep a removed source on the disk, and outlast the daemon with a tenant's file, whose closing can hang. Only a copy of every such source outlasts a power cut, and that would double a checkpoint's writes and fill the state directory.

@@ -13,6 +13,12 @@ For a daemon that is stopped, `test_a_send_is_listed_though_its_host_goes_down_a
 
 **What is left.** If the client was still connected when the daemon ended, and never returns, the send fails and is listed (`tests/open_bugs/unanswered_send_fails_at_a_restart.py`). The next daemon cannot tell it from one that is only paused.
 
+**Tried, and not kept.** Every journal got the receiver's key, and the next daemon held such a send for its timeout, for its client to return, and then resumed it as a late one. The script passed, but:
+
+- `weft soak --overlaps` broke the order in seed 321 of the first 600: version 2 of a file appeared after version 3, which its client had sent later. All 600 pass without the change.
+- A file appeared seconds after its application had been told that the send had failed, since the daemon was down when the library gave up.
+- A send with a timeout of an hour was neither sent, logged nor listed while it was held.
+
 ## Just after a close
 
 An outside test of files sent to a host that was down, closed its client, and stopped the daemon at once. One send in 20 failed, and was listed.
