@@ -37,5 +37,16 @@ Each lane now has a receive queue for each class, and a second flow steers DSCP 
 The priority class simply first would hide the data's wait from `ReceiveQueue`, which looks at a batch's first packet. Data simply first would overtake its stream's open.
 
 **That did not mend the outside check's `reaction`,** whose hosts are far faster than their links of 200 Mb/s. At a load of 50 on 32 cores, the worst delays of five seeds were 3.0, 3.3, **5.4**, 4.0 and 3.9 ms, and 4.5, 4.1, 2.3, 2.6 and 4.4 before.
-By arithmetic, a packet takes 0.36 ms there, the send queue holds 1.4 ms, and news waits for up to one packet at each of four hops. That leaves about 2 ms for waiting for cores. A shorter queue in `LinkPacer` was not tried.
+By arithmetic, a packet takes 0.36 ms there, the send queue holds 1.4 ms, and news waits for up to one packet at each of four hops. That leaves about 2 ms for waiting for cores.
 `tests/open_bugs/dpdk_reacts_late_when_starved.py` has the case, but showed nothing in two runs (2.9 and 3.6 ms): busy loops alone are not enough.
+
+## A shorter queue
+
+On slow links a lane that polls now queues only as many packets as take 0.5 ms, and at least one. At 200 Mb/s that is one in place of four. Four runs of `reaction` each, in turns, at a load of 80 to 110 on 32 cores:
+
+| packets | each run's worst delay, in ms | the median of the delays that were measured | steps over their ideal, in three other runs |
+|---|---|---|---|
+| 4 | 7.0, 9.6, 5.1, 5.1 | 3.1 | 1.05 to 1.16 |
+| 1 | 1.5, 1.7, 22.5, 3.3 | 1.3 | 1.04 to 1.13 |
+
+No cost showed. The test is `PolledLink.*`. **The bug stays open** for the one delay of 22.5 ms, which was not traced and is far longer than either queue.

@@ -20,11 +20,18 @@ inline bool has_fast_links(const ClusterPlan& plan) {
 class LinkPacer {
  public:
   // The queue carries the link over to the lane's next turn, which can be `lateness` away.
-  LinkPacer(const ClusterPlan& plan, Duration lateness)
+  LinkPacer(const ClusterPlan& plan, Duration lateness, int packets = kUsualPackets)
       // A round trip is reckoned as eight hops, and has a queue like this at each end.
-      : longest_queue_(
-            std::max({lateness, 4 * plan.settings.hop_delay, 4 * plan.settings.packet_time()})) {
+      : longest_queue_(std::max(
+            {lateness, 4 * plan.settings.hop_delay, packets * plan.settings.packet_time()})) {
     if (plan.network.shaped) rate_ = plan.settings.link_rate;
+  }
+
+  // Such a lane is seldom late. What it has queued still takes a link that has just failed, which
+  // data must leave within 5 ms, so on a slow link it queues fewer packets.
+  static LinkPacer for_a_lane_that_polls(const ClusterPlan& plan, Duration lateness) {
+    const int64_t packets = kLongestPolledQueue / plan.settings.packet_time();
+    return {plan, lateness, static_cast<int>(std::clamp<int64_t>(packets, 1, kUsualPackets))};
   }
 
   // The result may be used on another thread.
@@ -82,6 +89,8 @@ class LinkPacer {
  private:
   using SharedTime = std::shared_ptr<std::atomic<Instant>>;
 
+  static constexpr int kUsualPackets = 4;
+  static constexpr Duration kLongestPolledQueue = 500us;
   static constexpr Duration kLongestRetry = 10ms;
   static constexpr int kRetriesPerDoubling = 64;
 

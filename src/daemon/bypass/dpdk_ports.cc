@@ -100,7 +100,7 @@ class DpdkPorts {
   Status open() {
     std::vector<Error> errors;
     for (Port port = 0; port < cluster_.settings().shape.planes; ++port) {
-      ports_.emplace_back(LinkPacer(cluster_.plan(), kLateTurn));
+      ports_.emplace_back(LinkPacer::for_a_lane_that_polls(cluster_.plan(), kLateTurn));
       const Status opened = install(port, open_port(module_, cluster_, self_, port));
       if (opened) continue;
       errors.push_back(opened.error());

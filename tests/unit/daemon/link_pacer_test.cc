@@ -30,5 +30,14 @@ TEST_F(LinkPacerTest, ATrainThatOvertakesIsPacedByItselfAloneAndDelaysTheRest) {
   EXPECT_EQ(second_.next_departure(kNow), kNow + 420ms);
 }
 
+TEST(PolledLink, QueuesOnePacketIfFourWouldKeepDataOnAFailedLinkForLong) {
+  for (const auto& [bits_per_second, packets] : {std::pair(20e6, 1), std::pair(10e9, 4)}) {
+    ClusterPlan plan{.settings = {.link_rate = Rate::from_bits_per_second(bits_per_second)}};
+    plan.settings.hop_delay = 0s;
+    EXPECT_EQ(LinkPacer::for_a_lane_that_polls(plan, 0s).longest_queue(),
+              packets * plan.settings.packet_time());
+  }
+}
+
 }  // namespace
 }  // namespace weft
