@@ -712,3 +712,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A live backup held half of a tenant's file under its final name](backup-keeps-half-of-a-tenants-file.md)
 - [After a second restore, a tenant could read none of its files](second-restore-locks-a-tenant-out.md)
 - [One call to a disk that outlasts the timeout fails a send](one-slow-call-counts-as-a-hang.md)
+- [Fresh seeds fail on several planes](fresh-seeds-on-planes.md)

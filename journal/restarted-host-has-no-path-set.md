@@ -6,7 +6,13 @@ The soak found it: `weft soak --slow-disks --replay 441500773`. It stays open.
 
 | tried on paper | why it fails |
 |---|---|
-| Use no paths until they are on the disk | The hosts die at the same moment, with the same empty disks |
 | Work out paths from the host's own files | The nodes cannot tell this from a fabric whose drains and later cabling are on disks out of reach. It would turn an explicit error into data on a drained link |
 
 The only copy is on the controller's disk, and the error says to start the controller.
+
+## Paths that wait for the disk
+
+This was built and run: a host without a copy holds its first path set back until that is synced (`DurableControlClient::advance`). The fabric then counts as up only once the copies exist.
+The seed passes, and so do 1,000 others of `--slow-disks`. But `test_a_daemon_restarts_and_serves_although_its_disk_hangs` fails, since a host whose disk hangs never gets paths. It was not kept.
+
+A host cannot tell a disk that is slow from one that hangs. So a limit on that wait would leave this bug for any slower disk, and would delay every start on a hung one.

@@ -19,6 +19,8 @@ So a host that lacks any plane to its peer also asks for forwarding after an eig
 With only 16, slow readers that had a common plane forwarded for ever, which slowed them further (seed 2443 of `--combined`).
 Not built: a closing round in every small call would about double its time, and the same could happen in that round. To fetch the result from a host that has finished fails if none has.
 
+[Later mends](stale-verdict-stops-forwarding.md) changed when a third host is asked, and which.
+
 **The cost.** Two new kinds of packet, which 0.4.0 drops as malformed. The third host's copies are outside any tenant's share. Nothing changes on one plane, or while every plane is sound.
 
 **The tests** are `HostsWithNoCommonPlane.Finish*` and `test_a_small_call_that_begins_before_two_hosts_know_that_they_have_parted`.

@@ -56,3 +56,20 @@ The price is that a stall of only one port's queue, of under 1 ms, can get that 
 `sim-planes-faults` keeps its limits, with a worst step of 1.11, as do the 16 worlds with planes.
 
 **The test** is `DeadLeaf.*`, whose step took 1.52 with the wait. Short steps are still open: `tests/open_bugs/dying_leaf_slows_its_step.py`.
+
+## Short steps
+
+In that script's step of 16 MiB, the verdict takes 0.18 ms of an ideal 1.28. Each of these was built and run, and none was kept:
+
+| the leaf dies after | 0.25 ms | 0.5 ms | 0.75 ms | 1 ms | 1.2 ms | the next step |
+|---|---|---|---|---|---|---|
+| as it is | 1.30 | 1.34 | 1.48 | 1.40 | 1.23 | 1.12 |
+| twice the slices | 1.49 | 1.49 | 1.56 | 1.42 | 1.24 | 1.12 |
+| four times the slices | 1.39 | 1.66 | 1.60 | 1.43 | 1.32 | 1.24 |
+| the new plan goes back a slice | 1.30 | 1.33 | 1.50 | 1.40 | 1.23 | 1.13 |
+| the plan changes even if that seems a tenth slower | 1.30 | 1.34 | 1.48 | 1.42 | 1.23 | 1.12 |
+| a port's verdict waits 3 round trips, not 7, while another port is answered | 1.28 | 1.34 | 1.45 | 1.38 | 1.22 | 1.13 |
+| that, with twice the slices | 1.47 | 1.42 | 1.30 | 1.44 | 1.23 | 1.12 |
+| that wait, going back a slice, and a change at almost any price | 1.29 | 1.31 | 1.43 | 1.36 | 1.22 | 1.12 |
+
+None keeps 1.3, and the best gain 0.05 for a quicker blame of sound ports. The bug stays open.

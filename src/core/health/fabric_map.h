@@ -101,6 +101,7 @@ class FabricMap {
   // Queues news of a link, however much is waiting. So the caller must keep it while there is no
   // room. Other messages do not count against that room, or a flood of them could starve the news.
   void send_news(Packet packet, HostId to, const Path* path);
+  bool has_news() const { return news_waiting_ > 0; }
   bool has_room_for_news() const { return news_waiting_ < kLongestOutbox; }
 
   // Queues a question or an answer. A full queue sheds it, and it is asked again.

@@ -102,6 +102,11 @@ bool Gossip::withdraw(int plane) {
 void Gossip::send(Announcement& announcement, Instant now) {
   announcement.due_at = now + timing_.probe_return * (1 << announcement.attempts);
   if (!map_.has_room_for_news()) return;
+  // Each port carries news of all the others, and its probes wait behind that. A repeat is of no
+  // use while the last attempt may not have left.
+  if (announcement.attempts > 0 && announcement.notice.plane != map_.plane() && map_.has_news()) {
+    return;
+  }
   const Packet packet = announcement.notice.to_packet();
   const NodeId about = switch_of(announcement.notice.states.front().link);
   for (const LeafId leaf : announcement.unconfirmed) {

@@ -37,7 +37,7 @@ Planes::Ranking Planes::rank(HostId peer) {
       if (grade == best) known.best |= 1 << plane;
       known.cabled |= 1 << plane;
     }
-    known.seems_cut_off = best >= Grade::kSilent;
+    known.grade = best;
   }
   return {known.best, known.cabled};
 }
@@ -67,35 +67,39 @@ void Planes::address_control(Packet& packet, HostId peer) {
   paths(size() > 1 ? choose_for_control(peer) : 0).address_control(packet, peer);
 }
 
+void Planes::leave_plane(HostId peer, PathId path) {
+  if (size() == 1) return;
+  Peer& known = peers_[peer];
+  known.unanswered = static_cast<uint8_t>(1 << plane_of(path));
+  const int earlier =
+      std::min(static_cast<int>(divide_up(known.trouble, kPacketsToForget)), kMostDoublings);
+  if (earlier > 0) known.left_to_copy = static_cast<uint8_t>(1 << earlier);
+  known.trouble = static_cast<uint8_t>((earlier + 1) * kPacketsToForget);
+}
+
 void Planes::report_unanswered(HostId peer, PathId path, Instant now) {
-  if (size() > 1) {
-    Peer& known = peers_[peer];
-    known.unanswered = static_cast<uint8_t>(1 << plane_of(path));
-    const int earlier =
-        std::min(static_cast<int>(divide_up(known.trouble, kPacketsToForget)), kMostDoublings);
-    if (earlier > 0) known.left_to_copy = static_cast<uint8_t>(1 << earlier);
-    known.trouble = static_cast<uint8_t>((earlier + 1) * kPacketsToForget);
-  }
+  leave_plane(peer, path);
   along(path).report_unanswered(peer, path, now);
 }
 
 PlaneSet Planes::take_planes_for_copies(const Packet& packet) {
   const HostId peer = packet.destination.index();
   const Ranking ranking = rank(peer);
+  const bool is_cut_off = seems_cut_off(peer);
   // An echo that took a dead port with no verdict yet would make this host blame itself.
-  if (peer == self_ && packet.kind == PacketKind::kProgressQuery && !peers_[peer].seems_cut_off) {
+  if (peer == self_ && packet.kind == PacketKind::kProgressQuery && !is_cut_off) {
     return PlaneSet(ranking.best).reset(plane_of(packet.path));
   }
   Peer& known = peers_[peer];
   if (known.left_to_copy > 0) {
     --known.left_to_copy;
-  } else if (!known.seems_cut_off) {
+  } else if (!is_cut_off) {
     if (known.trouble > 0) --known.trouble;
     return {};
   }
   // Draws soon try all that rank best. A peer that is only late, as when it reads slowly, would
   // fall further behind with copies by those too.
-  PlaneSet planes = known.seems_cut_off ? ranking.cabled : ranking.cabled & ~ranking.best;
+  PlaneSet planes = is_cut_off ? ranking.cabled : ranking.cabled & ~ranking.best;
   return planes.reset(plane_of(packet.path));
 }
 

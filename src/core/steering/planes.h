@@ -36,10 +36,11 @@ class Planes {
   };
   // Only where there are several planes.
   Ranking rank(HostId peer);
-  bool seems_cut_off(HostId peer) {
+  Grade grade(HostId peer) {  // Of the best.
     rank(peer);
-    return peers_[peer].seems_cut_off;
+    return peers_[peer].grade;
   }
+  bool seems_cut_off(HostId peer) { return grade(peer) >= Grade::kSilent; }
   void prefetch(HostId peer) const { peers_.prefetch(peer); }
 
   // Gives a control packet a plane, and a path in it.
@@ -51,7 +52,10 @@ class Planes {
     paths(plane_of(heard_on)).address_control(packet, peer);
   }
 
-  // As in LaneSteering. The next control packet to that peer takes another plane.
+  // After an unanswered packet on `path`. The next control packet to that peer takes another plane.
+  void leave_plane(HostId peer, PathId path);
+
+  // That, and as in LaneSteering.
   void report_unanswered(HostId peer, PathId path, Instant now);
 
   // The planes that must carry copies of a control packet that is about to leave. Those are all
@@ -80,7 +84,7 @@ class Planes {
     uint8_t best = 0;
     uint8_t cabled = 0;
     uint8_t unanswered = 0;
-    bool seems_cut_off = false;
+    Grade grade = Grade::kSound;
     uint8_t trouble = 0;       // Rises with each unanswered packet, and falls with each single one.
     uint8_t left_to_copy = 0;  // Control packets.
   };

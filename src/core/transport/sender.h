@@ -75,6 +75,7 @@ class Sender {
   bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
   bool is_finished() const { return finished_; }
   uint64_t stream_id() const { return stream_id_; }
+  uint32_t opens_sent() const { return serial_; }
   int index() const { return index_; }
   HostId peer() const { return stream_.peer; }
   uint64_t slots_unsent() const { return map_.slots() - scoreboard_.next_new(); }
@@ -91,6 +92,7 @@ class Sender {
   bool is_forgotten_there() const {
     return unknown_there_ && !is_disputed_ && !is_denial_stale_ && was_accepted();
   }
+  bool has_stalled() const;           // The receiver answers, but gets no data.
   bool gets_nothing_through() const;  // If its peer answers queries, that is.
   bool has_no_path() const { return ways_.has_no_path(); }
   bool has_started() const { return receiver_id_ != 0; }
@@ -130,7 +132,6 @@ class Sender {
 
   // In sender_stalls.cc.
   Duration part_of_timeout(int parts) const;
-  bool has_stalled() const;
   void end_stall(Instant now);
   bool watch_for_stall(const Ack& ack, uint64_t slots, Instant now);
   bool is_urgent_copy_due(Instant now) const;

@@ -130,6 +130,52 @@ TEST(HostsWithNoCommonPlane, FinishThatCallThoughOnePortHasNoVerdict) {
       "         {kind = 'blackhole', link = 'host1-leaf0', at = '235us'}]"));
 }
 
+std::string blackhole(std::string_view link, int at_ms, std::string_view more = "") {
+  return fmt::format("[[fault]]\nkind = 'blackhole'\nlink = '{}'\nat = '{}ms'\n{}\n", link, at_ms,
+                     more);
+}
+
+// Two planes of four leaves. The seed places the ranks, and so decides who must meet whom.
+void expect_sums_survive(int hosts, const std::string& faults, const char* size = "4B",
+                         const char* timeout = "50ms", int seeds = 4) {
+  for (int seed = 1; seed <= seeds; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_every_step_ok(simulate(
+        fmt::format("seed = {}\n"
+                    "fabric = {{planes = 2, leaves = 4, spines = 2, hosts_per_leaf = {}, link_rate "
+                    "= '10Gbps'}}\n"
+                    "job = [{{kind = 'allreduce', size = '{}', placement = 'random', steps = 60, "
+                    "gap = '100us', timeout = '{}'}}]\n{}",
+                    seed, hosts / 4, size, timeout, faults),
+        {.payloads = Payloads::kReal}));
+  }
+}
+
+TEST(ThirdHost, ForwardsThoughAStaleVerdictSaysThatThePeerHasNoPort) {
+  expect_sums_survive(4, blackhole("host2-leaf6", 0) + blackhole("host3-leaf3", 5) +
+                             blackhole("host3-leaf7", 1, "until = '5ms'"));
+}
+
+TEST(ThirdHost, IsFoundThoughOnlyOneOfManyReachesBoth) {
+  std::string faults = blackhole("host1-leaf4", 5);
+  for (int host = 2; host < 16; ++host) {
+    faults += blackhole(fmt::format("host{}-leaf{}", host, host / 4), 0);
+  }
+  expect_sums_survive(16, faults, "4B", "10ms", 7);
+}
+
+TEST(ThirdHost, ForwardsIfTheLastCommonPlanePassesOnlySmallPackets) {
+  for (const char* size : {"4KB", "200KB"}) {
+    expect_sums_survive(4,
+                        blackhole("host0-leaf0", 0) + blackhole("host2-leaf6", 5, "over = '900B'"),
+                        size, "50ms", 2);
+  }
+  expect_sums_survive(
+      4,
+      blackhole("host0-leaf0", 0, "over = '900B'") + blackhole("host2-leaf6", 5, "over = '900B'"),
+      "4KB");
+}
+
 TEST(OneWayOutAndOneWayBack, SufficeInAnyTwoOfEightPlanes) {
   for (const auto& [out, back] : {std::pair(0, 1), std::pair(7, 2), std::pair(3, 6)}) {
     std::string faults;

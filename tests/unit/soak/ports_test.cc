@@ -17,6 +17,14 @@ TEST(HealedPort, ComesBackThoughAllEightWereOutOnAHostThatReadsSlowly) {
   expect_every_promise_kept(draw_combined_plan(2764));
 }
 
+TEST(HealedPort, IsNotKeptOutByRepeatsOfNewsThatHasYetToLeave) {
+  expect_every_promise_kept(draw_combined_plan(9271003373));
+}
+
+TEST(DeadPort, IsLeftWithinAShortTimeoutThoughItsHostMayOnlyBeSlowToRead) {
+  expect_every_promise_kept(draw_combined_plan(72002622));
+}
+
 TEST(HealedPort, ComesBackWhileItsLeafsUplinksAreUnderTest) {
   expect_every_promise_kept(draw_combined_plan(6201000318));
 }
@@ -52,6 +60,19 @@ Plan plan_with_parted_hosts(uint64_t seed) {
   return plan;
 }
 
+Session barriers(const Plan& plan, GroupId group, const std::shared_ptr<const Roster>& roster,
+                 Duration start, Sequence count) {
+  Session session{.start = start};
+  for (Sequence sequence = 0; sequence < count; ++sequence) {
+    session.tasks.push_back(std::make_shared<const sim::Task>(
+        sim::Task{.id = {group, sequence},
+                  .collective = {.kind = CollectiveKind::kBarrier},
+                  .roster = roster,
+                  .timeout = plan.timeout}));
+  }
+  return session;
+}
+
 TEST(PartedHosts, PassBarriersWhileOnlySomeHaveTheNews) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
@@ -59,16 +80,35 @@ TEST(PartedHosts, PassBarriersWhileOnlySomeHaveTheNews) {
     const auto roster = std::make_shared<const Roster>(
         *Roster::make(std::vector<HostId>{0, 1, 2, 3, 4, 5}, plan.shape()));
     for (int group = 1; group <= 8; ++group) {
-      Session& session = plan.fault_phase.emplace_back(Session{.start = 2ms * (1 << group)});
-      for (Sequence sequence = 0; sequence < 3; ++sequence) {
-        session.tasks.push_back(std::make_shared<const sim::Task>(
-            sim::Task{.id = {static_cast<GroupId>(group), sequence},
-                      .collective = {.kind = CollectiveKind::kBarrier},
-                      .roster = roster,
-                      .timeout = plan.timeout}));
-      }
+      plan.fault_phase.push_back(barriers(plan, group, roster, 2ms * (1 << group), 3));
     }
     expect_every_promise_kept(plan);
+  }
+}
+
+// No path leads from host3 to host1, and every plane has one from host1 to host3. A barrier's token
+// goes one way only, so host3 may have nothing for host1 but answers.
+TEST(PartedHosts, PassBarriersIfPartedInOneDirectionOnly) {
+  std::string faults;
+  for (const char* link : {"leaf3>spine0", "spine1>leaf1", "leaf8>spine2", "spine3>leaf6"}) {
+    faults += fmt::format("{{kind = 'blackhole', link = '{}', at = '10ms'}},", link);
+  }
+  Plan plan = plan_with_parted_hosts(1);
+  plan.scenario = *parse_scenario(fmt::format("fault = [{}]\n", faults) + R"(
+    fabric = {planes = 2, leaves = 5, spines = 2, hosts_per_leaf = 1, link_rate = '100Mbps'}
+    job = [{kind = 'allreduce', size = '8B'}])",
+                                  "test");
+  plan.scenario.jobs.clear();
+  for (const std::vector<HostId>& hosts :
+       {std::vector<HostId>{0, 1, 2, 3, 4}, {0, 1, 3}, {1, 3, 4}, {1, 2, 3, 4}}) {
+    const auto roster = std::make_shared<const Roster>(*Roster::make(hosts, plan.shape()));
+    for (int shift = 0; shift < 8; ++shift) {
+      SCOPED_TRACE(fmt::format("{} hosts from host{}, shift {}", hosts.size(), hosts[0], shift));
+      plan.fault_phase = {barriers(plan, 1, roster, shift * 500us, 30)};
+      const Outcome outcome = run_plan(plan);
+      EXPECT_FALSE(outcome.violation) << outcome.violation->what;
+      EXPECT_EQ(outcome.tasks_failed, 0);
+    }
   }
 }
 
