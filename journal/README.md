@@ -713,3 +713,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [After a second restore, a tenant could read none of its files](second-restore-locks-a-tenant-out.md)
 - [One call to a disk that outlasts the timeout fails a send](one-slow-call-counts-as-a-hang.md)
 - [Fresh seeds fail on several planes](fresh-seeds-on-planes.md)
+- [A tenant's groups push out another's outcome](tenants-groups-push-out-anothers-outcome.md)

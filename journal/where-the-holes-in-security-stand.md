@@ -16,8 +16,9 @@ C1's packets and C9 need features, and stay stated limits.
 | | a tenant's own folder | [Only quotas can bound it](s8-tenants-share-of-the-disk.md#what-a-tenant-writes-itself), by a trial |
 | C10 | a cloned daemon repeats nonces | Open. [An attempt worked](cloned-daemon-repeats-nonces.md), but no mend can keep the wire format |
 | C11 | 800 users take all places | [No mend is possible](s11-many-user-ids.md) |
+| | eight tenants delay another's sends | Narrowed by [a reserve](h50-sends-left-to-a-frozen-daemon.md#a-reserve-of-descriptors): a user waits only behind its own |
 | | acknowledgements | [Charged to their tenant](s10-a-tenant-takes-the-link.md#acknowledgements), up to a bound |
-| | thousands of groups delay another's error | Mended for [waiting groups](tenants-waiting-groups-take-the-packet-thread.md) and for [crowds of operations](many-waiting-messages-delay-another-job.md) |
+| | thousands of groups delay another's error | Mended for [forgotten outcomes](tenants-groups-push-out-anothers-outcome.md), for [waiting groups](tenants-waiting-groups-take-the-packet-thread.md) and for [crowds of operations](many-waiting-messages-delay-another-job.md) |
 | C12 | old news after a restart | [Mended](wrong-clock-admits-a-replay.md), but for a reboot |
 | | a flood of the controller's port | [Mended](flood-keeps-out-control-messages.md), from any address. An eavesdropper's is C1 |
 | | the operator's client exhausts memory | Nothing to keep apart: it is the daemon's own user or root, and can kill the daemon |

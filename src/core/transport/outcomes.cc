@@ -5,7 +5,8 @@
 namespace weft {
 namespace {
 
-constexpr size_t kMostGroups = 8192;
+constexpr size_t kMostGroupsOfOwner = 8192;
+constexpr size_t kMostGroups = 4 * kMostGroupsOfOwner;
 constexpr size_t kMostRunsPerGroup = 1 << 16;
 constexpr size_t kMostIncarnationsPerGroup = 2048;  // Twice the ranks that a host can have.
 
@@ -16,16 +17,36 @@ constexpr size_t kLeastBytesToHalve = 2048;
 
 }  // namespace
 
-Outcomes::Group& Outcomes::touch(GroupId id) {
-  if (!kept_.contains(id)) by_use_.renew(id);
-  if (by_use_.size() > kMostGroups) forget(by_use_.oldest());
-  return groups_[id];
+Outcomes::Group& Outcomes::touch(GroupId id, UserId user, bool has_succeeded) {
+  Group& group = groups_[id];
+  const Owner owner{user != kOperator ? user : group.owner.first,
+                    has_succeeded || group.owner.second};
+  if (owner != group.owner) unlist(id, std::exchange(group.owner, owner));
+  if (kept_.contains(id)) return group;
+  const auto* largest = &by_use_[owner];
+  by_use_[owner].renew(id);
+  if (largest->size() > kMostGroupsOfOwner) {
+    forget(largest->oldest());
+  } else if (groups_.size() > kMostGroups + kept_.size()) {
+    for (const auto& [other, listed] : by_use_) {
+      if (listed.size() > largest->size()) largest = &listed;
+    }
+    if (largest->oldest() != id) forget(largest->oldest());
+  }
+  return group;
+}
+
+void Outcomes::unlist(GroupId id, Owner owner) {
+  const auto listed = by_use_.find(owner);
+  if (listed == by_use_.end()) return;
+  listed->second.take(id);
+  if (listed->second.size() == 0) by_use_.erase(listed);
 }
 
 void Outcomes::keep(GroupId group, bool is_kept) {
   if (is_kept) {
     kept_.insert(group);
-    by_use_.take(group);
+    if (groups_.contains(group)) unlist(group, groups_[group].owner);
   } else {
     kept_.erase(group);
     if (groups_.contains(group)) touch(group);
@@ -34,7 +55,7 @@ void Outcomes::keep(GroupId group, bool is_kept) {
 
 void Outcomes::record_success(GroupId group, Incarnation incarnation, Sequence first, Sequence last,
                               UserId user) {
-  auto& by_incarnation = touch(group).succeeded;
+  auto& by_incarnation = touch(group, user, /*has_succeeded=*/true).succeeded;
   if (by_incarnation.size() == kMostIncarnationsPerGroup && !by_incarnation.contains(incarnation)) {
     return;
   }
@@ -73,15 +94,15 @@ void Outcomes::keep_within_share(UserId user) {
 }
 
 void Outcomes::record_failure(GroupId group, const Error& error, UserId user) {
-  Group& failed = touch(group);
+  Group& failed = touch(group, user);
   failed.failure = error;
   failed.user = user;
 }
 
 void Outcomes::forget(GroupId group) {
-  by_use_.take(group);
   const auto gone = groups_.extract(group);
   if (!gone) return;
+  unlist(group, gone.mapped().owner);
   for (auto& [incarnation, successes] : gone.mapped().succeeded) {
     charge(group, incarnation, successes, 0);
   }

@@ -12,8 +12,8 @@
 namespace weft {
 
 // How operations ended here, kept after they are gone, for the peer who missed the last
-// acknowledgement or the news of a failure. When it is full the group unused for longest is
-// forgotten, which can turn an answer into a timeout but never into a wrong one.
+// acknowledgement or the news of a failure. Of a user that has too many groups, the one unused
+// for longest is forgotten, which can turn an answer into a timeout but never into a wrong one.
 //
 // A tenant's successes have a share of memory. Beyond it the group of its that has the most forgets
 // its older half, so a quiet group loses nothing to a busy one.
@@ -49,20 +49,26 @@ class Outcomes {
     std::set<std::tuple<int, GroupId, Incarnation>> by_size;
   };
 
+  // A user's groups with successes, or those without. A peer's news of a failure names no user, so
+  // any tenant can add to the operator's of the second kind.
+  using Owner = std::pair<UserId, bool>;
+
   struct Group {
+    Owner owner;
     std::map<Incarnation, Successes> succeeded;
     std::optional<Error> failure;
     UserId user = kOperator;  // Who pays for telling peers of the failure.
   };
 
-  Group& touch(GroupId id);
+  Group& touch(GroupId id, UserId user = kOperator, bool has_succeeded = false);
+  void unlist(GroupId id, Owner owner);
   void charge(GroupId group, Incarnation incarnation, Successes& successes, size_t bytes);
   void keep_within_share(UserId user);
 
   size_t bytes_of_tenant_;
   std::map<UserId, Tenant> tenants_;
   std::map<GroupId, Group> groups_;
-  LruMap<GroupId, std::monostate> by_use_;  // Those that are not kept.
+  std::map<Owner, LruMap<GroupId, std::monostate>> by_use_;  // Those that are not kept.
   std::set<GroupId> kept_;
 };
 

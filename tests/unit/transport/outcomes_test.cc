@@ -98,6 +98,28 @@ TEST(Outcomes, ATenantsBusyGroupsForgetTheirOldestAndNobodyElseLosesAny) {
   EXPECT_EQ(count_known(103, 5000), 5000) << "the share has come back";
 }
 
+TEST(Outcomes, NoNumberOfTenantsGroupsPushesOutAnothers) {
+  constexpr GroupId kMany = 100'000;
+  const Error error{ErrorCode::kAborted, "aborted"};
+  Outcomes outcomes;
+  outcomes.record_success(0, 9, 0, 0);
+  outcomes.record_success(1, 9, 0, 0, kTenant - 1);
+  outcomes.record_failure(2, error, kTenant - 1);
+  size_t known = 0;
+  for (GroupId group = 3; group < kMany; ++group) {
+    outcomes.record_success(group, 9, 0, 0, kTenant + group % 10);
+    outcomes.record_failure(kMany + group, error, kTenant);
+    outcomes.record_failure(2 * kMany + group, error);  // As from another host.
+  }
+  for (GroupId group = 0; group < 3 * kMany; ++group) {
+    if (outcomes.succeeded_for({group, 0}) || outcomes.failure_of(group) != nullptr) ++known;
+  }
+  EXPECT_TRUE(outcomes.succeeded_for({0, 0}));
+  EXPECT_TRUE(outcomes.succeeded_for({1, 0}));
+  EXPECT_NE(outcomes.failure_of(2), nullptr);
+  EXPECT_LE(known, 32'768);
+}
+
 TEST(Outcomes, ATenantsShareBoundsItsIncarnationsToo) {
   Outcomes outcomes(kSmallShare);
   size_t known = 0;
