@@ -13,4 +13,5 @@ A leader that knows of another refuses drains and cablings. The command still as
 
 **Tests.** `test_two_leaders_are_named_and_given_no_order` and `test_the_api_and_the_command_name_a_dead_standby_alike`, in `tests/system/test_wrong_files.py`. Both fail without the mend.
 
-**What is left.** An outside test found that a leader takes 1.1 to 1.6 s to stop with one hung standby, and 5.4 s with three, against 0.1 s. `~StandbyWatch` waits for its thread, which asks them in turn, before the lease is given up. No mend has been tried.
+**What that mend broke.** An outside test found that a handover took up to 2 s longer for each hung standby. The thread that asks them was joined before the lease was given up. A leader that stops now gives up the lease first, and only its process lingers.
+`test_a_leader_that_stops_hands_over_before_its_hung_standbys_answer`, in `tests/system/test_controller.py`, fails without that.

@@ -108,9 +108,15 @@ void ControllerDriver::follow_keys() {
 }
 
 ControllerDriver::~ControllerDriver() {
+  stop();
+}
+
+void ControllerDriver::stop() {
   if (!thread_.joinable()) return;
   loop_.post([this] { loop_.stop(); });
   thread_.join();
+  const std::scoped_lock lock(mutex_);
+  if (store_) store_->release();
 }
 
 void ControllerDriver::visit(const std::function<void(Controller&, Instant)>& visitor) {

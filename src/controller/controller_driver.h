@@ -20,6 +20,9 @@ class ControllerDriver {
   static Result<std::unique_ptr<ControllerDriver>> start(const Cluster& cluster, NodeId self);
   ~ControllerDriver();
 
+  // Gives up the lead at once and for good. It can still be visited.
+  void stop();
+
   // Calls `visitor` while holding the controller's lock.
   void visit(const std::function<void(Controller&, Instant now)>& visitor);
 

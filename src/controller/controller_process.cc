@@ -27,8 +27,12 @@ Status run_controller(const Cluster& cluster, NodeId self) {
 
   OperatorApi api(**driver);
   RequestChecker checker(*FabricKey::parse(*token), self, !cluster.plan().is_shared);
-  const http::Server server(loop, std::move(*listener), make_routes(api, checker));
-  loop.run();
+  {
+    const http::Server server(loop, std::move(*listener), make_routes(api, checker));
+    loop.run();
+  }
+  // The API may be asking a standby that hangs, and the handover must not wait for that.
+  (*driver)->stop();
   return {};
 }
 

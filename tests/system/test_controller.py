@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import socket
+import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
@@ -140,6 +141,18 @@ def test_a_standby_takes_over_and_the_paused_leader_is_fenced_off(etcd, make_fab
         job.advance()
     assert status["controller"]["name"] == old["name"]
     assert status["drains"] == ["spine0", "spine1"]
+
+
+def test_a_leader_that_stops_hands_over_before_its_hung_standbys_answer(etcd, make_fabric) -> None:
+    fabric = make_fabric("--controllers", 4, "--etcd", etcd.url)
+    leader = status_of(fabric)["controller"]["name"]
+    for standby in {"controller", "controller1", "controller2", "controller3"} - {leader}:
+        fabric.run("fault", "pause", standby)
+    time.sleep(1.2)  # It asks them every second, and waits two for each.
+    process = fabric.pid(leader)
+    os.kill(process, signal.SIGTERM)
+    wait_for(lambda: "ID" not in request(f"{etcd.url}/v3/lease/leases", b"{}")[1], "the end of its lease")
+    assert fabric.pid(leader) == process
 
 
 def test_etcd_refuses_a_leader_who_does_not_know_that_it_was_replaced(etcd, make_fabric):
