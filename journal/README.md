@@ -697,7 +697,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A small call can time out if few hosts reach both of two that have parted](forwarder-is-drawn-blindly.md)
 - [A small call times out if a host's port heals just as its other one dies](stale-verdict-stops-forwarding.md)
 - [A receive that overtook in a large transposed matrix timed out](overtaking-in-a-transposed-matrix-times-out.md)
-- [A controller with a smaller cabling takes a wrong `salt` for everyone's](smaller-cabling-excuses-a-wrong-salt.md)
+- [A controller with a smaller cabling took a wrong `salt` for everyone's](smaller-cabling-excuses-a-wrong-salt.md)
 - [A path with a long queue is reported as passing no data](long-queue-is-named-as-stuck.md)
 - [Barriers time out if two hosts are parted in one direction only](hosts-parted-one-way.md)
 - [A lone sender votes out a sound rack, and goes on alone](lone-sender-votes-out-a-rack.md)

@@ -22,4 +22,21 @@ A host that goes back to a fabric which it has left doubts even if its key has c
 
 **Reproducer and tests.** `test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it`, in `tests/system/test_wrong_files.py`, and `test_hosts_do_not_return_to_an_earlier_fabric_on_the_word_of_its_record`. Without the mend its third send exits 0.
 
-**What is left.** After a deliberate return, the controller goes by the earlier record's cabling, so hosts wait for one that has been removed since.
+## A host that has been removed since
+
+After a deliberate return, the controller goes by the earlier record's cabling, so hosts waited for one that had been removed since. `weft status` now [asks for the newer cabling](smaller-cabling-excuses-a-wrong-salt.md) to be applied, which ends the wait.
+Applying it unasked would pass over the checks of `apply`. The test is `test_a_return_to_an_earlier_salt_needs_no_host_that_has_been_removed`.
+
+## Hosts with new disks
+
+An outside test gave the earlier salt to the controller and to two hosts with empty disks, which doubt nothing. They served, and a confirmed file vanished when the salt was mended.
+
+A record alone no longer shows that a fabric lives: some host must show its copy. Until then a controller that last ran with another salt waits for every host, but for those that its own newer cabling drops.
+Any other, such as a restored one, waits if a host is ready to join while another runs with a different salt. A standby keeps its note of the change until it leads, which costs nothing once a host has a copy.
+
+The test is `test_hosts_with_new_disks_bring_back_no_earlier_fabric`, which fails without the mend. Machines that are all restored whole, disks and salt, see just what they would if the others' salt were wrong, and no rule can stop them.
+
+## A state directory on a new machine
+
+The same outside test restored a state directory alone, beside the salt that `weft init` drew. Its files were set aside at once, since the mark that tells a new `weft init` from an old salt lay outside it. It now lies inside too.
+`test_a_state_directory_on_a_new_machine_doubts_the_first_salt` fails without that.

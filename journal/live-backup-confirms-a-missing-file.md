@@ -7,22 +7,26 @@ After the restore, sending it again exited 0, with no file under the name, or an
 
 **Cause.** A record of a delivery is believed without its file, since an application may have consumed that. Only the daemon's order of writes makes that true, and a copy does not keep it.
 
-**Mend.** `src/daemon/restored_receipts.cc`. A daemon tells that it starts in a copy by a mark that was born after it was last modified. Copies keep each folder's time, read before the folder's contents.
-So a record is sound if some folder above its file was modified after it. Any other must have its very bytes under the name, or becomes *in doubt*, which is an error that asks for a new identity.
-A daemon that stops touches `received/` and `users/`, so a later copy doubts nothing. No format changes, and backups of 0.4.0 are checked too.
+**Mend.** `src/daemon/restored_receipts.cc`. A daemon tells that it starts in a copy by a mark that holds its own inode and time of birth. There a receipt stands only on one of three proofs:
+
+- Its very bytes are under the name.
+- The copy was begun after a clean stop that followed the receipt. A daemon that stops makes `stopped-TIME` in the state directory, which tools list before they read anything in it. It gives that directory and `received/` the same time, which rules out a copy in pieces with the stop in between. `weft down` kills its daemons, and does this for them.
+- A folder above its file was modified after the receipt, and no later than the original is known to have run. Copies read a folder's time before its contents. The receipt's time, and so that bound, are inside the records.
+
+Any other becomes *in doubt*, which is an error that asks for a new identity.
+
+**What failed.** A first mend took all times from the files. An outside test of restores broke it three ways. `rsync` takes a record's time as it lists, and its bytes later. A change in a restored `received/` passed for a copied time after `chown -R` or a second copy.
+And without that second step, such a change put all consumed files in doubt, even after a clean stop. Records of 0.4.0 hold no time, and are still judged that way for their last day.
 
 **Not chosen.** Forgetting such a record would deliver twice a file that was consumed at once. Doubting every record without a file would fail retries after any move of a disk.
 
-**Cost.** The first start in a copy reads the last day's records, and hashes the files that came last into their folders, before it handles any file.
-A file that was consumed or replaced before its record was written, or with `tar` in the same second, is in doubt after a restore, unless its folder changed or its daemon stopped later.
-A copy that takes over a day, or keeps no times, is beyond this check.
+**Cost.** One optional field in a receipt, which earlier releases pass over. The first start in a copy reads the last day's records, and hashes the files that have no other proof, before it handles any file. And the needless doubts below.
 
-**Reproducer and test.** `tests/system/test_live_backups.py`. Without the mend each case of its first test gets "saved".
+**Reproducer and test.** `tests/system/test_live_backups.py`. Without a mend each case of its first test gets "saved". With the first mend, cases of `test_no_times_of_files_make_a_restored_receiver_confirm_a_missed_file` do, and the touched cases of `test_a_stopped_receiver_is_moved_without_a_doubt` fail.
 
 ## What is left
 
-An outside test of restores found that files' times are too weak a proof. No mend has been tried for these. Their scripts, in `tests/open_bugs`, are expected to fail.
-
-- **`rsync` takes a record's time as it lists, and its bytes later.** A file that is saved in between is missed, yet its record looks older than its folder if another file arrived before the listing (`rsync_backup_confirms_a_missing_file.py`). The time of saving belongs inside the record.
-- **A change in a restored `received/` passes for a copied time** once `chown -R` or a second copy has moved the records' times of change past it. A missed file is then called saved (`live_backup_confirms_a_missing_file.py`).
-- **Without that second step, such a change erases the only evidence.** All files that were consumed in the last day are then in doubt, even in the copy of a stopped daemon (`touched_copy_doubts_consumed_files.py`). So are they at the upgrade of a directory that was moved under 0.4.0. A stamp file that a stopping daemon writes would keep that time.
+- **Needless doubts** (`tests/open_bugs/live_copy_doubts_consumed_files.py`). Take a daemon that saves a file and is killed, a consumer that takes it, and a copy. Then a backup that misses the file, is restored, loses another to a consumer, and is copied on. Both leave the same bytes and times, so one must be answered wrongly, and the doubt is the safe answer.
+  It covers all the day's consumed files of that folder, since a folder has only one time.
+- **A copy in pieces that keeps no times,** with a clean stop in between, passes for a stopped daemon's. Copy the directory whole.
+- **A backup that takes over a day** (`days_long_backup_confirms_a_missing_file.py`) can hold the receipt in the archive, whose entries have neither a name nor a time to check.

@@ -12,4 +12,7 @@
 
 **Reproducer and test.** `test_a_send_that_is_lost_while_its_host_doubts_its_salt_is_reported`, in `tests/system/test_wrong_files.py`. Without the mend the send is never listed.
 
-**What is left.** Sends to a host that doubts just time out, and do not say why. Under a controller of 0.4.0, which cannot end a doubt, it lasts while `weft status` exits with 0. No mend has been tried.
+**Sends to such a host** timed out and blamed its disk. Its answers now carry the reason, in one optional field, and a send, a question or a cancellation gives it. They still wait out their timeout, since the doubt may end.
+`test_a_send_to_a_host_that_doubts_its_salt_says_so` fails without that.
+
+**What is left.** A controller of 0.4.0 can neither end a doubt nor read of one, so `weft status` exits with 0 under it. Upgrade the controller before you change the salt. A script would need that release's programs.

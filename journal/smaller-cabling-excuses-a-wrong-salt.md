@@ -1,10 +1,12 @@
-# A controller with a smaller cabling takes a wrong `salt` for everyone's
+# A controller with a smaller cabling took a wrong `salt` for everyone's
 
-**Open.** An outside test of the operator's tools found it. It breaks P41. A fabric of two hosts had grown to four. The controller and the first two then restarted with a wrong salt: a new one, while the controller had its old `cabling.toml`, or the one from before the growth.
+**Found by** an outside test of the operator's tools. It breaks P41. A fabric of two hosts had grown to four. The controller and the first two then restarted with a wrong salt: a new one, while the controller had its old `cabling.toml`, or the one from before the growth.
 Saved files left `received/`, and a send exited with 0 whose file was gone once the salt was mended.
 
 **Cause.** A host that doubts its salt [waits only for the hosts of the cabling in force](new-salt-waits-for-a-removed-host.md), and takes that cabling from the very controller that it doubts.
 
-**No mend has been tried.** A host could also wait for those that its own file lists and that run with another salt.
+**Mend.** A host that doubts names the newest cabling that it knows, from its files or from the path set that it last ran with. A controller whose own is older bears out no host's salt, and `weft status` asks for `weft cabling apply`. After that the roll covers the added hosts.
 
-**Test.** `tests/open_bugs/smaller_cabling_excuses_a_wrong_salt.py` is expected to fail.
+**Cost.** One optional field, sent only during a doubt. A deliberate change of salt needs the newest cabling in force.
+
+**Test.** `test_a_controller_with_an_older_cabling_bears_out_no_salt`, in `tests/system/test_wrong_files.py`, with and without the new `cabling.toml` on the hosts. Both fail without the mend.

@@ -358,8 +358,8 @@ class Claim {
   bool keeps_intents_ = false;
 };
 
-// The node's directory has a copy of the state directory's mark, and says under which key it was
-// made.
+// The node's directory has a copy of the state directory's mark. Both say under which key it was
+// made, since either may be restored without the other.
 Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_owner,
                    const AwaitFabric& await_fabric) {
   const fs::path state = cluster.state_directory(node);
@@ -379,10 +379,10 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
 
   // Only `weft init` makes a new key, and a salt with its id. A key alone may have been replaced
   // long ago, under the running node, so it does not vouch for a fabric that this node has left.
-  const bool may_be_mistaken =
-      cluster.salts_id() != cluster.plan().id ||
-      fs::exists(state / kOthersFolder / cluster.fabric_name()) ||
-      fabrics_marked_in(beside, kLastKey) == std::vector{name_of_key(*keys)};
+  const bool may_be_mistaken = cluster.salts_id() != cluster.plan().id ||
+                               fs::exists(state / kOthersFolder / cluster.fabric_name()) ||
+                               fs::exists(mark_of(beside, name_of_key(*keys), kLastKey)) ||
+                               fs::exists(mark_of(state, name_of_key(*keys), kLastKey));
   Claim folder(cluster, state, kRecords, kDeliveries);
   const auto may_take_over = [&]() -> Status {
     if (!may_be_mistaken) return {};
@@ -412,6 +412,7 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
   if (claimed && has_name) {  // On a disk that is full or failing, the node runs without the copy.
     make_only_mark(beside, kLastFabric, cluster.fabric_name());
     make_only_mark(beside, kLastKey, name_of_key(*keys));
+    make_only_mark(state, kLastKey, name_of_key(*keys));
     if (last != std::vector{cluster.fabric_name()}) try_to_sync(beside);
   }
   return claimed;

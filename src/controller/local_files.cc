@@ -42,7 +42,7 @@ class StoreWithFiles final : public ControlStore {
         has_salt_of_other_id_(!cluster.plan().id.empty() && cluster.plan().id != salts_id_),
         mark_of_change_(mark_of_change(cluster, self, keys)) {}
 
-  // A standby saves nothing, and its mark must not outlive the leader's.
+  // A standby saves nothing, and its mark of a new fabric must not outlive the leader's.
   Result<Duration> claim() override {
     Result<Duration> lease = store_->claim();
     if (lease && may_be_marked_) {
@@ -60,13 +60,15 @@ class StoreWithFiles final : public ControlStore {
   }
 
   Doubt doubt_of_identity() const override {
-    if (has_changed_fabric_ || (has_salt_of_other_id_ && !is_new_)) return Doubt::kStrong;
+    if (has_changed_fabric_) return Doubt::kChanged;
+    if (has_salt_of_other_id_ && !is_new_) return Doubt::kStrong;
     return has_salt_of_other_id_ ? Doubt::kIfContested : Doubt::kNone;
   }
 
   Status save(const std::string& record) override {
     Status saved = store_->save(record);
     if (saved && may_be_marked_) unmark();
+    if (saved && std::exchange(has_changed_fabric_, false)) unlink(mark_of_change_.c_str());
     return saved;
   }
 
@@ -101,7 +103,6 @@ class StoreWithFiles final : public ControlStore {
   }
 
   void unmark() {
-    if (std::exchange(has_changed_fabric_, false)) unlink(mark_of_change_.c_str());
     std::error_code tried_again_at_next_save;
     std::filesystem::remove(mark_, tried_again_at_next_save);
     may_be_marked_ = static_cast<bool>(tried_again_at_next_save);
@@ -119,7 +120,7 @@ class StoreWithFiles final : public ControlStore {
   bool is_new_ = false;  // As of the last load().
 
   // The mark may be on a shared disk that hangs, so a lease must not depend on looking for it.
-  bool may_be_marked_ = has_changed_fabric_ || has_mark();
+  bool may_be_marked_ = has_mark();
 };
 
 }  // namespace

@@ -4,9 +4,11 @@
 
 namespace weft {
 
-AwaitFabric Joining::waiter() {
-  return [is_awaited = is_awaited_, joining = joined_.get_future().share()] {
-    *is_awaited = true;
+AwaitFabric Joining::waiter(std::function<CablingVersion()> read_cabling) {
+  return [question = question_, read_cabling = std::move(read_cabling),
+          joining = joined_.get_future().share()] {
+    if (!question->is_asked) question->stored = read_cabling();
+    question->is_asked = true;
     try {
       joining.get();
       return true;
@@ -17,8 +19,8 @@ AwaitFabric Joining::waiter() {
 }
 
 bool Joining::advance(Host& host, Instant now) {
-  if (!*is_awaited_) return false;
-  if (!std::exchange(has_asked_, true)) host.doubt_fabric(now);
+  if (!question_->is_asked) return false;
+  if (!std::exchange(has_asked_, true)) host.doubt_fabric(question_->stored, now);
   if (host.doubts_fabric()) return false;
   joined_.set_value();
   return true;

@@ -14,14 +14,19 @@ class Host;
 class Joining {
  public:
   // To be called once. The result is for the disk's thread, and gives false once this object has
-  // gone.
-  AwaitFabric waiter();
+  // gone. `read_cabling` gives the one on that disk.
+  AwaitFabric waiter(std::function<CablingVersion()> read_cabling);
 
   // Returns whether the disk has asked and been answered, after which it must not be called.
   bool advance(Host& host, Instant now);
 
  private:
-  std::shared_ptr<std::atomic<bool>> is_awaited_ = std::make_shared<std::atomic<bool>>(false);
+  struct Question {
+    std::atomic<bool> is_asked = false;
+    CablingVersion stored;  // Written before that is set.
+  };
+
+  std::shared_ptr<Question> question_ = std::make_shared<Question>();
   bool has_asked_ = false;
   std::promise<void> joined_;
 };

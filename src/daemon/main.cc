@@ -85,7 +85,7 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
 
   while (!loop.is_stopped()) loop.run_once((*daemon)->poll());
   if (outcome) (*daemon)->prepare_to_end();
-  stamp_received_folders(*disk->disk, cluster.state_directory(self));
+  note_clean_stop(*disk->disk, cluster.state_directory(self));
   return outcome;
 }
 

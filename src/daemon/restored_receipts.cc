@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <map>
+#include <set>
 
+#include "config/text_file.h"
 #include "core/base/text.h"
 #include "core/files/receiver_jobs.h"
 #include "io/clock.h"
@@ -19,16 +21,24 @@ namespace {
 namespace fs = std::filesystem;
 using Journal = files::ReceiverJournal;
 
-// An empty file that is never written, so only a copy of it is born after it was last modified.
+// It holds its own identity, which no copy of it has.
 constexpr char kMark[] = "not-a-copy";
+
+// With the time at which a daemon stopped, this names an empty file in the state directory and one
+// beside the records. Tools list a folder before they read anything in it, so a copy that has the
+// first was begun after that stop. The second goes where the records go.
+constexpr std::string_view kStopped = "stopped-";
 
 constexpr size_t kRecordsInAPart = 1024;
 
 struct Times {
-  CalendarTime born;
-  CalendarTime modified;  // Copies keep this one.
+  std::optional<CalendarTime> born;  // Not every file system keeps it.
+  CalendarTime modified;             // Most copies keep this one.
   CalendarTime changed;
+  uint64_t inode = 0;
   bool is_folder = false;
+
+  CalendarTime made() const { return born.value_or(changed); }
 };
 
 std::optional<Times> times_of(const fs::path& path) {
@@ -40,30 +50,112 @@ std::optional<Times> times_of(const fs::path& path) {
   const auto read = [](statx_timestamp time) {
     return CalendarTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
   };
-  return Times{read((facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : facts.stx_ctime),
-               read(facts.stx_mtime), read(facts.stx_ctime), S_ISDIR(facts.stx_mode)};
+  return Times{
+      (facts.stx_mask & STATX_BTIME) != 0 ? std::optional(read(facts.stx_btime)) : std::nullopt,
+      read(facts.stx_mtime), read(facts.stx_ctime), facts.stx_ino, S_ISDIR(facts.stx_mode)};
 }
 
-// Those of the file that was written last. Nothing unless that is a copy.
-std::optional<Times> times_of_copied_record(const fs::path& state, TransferKey key) {
-  std::optional<Times> latest;
+std::string identity_of(const fs::path& path) {
+  const Times times = times_of(path).value_or(Times());
+  return fmt::format("{} {}", times.inode,
+                     times.born.value_or(CalendarTime()).time_since_epoch().count());
+}
+
+std::vector<fs::path> stop_marks_in(const fs::path& folder) {
+  std::vector<fs::path> marks;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::end(entry);
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with(kStopped) &&
+        name.find_first_not_of("0123456789", kStopped.size()) == std::string::npos) {
+      marks.push_back(entry->path());
+    }
+  }
+  return marks;
+}
+
+struct Receipt {
+  TransferKey key;
+  DurableValue::Found record;
+  Journal journal;
+  Times times;  // Of the record's file that was written last.
+
+  bool is_dated() const { return journal.saved_at() != 0; }
+  CalendarTime saved_at() const {
+    return is_dated() ? CalendarTime(std::chrono::nanoseconds(journal.saved_at())) : times.modified;
+  }
+};
+
+// What the original's daemons wrote down, and so nothing that was done to a copy can have changed.
+struct History {
+  CalendarTime stopped_at;
+  CalendarTime last_ran_at;
+  bool was_copied_after_stop = false;
+};
+
+bool is_stamped(const fs::path& path, CalendarTime stopped_at) {
+  const CalendarTime modified = times_of(path).value_or(Times()).modified;
+  return modified == stopped_at ||
+         modified == std::chrono::floor<std::chrono::seconds>(stopped_at);  // As by tar.
+}
+
+// A copy may have been taken piece by piece, with the stop in between. One that keeps times shows
+// that it was not by the state directory's own, which no application changes.
+History read_last_stop(const fs::path& state) {
+  History history;
+  for (const fs::path& mark : stop_marks_in(state)) {
+    const CalendarTime time(
+        std::chrono::nanoseconds(strtoll(mark.filename().c_str() + kStopped.size(), nullptr, 10)));
+    if (time < history.stopped_at || !times_of(state / kTransfersFolder / mark.filename())) {
+      continue;
+    }
+    history = {time, time, is_stamped(state / ".", time) || !is_stamped(mark, time)};
+  }
+  return history;
+}
+
+// Nothing unless the record is a copy, and says "saved". Notes its time in either case.
+std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path& state,
+                                           TransferKey key, History& history) {
+  const Result<StoredTransfer> found = load_transfer(directory, key);
+  if (!found) return std::nullopt;  // What cannot be read confirms nothing.
+  Receipt receipt{key, found->record};
+  if (!receipt.journal.ParseFromString(found->record.value.value_or("")) ||
+      receipt.journal.outcome() != Journal::SAVED) {
+    return std::nullopt;
+  }
+  // An original has one of its files from before the rename, whatever a copy does to their times.
+  bool is_born_late = receipt.is_dated();
   for (const int slot : {0, 1}) {
     const std::optional<Times> times =
         times_of(state / DurableValue::file_name(record_path(key), slot));
-    if (times && (!latest || times->modified > latest->modified)) latest = times;
+    if (!times) continue;
+    is_born_late &= times->born > receipt.saved_at();
+    if (times->modified >= receipt.times.modified) receipt.times = *times;
   }
-  return latest && latest->born > latest->modified ? latest : std::nullopt;
+  if (receipt.is_dated()) history.last_ran_at = std::max(history.last_ran_at, receipt.saved_at());
+  if (!is_born_late && receipt.times.made() <= receipt.times.modified) return std::nullopt;
+  return receipt;
 }
 
-// Tools read a folder's time before anything inside it. If that time is later than the record, the
-// copy has seen the file or what an application did with it. One since the restore shows nothing.
-bool was_listed_after(const fs::path& state, const std::string& name, const Times& record) {
+// Tools read a folder's time before anything inside it. If that is later than the receipt, the copy
+// has seen the file or what an application did with it. But a time after the original last ran may
+// be that of a change in the copy. Receipts of 0.4.0 do not say when that was.
+bool was_listed_after(const fs::path& state, const Receipt& receipt, const History& history) {
   fs::path reached = state;
-  for (const fs::path& part : fs::path(received_path(name)).parent_path()) {
+  const bool has_stopped = receipt.saved_at() < history.stopped_at;
+  for (const fs::path& part :
+       fs::path(received_path(receipt.journal.manifest().name())).parent_path()) {
     const std::optional<Times> folder = times_of(reached /= part);
     if (!folder || !folder->is_folder) break;
-    const bool has_copied_time = folder->modified < std::max(record.changed, folder->born);
-    if (record.modified < folder->modified && has_copied_time) return true;
+    if (has_stopped && (history.was_copied_after_stop || is_stamped(reached, history.stopped_at))) {
+      return true;
+    }
+    const bool has_originals_time =
+        folder->modified < std::max(receipt.times.changed, folder->made()) &&
+        (!receipt.is_dated() || folder->modified <= history.last_ran_at);
+    if (receipt.saved_at() < folder->modified && has_originals_time) return true;
   }
   return false;
 }
@@ -76,36 +168,27 @@ Result<Value> finish(DiskTaskOf<Value> task) {
   }
 }
 
-struct Receipt {
-  TransferKey key;
-  DurableValue::Found record;
-  Journal journal;
-};
-
 // Those whose delivery may have come too late for the copy of its folder.
 Result<std::vector<Receipt>> find_late_receipts(Directory& directory, const fs::path& state) {
-  std::map<TransferKey, Receipt> late;
+  History history = read_last_stop(state);
+  std::set<TransferKey> seen;
+  std::vector<Receipt> receipts;
   const Listing listing = directory.browse(kRecordsFolder);
   for (bool has_more = true; has_more;) {
     const std::vector<std::string> names = listing(kRecordsInAPart);
     has_more = names.size() == kRecordsInAPart;
     for (const std::string& name : names) {
       const std::optional<TransferKey> key = key_of_file(name);
-      const std::optional<Times> times = key ? times_of_copied_record(state, *key) : std::nullopt;
-      if (!times) continue;
-      const Result<StoredTransfer> found = load_transfer(directory, *key);
-      if (!found) continue;  // What cannot be read confirms nothing.
-      Journal journal;
-      if (journal.ParseFromString(found->record.value.value_or("")) &&
-          journal.outcome() == Journal::SAVED &&
-          !was_listed_after(state, journal.manifest().name(), *times)) {
-        late[*key] = {*key, found->record, journal};
+      if (!key || !seen.insert(*key).second) continue;
+      std::optional<Receipt> receipt = read_copied_receipt(directory, state, *key, history);
+      if (receipt && !was_listed_after(state, *receipt, history)) {
+        receipts.push_back(std::move(*receipt));
       }
     }
   }
-  std::vector<Receipt> receipts;
-  receipts.reserve(late.size());
-  for (auto& [key, receipt] : late) receipts.push_back(std::move(receipt));
+  // The later receipts may have vouched for more.
+  std::erase_if(receipts,
+                [&](const Receipt& receipt) { return was_listed_after(state, receipt, history); });
   return receipts;
 }
 
@@ -151,27 +234,50 @@ Status check_receipts(const fs::path& state) {
 
 }  // namespace
 
-void stamp_received_folders(Disk& disk, const fs::path& state) {
+// A mark that is lost only puts more files in doubt, so nothing here is synced or reported.
+void mark_as_stopped(const fs::path& state) {
+  if (!times_of(state / kRecordsFolder)) return;
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  const auto stamp = [now](const fs::path& path) {
+    const timespec times[] = {now, now};
+    utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW);
+  };
+  stamp(state / kReceivedFolder);
+  stamp(state / kTenantsFolder);
+  const std::string name = fmt::format("{}{}{:09}", kStopped, now.tv_sec, now.tv_nsec);
+  for (const fs::path& folder : {state / kTransfersFolder, state}) {
+    for (const fs::path& earlier : stop_marks_in(folder)) unlink(earlier.c_str());
+    mknod((folder / name).c_str(), S_IFREG | 0600, 0);
+    stamp(folder / name);
+  }
+  stamp(state / ".");
+}
+
+void note_clean_stop(Disk& disk, const fs::path& state) {
   std::ignore = disk.run_at_start(clock_now(), [state](Directory& directory) -> Status {
-    const Result<bool> is_usable = directory.exists(kMark);
-    if (!is_usable) return is_usable.error();
-    for (const char* folder : {kReceivedFolder, kTenantsFolder}) {
-      utimensat(AT_FDCWD, (state / folder).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
-    }
+    // That fails if the directory was refused, or its receipts could not be checked.
+    if (directory.exists(kRecordsFolder).ok()) mark_as_stopped(state);
     return {};
   });
 }
 
 // The mark lies with the records, and goes where they go.
-Status check_restored_receipts(const fs::path& state) {
+bool has_unchecked_receipts(const fs::path& state) {
   const fs::path mark = state / kTransfersFolder / kMark;
-  const std::optional<Times> marked = times_of(mark);
-  if (marked && marked->born == marked->modified) return {};
-  if (!times_of(state / kRecordsFolder)) return {};
+  const Result<std::string> text = read_text_file(mark);
+  return (!text || *text != identity_of(mark)) && times_of(state / kRecordsFolder);
+}
+
+Status check_restored_receipts(const fs::path& state) {
+  if (!has_unchecked_receipts(state)) return {};
+  const fs::path mark = state / kTransfersFolder / kMark;
   if (Status checked = check_receipts(state); !checked) return checked;
   unlink(mark.c_str());
   // On a full disk, the next start looks again.
   const Descriptor made(open(mark.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const std::string identity = identity_of(mark);
+  std::ignore = write(made.get(), identity.data(), identity.size());
   return {};
 }
 

@@ -13,6 +13,11 @@ Status check_restored_receipts(const std::filesystem::path& state);
 
 // For a daemon that stops, so that a later copy is known to have missed nothing. It waits only a
 // moment for a disk that hangs.
-void stamp_received_folders(Disk& disk, const std::filesystem::path& state);
+void note_clean_stop(Disk& disk, const std::filesystem::path& state);
+
+// The same for whoever has killed a daemon, unless its receipts have been unchecked since before it
+// started. Both block.
+void mark_as_stopped(const std::filesystem::path& state);
+bool has_unchecked_receipts(const std::filesystem::path& state);
 
 }  // namespace weft

@@ -76,24 +76,30 @@ Status share_state_directory(const fs::path& state) {
   return {};
 }
 
-}  // namespace
-
 // The host's own Disk is not open before the directory is claimed, so this takes another.
-uint64_t read_hosts_fabric_id(const fs::path& state) {
-  std::promise<uint64_t> id;
+std::string read_hosts_record(const fs::path& state) {
+  std::promise<std::string> record;
   const Result<std::unique_ptr<Disk>> disk = open_directory_disk(state);
-  if (!disk) return 0;
-  const auto reading = (*disk)->run(Instant(), [&id](Directory& directory) {
-    id.set_value(DurableControlClient::read_fabric_id(directory));
+  if (!disk) return {};
+  const auto reading = (*disk)->run(Instant(), [&record](Directory& directory) {
+    record.set_value(DurableControlClient::read_saved(directory));
     return Status();
   });
-  return id.get_future().get();
+  return record.get_future().get();
+}
+
+}  // namespace
+
+uint64_t read_hosts_fabric_id(const fs::path& state) {
+  return fabric_of_record(read_hosts_record(state));
 }
 
 Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
                               const std::function<void(const Error&)>& on_refusal) {
   Joining joining;
-  const AwaitFabric await_fabric = joining.waiter();
+  const AwaitFabric await_fabric = joining.waiter([state = cluster.state_directory(host)] {
+    return cabling_of_record(read_hosts_record(state));
+  });
   auto disk = open_directory_disk(
       cluster.state_directory(host), [&cluster, host, await_fabric, on_refusal] {
         Status prepared = prepare_state_directory(cluster, host);

@@ -18,10 +18,16 @@ def send(fabric: Fabric, step: str, name: str, status: int = 0) -> str:
     return done.stdout + done.stderr
 
 
+def stop_receiver(fabric: Fabric) -> None:
+    daemon = fabric.pid("host1")
+    os.kill(daemon, signal.SIGTERM)  # As its service does.
+    wait_for(lambda: fabric.pid("host1") != daemon, "its end")
+
+
 def copy(tool: str, entries: list[Path], to: Path) -> None:
     to.mkdir(0o700, exist_ok=True)
-    if tool == "cp":
-        subprocess.run(["cp", "-a", *entries, to], check=True)
+    if tool.startswith("cp"):
+        subprocess.run(["cp", "-r" if tool == "cp -r" else "-a", *entries, to], check=True)
     else:
         packed = subprocess.run(["tar", "c", "-C", entries[0].parent, *(entry.name for entry in entries)], check=True, capture_output=True)
         subprocess.run(["tar", "x", "-C", to], input=packed.stdout, check=True)
@@ -66,9 +72,7 @@ def test_a_copy_of_a_stopped_receiver_doubts_no_file_that_was_consumed_at_once(f
     before_its_record = min(record.stat().st_mtime_ns for record in state.glob("transfers/records/*")) - 1
     os.utime(state / "received/queue", ns=(before_its_record, before_its_record))
     time.sleep(0.05)
-    daemon = fabric.pid("host1")
-    os.kill(daemon, signal.SIGTERM)  # As its service does. `weft down` kills.
-    wait_for(lambda: fabric.pid("host1") != daemon, "its end")
+    stop_receiver(fabric)
     fabric.run("down")
     shutil.move(state, tmp_path / "old")
     copy("cp", list((tmp_path / "old").iterdir()), state)
@@ -95,3 +99,58 @@ def test_a_file_on_its_way_replaces_the_copy_of_an_older_one_and_no_other(fabric
     fabric.run("fault", "heal")
     assert sending.wait(PATIENCE) == (0 if older == "copied" else 1)
     assert fabric.received(1, "weights").read_bytes() == (newer if older == "copied" else b"step3")
+
+
+@pytest.mark.parametrize("twist", ["times come before bytes", "touched and copied on", "touched and given away", "no times", "stopped midway",
+                                   "touched after a stop midway"])
+def test_no_times_of_files_make_a_restored_receiver_confirm_a_missed_file(fabric: Fabric, tmp_path: Path, twist: str) -> None:
+    state, backup = fabric.directory / "host1/state", tmp_path / "backup"
+    send(fabric, "step1", "kept")
+    if twist == "no times":  # It has run in this directory with records, and marked it.
+        fabric.run("fault", "kill", "host1")
+        fabric.run("fault", "heal")
+    send(fabric, "step2", "taken")
+    copy("cp", [state / "received"], backup)
+    send(fabric, "step3", "missed")
+    if twist.endswith("midway"):
+        stop_receiver(fabric)
+    else:
+        fabric.run("fault", "kill", "host1")
+    fabric.run("down")
+    copy("cp", [entry for entry in state.iterdir() if entry.name != "received"], backup)
+    if twist == "times come before bytes":  # As by rsync, which listed the record while its file was on its way.
+        for record in backup.glob("transfers/records/*"):
+            os.utime(record, ns=(0, (backup / "received").stat().st_mtime_ns - 1))
+
+    shutil.rmtree(state)
+    copy("cp -r" if twist == "no times" else "cp", list(backup.iterdir()), state)
+    if twist.startswith("touched"):
+        fabric.received(1, "taken").unlink()
+        time.sleep(0.05)
+    if twist == "touched and copied on":
+        copy("cp", list(state.rename(tmp_path / "first").iterdir()), state)
+    elif twist == "touched and given away":
+        subprocess.run(["chown", "-R", str(os.getuid()), state], check=True)
+    fabric.up()
+    assert "new identity" in send(fabric, "step3", "missed", status=1)
+    send(fabric, "step1", "kept")
+
+
+@pytest.mark.parametrize("tool, is_touched, is_down", [("cp", True, False), ("tar", True, False), ("cp -r", False, False), ("tar", False, True),
+                                                       ("cp", True, True)])
+def test_a_stopped_receiver_is_moved_without_a_doubt(fabric: Fabric, tmp_path: Path, tool: str, is_touched: bool, is_down: bool) -> None:
+    state = fabric.directory / "host1/state"
+    for step in "early", "late":
+        send(fabric, step, step)
+    fabric.received(1, "early").unlink()
+    if not is_down:
+        stop_receiver(fabric)
+    fabric.run("down")
+    copy(tool, [state.rename(tmp_path / "state")], state.parent)
+    if is_touched:
+        time.sleep(0.05)
+        fabric.received(1, "late").unlink()
+    fabric.up()
+    for step in "early", "late":
+        send(fabric, step, step)
+    assert not fabric.received(1, "early").exists()

@@ -13,7 +13,7 @@ import pytest
 
 from fabrics import PATIENCE, Fabric, wait_for
 from halls import SMALL_ROOM, Hall, loopback, split_off_switches, start, stop, wait_for_hosts
-from operating import page_of, request, status_of
+from operating import page_of, request, status_of, wait_for_status
 from test_controller import etcd, run_etcd  # noqa: F401
 from test_keys_and_upgrades import NODES, Machines, machines  # noqa: F401
 from test_old_records import cables, hall  # noqa: F401
@@ -382,6 +382,53 @@ def test_an_earlier_salt_brings_its_fabric_back_only_once_every_host_has_it(mach
     assert serves(machines)
 
 
+@pytest.mark.parametrize("others_run, forgets_its_change", [(False, False), (True, False), (True, True)])
+def test_hosts_with_new_disks_bring_back_no_earlier_fabric(machines: Machines, others_run: bool, forgets_its_change: bool) -> None:
+    fabric = machines.fabric
+    earlier = (fabric.directory / "salt").read_text()
+    for step, salt in ("first", earlier), ("second", "ab" * 32):
+        restart_with_salt(machines, salt, NODES)
+        send(fabric, step)
+    for node in NODES[:3] if others_run else NODES:
+        stop(machines.processes[node])
+    for host in NODES[1:3]:
+        shutil.rmtree(fabric.directory / host)
+    if forgets_its_change:  # As if it were restored from a backup.
+        restart_with_salt(machines, earlier, ["controller"])
+        [note] = wait_for(lambda: "state=catching_up" in machines.log("controller") and list(fabric.directory.glob("controller/state/changed-to-*")), "its note")
+        stop(machines.processes["controller"])
+        note.unlink()
+    restart_with_salt(machines, earlier, NODES[:3])
+    assert not serves(machines)
+    send(fabric, "third", "500ms", status=1)
+    restart_with_salt(machines, earlier, NODES[3:])
+    send(fabric, "fourth")
+
+
+def test_a_state_directory_on_a_new_machine_doubts_the_first_salt(machines: Machines) -> None:
+    fabric = machines.fabric
+    first, host = (fabric.directory / "salt").read_text(), fabric.directory / "host1"
+    restart_with_salt(machines, "ab" * 32, NODES)
+    send(fabric, "first")
+    stop(machines.processes["host1"])
+    for mark in host.glob("state-*"):
+        mark.unlink()
+    restart_with_salt(machines, first, ["host1"])
+    wait_for(lambda: "fabric_in_doubt" in machines.log("host1") or (host / "state/other-fabrics").exists(), "its verdict")
+    assert fabric.received(1, "weights").read_text() == "first"
+
+
+def test_a_controller_whose_salt_is_mended_needs_no_dead_host(machines: Machines) -> None:
+    right = (machines.fabric.directory / "salt").read_text()
+    restart_with_salt(machines, right, NODES)
+    send(machines.fabric, "first")
+    stop(machines.processes["host3"])
+    restart_with_salt(machines, "ab" * 32, ["controller"])
+    wait_for(lambda: "state=catching_up" in machines.log("controller"), "its term")
+    restart_with_salt(machines, right, ["controller"])
+    wait_for(lambda: "state=serving" in machines.log("controller"), "its return")
+
+
 def test_hosts_do_not_return_to_an_earlier_fabric_on_the_word_of_its_record(machines: Machines, tmp_path: Path) -> None:
     fabric, controller = machines.fabric, machines.fabric.directory / "controller"
     earlier = (fabric.directory / "salt").read_text()
@@ -462,3 +509,84 @@ def test_a_new_salt_waits_for_no_host_that_has_left_the_cabling(hall: Hall) -> N
             stop(node)
         for files in hall.directory, stale:
             give_another_salt(files)
+
+
+def test_a_send_to_a_host_that_doubts_its_salt_says_so(machines: Machines) -> None:
+    fabric = machines.fabric
+    restart_with_salt(machines, (fabric.directory / "salt").read_text(), NODES)
+    send(fabric, "first")
+    stop(machines.processes["host3"])
+    for node in "controller", "host0":
+        stop(machines.processes[node])
+        shutil.rmtree(fabric.directory / node)
+    (machines.files("controller") / "new-fabric").touch()
+    restart_with_salt(machines, "ab" * 32, NODES[:4])
+    machines.wait_for_problem("mismatch", "host1", "such as host3")
+    for what in [__file__], ["--ask"]:
+        command = "send", *what, "--id", "second", "--from", "host0", "--to", "host1", "--timeout", "1s"
+        wait_for(lambda: "host1 receives no file: it last ran with another `salt`" in fabric.run(*command, status=1).stderr, "the reason")
+
+
+class Recabled:
+    """A fabric whose machine runs gpu-1 and gpu-2 throughout, and has or has had gpu-3."""
+
+    def __init__(self, hall: Hall, grows: bool) -> None:
+        self.hall, self.nodes = hall, {}
+        two = {"gpu-1": "leaf-a:swp1", "gpu-2": "leaf-b:swp1"}
+        self.plans = [cables(two), cables(two | {"gpu-3": "leaf-b:swp2"})][::1 if grows else -1]
+        hall.run("init", "--cabling", hall.write_plan(self.plans[0]), *SMALL_ROOM, "--port", 17000, loopback())
+        split_off_switches(hall)
+        self.old = hall.directory.with_name("old")
+        settings = self.old / "cluster.toml"
+        settings.write_text(settings.read_text().replace("[fabric]", f'state_root = "{hall.directory}"\n[fabric]'))
+        hall.start("start", "--machine", 0, stderr=None)
+
+    def restart(self, files: Path, *nodes: str) -> None:
+        for node in nodes:
+            if node in self.nodes:
+                stop(self.nodes[node])
+        for node in nodes:
+            self.nodes[node] = start(self.hall, "weft-controller" if node == "controller" else "weftd", node, "--fabric", files)
+
+    def wait_for_advice_to_apply(self, files: Path) -> None:
+        wait_for_status(Fabric(self.hall.program, files), lambda status: any(
+            problem["subject"] == "gpu-2" and "weft cabling apply" in problem["text"] for problem in status["problems"]), "the advice")
+
+
+@pytest.mark.parametrize("hosts_have_new_cabling", [False, True])
+def test_a_controller_with_an_older_cabling_bears_out_no_salt(hall: Hall, hosts_have_new_cabling: bool) -> None:
+    site = Recabled(hall, grows=True)
+    site.restart(hall.directory, "controller", "gpu-1", "gpu-2")
+    wait_for_hosts(hall, 2)
+    hall.update(site.plans[1])
+    hall.apply()
+    site.restart(hall.directory, "gpu-3")
+    wait_for_hosts(hall, 3)
+    send(hall, "first", sender="gpu-1", to="gpu-2")
+
+    for files in hall.directory, site.old:
+        give_another_salt(files)
+    site.restart(site.old, "controller")
+    site.restart(hall.directory if hosts_have_new_cabling else site.old, "gpu-1", "gpu-2")
+    site.wait_for_advice_to_apply(site.old)
+    send(hall, "second", "500ms", status=1, sender="gpu-1", to="gpu-2")
+    assert (hall.directory / "gpu-2/state/received/weights").read_text() == "first"
+
+
+def test_a_return_to_an_earlier_salt_needs_no_host_that_has_been_removed(hall: Hall) -> None:
+    site, salt = Recabled(hall, grows=False), hall.directory / "salt"
+    for step, text in ("first", salt.read_text()), ("second", "ab" * 32):
+        salt.write_text(text)
+        site.restart(hall.directory, "controller", "gpu-1", "gpu-2", "gpu-3")
+        wait_for_hosts(hall, 3)
+        send(hall, step, sender="gpu-1", to="gpu-2")
+    stop(site.nodes["gpu-3"])
+    hall.update(site.plans[1])
+    hall.apply("--force")
+
+    shutil.copy(site.old / "salt", salt)
+    site.restart(hall.directory, "controller", "gpu-1", "gpu-2")
+    site.wait_for_advice_to_apply(hall.directory)
+    hall.apply("--ignore-silent")
+    send(hall, "third", sender="gpu-1", to="gpu-2", name="other")
+    assert (hall.directory / "gpu-2/state/received/weights").read_text() == "first"

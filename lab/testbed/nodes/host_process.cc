@@ -132,7 +132,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
     node.publish(host.is_ready() ? host.members() : 0, host.counters());
   } while (node.wait(deadline));
   daemon.prepare_to_end();
-  stamp_received_folders(*state->disk, cluster.state_directory(self));
+  note_clean_stop(*state->disk, cluster.state_directory(self));
   return {};
 }
 

@@ -5,9 +5,12 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
+#include <thread>
 
 #include "config/node_directory.h"
 #include "core/wire/control_codec.h"
+#include "daemon/restored_receipts.h"
 #include "daemon/udp/link_socket.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
@@ -74,6 +77,25 @@ void amend(FaultTable& table, Change change) {
   ++table.version;
   change();
   ++table.version;
+}
+
+struct StoppedHost {
+  std::filesystem::path state;
+  bool had_unchecked_receipts = false;
+};
+
+// Does for killed daemons what they do when they are stopped. A disk that hangs is left behind.
+void mark_stopped_hosts(std::vector<StoppedHost> hosts) {
+  if (hosts.empty()) return;
+  std::packaged_task<void()> task([hosts = std::move(hosts)] {
+    for (const StoppedHost& host : hosts) {
+      if (host.had_unchecked_receipts && has_unchecked_receipts(host.state)) continue;
+      mark_as_stopped(host.state);
+    }
+  });
+  const std::future<void> done = task.get_future();
+  std::thread marking(std::move(task));
+  done.wait_for(3s) == std::future_status::ready ? marking.join() : marking.detach();
 }
 
 }  // namespace
@@ -146,10 +168,15 @@ Launcher::~Launcher() {
   for (auto& [node, child] : children_) {
     if (child.process) child.process->signal(SIGKILL);
   }
+  std::vector<StoppedHost> stopped;
   for (auto& [node, child] : children_) {
+    if (child.process && node.is_host()) {
+      stopped.push_back({cluster_.state_directory(node), child.had_unchecked_receipts});
+    }
     child.process.reset();
     if (tables_ && node.is_host()) unlink(cluster_.client_socket(node.index()).c_str());
   }
+  mark_stopped_hosts(std::move(stopped));
 }
 
 Status Launcher::start_all(const std::vector<NodeId>& except) {
@@ -168,6 +195,9 @@ Status Launcher::start(NodeId node) {
   if (node.is_host() && !cluster_.topology().contains(node)) return {};
   if (Status prepared = prepare_node_directory(cluster_, node); !prepared) return prepared;
   if (Status prepared = prepare_state_directory(cluster_, node); !prepared) return prepared;
+
+  child.had_unchecked_receipts =
+      node.is_host() && has_unchecked_receipts(cluster_.state_directory(node));
 
   std::vector<std::string> arguments = {"node", node.numbered_name(), "--fabric",
                                         cluster_.directory().string()};

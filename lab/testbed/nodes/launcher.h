@@ -100,7 +100,8 @@ class Launcher {
 
  private:
   struct Child {
-    int slot = 0;  // Its index in the shared tables.
+    bool had_unchecked_receipts = false;  // When it was started.
+    int slot = 0;                         // Its index in the shared tables.
     std::optional<ChildProcess> process;
     bool paused = false;
     uint64_t verdicts_taken = 0;

@@ -104,11 +104,14 @@ void ControlClient::restore(std::string_view saved, Instant now) {
 }
 
 void ControlClient::expect_plan(std::string plan) {
-  if (config_.version != 0) return;
-  if (auto held = HeldPlan::read(std::move(plan), shape_, *plan_)) plan_ = std::move(held);
+  std::shared_ptr<const HeldPlan> held = HeldPlan::read(std::move(plan), shape_, *plan_);
+  if (!held) return;
+  known_cabling_ = held->table.version;
+  if (config_.version == 0) plan_ = std::move(held);
 }
 
-void ControlClient::doubt_fabric(Instant now) {
+void ControlClient::doubt_fabric(CablingVersion stored, Instant now) {
+  if (stored.is_after(known_cabling_)) known_cabling_ = stored;
   doubts_fabric_ = true;
   next_hello_ = now;
 }
@@ -167,6 +170,7 @@ void ControlClient::answer(const pb::Poll& poll, NodeId controller, Reporter& re
   answer.set_incarnation(incarnation_);
   answer.set_host_key(key_);
   answer.set_doubts_fabric(doubts_fabric_);
+  if (doubts_fabric_) answer.set_known_cabling(known_cabling_.bits());
   answer.set_version(config_.version);
   write_protocols(protocols_, *answer.mutable_protocols());
   answer.set_plan_digest(plan_->digest);

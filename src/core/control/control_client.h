@@ -85,7 +85,8 @@ class ControlClient {
 
   // For a host that may have a wrong `salt` or `id`. The doubt lasts until a controller has heard
   // every host under the same two. A list of members shows nothing, since it may be an old one.
-  void doubt_fabric(Instant now);
+  // `stored` is the cabling that the host last ran with, under the other two.
+  void doubt_fabric(CablingVersion stored, Instant now);
   bool doubts_fabric() const { return doubts_fabric_; }
 
  private:
@@ -132,6 +133,7 @@ class ControlClient {
   std::shared_ptr<const HeldPlan> plan_ = std::make_shared<HeldPlan>();
   bool has_changes_ = false;
   bool doubts_fabric_ = false;
+  CablingVersion known_cabling_;  // See Answer.known_cabling.
 
   FabricConfig offered_;  // Newer than `config_` while its plan is on the way.
   PlanAssembler arriving_;

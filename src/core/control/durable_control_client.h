@@ -25,10 +25,10 @@ class DurableControlClient {
     follow_loading(now);
   }
 
-  // For a job: the fabric that the saved copy names, or 0.
-  static uint64_t read_fabric_id(Directory& directory) {
+  // For a job: the saved copy. Empty if there is none that can be read.
+  static std::string read_saved(Directory& directory) {
     const Result<DurableValue::Found> found = DurableValue::read(directory, kName);
-    return found && found->value ? fabric_of_record(*found->value) : 0;
+    return found ? found->value.value_or("") : "";
   }
 
   // Both return each plane's path set if there are new ones, which must be installed at once.
@@ -44,8 +44,8 @@ class DurableControlClient {
   std::optional<ControlMessage> take_message() { return client_.take_message(); }
   void expect_plan(std::string plan) { client_.expect_plan(std::move(plan)); }
   void suggest_peer(HostId peer) { client_.suggest_peer(peer); }
-  void doubt_fabric(Instant now) {
-    client_.doubt_fabric(now);
+  void doubt_fabric(CablingVersion stored, Instant now) {
+    client_.doubt_fabric(stored, now);
     deadline_ = now;
   }
   bool doubts_fabric() const { return client_.doubts_fabric(); }

@@ -232,6 +232,11 @@ uint64_t fabric_of_record(std::string_view bytes) {
   return record ? record->fabric_id() : 0;
 }
 
+CablingVersion cabling_of_record(std::string_view bytes) {
+  const std::optional<pb::Record> record = parse_record(bytes);
+  return CablingVersion::from_bits(record ? record->config().cabling_version() : 0);
+}
+
 bool is_foreign_record(std::string_view bytes, uint64_t fabric_id) {
   const uint64_t owner = fabric_id == 0 ? 0 : fabric_of_record(bytes);
   return owner != 0 && owner != fabric_id;

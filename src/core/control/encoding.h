@@ -60,6 +60,7 @@ std::string write_record(const FabricConfig& config, const std::string& plan, ui
 std::optional<SavedRecord> read_record(std::string_view bytes, const Shape& shape);
 
 uint64_t fabric_of_record(std::string_view bytes);  // 0 if it names none.
+CablingVersion cabling_of_record(std::string_view bytes);
 
 // Whether it is known to have been left on the disk by another fabric than this.
 bool is_foreign_record(std::string_view bytes, uint64_t fabric_id);

@@ -48,14 +48,20 @@ Status check_hosts_keep_a_cable(const Topology& topology, const std::vector<Link
 // A controller that has found no trace of its fabric may have a wrong `salt` or `id`, like the
 // hosts on its machine. If it served, they would set their files aside, and accept others. A fabric
 // that is known to be new needs only to have more hosts than the other.
-Status check_is_only_fabric(const LeaderTerm& term, bool is_new_fabric, ControlStore::Doubt doubt,
-                            Instant now) {
+// Hosts that its own, newer cabling has dropped do not count, since it must serve to remove them.
+Status check_is_only_fabric(const LeaderTerm& term, const Topology& planned, bool is_new_fabric,
+                            ControlStore::Doubt doubt, Instant now) {
+  const auto is_dropped = [&](NodeId host) {
+    return planned.version().is_after(term.topology().version()) &&
+           !planned.has_same_node(term.topology(), host);
+  };
   const int64_t others = std::ranges::count_if(term.poller().hosts(), [&](NodeId host) {
     const Liveness& liveness = term.liveness(host);
-    return liveness.is_mismatched(now) && liveness.mismatch == kOfOtherFabric;
+    return liveness.is_mismatched(now) && liveness.mismatch == kOfOtherFabric && !is_dropped(host);
   });
-  const std::set<NodeId>& unheard = term.poller().yet_to_show_config();
-  if (others == 0 && doubt == ControlStore::Doubt::kStrong && !unheard.empty()) {
+  std::set<NodeId> unheard = term.poller().yet_to_show_config();
+  std::erase_if(unheard, is_dropped);
+  if (others == 0 && doubt >= ControlStore::Doubt::kStrong && !unheard.empty()) {
     return Error{
         ErrorCode::kRefused,
         fmt::format("this controller may have a wrong `salt` or `id`, so it starts no new fabric "
@@ -89,6 +95,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
       doubt_(store.doubt_of_identity()),
       telemetry_period_(telemetry_period),
       began_(now),
+      planned_(topology),
       publisher_(settings, topology, seed, store),
       poller_(settings, self, seed, publisher_, now),
       search_(settings, self, seed, publisher_),
@@ -234,15 +241,30 @@ Instant LeaderTerm::publish_at() const {
   return std::max({next_publication_, last_heard_, is_serving() ? began_ : caught_up_at()});
 }
 
+// A record may be that of an earlier salt. Only a host's copy shows that its fabric lives on, since
+// hosts with empty disks doubt nothing.
+Status LeaderTerm::check_fabric_lives(Instant now) const {
+  if (publisher_.is_only_planned()) {
+    return check_is_only_fabric(*this, planned_, is_new_fabric_, doubt_, now);
+  }
+  if (is_serving() || poller_.copies_found() > 0) return {};
+  const bool has_changed = doubt_ == ControlStore::Doubt::kChanged;
+  const auto would_join = [this](NodeId host) {
+    const PollState& state = poller_.state_of(host);
+    return state.heard && state.doubt == PollState::Doubt::kNone;
+  };
+  if (!has_changed && std::ranges::none_of(poller_.hosts(), would_join)) return {};
+  return check_is_only_fabric(*this, planned_, /*is_new_fabric=*/false,
+                              has_changed ? doubt_ : ControlStore::Doubt::kIfContested, now);
+}
+
 // Joins are published in batches, spaced so that distributing one takes at most a third of the time
 // until the next.
 void LeaderTerm::publish(Instant now) {
   if (!is_serving()) publisher_.set_members_in_doubt(!are_members_checked());
   publisher_.set_heard_everyone(has_heard_everyone());
   // As of when this try was due, since a controller that has stalled has heard no host since.
-  last_save_ = publisher_.is_only_planned()
-                   ? check_is_only_fabric(*this, is_new_fabric_, doubt_, next_publication_)
-                   : Status();
+  last_save_ = check_fabric_lives(next_publication_);
   if (last_save_) last_save_ = publisher_.publish();
   const Duration batch =
       std::max(timing_.first_retry / 2, 3 * poller_.hosts_heard() * timing_.poll_spacing);

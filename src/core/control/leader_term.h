@@ -100,6 +100,7 @@ class LeaderTerm {
   void ask_for_reports(const std::vector<NodeId>& hosts, bool is_brief, Instant now);
   void follow_topology(Instant now);
   void follow_learnt_topology(uint64_t plan_before, Instant now);
+  Status check_fabric_lives(Instant now) const;
   Status check_serving() const;
   Status check_hosts_answer(const Topology& next, Instant now) const;
   Status check_paths_remain(const Topology& next, Instant now) const;
@@ -114,6 +115,7 @@ class LeaderTerm {
   const ControlStore::Doubt doubt_;
   const Duration telemetry_period_;
   const Instant began_;
+  const Topology planned_;  // By this machine's files.
 
   ConfigPublisher publisher_;
   Poller poller_;

@@ -50,6 +50,13 @@ std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) 
     return fmt::format("is refused: it speaks {}, and the fabric {}. Install a release that can",
                        state.protocols.text(), term.poller().acceptable_protocols().text());
   }
+  if (state.doubt == PollState::Doubt::kAwaitsCabling) {
+    return "last ran with another `salt` or `id`, and sends and receives no file while it knows of "
+           "a "
+           "newer cabling than the one in force. If its `salt` or `id` is wrong, put the right "
+           "files "
+           "back. Otherwise run `weft cabling apply` with the newest cabling.toml";
+  }
   if (state.doubt != PollState::Doubt::kNone) return describe_doubt(term.poller().roll());
   const pb::Telemetry& report = term.telemetry().node(host).telemetry;
   const std::string differences = compare_files(term.written_settings(), report);

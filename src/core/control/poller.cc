@@ -149,14 +149,19 @@ void Poller::follow_doubt(NodeId node, const pb::Answer& answer, Instant now) {
   PollState& state = states_[node.index()];
   if (!answer.doubts_fabric()) {
     state.doubt = PollState::Doubt::kNone;
-  } else if (state.doubt == PollState::Doubt::kNone) {
+  } else if (CablingVersion::from_bits(answer.known_cabling())
+                 .is_after(publisher_.topology().version())) {
+    state.doubt = PollState::Doubt::kAwaitsCabling;
+  } else if (state.doubt <= PollState::Doubt::kAwaitsCabling) {
     state.doubt = PollState::Doubt::kAwaitsRoll;
     if (roll_.empty()) {
       roll_.insert(hosts_.begin(), hosts_.end());
       distribute(now);
     }
   }
-  if (!state.is_another_host) strike_off_roll(node, now);
+  if (!state.is_another_host && state.doubt != PollState::Doubt::kAwaitsCabling) {
+    strike_off_roll(node, now);
+  }
 }
 
 void Poller::strike_off_roll(NodeId node, Instant now) {
@@ -233,7 +238,7 @@ bool Poller::can_update(NodeId node) const {
   const PollState& state = states_[node.index()];
   return state.heard && can_join(node) && config.version != 0 && state.version <= config.version &&
          config.has_member(node.index()) && config.plan_digest == publisher_.draft().plan_digest &&
-         !publisher_.has_losers_to_keep() && state.doubt != PollState::Doubt::kAwaitsRoll;
+         !publisher_.has_losers_to_keep() && !state.awaits_agreement();
 }
 
 bool Poller::needs_config(NodeId node) const {
@@ -248,6 +253,7 @@ bool Poller::needs_poll(NodeId node) const {
   // have lost its disk, and a host that an earlier one admitted will not say hello again.
   if (!state.heard) return true;
   if (state.wanted_report || state.trace_to_leaf || roll_.contains(node)) return true;
+  if (state.doubt == PollState::Doubt::kAwaitsCabling) return true;
   // It was refused, and the fabric has since come to speak its protocol.
   if (can_join(node) && !publisher_.draft().has_member(node.index())) return true;
   return needs_config(node);

@@ -29,8 +29,13 @@ struct PollState {
   Liveness liveness;
 
   // Of a host that doubts its `salt` or `id`. It gets no config until all have answered the roll.
-  enum class Doubt : uint8_t { kNone, kAwaitsRoll, kIsBorneOut };
+  // That must cover a cabling as new as the host's own: an older one may lack the very hosts that
+  // still run with the right files.
+  enum class Doubt : uint8_t { kNone, kAwaitsCabling, kAwaitsRoll, kIsBorneOut };
   Doubt doubt = Doubt::kNone;
+  bool awaits_agreement() const {
+    return doubt == Doubt::kAwaitsCabling || doubt == Doubt::kAwaitsRoll;
+  }
 
   bool owed_config = false;        // It has said hello, and will go on until it is sent one.
   bool has_other_cabling = false;  // It is not heard until the publisher has that.

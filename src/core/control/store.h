@@ -33,11 +33,12 @@ class ControlStore {
   // Empty if nothing was ever saved. It may be old or damaged: the fabric is asked as well.
   virtual Result<std::string> load() = 0;
 
-  // How likely this machine's `salt` or `id` is to be wrong, if no node has a record of its fabric.
+  // How likely this machine's `salt` or `id` is to be wrong, if no host has a record of its fabric.
   enum class Doubt : uint8_t {
     kNone,
     kIfContested,  // A single host that has another is reason enough not to start the fabric.
     kStrong,       // Every host must have the same.
+    kChanged,  // Likewise, and it last ran with others, so its own record may be a dead fabric's.
   };
   virtual Doubt doubt_of_identity() const { return Doubt::kNone; }
 

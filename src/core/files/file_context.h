@@ -61,6 +61,7 @@ struct FileContext {
 
   uint64_t last_call_number = 0;  // See SenderJournal.
   bool has_early_sends = false;   // See kEarlySendsMark.
+  bool doubts_fabric = false;     // Until the disk opens. Only changes what errors say.
 
   int offer_exchanges = 0;  // The sends and questions that are under way.
   int incoming_files = 0;   // Those that it is answering.

@@ -73,6 +73,7 @@ void FileQuery::advance(Instant now) {
 Error FileQuery::explain_timeout(Duration timeout, Instant now) {
   exchange_.set_timeout(timeout);
   if (put_off_at_ < now - timeout / 4) return exchange_.silence(now);
+  if (const auto doubt = exchange_.receivers_doubt()) return *doubt;
   return {ErrorCode::kTimedOut,
           fmt::format("{} answers, but its disk has not responded for {:g} s; check its disk",
                       host_name(receiver_), to_seconds(timeout)),

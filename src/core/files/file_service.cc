@@ -80,6 +80,7 @@ void FileService::follow_loading(Instant now) {
     for (const auto& lapse : loader_.take_lapses(now)) end_unbegun(lapse, now);
     return;
   }
+  context_.doubts_fabric = false;
   failures_.load(journals->failures, now);
   for (const FailedSend& failure : journals->unreadable) failures_.add(failure, now);
   context_.has_early_sends = journals->has_early_sends;

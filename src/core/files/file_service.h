@@ -98,7 +98,10 @@ class FileService {
 
   std::optional<HostKey> key_of(HostId host) const;  // By the present plan.
 
-  void note_disk_awaits_fabric() { loader_.note_disk_awaits_fabric(); }
+  void note_disk_awaits_fabric() {
+    context_.doubts_fabric = loader_.is_loading();
+    loader_.note_disk_awaits_fabric();
+  }
 
  private:
   using FileQueryKey = std::pair<TransferId, FileAction>;

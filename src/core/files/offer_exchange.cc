@@ -207,6 +207,7 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   }
   bind(answerer);
   last_answered_ = serial;
+  receiver_doubts_fabric_ = answer.doubts_fabric();
   absence_ = Absence(timeout_);
   gap_asked_for_ = Duration(answer.offer_gap_ticks());
   if (answer.state() != files::Answer::STALE_COOKIE) return true;
@@ -222,6 +223,15 @@ bool OfferExchange::was_cut_off() const {
   if (!cut_off_at_) return false;
   const Duration length = *cut_off_at_ - std::max(cut_off_since_, offered_at_ - timeout_);
   return *cut_off_at_ > offered_at_ - timeout_ / 4 || length > timeout_ / 2;
+}
+
+std::optional<Error> OfferExchange::receivers_doubt() const {
+  if (!receiver_doubts_fabric_) return std::nullopt;
+  return Error{ErrorCode::kTimedOut,
+               fmt::format("{} receives no file: it last ran with another `salt` or `id`, and "
+                           "waits for every host to have its present two; see `weft status`",
+                           host_name(receiver_)),
+               receiver_};
 }
 
 Error OfferExchange::silence(Instant now) const {

@@ -75,6 +75,9 @@ class OfferExchange {
   // The error for a timeout that has run out without answers.
   Error silence(Instant now) const;
 
+  // The error for one that has run out with answers, if the receiver has said why it waits.
+  std::optional<Error> receivers_doubt() const;
+
   Error loss_of_number() const;
 
   UserId user() const { return user_; }
@@ -98,6 +101,7 @@ class OfferExchange {
   std::optional<HostKey> receiver_key_;
   std::vector<std::function<void(HostKey)>> awaiting_key_;
   bool has_met_other_host_ = false;
+  bool receiver_doubts_fabric_ = false;
   bool was_as_planned_ = false;  // The path set has once given the receiver this number.
   Duration timeout_;
   uint64_t session_;

@@ -519,6 +519,7 @@ Error OutgoingFile::explain_timeout(Duration timeout, Instant now) const {
     return local_trouble({ErrorCode::kTimedOut, "its disk does not respond"});
   }
   const bool is_silent = now - last_answer_ > timeout / 2;
+  if (const auto doubt = exchange_.receivers_doubt(); doubt && !is_silent) return *doubt;
   if (work_ahead_ && !is_silent) {
     return {ErrorCode::kTimedOut,
             fmt::format("{} has no room for {}, and none of the files that it is receiving has "

@@ -80,8 +80,8 @@ class Host : private Reporter {
   void expect_plan(std::string plan) { control_.expect_plan(std::move(plan)); }
 
   // See ControlClient::doubt_fabric().
-  void doubt_fabric(Instant now) {
-    control_.doubt_fabric(now);
+  void doubt_fabric(CablingVersion stored, Instant now) {
+    control_.doubt_fabric(stored, now);
     files_.note_disk_awaits_fabric();
   }
   bool doubts_fabric() const { return control_.doubts_fabric(); }

@@ -1,13 +1,14 @@
 """Promised: a restored receiver never calls a file saved that its backup missed.
 
-A backup of host1 takes received/, misses a file, and takes transfers/. It is restored by `cp -a`, a consumer takes another file,
-and the folder is copied on to its final disk before the daemon starts. In the control it is not copied on."""
+A backup of host1 takes received/, misses a file, and takes transfers/ once that file's record is a day old and has been archived.
+In the control the record is still new."""
 import os
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
-from operatorlib import Site, verdict
+from operatorlib import Site, until, verdict
 
 
 def copy(*paths: str) -> None:
@@ -15,7 +16,7 @@ def copy(*paths: str) -> None:
     time.sleep(0.1)
 
 
-def trial(checkout: str, is_copied_on: bool) -> bool:
+def trial(checkout: str, takes_a_day: bool) -> bool:
     with Site(checkout) as s:
         s.init()
         s.bring_up([f"host{n}" for n in range(4)])
@@ -24,14 +25,18 @@ def trial(checkout: str, is_copied_on: bool) -> bool:
         os.mkdir(backup, 0o700)
         copy(state + "/received", backup)
         assert s.send("host0", "host1", "late", b"l").returncode == 0
+        if takes_a_day:
+            s.restart("host1")  # It looks for old records 10 s after its start.
+            s.wait_in_sync(4)
+            time.sleep(1)
+            records = Path(state, "transfers/records")
+            for record in records.iterdir():
+                os.utime(record, (0, time.time() - 25 * 3600))
+            until(lambda: not any(records.iterdir()), 60, "the archive")
         copy(*(f"{state}/{entry}" for entry in os.listdir(state) if entry != "received"), backup)
         s.stop("host1", gently=False)
         shutil.rmtree(state)
         copy(backup, state)
-        os.unlink(state + "/received/other")
-        time.sleep(0.1)
-        if is_copied_on:
-            copy(shutil.move(state, s.root + "/first-disk"), state)
         s.start("host1")
         time.sleep(1)
         s.wait_in_sync(4)
