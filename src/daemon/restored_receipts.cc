@@ -126,7 +126,7 @@ std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path&
     return std::nullopt;
   }
   // An original has one of its files from before the rename, whatever a copy does to their times.
-  bool is_born_late = receipt.is_dated();
+  bool is_born_late = true;
   for (const int slot : {0, 1}) {
     const std::optional<Times> times =
         times_of(state / DurableValue::file_name(record_path(key), slot));
@@ -135,7 +135,10 @@ std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path&
     if (times->modified >= receipt.times.modified) receipt.times = *times;
   }
   if (receipt.is_dated()) history.last_ran_at = std::max(history.last_ran_at, receipt.saved_at());
-  if (!is_born_late && receipt.times.made() <= receipt.times.modified) return std::nullopt;
+  const bool is_copy = receipt.is_dated() && receipt.times.born
+                           ? is_born_late
+                           : receipt.times.made() > receipt.times.modified;
+  if (!is_copy) return std::nullopt;
   return receipt;
 }
 
