@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 from fabrics import wait_for
@@ -68,9 +69,13 @@ def fill(fabric: StoredFabric) -> None:
 
     assert fabric.send("archived", WHOLE).wait() == 0
     transfers = fabric.inbox.with_name("transfers")
-    for record in [*transfers.glob("records/*"), *transfers.glob("turns/*")]:
+    records = [*transfers.glob("records/*"), *transfers.glob("turns/*")]
+    for record in records:
         os.utime(record, (1e9, 1e9))
-    wait_for(lambda: not any(transfers.glob("records/*")), "the first sweep")
+    wait_for(lambda: any(transfers.glob("archive/*")), "the first sweep")
+    time.sleep(1)  # For its end.
+    for record in records:  # Since 0.4.1, only the next sweep removes them.
+        record.unlink(missing_ok=True)
     for name in "kept", "consumed":
         assert fabric.send(name, WHOLE).wait() == 0
     for name in "archived", "consumed":

@@ -89,9 +89,12 @@ def archive_records(site):
     site.stop_host("store")
     records = site.state("store") / "transfers/records"
     for record in records.iterdir():
-        os.utime(record, (time.time() - 2 * 86400,) * 2)
+        os.utime(record, (time.time() - 3 * 86400,) * 2)
     site.start_hosts()
-    wait_for(lambda: not any(records.iterdir()), "the sweep")
+    wait_for(lambda: any(each.stat().st_size for each in records.parent.glob("archive/*")), "the sweep that archives")
+    site.stop_host("store")
+    site.start_hosts()
+    wait_for(lambda: not any(records.iterdir()), "the sweep that removes")
 
 
 @pytest.mark.parametrize("is_archived", [False, True])

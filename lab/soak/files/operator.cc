@@ -95,7 +95,7 @@ bool interfere(const Plan& plan, const SharedName& name, const FileStep& step, M
     return true;
   }
   if (step.kind == FileStep::kAge) {
-    for (const std::string& path : paths_under("transfers/", plan, disk)) disk.age(path, 25h);
+    for (const std::string& path : paths_under("transfers/", plan, disk)) disk.age(path, 49h);
     return true;
   }
   const std::vector<std::string> paths = victims(plan, name, step, disk);

@@ -2,10 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <utility>
 
 #include "core/base/durable_value.h"
+#include "core/files/archive.h"
 #include "core/files/receiver_jobs.h"
 #include "core/files/turn_notes.h"
 
@@ -17,7 +20,8 @@ constexpr int kFilesInAStep = 4;
 constexpr Duration kLongestStepPeriod = 1ms;
 constexpr int kStepsInASweepPeriod = 16;  // At least.
 
-// A receiver has three files for each transfer of the last day, so it lists them a part at a time.
+// A receiver has three files for each transfer of the last two days, so it lists them a part at a
+// time.
 constexpr size_t kFilesInAPart = 1024;
 
 using Names = std::vector<std::string>;
@@ -28,20 +32,42 @@ bool is_old(Directory& directory, const std::string& path, CalendarTime old_befo
   return facts && (!*facts || (*facts)->modified < old_before);
 }
 
-// Returns whether the record is in the archive, and so may go after a sync.
+// A backup may read the archive before an entry is added, and the entry's origin a day later.
+CalendarTime removable_before(CalendarTime old_before) {
+  return old_before - std::chrono::floor<std::chrono::seconds>(GarbageCollector::kRetention);
+}
+
+bool is_record_old(Directory& directory, TransferKey key, CalendarTime old_before) {
+  return std::ranges::all_of(std::array{0, 1}, [&](int slot) {
+    return is_old(directory, DurableValue::file_name(record_path(key), slot), old_before);
+  });
+}
+
+// A record has two files, but one sweep must not both archive and remove it.
+bool stands_for_its_record(Directory& directory, TransferKey key, const std::string& name) {
+  const std::string first = DurableValue::file_name(record_path(key), 0);
+  if (first.ends_with(name)) return true;
+  const Result<bool> has_first = directory.exists(first);
+  return has_first && !*has_first;
+}
+
+// Returns whether the record may go after a sync.
 bool retire_record(Directory& directory, TransferKey key, CalendarTime old_before) {
-  for (const int slot : {0, 1}) {
-    const std::string path = DurableValue::file_name(record_path(key), slot);
-    if (!is_old(directory, path, old_before)) return false;
+  if (!is_record_old(directory, key, old_before)) return false;
+  const Result<std::optional<ArchivedTransfer>> archived = find_in_archive(directory, key);
+  if (!archived) return false;
+  if (*archived) {  // The entry's last sync may have failed.
+    return is_record_old(directory, key, removable_before(old_before)) &&
+           rewrite_in_archive(directory, key);
   }
   const Result<StoredTransfer> found = load_transfer(directory, key);
   if (!found) return false;
-  if (found->archived) return true;  // Its entry has been written again.
 
   files::ReceiverJournal journal;
   if (!found->record.value || !journal.ParseFromString(*found->record.value)) journal.Clear();
   if (journal.outcome() != files::ReceiverJournal::NONE) {
-    return add_to_archive(directory, key, journal).ok();
+    std::ignore = add_to_archive(directory, key, journal);
+    return false;
   }
   // If the journal says "checked" and the partial file is gone, the rename may have delivered it.
   // The record stays until the sender asks, which settles the outcome.
@@ -66,9 +92,14 @@ bool is_note_old(Directory& directory, const std::string& name, CalendarTime old
   return is_old(directory, fmt::format("{}/{}", kTurnsFolder, name), old_before);
 }
 
-// Returns whether the note is in the archive, and so may go after a sync.
+// Returns whether the note may go after a sync.
 bool retire_note(Directory& directory, const std::string& name, CalendarTime old_before) {
-  return is_note_old(directory, name, old_before) && archive_note(directory, name_hash_of(name));
+  if (!is_note_old(directory, name, old_before)) return false;
+  const Result<bool> was_archived = is_note_archived(directory, name_hash_of(name));
+  if (!was_archived) return false;
+  if (*was_archived && !is_note_old(directory, name, removable_before(old_before))) return false;
+  // An earlier entry's sync may have failed, so it is added again.
+  return archive_note(directory, name_hash_of(name)) && *was_archived;
 }
 
 // A send whose rename once failed may have written its note again since that was archived. Only the
@@ -157,7 +188,8 @@ void GarbageCollector::visit_some(Instant now) {
         remove_if_unrecorded(directory, key);
       } else if (stage == Stage::kArchivedRecords) {
         std::ignore = DurableValue::erase(directory, record_path(key));
-      } else if (retire_record(directory, key, old_before)) {
+      } else if (stands_for_its_record(directory, key, name) &&
+                 retire_record(directory, key, old_before)) {
         archived.push_back(name);
       }
     }

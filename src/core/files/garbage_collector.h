@@ -16,7 +16,8 @@ namespace weft {
 //   1. The record of a transfer that ended is copied to the archive. That of one that was
 //      abandoned is removed, so a retry starts from the first byte.
 //   2. The disk is synced.
-//   3. Archived records are removed, and partial files that have no record.
+//   3. Records that an earlier sweep has archived are removed if they are a day older still, so
+//      that a backup gets one or the other. So are partial files that have no record.
 //   4. Notes of turns are likewise archived, synced and removed.
 //
 // No answer depends on the clock: collecting too early only costs an abandoned transfer its bytes.

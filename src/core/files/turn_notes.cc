@@ -95,14 +95,19 @@ Status archive_note(Directory& directory, uint64_t name_hash) {
   return *entry ? add_turn_to_archive(directory, name_hash, (*entry)->note) : Status();
 }
 
-Status remove_note_if_archived(Directory& directory, uint64_t name_hash) {
+Result<bool> is_note_archived(Directory& directory, uint64_t name_hash) {
   const Result<std::optional<Entry>> entry = latest_entry(directory, name_hash);
   if (!entry) return entry.error();
   const Result<std::optional<TurnNote>> archived = find_turn_in_archive(directory, name_hash);
   if (!archived) return archived.error();
+  return !*entry || *archived == (*entry)->note;
+}
+
+Status remove_note_if_archived(Directory& directory, uint64_t name_hash) {
   // Another send may have taken the name since the note was archived.
-  if (*entry && *archived != (*entry)->note) return {};
-  return directory.remove(note_path(name_hash));
+  const Result<bool> is_archived = is_note_archived(directory, name_hash);
+  if (!is_archived) return is_archived.error();
+  return *is_archived ? directory.remove(note_path(name_hash)) : Status();
 }
 
 }  // namespace weft

@@ -40,4 +40,6 @@ Status write_note(Directory& directory, uint64_t name_hash, const TurnNote& note
 Status archive_note(Directory& directory, uint64_t name_hash);
 Status remove_note_if_archived(Directory& directory, uint64_t name_hash);
 
+Result<bool> is_note_archived(Directory& directory, uint64_t name_hash);
+
 }  // namespace weft

@@ -53,7 +53,7 @@ TEST_F(FailedSync, AnArchivedOutcomeIsWrittenAgainBeforeItsRecordGoes) {
   expect_delivery();
   run_for(1ms);
   fail_to_archive();
-  sweep_after(1h);
+  sweep_after(25h);
   ASSERT_TRUE(receivers_files(kRecordsFolder).empty());
   EXPECT_EQ(ask_after_a_power_cut(), FilePhase::kSaved);
 }

@@ -188,6 +188,27 @@ TEST_F(FileEnding, AnAbandonedTransferIsCollectedAfterADay) {
   expect_delivery();
 }
 
+// A backup that read the archive before a sweep, and the rest after it, would have neither.
+TEST_F(FileEnding, RecordsAndNotesOutlastTheSweepThatArchivesThem) {
+  for (const Duration age : {25h, 100h}) {
+    ++request_.id;
+    begin(1000);
+    expect_delivery();
+    const auto is_kept = [&] {
+      return !receivers_files(kRecordsFolder).empty() && !receivers_files(kTurnsFolder).empty();
+    };
+    sweep_after(age);
+    ASSERT_THAT(receivers_files(kArchiveFolder), testing::Not(IsEmpty()));
+    EXPECT_TRUE(is_kept());
+    sweep_after(22h);
+    EXPECT_EQ(is_kept(), age == 25h);
+    sweep_after(2h);
+    EXPECT_THAT(receivers_files(kRecordsFolder), IsEmpty());
+    EXPECT_THAT(receivers_files(kTurnsFolder), IsEmpty());
+    ASSERT_TRUE(disk(kReceiver).remove(kReceivedName));
+  }
+}
+
 TEST_F(FileEnding, CollectedRecordsStillPreventASecondDeliveryWhereverThePowerIsCut) {
   for (Duration after{}; after < 10ms; after += 250us) {
     ++request_.id;
@@ -195,10 +216,12 @@ TEST_F(FileEnding, CollectedRecordsStillPreventASecondDeliveryWhereverThePowerIs
     expect_delivery();
     ASSERT_TRUE(disk(kReceiver).remove(kReceivedName));
     ASSERT_TRUE(disk(kReceiver).sync(now_)->poll(kNever));
-    begin_a_sweep_after(25h);
-    run_for(after);
-    cut_power(kReceiver);
-    sweep_after(0s);
+    for (int sweep = 0; sweep < 2; ++sweep) {
+      begin_a_sweep_after(25h);
+      run_for(after);
+      cut_power(kReceiver);
+      sweep_after(0s);
+    }
     ASSERT_THAT(receivers_files("transfers/records"), IsEmpty());
     ASSERT_THAT(receivers_files("transfers/turns"), IsEmpty());
     ASSERT_EQ(ask(), FilePhase::kSaved);

@@ -190,7 +190,7 @@ TEST_F(FileOrder, ItHoldsAfterTheLaterFileIsConsumedHoweverOftenTheReceiverResta
       cut_power(kReceiver);
       start(kReceiver);
     }
-    if ((mask & 8) != 0) sweep_after(25h);
+    if ((mask & 8) != 0) collect_records();
     bring_back(kSender, old);
     const Status status = finish().status;
     ASSERT_FALSE(has_appeared()) << "mask " << mask;
@@ -403,7 +403,7 @@ TEST_F(FileOrder, ALaterSendOutlivesRestartsThoughAnEarlierFileWasConsumed) {
     restart(kReceiver);
     begin(40 * kMegabyte);
     run_for(1ms);
-    sweep_after(age);
+    for (int sweep = 0; sweep < 2; ++sweep) sweep_after(age);
     expect_delivery();
   }
 }

@@ -63,6 +63,11 @@ class FileTransfer : public testing::Test, private Observer {
     for (const HostId id : {kSender, kReceiver}) restart(id);
   }
 
+  // One sweep archives, and another removes what was archived.
+  void collect_records() {
+    for (int sweep = 0; sweep < 2; ++sweep) sweep_after(25h);
+  }
+
   Host& host(HostId id) { return *ends_[id].host; }
   MemoryDisk& disk(HostId id) { return ends_[id].disk; }
   FileService& sender() { return ends_[kSender].host->files(); }
