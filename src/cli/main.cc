@@ -3,12 +3,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <string>
+#include <system_error>
 #include <utility>
 #include <vector>
 
@@ -93,6 +95,9 @@ int run(int argc, char** argv) {
     if (commands().at(command->get_name()).heap == Heap::kLarge) restart_with_large_heap(argv);
     try {
       return action();
+    } catch (const std::system_error&) {  // So fmt tells of a failed write.
+      if (std::ferror(stdout) == 0) throw;
+      return kFailed;
     } catch (const nlohmann::json::exception& error) {
       return report({ErrorCode::kRefused,
                      fmt::format("cannot read an answer ({}). If the controller runs another "
@@ -101,6 +106,13 @@ int run(int argc, char** argv) {
     }
   }
   return kBadInput;
+}
+
+// A configuration that a full disk has cut short must not pass for whole.
+int check_output(int status) {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+  const int failed = report({ErrorCode::kStorage, "cannot write all of the standard output"});
+  return status == kSucceeded ? failed : status;
 }
 
 }  // namespace
@@ -119,5 +131,5 @@ ExitStatus report(const Error& error) {
 
 int main(int argc, char** argv) {
   weft::occupy_standard_descriptors();
-  return weft::cli::run(argc, argv);
+  return weft::cli::check_output(weft::cli::run(argc, argv));
 }

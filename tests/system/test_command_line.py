@@ -72,3 +72,9 @@ def test_a_launcher_restarts_nodes_after_its_bundle_was_unpacked_anew(program, t
         shutil.copy(loader, tmp_path / "ld.so")
         os.kill(fabric.pid("host1"), signal.SIGKILL)
         fabric.send_file(command, 0, 1)
+
+
+@pytest.mark.parametrize("words", [["--help"], ["status"], ["status", "--json"]], ids=" ".join)
+def test_output_that_a_full_disk_has_lost_is_a_failure(fabric: Fabric, words: list[str]) -> None:
+    with open("/dev/full", "w") as full:
+        assert "cannot write" in fabric.run(*words, stdout=full, status=1).stderr

@@ -1,0 +1,9 @@
+# A command whose output met a full disk exited with 0
+
+**Found by** an outside test of the operator's tools: `weft export linux leaf0 > /dev/full`. `weft status --json` aborted there.
+
+**Cause.** Nothing checked the last flush of the standard output, or caught the exception of a longer write.
+
+**Mend.** `main` does both, for every command, and exits with 1. It costs nothing.
+
+**Test.** `test_output_that_a_full_disk_has_lost_is_a_failure`, which fails without the mend.
