@@ -23,8 +23,6 @@ An outside test of PyTorch found these bugs in it, and beside it.
 - **A call between two steps failed** in a subgroup that was whole. Only a group with an unfinished call is now aborted. One in which the loss cut a call short still takes none until the next attempt (`call_between_steps_in_an_interrupted_subgroup`, expected to fail).
 - **A slow callback of a failed attempt called on the survivors' group**, which ended the job. A failed attempt now waits for its callbacks too.
 
-**Still open.** A rank that closes early never joins a subgroup that the others make afterwards, and no group fails until that one's timeout (`close_before_a_new_subgroup`, expected to fail). No mend has been tried.
-
 **Cost.** That thread and its questions, during attempts that call on subgroups. A vote no longer ends what a background thread has under way, so an attempt that waits for such a thread's calls is not released by it.
 
 **Tests.** `death_beside_a_background_thread`, `death_before_a_subgroups_first_call`, `death_as_subgroups_are_formed`, `subgroup_whose_ranks_are_renumbered`, `slow_callback_of_a_failed_attempt` and `new_subgroups_after_a_commit`, in the same file.

@@ -27,7 +27,7 @@ def assert_success(job: Job, ranks: list[int]) -> None:
     assert all(each.poll() == 0 for each in survivors), "\n".join(map(job.output, ranks))
 
 
-@pytest.mark.parametrize("case", ["shrinking", "reconfiguring"])
+@pytest.mark.parametrize("case", ["shrinking", "reconfiguring", "roots_after_reconfiguring"])
 def test_a_group_goes_on_without_rank_0(fabric: Fabric, tmp_path: Path, case: str) -> None:
     job = Job(fabric, tmp_path / "job").start_ranks([0, 0, 2, 3, 2], SCRIPT, case, tmp_path)
     assert_success(job, [1, 2, 3, 4])
@@ -83,9 +83,11 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("death_as_subgroups_are_formed", [0, 1, 2, 2, 3], [0, 1, 2, 3, 4]),
     ("subgroup_whose_ranks_are_renumbered", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("slow_callback_of_a_failed_attempt", [0, 1, 2], [0, 1, 2]),
-    pytest.param("close_before_a_new_subgroup", [0, 1, 2], [0, 1, 2], marks=pytest.mark.xfail(reason="a known issue")),
+    ("close_before_a_new_subgroup", [0, 1, 2], [0, 1, 2]),
     pytest.param("call_between_steps_in_an_interrupted_subgroup", [0, 1, 2], [0, 1, 2],
                  marks=pytest.mark.xfail(reason="a known issue")),
+    ("close_beside_messages", [0, 1, 2], [0, 1, 2]),
+    pytest.param("failed_functional_calls", [0, 1, 2], [0, 1], marks=pytest.mark.xfail(reason="a known issue")),
     ("close_beside_an_admission", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("different_calls", [0, 1], [0, 1]),
 ])

@@ -14,6 +14,7 @@ import torch
 import torch.distributed as dist
 
 from . import exits
+from .rank_tables import note_reordering as note_reordering
 
 # Their callbacks only convert and divide.
 _PYTORCHS_PLAIN_HOOKS = "torch.distributed.algorithms.ddp_comm_hooks.default_hooks"

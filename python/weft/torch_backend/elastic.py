@@ -104,6 +104,7 @@ class ElasticJob:
     def attempt(self) -> Iterator[DistributedDataParallel]:
         """For all of a step's collectives. If a host is lost meanwhile, the block just ends early."""
         parallel = self._settle()
+        self._lobby.note_attempt()
         self._earlier_gradients = copy_gradients(self._model)
         native = extension.load()
         native.begin_recording()
@@ -138,6 +139,8 @@ class ElasticJob:
         """In place of destroy_process_group. Others may still need this rank's vote on the last step."""
         with contextlib.suppress(Error):  # A mismatch shows that others go on.
             self._subgroups.leave()
+            # Those who wait for this rank's message, or in a new subgroup, would never meet its last call.
+            self._lobby.when_others_go_on(self._backend.abort)
             if self._offers:  # The others may be voting on those, and a vote meets no collective.
                 self._vote(self.step)
             self._wait_for_all_to_close()
@@ -298,15 +301,19 @@ class ElasticJob:
                 self._lobby.invite(offers, invitation)
         return True
 
+    def _is_writer(self) -> bool:
+        """Whether this is one of the few ranks that write to the store."""
+        hosts = self._backend.hosts
+        return dist.get_rank() in (0, *map(hosts.index, spread(sorted(set(hosts)))))
+
     def _choose_writers(self) -> bool:
-        """Whether this is one of the few ranks that write the heartbeat and invitations to the store."""
-        hosts, rank = self._backend.hosts, dist.get_rank()
-        is_chosen = rank in (0, *map(hosts.index, spread(sorted(set(hosts)))))
-        self._lobby.beat_for(hosts[rank] if is_chosen else None)
+        """Of the heartbeat and invitations. Returns whether this rank is one."""
+        is_chosen = self._is_writer()
+        self._lobby.beat_for(self._backend.hosts[dist.get_rank()] if is_chosen else None)
         return is_chosen
 
     def _note_group(self, name: int) -> None:
-        self._lobby.note_group(name, self._backend.hosts)
+        self._lobby.note_group(name, self._backend.hosts, self._is_writer())
 
     def _share_state(self) -> None:
         """The first rank that has come furthest gives its state to those behind it."""

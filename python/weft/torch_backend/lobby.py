@@ -10,7 +10,7 @@ import queue
 import threading
 import time
 from datetime import timedelta
-from typing import NamedTuple, Sequence
+from typing import Callable, NamedTuple, Sequence
 
 from torch.distributed import Store
 
@@ -61,6 +61,9 @@ class Lobby:
         self._invited_at: float | None = None  # This process, if it has made no step since.
         self._absence = 0.0
         self._group: tuple[int, set[int]] | None = None  # The last one's name, and its hosts.
+        self._attempts = "", 0  # The store's key for that group, and how many this process has begun in it.
+        self._tells_attempts = False
+        self._when_passed: Callable[[], object] | None = None
         self._successors: SuccessorWatch | None = None
         self._beats_for: int | None = None  # This host.
         self._outage: str | None = None  # Of this host's daemon, when it was last asked.
@@ -83,8 +86,17 @@ class Lobby:
         for offer in offers:
             self._writes.put((f"invitation/{offer.ticket.hex()}", invitation.hex()))
 
-    def note_group(self, name: int, hosts: Sequence[int]) -> None:
-        self._group = name, set(hosts)
+    def note_group(self, name: int, hosts: Sequence[int], is_writer: bool) -> None:
+        self._tells_attempts = is_writer
+        self._group, self._attempts = (name, set(hosts)), (f"attempts/{name}", 0)
+
+    def note_attempt(self) -> None:
+        key, count = self._attempts
+        self._attempts = key, count + 1
+
+    def when_others_go_on(self, action: Callable[[], object]) -> None:
+        """For a rank that closes. Another thread takes the action if they begin an attempt without it."""
+        self._when_passed = action
 
     def beat_for(self, host: int | None) -> None:
         self._beats_for = host
@@ -165,6 +177,15 @@ class Lobby:
                         beat(self._store, host)
                     if self._is_looking:
                         self._found = time.monotonic(), self._find_offers()
+                    self._compare_attempts()
+
+    def _compare_attempts(self) -> None:
+        key, count = self._attempts
+        if (action := self._when_passed) is None:
+            if self._tells_attempts and count > 0:
+                self._store.set(key, str(count))
+        elif self._store.check([key]) and int(self._store.get(key)) > count:
+            action()
 
     def _find_offers(self) -> set[Offer]:
         key = f"offers/{int(self._store.get('round'))}"

@@ -13,13 +13,12 @@ import contextlib
 import threading
 from typing import Any, Iterable, Iterator, NamedTuple, Sequence
 
-import torch
 import torch.distributed as dist
 
 from .. import Error
 from . import extension
+from .rank_tables import CPU, renumber, subgroups
 
-_CPU = torch.device("cpu")
 _SECONDS_BETWEEN_LOOKS = 0.2
 
 
@@ -76,7 +75,7 @@ class Subgroups:
             self._in_use.clear()
 
     def abort(self) -> None:
-        groups = dict(_all_groups())
+        groups = dict(subgroups())
         self.need_forming |= bool(groups)
         _abort_unless_idle(backend for group, backend in groups.items() if group in self._in_use)
 
@@ -87,11 +86,8 @@ class Subgroups:
         for former, host in enumerate(former_hosts):
             if len(new_ranks) < len(hosts) and hosts[len(new_ranks)] == host:
                 new_ranks[former] = len(new_ranks)
-        tables = dist.distributed_c10d._world.pg_group_ranks
-        for group, backend in _all_groups():
-            if self._labels.get(group) is not None and tables[group].keys() <= new_ranks.keys():
-                tables[group] = {new_ranks[former]: index for former, index in tables[group].items()}
-            else:
+        for group, backend in subgroups():
+            if self._labels.get(group) is None or not renumber(group, new_ranks):
                 self._labels[group] = None
                 backend.abort()
 
@@ -99,14 +95,14 @@ class Subgroups:
         """Those who are still finishing a call are not disturbed."""
         self._has_left.set()
         self._watcher.join()
-        for _, backend in _all_groups():
+        for _, backend in subgroups():
             backend.shutdown()
 
     def note_new_parent(self, name: int | None = None) -> None:
         """Whenever the ranks have changed. Until they have agreed on a name, it follows from the last."""
         counts = collections.Counter[tuple[int, ...]]()
         labels = {}
-        for group, _ in _all_groups():
+        for group, _ in subgroups():
             ranks = tuple(dist.get_process_group_ranks(group))
             counts[ranks] += group not in self._labels
             labels[group] = self._labels.get(group, _Label(self._parent, ranks, counts[ranks]))
@@ -123,7 +119,7 @@ class Subgroups:
             _, handles, uses = zip(*sorted(each[label] for each in everybodys if label in each))
             if len(handles) != group.size():
                 self._labels[group] = None
-                group._get_backend(_CPU).abort()
+                group._get_backend(CPU).abort()
             elif any(uses):
                 self._in_use.add(group)
                 barriers.append(dist._reconfigure(hash((self._parent, label)), list(handles), group))
@@ -141,11 +137,4 @@ def _abort_unless_idle(backends: Iterable[Any]) -> None:
 
 
 def _called_groups() -> dict[dist.ProcessGroup, Any]:
-    return {group: backend for group, backend in _all_groups() if backend.has_noted_call()}
-
-
-def _all_groups() -> Iterator[tuple[dist.ProcessGroup, Any]]:
-    for group in list(dist.distributed_c10d._world.pg_map):
-        if group is not dist.group.WORLD and _CPU in group._device_types:
-            if isinstance(backend := group._get_backend(_CPU), extension.load().Backend):
-                yield group, backend
+    return {group: backend for group, backend in subgroups() if backend.has_noted_call()}

@@ -450,13 +450,41 @@ def slow_callback_of_a_failed_attempt() -> None:
 
 def close_before_a_new_subgroup() -> None:
     job = ElasticJob(STORE, SIZE, Sum())
-    began = time.monotonic()
     while job.step < 1 and ME != SIZE - 1:
         with job.attempt():
-            dist.barrier(dist.new_group(timeout=timedelta(seconds=4)))
+            dist.barrier(dist.new_group())
+        job.commit()
+    assert dist.get_world_size() == SIZE - (ME != SIZE - 1)
+    job.close()
+
+
+def close_beside_messages() -> None:
+    """The others wait for the first rank's message, and so never meet the collective by which it closes."""
+    job = ElasticJob(STORE, SIZE, Sum())
+    is_first = dist.get_rank() == 0
+    while job.step < 2 - is_first:
+        with job.attempt():
+            if job.step == 1 and dist.get_world_size() == SIZE:
+                dist.recv(torch.ones(1), 0)
+        job.commit()
+    assert dist.get_world_size() == SIZE - (not is_first)
+    job.close()
+
+
+def failed_functional_calls() -> None:
+    """The first wait raises, so the second call's failure stays in PyTorch's registry for the next attempt."""
+    job, tensors = ElasticJob(STORE, SIZE, Sum()), [torch.ones(1), torch.ones(1)]
+    while job.step < 2:
+        if job.step == 1 and ME == SIZE - 1:
+            time.sleep(0.5)
+            os._exit(0)
+        with job.attempt():
+            for each in tensors:
+                torch.ops._c10d_functional.all_reduce_(each, "max", dist.group.WORLD.group_name)
+            for each in tensors:
+                torch.ops._c10d_functional.wait_tensor(each)
         job.commit()
     job.close()
-    assert time.monotonic() - began < 4
 
 
 def close_beside_an_admission() -> None:

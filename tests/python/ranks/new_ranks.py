@@ -83,6 +83,27 @@ def shrinking() -> None:
     meet("shrunk", [1, 2, 3, 4])
 
 
+def roots_after_reconfiguring() -> None:
+    """A subgroup's `src` is a present rank of the default group, whichever of the two has changed."""
+    def assert_root(members: Sequence[int], root: int) -> None:
+        dist.broadcast(came_from := torch.tensor([ME]), members.index(root), subgroup)
+        assert came_from.item() == root
+
+    start(reconfigures=True)
+    reconfigure(1, range(SIZE))
+    subgroup = dist.new_group([1, 2, 3, 4])
+    if ME == 0:
+        return
+    for uuid, members in (2, [1, 2, 3, 4]), (3, [4, 1, 3, 2]):
+        reconfigure(uuid, members)
+        assert_root(members, 2)
+    for uuid, rest in (4, [2, 3, 4]), (5, [4, 2]):
+        if ME in rest:
+            dist._reconfigure(uuid, meet(f"handles {uuid}", rest, dist._get_reconfigure_handle(subgroup)), subgroup).wait()
+            assert_root(members, 2)
+    meet("done", members)
+
+
 def reconfiguring() -> None:
     start(reconfigures=True)
     assert dist._supports_reconfigure()

@@ -3,6 +3,7 @@ import collections
 import itertools
 import os
 import random
+import resource
 import time
 from typing import Callable
 
@@ -104,6 +105,18 @@ def blocking_send_into_part_of_an_element() -> None:
         dist.send(tensors[tag], 0, group, tag)
     for work in works:
         work.wait()
+
+
+def passed_by_a_strided_receive() -> None:
+    """What the first receive may still write is listed element by element, which must not take a hundred times its memory."""
+    whole, before = torch.zeros(1 << 19), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    tensors = {1: whole, 2: whole[::2]}
+    works = [dist.irecv(tensor, None, tag=tag) for tag, tensor in tensors.items() if RANK == 0]
+    for tag in (2, 1) if RANK == 1 else ():
+        dist.send(tensors[tag].contiguous(), 0, tag=tag)
+    for work in works:
+        work.wait()
+    assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before < 20 * whole.nbytes >> 10
 
 
 def very_many_posted() -> None:

@@ -96,6 +96,10 @@ void note_new_ranks() {
   with_gil([] { ask<pybind11::none>("note_new_ranks"); });
 }
 
+void note_reordering(const std::string& handle, const std::vector<int>& former_ranks) {
+  with_gil([&] { ask<pybind11::none>("note_reordering", handle, former_ranks); });
+}
+
 bool is_secondary_thread() {
   return gettid() != getpid() && PyGILState_GetThisThreadState() != nullptr;
 }

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace weft::pytorch::interpreter {
 
@@ -45,6 +46,9 @@ at::Tensor original_of(const at::Tensor& sparse);
 
 // Once a backend has other ranks.
 void note_new_ranks();
+
+// Once the backend with this handle has been reconfigured.
+void note_reordering(const std::string& handle, const std::vector<int>& former_ranks);
 
 // Whether this is one of Python's threads, and not the main one.
 bool is_secondary_thread();

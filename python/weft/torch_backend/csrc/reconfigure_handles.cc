@@ -4,6 +4,7 @@
 
 #include <cinttypes>
 #include <cstdio>
+#include <map>
 #include <set>
 
 #include "error.h"
@@ -52,6 +53,20 @@ std::vector<int> hosts_in(const std::vector<std::string>& handles) {
     hosts.push_back(static_cast<int>(ReconfigureHandle::parse(each).host));
   }
   return hosts;
+}
+
+std::vector<int> former_ranks(const std::vector<std::string>& handles,
+                              const std::vector<std::string>& former) {
+  std::map<std::string_view, int> known;
+  for (int rank = 0; rank < std::ssize(former); ++rank) known[former[rank]] = rank;
+  std::vector<int> ranks;
+  ranks.reserve(handles.size());
+  for (const std::string& each : handles) {
+    const auto found = known.find(each);
+    const int first_rank = static_cast<int>(ReconfigureHandle::parse(each).first_rank);
+    ranks.push_back(found != known.end() ? found->second : former.empty() ? first_rank : -1);
+  }
+  return ranks;
 }
 
 weft_group_id group_id_of(int64_t uuid, const std::vector<std::string>& handles) {
