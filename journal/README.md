@@ -699,8 +699,10 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A receive that overtook in a large transposed matrix timed out](overtaking-in-a-transposed-matrix-times-out.md)
 - [A controller with a smaller cabling took a wrong `salt` for everyone's](smaller-cabling-excuses-a-wrong-salt.md)
 - [A path with a long queue is reported as passing no data](long-queue-is-named-as-stuck.md)
+- [A controller with a smaller cabling takes a wrong `salt` for everyone's](smaller-cabling-excuses-a-wrong-salt.md)
+- [A path with a long queue was reported as passing no data](long-queue-is-named-as-stuck.md)
 - [Barriers time out if two hosts are parted in one direction only](hosts-parted-one-way.md)
-- [A lone sender votes out a sound rack, and goes on alone](lone-sender-votes-out-a-rack.md)
+- [A lone sender voted out a sound rack, and went on alone](lone-sender-votes-out-a-rack.md)
 - [Long checks of 0.4.1](checks-of-0.4.1.md)
 - [One lost host ended an `ElasticJob` whose attempt waited for a message in a subgroup](message-in-a-subgroup-ends-an-elastic-job.md)
 - [A loss that renumbers the ranks fails an `async_save` that is under way in a subgroup](renumbering-breaks-a-save.md)

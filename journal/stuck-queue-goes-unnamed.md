@@ -11,8 +11,8 @@ A silent plane is reported as one of its paths with both hosts, so that the chec
 
 An outside test of this mend found that of two stuck paths only one was named, since a stream watched one at a time, and that scouts grew so rare that a silence was forgotten after ten minutes. A stream now watches all, and a path is scouted at least once a second while data goes its way.
 
-**What is left.** A job of short calls names the path only after 32 of them, and a drain before that is confirmed, since it does not ask whether a path is resting. `tests/open_bugs/stuck_queue_is_named_late.py` is expected to fail. Fewer would make [a false report](long-queue-is-named-as-stuck.md) come sooner.
+A later test found that a job of one short call a second named the path only after 32 calls, and that a drain before that took the last path. The report also lapsed a minute after the last call. Now the first missing scout starts [checks that need no stream](long-queue-is-named-as-stuck.md). Each whose priority half is answered counts as a missing scout, so the path is named a second after the first, and stays so until a check gets through. A drain within that second is still confirmed, as is one before any data has met the link.
 
-**Cost.** One small scout a second for each path that has rested for over 8 s.
+**Cost.** One small scout a second for each path that has rested for over 8 s. A stuck path also gets about 100 full packets from each lane in its first second, and then four a second until it heals or is drained.
 
-**Reproducer and test.** `test_no_drain_leaves_only_a_stuck_data_queue`, in `tests/system/test_kernel_switches.py`. Its three cases fail without the mend. `test_two_stuck_data_queues_are_both_named` and `Paths.AreScoutedEverySecondHoweverLongTheyHaveRested` have the later ones.
+**Reproducer and test.** `test_no_drain_leaves_only_a_stuck_data_queue`, in `tests/system/test_kernel_switches.py`. Its three cases fail without the mend. `test_two_stuck_data_queues_are_both_named` and `Paths.AreScoutedEverySecondHoweverLongTheyHaveRested` have the later ones, and `SilentPath.AStuckQueueIsReportedFromTheFirstCallsUntilItHeals` the last. It fails without the checks.

@@ -6,10 +6,12 @@
 
 **Cause.** Probes, queries and votes go by the priority class and the first lane, so nothing spoke against any host. The timeout then gave some awaited peer as its culprit, and a fruitless vote leaves the culprit out.
 
-**Mend.** A host whose stream gets nothing through to a peer that answers sends itself full-size scouts on that stream's lane, which turn back at the leaf or the spine.
+**Mend.** A host whose stream gets nothing through to a peer that answers sends itself full-size scouts on that stream's lane, which turn back [at the leaves of its group](lone-sender-votes-out-a-rack.md).
 If they return it names the peer, and otherwise itself, and warns the group. A long queue looks the same, so this evidence yields to any known suspect and ends no wait early.
 
-**Tried and failed.** Naming nobody where there is no evidence. In seeds 4535, 20442 and 40403 the checker then finds a timeout with a cause and no culprit. So such a timeout still names an awaited peer, whom a fruitless vote may leave out.
+**Tried and failed.** Naming nobody where there is no evidence. In seeds 4535, 20442 and 40403 the checker then finds a timeout with a cause and no culprit. So such a timeout still names an awaited peer.
+
+**No vote goes by a guess.** That name is marked as a guess, in the error and in the abort that spreads it. A vote neither leaves that host out nor shortens its wait for it. A step that keeps timing out with no evidence therefore ends in that error on all ranks, where it used to drop hosts until it passed. An abort has a guess with its bits inverted, which 0.4.0 reads as no culprit. `Votes.NoHostIsLeftOutOrHurriedOnAGuess` fails without the mark.
 
 **Cost.** Three packets a round on each such lane, once a queue has been idle for two rounds. Warnings have two new symptoms, which 0.4.0 counts as rejected packets, and a host of 0.4.0 still guesses. A host with a shorter `unreachable_timeout` waits for the whole timeout here, as before.
 

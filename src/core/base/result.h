@@ -27,6 +27,7 @@ struct Error {
   ErrorCode code = ErrorCode::kInvalid;
   std::string message;
   std::optional<uint16_t> culprit;  // The host to look at first, if the message blames one.
+  bool culprit_is_guess = false;    // It was only waited for, so no vote holds this against it.
 };
 
 template <typename Value = std::monostate>

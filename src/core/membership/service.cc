@@ -29,7 +29,7 @@ constexpr int64_t kMostRanksOfDeserted = 1 << 17;
 constexpr uint64_t kMostGenerations = 1 << 24;
 
 Member suspect_in(const Error* failure, const Roster& roster) {
-  if (failure == nullptr || !failure->culprit) return kNobody;
+  if (failure == nullptr || !failure->culprit || failure->culprit_is_guess) return kNobody;
   const bool is_absence = failure->code == ErrorCode::kTimedOut ||
                           failure->code == ErrorCode::kPeerLost ||
                           failure->code == ErrorCode::kUnavailable;

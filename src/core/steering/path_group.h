@@ -76,6 +76,7 @@ class PathGroup {
   // See Silence. It ends when anything arrives by the path, or that is labelled.
   void note_missing_scout(PathId path, bool is_repeat, Instant now);
   bool extend_silence(PathId path, Instant now);  // False if it has ended.
+  Silence* find_silence(PathId path);
   void end_silence(PathId path) { silences_.erase(path); }
 
   // False only when the path set has no path.

@@ -22,6 +22,7 @@ enum class PathStatus : uint8_t {
 // Scouts that have not come back from a way whose links are all labelled healthy, although data
 // that their streams sent another way has arrived. If probes find no fault there, only this can
 // tell the operator of it. It outlasts streams, since a short one sends a single scout.
+// SilenceChecks settles one that lasts.
 struct Silence {
   // A stream can also end before the receipt of its only scout comes. So it takes 32 streams, or
   // eight scouts of one.

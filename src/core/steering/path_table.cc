@@ -111,6 +111,23 @@ void PathTable::note_missing_scout(HostId peer, bool is_repeat, Instant now) {
   if (grade(peer) <= Grade::kDrained) silent_hosts_[peer].note_scout(is_repeat, now);
 }
 
+Silence* PathTable::find_silence(HostId peer, PathId path) {
+  if (path != kNoPath) {
+    PathGroup* const paths = to_host(peer);
+    return paths != nullptr ? paths->find_silence(path) : nullptr;
+  }
+  const auto found = silent_hosts_.find(peer);
+  return found != silent_hosts_.end() ? &found->second : nullptr;
+}
+
+void PathTable::end_silence(HostId peer, PathId path) {
+  if (path == kNoPath) {
+    silent_hosts_.erase(peer);
+  } else if (PathGroup* const paths = to_host(peer)) {
+    paths->end_silence(path);
+  }
+}
+
 // This also makes the group of each host that is left.
 void PathTable::forget_explained_silences() {
   std::erase_if(silent_hosts_, [this](auto& each) { return grade(each.first) > Grade::kDrained; });

@@ -74,9 +74,12 @@ class PathTable {
 
   void prefetch() const { policy_->prefetch(); }
 
-  // See Silence. These are for the whole of this plane's way to a host.
+  // See Silence. This is for the whole of this plane's way to a host.
   void note_missing_scout(HostId peer, bool is_repeat, Instant now);
-  void note_delivery(HostId peer) { silent_hosts_.erase(peer); }
+
+  // That of one path to the host or, with kNoPath, of the whole way. Null if there is none.
+  Silence* find_silence(HostId peer, PathId path);
+  void end_silence(HostId peer, PathId path);
 
   std::vector<PathReport> report(LeafId leaf) const;
   std::vector<TroubledPath> troubled_paths() const;

@@ -9,11 +9,13 @@
 #include "core/transport/congestion.h"
 #include "core/transport/contenders.h"
 #include "core/transport/crowd.h"
+#include "core/transport/data_echoes.h"
 #include "core/transport/forwarders.h"
 #include "core/transport/live_hosts.h"
 #include "core/transport/receive_queue.h"
 #include "core/transport/request.h"
 #include "core/transport/side_lanes.h"
+#include "core/transport/silence_checks.h"
 #include "core/transport/tickets.h"
 #include "core/wire/messages.h"
 
@@ -52,7 +54,8 @@ struct Context {
 
   Forwarders forwarders;
 
-  Instant data_echoed_at = Instant::min();  // When the last that has come back was sent.
+  DataEchoes data_echoes{steering, self};
+  SilenceChecks silence_checks;
 
   Tickets tickets_given;  // By this lane's receivers.
   Tickets tickets_held;   // For its senders.

@@ -477,6 +477,7 @@ AwaitedPeers Operation::awaited_peers() const {
       peers[receiver.peer()].owes_data = true;
       peers[receiver.peer()].disagrees |= receiver.gets_other_payload();
     }
+    std::optional<Instant> echoed_at;
     for (const auto& sender : slice.senders_) {
       AwaitedPeer& peer = peers[sender->peer()];
       peer.has_forgotten |= sender->is_forgotten_there() && !sender->is_unanswered();
@@ -485,7 +486,8 @@ AwaitedPeers Operation::awaited_peers() const {
       peer.lacks_data |= sender->has_data_outstanding();
       if (sender->gets_nothing_through()) {
         peer.gets_nothing = true;
-        peer.data_echoed_at = std::min(peer.data_echoed_at, slice.context_.data_echoed_at);
+        if (!echoed_at) echoed_at = slice.context_.data_echoes.reached_majority_at(request_);
+        peer.data_echoed_at = std::min(peer.data_echoed_at, *echoed_at);
       }
     }
   });

@@ -97,8 +97,7 @@ class Operation {
 
   AwaitedPeers awaited_peers() const;
 
-  // On each lane that gets nothing through to `peer`, sends this host packets that are like data.
-  // They set out for that peer, and turn back at the leaf or the spine.
+  // On each lane that gets nothing through to `peer`. See DataEchoes.
   void send_data_echoes(HostId peer, Instant now) const;
 
   void send(Packet packet, HostId peer, const OperationId& subject);

@@ -27,22 +27,13 @@ void Operation::for_each_slice(const std::function<void(const Operation&)>& visi
 }
 
 void Operation::send_data_echoes(HostId peer, Instant now) const {
-  constexpr int kEchoes = 3;  // Each draws its own plane and spine.
   const auto is_cut = [peer](const auto& sender) {
     return sender->peer() == peer && sender->gets_nothing_through();
   };
   for_each_slice([&](const Operation& slice) {
     if (std::ranges::none_of(slice.senders_, is_cut)) return;
-    for (int sent = 0; sent < kEchoes; ++sent) {
-      Packet echo{.kind = PacketKind::kScout,
-                  .offset = static_cast<uint64_t>(now.time_since_epoch().count())};
-      echo.pad_to(static_cast<uint16_t>(context_.slot_bytes));
-      slice.context_.steering.address_control(echo, peer);
-      echo.destination = echo.source;
-      const NodeId leaf = echo.segments.current();
-      const NodeId spine = echo.segments.next();
-      echo.segments = spine.is_spine() ? SegmentList{{leaf, spine, leaf, echo.source}}
-                                       : SegmentList{{leaf, echo.source}};
+    const auto bytes = static_cast<uint16_t>(context_.slot_bytes);
+    for (Packet& echo : slice.context_.data_echoes.make_round(request_, peer, bytes, now)) {
       slice.outbox_.push(std::move(echo));
     }
   });

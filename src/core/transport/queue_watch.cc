@@ -533,6 +533,7 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
     if (!cut.empty() && context_->steering.explain_cut(peer, /*own_cable_works=*/true).empty()) {
       error.culprit = self;
     }
+    error.culprit_is_guess = cut.empty() && !culprit;
   }
   if (!culprit) {
     return error;
@@ -564,6 +565,7 @@ bool QueueWatch::blame_unreachable_host(Error& timeout) const {
   }
   timeout.message += but_first(culprit->witness, weft::describe(culprit->suspect));
   timeout.culprit = culprit->suspect.host;
+  timeout.culprit_is_guess = false;
   return true;
 }
 

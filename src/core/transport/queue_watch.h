@@ -19,8 +19,8 @@ struct AwaitedPeer {
   bool owes_data = false;
   bool lacks_data = false;  // That has been sent to it.
 
-  // A stream to it gets nothing through. The time is Context::data_echoed_at, of that stream's
-  // lane.
+  // A stream to it gets nothing through. The time is DataEchoes::reached_majority_at(), of that
+  // stream's lane.
   bool gets_nothing = false;
   Instant data_echoed_at = kNever;
 };

@@ -32,8 +32,8 @@ std::string describe(const Suspect& suspect) {
       "was out of touch with the fabric; check that the controller runs, and its link",
       "was itself stopped; check what pauses or starves its daemon",
       "has had no time to reach its peers",
-      "gets no data through, not even to itself; check that its firewall and its links pass the "
-      "data class and every lane's port",
+      "gets no data through, not even to itself by way of its group's racks; check that its "
+      "firewall and its links pass the data class and every lane's port",
       "answers, but gets no data; check that its firewall and its links pass the data class and "
       "every lane's port"};
   static_assert(kSymptoms.size() == static_cast<size_t>(kLastSymptom) + 1);

@@ -35,7 +35,9 @@ Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint
                .observer = observer,
                .congestion = Congestion(settings, timing),
                .receive_queue = ReceiveQueue(timing),
-               .random = Random(seed)},
+               .random = Random(seed),
+               .silence_checks = SilenceChecks(
+                   timing, steering, static_cast<uint16_t>(settings.slot_bytes()), mix(seed, 1))},
       outbox_(streams_, timing) {}
 
 Status Transport::check(const Request& request) const {

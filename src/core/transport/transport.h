@@ -149,7 +149,8 @@ class Transport {
   }
 
   Instant deadline() const {
-    Instant deadline = std::min(deadline_, outbox_.deadline());
+    Instant deadline =
+        std::min({deadline_, outbox_.deadline(), context_.silence_checks.deadline()});
     for (const Egress& port : ports_) deadline = std::min(deadline, port.paced_until);
     return deadline;
   }

@@ -63,8 +63,12 @@ void Transport::receive_control(const Packet& packet, Instant now) {
 void Transport::receive_data(const Arrival& arrival, Instant now) {
   const Packet& packet = arrival.packet;
   if (packet.kind == PacketKind::kScout && packet.source.index() == context_.self) {
-    const Instant sent_at{Duration(static_cast<int64_t>(packet.offset))};
-    if (sent_at <= now) context_.data_echoed_at = std::max(context_.data_echoed_at, sent_at);
+    return context_.data_echoes.receive(packet, now);
+  }
+  if (SilenceChecks::is_check(packet)) {
+    if (auto answer = context_.silence_checks.receive(packet, now)) {
+      send(std::move(*answer), {packet.source.index()});
+    }
     return;
   }
   const StreamTable::Holder* holder = streams_.find(packet.stream_id);

@@ -141,6 +141,7 @@ void Transport::share_out_local_work(const std::vector<OperationId>& due, Instan
 
 void Transport::expire(Instant now) {
   outbox_.expire(now);
+  for (Packet& check : context_.silence_checks.take_due(now)) outbox_.push(std::move(check));
   for (Egress& port : ports_) {
     if (now >= port.paced_until) port.paced_until = kNever;
   }

@@ -315,6 +315,7 @@ void Way::note_missing_scouts(Instant now) {
   for (const auto& [path, since] : scouted_since_) {
     if (!paths_->contains(path)) continue;
     paths_->note_missing_scout(path, !missed_on_.insert(path).second, since);
+    context_.silence_checks.watch(port_, peer_, path, now);
   }
   scouted_since_.clear();
   if (!missed_on_.empty()) {
@@ -324,6 +325,7 @@ void Way::note_missing_scouts(Instant now) {
   }
   if (std::exchange(has_scouted_plane_, false) && silent_since() != kNever) {
     table_.note_missing_scout(peer_, !missed_on_.insert(kNoPath).second, now);
+    context_.silence_checks.watch(port_, peer_, kNoPath, now);
   }
 }
 
@@ -333,7 +335,9 @@ void Way::learn_receipt(const Receipt& receipt, Instant stalled_since, Instant n
   if (receipt.of == Receipt::Of::kData ||
       (receipt.of == Receipt::Of::kScout && receipt.attempt == PathSearch::kFull)) {
     destination_.lost_in_a_row = 0;
-    if (std::exchange(destination_.silent_since, kNever) != kNever) table_.note_delivery(peer_);
+    if (std::exchange(destination_.silent_since, kNever) != kNever) {
+      table_.end_silence(peer_, kNoPath);
+    }
   }
   if (receipt.of == Receipt::Of::kData && paths_ != nullptr) {
     destination_.delivered_by = receipt.path;

@@ -65,6 +65,11 @@ ByteWriter start_body(Packet& packet, PacketKind kind, size_t size) {
   return ByteWriter(bytes);
 }
 
+// A culprit that is a guess goes so. It is then no host to a peer that knows nothing of guesses.
+NodeId inverted(NodeId node) {
+  return NodeId::from_bits(~node.bits());
+}
+
 NodeId get_node(ByteReader& reader) {
   return NodeId::from_bits(reader.get<uint16_t>());
 }
@@ -295,7 +300,8 @@ Packet Abort::to_packet() const {
   ByteWriter writer = start_body(packet, PacketKind::kAbort, kAbortBytes + text.size());
   writer.put(group);
   writer.put(static_cast<uint8_t>(error.code));
-  writer.put((error.culprit ? NodeId::host(*error.culprit) : NodeId()).bits());
+  const NodeId culprit = error.culprit ? NodeId::host(*error.culprit) : NodeId();
+  writer.put((error.culprit && error.culprit_is_guess ? inverted(culprit) : culprit).bits());
   writer.put_text(text);
   return packet;
 }
@@ -305,8 +311,9 @@ std::optional<Abort> Abort::from(const Packet& packet) {
   Abort abort;
   abort.group = reader.get<uint64_t>();
   abort.error.code = static_cast<ErrorCode>(reader.get<uint8_t>());
-  if (const NodeId culprit = get_node(reader); culprit.is_host()) {
-    abort.error.culprit = culprit.index();
+  if (const NodeId culprit = get_node(reader); !culprit.is_none()) {
+    abort.error.culprit_is_guess = !culprit.is_host();
+    abort.error.culprit = (culprit.is_host() ? culprit : inverted(culprit)).index();
   }
   if (!reader.ok() || abort.error.code > ErrorCode::kStorage || reader.left() > kLongestMessage) {
     return std::nullopt;

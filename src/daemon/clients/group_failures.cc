@@ -95,9 +95,10 @@ void GroupFailures::remind(GroupId group, std::span<const HostId> unheard, const
 
 void GroupFailures::write(GroupId group, Failure& failure, std::span<const HostId> unheard) {
   const Error& error = failure.error;
+  const int32_t culprit = error.culprit && !error.culprit_is_guess ? *error.culprit : -1;
   std::string bytes =
       encode(FailureHead{failure.until, failure.share, static_cast<uint32_t>(unheard.size()),
-                         static_cast<uint32_t>(error.code), error.culprit ? *error.culprit : -1});
+                         static_cast<uint32_t>(error.code), culprit});
   for (const HostId host : unheard) bytes += encode(host);
   size_t& own_rows = rows_by_share_[failure.share];
   const auto has_room = [&](size_t most) { return failure.share == kOperator || own_rows < most; };

@@ -423,6 +423,38 @@ TEST_F(Votes, AHostThatAnswersButStallsOneStepTwiceIsLeftOut) {
   }
 }
 
+// Each host waits for a message from the next, so none has anything against another.
+TEST_F(Votes, NoHostIsLeftOutOrHurriedOnAGuess) {
+  const auto time_out = [this](Ranks& ranks, GroupId group) {
+    for (const HostId host : {0, 1, 2}) {
+      Request request = fabric.request({group, 0}, {0, 1, 2}, 1s);
+      request.timeout += host * 1s;  // So the others have the first one's error.
+      request.schedule.incoming = fabric.streams((host + 1) % 3);
+      fabric.host(host).submit(request, fabric.now());
+    }
+    fabric.run_for(1500ms);
+    for (const int rank : {0, 1, 2}) {
+      ASSERT_NE(ranks.failure(rank), nullptr);
+      EXPECT_THAT(ranks.failure(rank)->message, testing::HasSubstr("itself waiting"));
+      EXPECT_EQ(ranks.failure(rank)->culprit, 1);
+    }
+  };
+  Ranks ranks = form({0, 1, 2});
+  time_out(ranks, 70);
+  fabric.freeze(1);
+  ranks.call_all({0, 1, 2});
+  fabric.run_for(kTimeout / 2);
+  fabric.thaw(1);
+  fabric.run_for(100ms);
+  ASSERT_THAT(ranks.decision(0).lost, IsEmpty());
+
+  Ranks next = ranks.successor({0, 1, 2});
+  time_out(next, 71);
+  next.call_all({0, 1, 2});
+  fabric.run_for(kAtOnce);
+  EXPECT_THAT(next.decision(0).lost, IsEmpty());
+}
+
 TEST_F(Votes, NewcomersJoinASoundGroupUnderTheIncarnationsThatAllHaveNamed) {
   Ranks ranks = form({2, 0});
   const std::vector<Newcomer> newcomers{{4, 1000}, {3, 2000}};

@@ -81,6 +81,35 @@ TEST(Survive, AHostWhoseDataCannotLeaveItsRackIsTheOneLeftOut) {
   EXPECT_THAT(who_left(survive(faults, ", hosts = '0,4,8,9,12'")), ElementsAre(4));
 }
 
+// No data passes from one rack to another. Half of the stuck links are at either end, so that each
+// rack still reaches some spines.
+std::string stuck_between(int from, int to) {
+  std::string faults;
+  for (int spine = 0; spine < 4; ++spine) {
+    const std::string link = spine < 2 ? fmt::format("leaf{}>spine{}", from, spine)
+                                       : fmt::format("spine{}>leaf{}", spine, to);
+    faults += fmt::format("{{kind = 'blackhole', link = '{}', data_only = true}},", link);
+  }
+  return faults;
+}
+
+TEST(Survive, TheMajorityStaysWhicheverWayDataFailsBetweenTwoRacks) {
+  EXPECT_THAT(who_left(survive(stuck_between(0, 1), ", hosts = '0,4-6'")), ElementsAre(0));
+  EXPECT_THAT(who_left(survive(stuck_between(1, 0), ", hosts = '0,4-6'")), ElementsAre(0));
+  // Half of the hosts, with and without that of rank 0.
+  EXPECT_THAT(who_left(survive(stuck_between(0, 1), ", hosts = '0,4'")), ElementsAre(4));
+  EXPECT_THAT(who_left(survive(stuck_between(1, 0), ", hosts = '0,1,4,5'")), ElementsAre(4, 5));
+}
+
+TEST(Survive, TheLargestRackIsLeftOutIfTheOthersAreAMajority) {
+  std::string faults;
+  for (int spine = 0; spine < 4; ++spine) {
+    faults +=
+        fmt::format("{{kind = 'blackhole', link = 'spine{}>leaf1', data_only = true}},", spine);
+  }
+  EXPECT_THAT(who_left(survive(faults, ", hosts = '0,4,5,8,12'")), ElementsAre(4, 5));
+}
+
 TEST(Survive, EachGroupGoesOnByItselfOverThePlanesThatAreLeft) {
   const std::string faults =
       power_cut(2, "50us") + power_cut(8, "60us") + "{kind = 'kill', node = 'plane0', at = '3ms'}";
