@@ -698,8 +698,6 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A small call times out if a host's port heals just as its other one dies](stale-verdict-stops-forwarding.md)
 - [A receive that overtook in a large transposed matrix timed out](overtaking-in-a-transposed-matrix-times-out.md)
 - [A controller with a smaller cabling took a wrong `salt` for everyone's](smaller-cabling-excuses-a-wrong-salt.md)
-- [A path with a long queue is reported as passing no data](long-queue-is-named-as-stuck.md)
-- [A controller with a smaller cabling takes a wrong `salt` for everyone's](smaller-cabling-excuses-a-wrong-salt.md)
 - [A path with a long queue was reported as passing no data](long-queue-is-named-as-stuck.md)
 - [Barriers time out if two hosts are parted in one direction only](hosts-parted-one-way.md)
 - [A lone sender voted out a sound rack, and went on alone](lone-sender-votes-out-a-rack.md)
@@ -723,3 +721,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A failed attempt's functional call fails the next attempt, and ends the job](failed-functional-call-fails-the-next.md)
 - [A receive from any rank that a strided receive has passed is slow, and can time its sender out](passed-receive-is-listed-by-element.md)
 - [A send that has failed stays in the status as a stalled operation](failed-send-stays-stalled.md)
+- [A host that is briefly silent as a step times out is voted out](short-outage-evicts-a-host.md)

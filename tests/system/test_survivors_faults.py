@@ -4,10 +4,12 @@ import os
 import signal
 import struct
 import subprocess
+import time
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Callable, Iterator
 
+import numpy as np
 import pytest
 
 from c_api import LONG
@@ -116,3 +118,18 @@ def test_the_others_outlast_a_long_fault(job: Job, faults: Faults, victim: int, 
         one_outcome(1, endings)
         assert endings[victim].result() is None or job.pool.submit(players[victim].step, 2).result(PATIENCE) is None
         job.close()
+
+
+@pytest.mark.xfail(reason="a known issue: the host that is silent as two waits add up to the timeout is left out")
+def test_a_late_rank_and_then_a_restart_cost_no_host_its_place(make_fabric: Callable[..., Fabric], job: Job) -> None:
+    fabric = make_fabric(leaves=6, hosts_per_leaf=1)
+    groups = [job.form(fabric, range(6), 4.0) for _ in range(5)]
+
+    def step(player: Player, root: int) -> int:
+        time.sleep(3 if player.name == 2 else 0)
+        return len(player.group.step(np.ones(50_000, np.int32), root=root).contributors)
+
+    endings = [job.pool.submit(step, player, root) for root, players in enumerate(groups, 1) for player in players]
+    time.sleep(2.8)
+    fabric.run("fault", "kill", "host0", "--for", "2400ms")
+    assert [each.exception(PATIENCE) or each.result() for each in endings] == [6] * 30
