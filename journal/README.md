@@ -721,4 +721,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A failed attempt's functional call fails the next attempt, and ends the job](failed-functional-call-fails-the-next.md)
 - [A receive from any rank that a strided receive has passed is slow, and can time its sender out](passed-receive-is-listed-by-element.md)
 - [A send that has failed stays in the status as a stalled operation](failed-send-stays-stalled.md)
-- [A host that is briefly silent as a step times out is voted out](short-outage-evicts-a-host.md)
+- [A host that was briefly silent as a step timed out was voted out](short-outage-evicts-a-host.md)

@@ -120,7 +120,6 @@ def test_the_others_outlast_a_long_fault(job: Job, faults: Faults, victim: int, 
         job.close()
 
 
-@pytest.mark.xfail(reason="a known issue: the host that is silent as two waits add up to the timeout is left out")
 def test_a_late_rank_and_then_a_restart_cost_no_host_its_place(make_fabric: Callable[..., Fabric], job: Job) -> None:
     fabric = make_fabric(leaves=6, hosts_per_leaf=1)
     groups = [job.form(fabric, range(6), 4.0) for _ in range(5)]

@@ -205,6 +205,8 @@ void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, In
     } else if (!peer.is_asked || !is_silent(first, host, now)) {
       peer.evidence.add(symptom_in_answers(host, streams->second), time);
     } else if (is_in_touch) {
+      if (peer.evidence.suspect.host != host)
+        peer.evidence = {{host}, self};  // It was of this one.
       peer.evidence.add(Symptom::kSilent, time);
     }
     Suspect& suspect = peer.evidence.suspect;
@@ -400,6 +402,13 @@ QueueWatch::Certainty QueueWatch::certainty_of(const Evidence& evidence) const {
   return suspect.lasted >= timeout_ / 2 ? Certainty::kUnreachable : Certainty::kOnAndOff;
 }
 
+// The stall had another cause before, so this host has not had its time, and may yet be back.
+bool QueueWatch::is_briefly_silent(const Evidence& evidence) const {
+  return evidence.suspect.symptom == Symptom::kSilent &&
+         evidence.in_all <= evidence.suspect.lasted &&
+         evidence.suspect.lasted < std::min(timeout_ * 3 / 4, unreachable_timeout_);
+}
+
 // The surest suspect, and of those the one that has held the queue up for longest.
 std::optional<QueueWatch::Evidence> QueueWatch::find_culprit(bool believes_warnings) const {
   const auto weight_of = [this](const Evidence& evidence) {
@@ -540,6 +549,7 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
   }
   const Suspect& suspect = culprit->suspect;
   error.culprit = suspect.host;
+  error.culprit_is_guess = is_briefly_silent(*culprit);
   if (suspect.symptom == Symptom::kLost) {
     error.code = ErrorCode::kPeerLost;
   } else if (suspect.symptom == Symptom::kMismatch) {
@@ -565,7 +575,7 @@ bool QueueWatch::blame_unreachable_host(Error& timeout) const {
   }
   timeout.message += but_first(culprit->witness, weft::describe(culprit->suspect));
   timeout.culprit = culprit->suspect.host;
-  timeout.culprit_is_guess = false;
+  timeout.culprit_is_guess = is_briefly_silent(*culprit);
   return true;
 }
 

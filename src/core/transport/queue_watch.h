@@ -101,6 +101,7 @@ class QueueWatch {
   void test_own_data(const Operation& first, const AwaitedPeers& awaited, Instant now);
   void ask(Operation& first, const AwaitedPeers& awaited, Instant now);
   Certainty certainty_of(const Evidence& evidence) const;
+  bool is_briefly_silent(const Evidence& evidence) const;
   std::optional<Evidence> find_culprit(bool believes_warnings) const;
   void warn(Operation& first, const Evidence& culprit, Instant now);
   std::string describe(const Suspect& suspect, HostId awaited) const;

@@ -81,6 +81,19 @@ TEST(Survive, AHostWhoseDataCannotLeaveItsRackIsTheOneLeftOut) {
   EXPECT_THAT(who_left(survive(faults, ", hosts = '0,4,8,9,12'")), ElementsAre(4));
 }
 
+TEST(Survive, AShortOutageAsAStepTimesOutForAnotherCauseCostsNoPlace) {
+  for (int at = 7000; at < 12000; at += 500) {
+    const ScenarioResult result = simulate(fmt::format(
+        "fabric = {{leaves = 4, spines = 2, hosts_per_leaf = 1, link_rate = '400Gbps'}}\n"
+        "job = [{{kind = 'allreduce', algorithm = 'auto', size = '1MiB', steps = 2, "
+        "survive = true, timeout = '8ms'}}]\n"
+        "fault = [{{kind = 'blackhole', link = 'host2>leaf2', data_only = true}}, "
+        "{{kind = 'kill', node = 'host3', at = '{}us', until = '{}us'}}]",
+        at, at + 2000));
+    EXPECT_THAT(who_left(result), ElementsAre(2)) << at;
+  }
+}
+
 // No data passes from one rack to another. Half of the stuck links are at either end, so that each
 // rack still reaches some spines.
 std::string stuck_between(int from, int to) {
