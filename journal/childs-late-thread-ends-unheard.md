@@ -8,6 +8,6 @@
 
 **Mend.** The thread that ends the child starts at once if the finalizers have run. The child's stack tells whether it was forked, and `multiprocessing`'s own frame what the status will be.
 
-**Cost.** None.
+**Cost.** None. The first mend looked at the stack too early, and so missed a child that was forked in a greenlet (`repro_child_forked_in_a_greenlet_ends_unheard.py`, of an outside test). The test now has that case.
 
 **Test.** `test_it_does_so_however_a_child_ends` in `tests/python/test_closing.py`. Its six forked cases fail without the mend.

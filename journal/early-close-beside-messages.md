@@ -6,8 +6,10 @@
 
 **Cause.** A rank that closes stays for the vote on the last step. It learnt that the others go on only by meeting another collective.
 
-**Mend.** The few ranks that write to the store also note there how many attempts they have begun. A closing rank that reads more than its own aborts the group, and the others vote.
+**Mend.** The few ranks that write to the store also note there the number of an attempt in which they wait in a group of all ranks. A closing rank that reads more than its own aborts the group, and the others vote.
 
-**Cost.** Five more writes a second from each of those ranks. If the store is lost, or all of those ranks close, the stall is as before.
+**Cost.** Five more writes a second from each of those ranks. The stall is as before if the store is lost, or if none of those ranks waits in such a group.
+
+**What that mend broke.** At first any attempt counted. An outside test (`repro_close_cuts_a_last_attempt_short.py`) had two ranks evaluate in a subgroup while the rest closed, and their block ended early, in silence. `close_beside_a_last_attempt_of_some` now guards that. Such an attempt is still ended if it sends messages in a group of all ranks, and only `commit()` tells.
 
 **Tests.** `close_beside_messages` and `close_before_a_new_subgroup` in `tests/python/test_torch_survivors.py`. Both hang without the mend.

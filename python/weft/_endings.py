@@ -81,11 +81,9 @@ class _Ending:
             self._frames = stack[-1:]  # It will show how the script has ended.
         else:
             self._frames = [each for each in stack if _runs_a_child(each)][:1]
-            for each in filter(_is_forked, self._frames):
-                last = threading.Thread(target=self._run_handlers, args=(each,), name="weft exit", daemon=False)
-                start_once = util.Finalize(None, last.start, exitpriority=0)
-                if util.is_exiting():  # type: ignore[attr-defined]
-                    start_once()  # The function has left a thread behind, and the finalizers have run.
+            start_once = util.Finalize(None, self._start_handlers, exitpriority=0)
+            if util.is_exiting():  # type: ignore[attr-defined]
+                start_once()  # The function has left a thread behind, and the finalizers have run.
             util.Finalize(None, self._end_child, exitpriority=0)
         atexit.register(self.settled)  # Or the frame would keep the script's variables for too long.
 
@@ -103,6 +101,13 @@ class _Ending:
 
     def _end_child(self) -> None:
         self._record(_raised_by_child(), all(each.f_locals.get("exitcode") == 0 for each in self._frames))
+
+    def _start_handlers(self) -> None:
+        """By now the main thread is in the child's own frames, in whichever greenlet that was forked."""
+        frame = sys._current_frames().get(threading.main_thread().ident or 0)
+        children = [each for each, _ in traceback.walk_stack(frame) if _runs_a_child(each)] if frame else []
+        if children and _is_forked(children[0]):
+            threading.Thread(target=self._run_handlers, args=children[:1], name="weft exit", daemon=False).start()
 
     def _run_handlers(self, child: FrameType) -> None:
         # As at any exit, other threads end first: they may still be using their groups.

@@ -256,13 +256,13 @@ def test_only_one_that_nobody_has_seen_changes_the_exit_status(fabric: Fabric, t
     assert (process.returncode, errors.count("has failed"), "Traceback" in errors) == (status, status, False)
 
 
-@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+@pytest.mark.parametrize("method", ["fork", "fork in a greenlet", "forkserver", "spawn"])
 @pytest.mark.parametrize("function", ["threading.Thread(target=send_late).start()", "send(); sys.exit(256)",
                                       "multiprocessing.set_start_method('spawn', force=True); send()"],
                          ids=["late thread", "status that wraps", "other method"])
 def test_it_does_so_however_a_child_ends(fabric: Fabric, tmp_path: Path, method: str, function: str) -> None:
     (tmp_path / "script.py").write_text(textwrap.dedent(f"""
-        import multiprocessing, sys, threading, weft
+        import greenlet, multiprocessing, sys, threading, weft
 
         def send():
             global client
@@ -277,8 +277,8 @@ def test_it_does_so_however_a_child_ends(fabric: Fabric, tmp_path: Path, method:
             {function}
 
         if __name__ == "__main__":
-            process = multiprocessing.get_context({method!r}).Process(target=main)
-            process.start()
+            process = multiprocessing.get_context({method.split()[0]!r}).Process(target=main)
+            greenlet.greenlet(process.start).switch() if "greenlet" in {method!r} else process.start()
             process.join()
             sys.exit(process.exitcode)
     """))

@@ -86,6 +86,7 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("close_before_a_new_subgroup", [0, 1, 2], [0, 1, 2]),
     pytest.param("call_between_steps_in_an_interrupted_subgroup", [0, 1, 2], [0, 1, 2],
                  marks=pytest.mark.xfail(reason="a known issue")),
+    ("close_beside_a_last_attempt_of_some", [0, 1, 2], [0, 1, 2]),
     ("close_beside_messages", [0, 1, 2], [0, 1, 2]),
     pytest.param("failed_functional_calls", [0, 1, 2], [0, 1], marks=pytest.mark.xfail(reason="a known issue")),
     ("close_beside_an_admission", [0, 1, 2, 3], [0, 1, 2, 3]),

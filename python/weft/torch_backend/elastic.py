@@ -313,7 +313,7 @@ class ElasticJob:
         return is_chosen
 
     def _note_group(self, name: int) -> None:
-        self._lobby.note_group(name, self._backend.hosts, self._is_writer())
+        self._lobby.note_group(name, self._backend.hosts, self._subgroups.waits_among_all if self._is_writer() else None)
 
     def _share_state(self) -> None:
         """The first rank that has come furthest gives its state to those behind it."""

@@ -62,7 +62,7 @@ class Lobby:
         self._absence = 0.0
         self._group: tuple[int, set[int]] | None = None  # The last one's name, and its hosts.
         self._attempts = "", 0  # The store's key for that group, and how many this process has begun in it.
-        self._tells_attempts = False
+        self._needs_everyone: Callable[[], bool] | None = None
         self._when_passed: Callable[[], object] | None = None
         self._successors: SuccessorWatch | None = None
         self._beats_for: int | None = None  # This host.
@@ -86,8 +86,9 @@ class Lobby:
         for offer in offers:
             self._writes.put((f"invitation/{offer.ticket.hex()}", invitation.hex()))
 
-    def note_group(self, name: int, hosts: Sequence[int], is_writer: bool) -> None:
-        self._tells_attempts = is_writer
+    def note_group(self, name: int, hosts: Sequence[int], needs_everyone: Callable[[], bool] | None) -> None:
+        """A rank that writes to the store also tells there of an attempt that `needs_everyone`."""
+        self._needs_everyone = needs_everyone
         self._group, self._attempts = (name, set(hosts)), (f"attempts/{name}", 0)
 
     def note_attempt(self) -> None:
@@ -95,7 +96,7 @@ class Lobby:
         self._attempts = key, count + 1
 
     def when_others_go_on(self, action: Callable[[], object]) -> None:
-        """For a rank that closes. Another thread takes the action if they begin an attempt without it."""
+        """For a rank that closes. Another thread takes the action if they wait in an attempt that it has not begun."""
         self._when_passed = action
 
     def beat_for(self, host: int | None) -> None:
@@ -182,7 +183,7 @@ class Lobby:
     def _compare_attempts(self) -> None:
         key, count = self._attempts
         if (action := self._when_passed) is None:
-            if self._tells_attempts and count > 0:
+            if count > 0 and (needs_everyone := self._needs_everyone) and needs_everyone():
                 self._store.set(key, str(count))
         elif self._store.check([key]) and int(self._store.get(key)) > count:
             action()

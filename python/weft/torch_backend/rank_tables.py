@@ -3,6 +3,9 @@
 It fills them only when a group is made, so they must follow each change of ranks.
 """
 
+import collections
+import contextlib
+import weakref
 from typing import Any, Iterator, Mapping, Sequence
 
 import torch
@@ -11,6 +14,24 @@ import torch.distributed as dist
 from . import extension
 
 CPU = torch.device("cpu")
+
+
+class _Members:
+    """Of a subgroup, each by the rank that it first had there."""
+
+    def __init__(self, table: Mapping[int, int]) -> None:
+        self.order = sorted(table.values())
+        self.names = {first: name for name, first in table.items()}  # Their ranks in the default group.
+        self.away: dict[str, int] = {}  # By the handles with which they may return to that.
+
+    def table(self) -> dict[int, int]:
+        """One that has come from another group has no name, or is like another. PyTorch then refuses it as `src`."""
+        counts = collections.Counter(self.order)
+        return {self.names[first]: rank for rank, first in enumerate(self.order) if first in self.names and counts[first] == 1}
+
+
+_members: weakref.WeakKeyDictionary[dist.ProcessGroup, _Members] = weakref.WeakKeyDictionary()
+_last_handles: weakref.WeakKeyDictionary[dist.ProcessGroup, Sequence[str]] = weakref.WeakKeyDictionary()
 
 
 def _own_groups() -> Iterator[tuple[dist.ProcessGroup, Any]]:
@@ -24,21 +45,35 @@ def subgroups() -> Iterator[tuple[dist.ProcessGroup, Any]]:
     return (each for each in _own_groups() if each[0] is not dist.group.WORLD)
 
 
+@contextlib.contextmanager
+def _changing(group: dist.ProcessGroup) -> Iterator[_Members]:
+    tables = dist.distributed_c10d._world.pg_group_ranks
+    yield (members := _members.setdefault(group, _Members(tables[group])))
+    tables[group] = members.table()
+
+
 def renumber(group: dist.ProcessGroup, new_ranks: Mapping[int, int]) -> bool:
     """For new ranks of the default group, by their former ones. Returns whether this group has all of its own."""
-    tables = dist.distributed_c10d._world.pg_group_ranks
-    tables[group] = {new_ranks[former]: index for former, index in tables[group].items() if former in new_ranks}
-    return len(tables[group]) == group.size()
+    with _changing(group) as members:
+        members.names = {first: new_ranks[name] for first, name in members.names.items() if name in new_ranks}
+    return len(members.table()) == group.size()
 
 
-def note_reordering(handle: str, former_ranks: Sequence[int]) -> None:
-    """For the group with this handle. A rank that is new to a subgroup has no number by which others could name it."""
-    tables = dist.distributed_c10d._world.pg_group_ranks
-    new_ranks = {former: rank for rank, former in enumerate(former_ranks)}
+def note_reordering(handle: str, handles: Sequence[str], first_ranks: Sequence[int]) -> None:
+    """Once the group with the first handle has been reconfigured."""
     for changed in [group for group, backend in _own_groups() if backend.get_reconfigure_handle() == handle]:
         if changed is dist.group.WORLD:
-            for group, _ in subgroups():
-                renumber(group, new_ranks)
+            _follow_default_group(_last_handles.get(changed, []), handles)
+            _last_handles[changed] = handles
         else:
-            names = {former: name for name, former in tables[changed].items()}
-            tables[changed] = {names[former]: rank for former, rank in new_ranks.items() if former in names}
+            with _changing(changed) as members:
+                members.order = list(first_ranks)
+
+
+def _follow_default_group(former: Sequence[str], handles: Sequence[str]) -> None:
+    ranks = {handle: rank for rank, handle in enumerate(handles)}
+    for group, _ in subgroups() if former else ():
+        with _changing(group) as members:
+            known = members.away | {former[name]: first for first, name in members.names.items()}
+            members.names = {first: ranks[handle] for handle, first in known.items() if handle in ranks}
+            members.away = {handle: first for handle, first in known.items() if handle not in ranks}

@@ -70,6 +70,11 @@ class Subgroups:
             if group not in self._labels or self._labels[group] is not None:
                 backend.raise_if_failed()
 
+    def waits_among_all(self) -> bool:
+        """Whether a call is unfinished in a group of all ranks. Some may go on in a smaller one while the rest close."""
+        backends = [self._world, *(backend for _, backend in subgroups())]
+        return any(each.size() == self._world.size() and not each.is_idle() for each in backends)
+
     def end_step(self) -> None:
         if not self.need_forming:
             self._in_use.clear()

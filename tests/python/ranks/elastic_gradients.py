@@ -471,6 +471,21 @@ def close_beside_messages() -> None:
     job.close()
 
 
+def close_beside_a_last_attempt_of_some() -> None:
+    """They evaluate in a group of their own, and need nobody else."""
+    job, total = ElasticJob(STORE, SIZE, Sum()), 0
+    me, pair = dist.get_rank(), dist.new_group([0, 1])
+    assert step_with_a_death(job)
+    if me < 2:
+        with job.attempt():
+            for _ in range(30):
+                time.sleep(0.05 * me)
+                dist.barrier(pair)
+                total += 1
+        assert total == 30
+    job.close()
+
+
 def failed_functional_calls() -> None:
     """The first wait raises, so the second call's failure stays in PyTorch's registry for the next attempt."""
     job, tensors = ElasticJob(STORE, SIZE, Sum()), [torch.ones(1), torch.ones(1)]

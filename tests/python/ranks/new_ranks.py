@@ -94,13 +94,17 @@ def roots_after_reconfiguring() -> None:
     subgroup = dist.new_group([1, 2, 3, 4])
     if ME == 0:
         return
-    for uuid, members in (2, [1, 2, 3, 4]), (3, [4, 1, 3, 2]):
-        reconfigure(uuid, members)
-        assert_root(members, 2)
-    for uuid, rest in (4, [2, 3, 4]), (5, [4, 2]):
+    for uuid, members in enumerate([[1, 2, 3, 4], [3, 1, 4], [4, 1, 3, 2]], 2):
+        if ME in members:
+            reconfigure(uuid, members)
+        if 2 in members:
+            assert_root(members, 2)
+        meet(f"tried {uuid}", [1, 2, 3, 4])
+    for uuid, rest in enumerate([[2, 3, 4], [4, 3], [4, 2]], 5):
         if ME in rest:
             dist._reconfigure(uuid, meet(f"handles {uuid}", rest, dist._get_reconfigure_handle(subgroup)), subgroup).wait()
-            assert_root(members, 2)
+            assert_root(members, min(rest))
+        meet(f"tried {uuid}", members)
     meet("done", members)
 
 

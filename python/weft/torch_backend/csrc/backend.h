@@ -127,7 +127,6 @@ class Backend final : public c10d::Backend {
 
   const std::string socket_;
   std::string handle_;
-  std::vector<std::string> handles_;  // Of its last reconfiguring.
   std::set<int64_t> used_uuids_;
   Connection ticket_holder_;  // From drawing a ticket until it is accepted.
   mutable std::mutex mutex_;  // For `group_`, which any thread may abort while it is replaced.

@@ -101,7 +101,7 @@ Backend::WorkPtr Backend::reconfigure(const c10d::ReconfigureOptions& options) {
                               group_id_of(options.uuid, handles), rank, hosts, timeouts));
   });
   used_uuids_.insert(options.uuid);
-  interpreter::note_reordering(handle_, former_ranks(handles, std::exchange(handles_, handles)));
+  interpreter::note_reordering(handle_, handles, first_ranks_in(handles));
   return issue({c10d::OpType::BARRIER, "weft:reconfigure", {}, {}},
                {.kind = WEFT_BARRIER, .waiting = {options.timeout.value_or(c10d::kUnsetTimeout)}});
 }

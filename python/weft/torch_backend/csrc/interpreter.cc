@@ -96,8 +96,9 @@ void note_new_ranks() {
   with_gil([] { ask<pybind11::none>("note_new_ranks"); });
 }
 
-void note_reordering(const std::string& handle, const std::vector<int>& former_ranks) {
-  with_gil([&] { ask<pybind11::none>("note_reordering", handle, former_ranks); });
+void note_reordering(const std::string& handle, const std::vector<std::string>& handles,
+                     const std::vector<int>& first_ranks) {
+  with_gil([&] { ask<pybind11::none>("note_reordering", handle, handles, first_ranks); });
 }
 
 bool is_secondary_thread() {

@@ -48,7 +48,8 @@ at::Tensor original_of(const at::Tensor& sparse);
 void note_new_ranks();
 
 // Once the backend with this handle has been reconfigured.
-void note_reordering(const std::string& handle, const std::vector<int>& former_ranks);
+void note_reordering(const std::string& handle, const std::vector<std::string>& handles,
+                     const std::vector<int>& first_ranks);
 
 // Whether this is one of Python's threads, and not the main one.
 bool is_secondary_thread();

@@ -4,7 +4,6 @@
 
 #include <cinttypes>
 #include <cstdio>
-#include <map>
 #include <set>
 
 #include "error.h"
@@ -55,16 +54,11 @@ std::vector<int> hosts_in(const std::vector<std::string>& handles) {
   return hosts;
 }
 
-std::vector<int> former_ranks(const std::vector<std::string>& handles,
-                              const std::vector<std::string>& former) {
-  std::map<std::string_view, int> known;
-  for (int rank = 0; rank < std::ssize(former); ++rank) known[former[rank]] = rank;
+std::vector<int> first_ranks_in(const std::vector<std::string>& handles) {
   std::vector<int> ranks;
   ranks.reserve(handles.size());
   for (const std::string& each : handles) {
-    const auto found = known.find(each);
-    const int first_rank = static_cast<int>(ReconfigureHandle::parse(each).first_rank);
-    ranks.push_back(found != known.end() ? found->second : former.empty() ? first_rank : -1);
+    ranks.push_back(static_cast<int>(ReconfigureHandle::parse(each).first_rank));
   }
   return ranks;
 }

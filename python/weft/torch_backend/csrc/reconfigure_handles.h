@@ -13,10 +13,7 @@ namespace weft::pytorch {
 std::string draw_handle(const Connection& connection, int first_rank);
 
 std::vector<int> hosts_in(const std::vector<std::string>& handles);
-
-// The rank that each handle had among `former`, or -1. If there are none, it is its first rank.
-std::vector<int> former_ranks(const std::vector<std::string>& handles,
-                              const std::vector<std::string>& former);
+std::vector<int> first_ranks_in(const std::vector<std::string>& handles);
 
 // Ranks whose `uuid` or lists differ get different ids, and so never meet.
 weft_group_id group_id_of(int64_t uuid, const std::vector<std::string>& handles);
