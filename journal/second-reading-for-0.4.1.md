@@ -166,3 +166,41 @@ P287, the traceback, float16, the rerun's trace and the exit without root are cl
 | `stops-at-rename` waits 30 ms before the rename. | Looser: a fault test's timing was changed, and the old test was right by P42. [A mend for consumers](restart-takes-a-file-from-its-consumer.md) gave that case up. It is now a known issue, with a script. |
 | The test of an earlier salt waits for a host's doubt, where it demanded that the controller not serve. | Narrower, since hosts alone now decide. The send must still fail and the file stay, and a new key is a third case. |
 | `test_a_rank_that_was_back_between_two_absences_is_not_given_up`, new | It could fail by chance: an absence of 2 s and a restart must together take under 7 s. |
+
+## The promises of 0.4.0, and from `09a8f9fb` to `2b9399cf`
+
+A model that had written none of these read them, and built and ran none. From `01ac75d3` to `6a44e3b6` it read only the promises, *nothing hangs*, the outside check and the tiers.
+
+### The release before, and the list
+
+| change | judgement |
+|---|---|
+| *Nothing hangs* counts an offset that is first acknowledged after a restart, and sees a daemon's short run. | Looser, and the old one was wrong both times. Each offset counts once. |
+| `waiting.txt`, the tiers, and the mutations of the outside check | As strict, or stricter. No tier would have run either scenario that the file excused. |
+| `docs/promises.md` | Reworded, with no new exception. It dropped the times for finding a loss of 2%, and that a sender stays the same one, which P69 and the guide to cabling still say. |
+| The list, against the 287 promises of `01ac75d3` | None is missing, and twelve are stronger. P287 is reversed, as above. P282 now ends an NCCL job after an outage of two minutes, where it had 30. The changelog says so, but P25 has no such exception. |
+
+### Broken, or narrower
+
+| change | judgement | what would close it |
+|---|---|---|
+| A record now goes only at a second sweep, when it is two days old. | The unit tests and the soak follow, and demand the same. But `days_long_backup_confirms_a_missing_file.py` and the episode `collection` still wait for one sweep to remove it, so neither can set itself up. | Age by three days, and restart again. |
+| `no_host_joins_the_planes.py` has a chain for a circle. | The circle passes now, but became no test. | A unit test of it. |
+| `ThirdHost.IsFoundThoughOnlyOneOfManyReachesBoth` | It has 7 of its script's 12 seeds. | All 12. |
+| Three scripts on kernel switches became simulated tests: a stuck queue, a long one, and hosts that are parted one way. | Nothing now checks that a drain is refused beside rare short calls. | Keep the first as a system test. |
+| The list of failing seeds | Six were added, none of which CI ran. The journal has no entry for the two of `--elastic`. Seed 1109 left it, and became no test. | Record the two. |
+| New expected failures in PyTorch | They have no control, so any error shows their bug. | Match the error. |
+| `close_before_a_new_subgroup` lost its bound of 4 s. | It was expected to fail. Its bug now costs a timeout of 30 minutes, which the test still catches. | |
+
+The founders' barrier, a resumed file's bytes and a locked source's own path are strict again. The other changes add cases, follow mends, or take a race out of a set-up.
+
+### New tests
+
+None asserts nothing.
+
+| could fail by chance | why |
+|---|---|
+| `test_a_late_rank_and_then_a_restart_cost_no_host_its_place` | A rank is 3 s late and a daemon down for 2.4 s, under a timeout of 4 s. |
+| `test_a_leader_that_stops_hands_over_before_its_hung_standbys_answer` | The leader must still be asking its standbys. If it is between two rounds, it rightly ends at once. |
+| `test_a_stopped_receiver_is_moved_without_a_doubt` | `weft down` gives the marks of all hosts 3 s. |
+| `test_a_source_of_another_owner_resumes_only_as_the_file_that_was_passed` | Its client must close within the send's timeout of 2 s. |
