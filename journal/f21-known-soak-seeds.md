@@ -175,3 +175,7 @@ A query and its answer took up to 79 round trips. That queue now stops growing o
 
 **What failed.** To date progress by the quickest query mended that timeout, but a file then ran out its own. That is in the history, as "Date progress by how much longer a query took than the quickest".
 We also guessed that probes filled the peer's receive queue. A smaller window for them changed nothing.
+
+## Two seeds of `--elastic`
+
+Of 10,000 fresh seeds, 73001474 and 73005882 break "a death costs no timeout". In both, two faults leave one host's cable of 100 Mb/s with 9% of its rate, and a small step then takes over the timeout of 1 s. With that check lifted, the first ends its step after 1.2 s and keeps every other promise. What fills the cable was not traced.

@@ -14,4 +14,4 @@ With several planes, a failed port's routine probes go before its uplinks' fast 
 
 **The cost.** A peer that restarts may need a second for each plane to hear of a host that has no sound port. A host with a failed port tests that leaf's uplinks more slowly.
 
-**The tests** are `HealedPort.*`. Seed 1109 stays listed: its ports now come back, but only about when the checker's patience ends.
+**The tests** are `HealedPort.*`. Seed 1109 passes, and runs in the tier `soak`: its ports come back, but only about when the checker's patience ends.

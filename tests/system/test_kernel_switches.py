@@ -126,6 +126,18 @@ def test_no_drain_leaves_only_a_stuck_data_queue(make_fabric, planes, count, swi
 
 
 @needs_root
+def test_nor_does_one_beside_rare_short_calls(make_fabric):
+    fabric = make_fabric("--switches", "kernel", hosts_per_leaf=1)
+    namespace_of(fabric, "leaf0").run("tc qdisc replace dev spine1 parent 1:3 bfifo limit 1")
+    job = Job(fabric, [0, 1], count=20_000)
+    job.lateness[1] = 1.0
+    with job:
+        wait_for_status(fabric, lambda status: "leaf0>spine1>leaf1" in [each["subject"] for each in status["problems"]], "the path")
+        assert job.steps < 20
+        assert "would take away" in fabric.run("drain", "spine0", status=1).stderr
+
+
+@needs_root
 def test_two_stuck_data_queues_are_both_named(make_fabric):
     fabric = make_fabric("--switches", "kernel", spines=3, hosts_per_leaf=1)
     for spine in "spine1", "spine2":

@@ -156,6 +156,22 @@ TEST(ThirdHost, ForwardsThoughAStaleVerdictSaysThatThePeerHasNoPort) {
                              blackhole("host3-leaf7", 1, "until = '5ms'"));
 }
 
+// Each has two of four planes, so any two have a third between them, but none reaches all.
+TEST(ThirdHost, JoinsHostsWhosePlanesFormACircle) {
+  std::vector<std::string> cables;
+  for (int host = 0; host < 4; ++host) {
+    for (const int step : {2, 3}) {
+      cables.push_back(fmt::format("host{}-leaf{}", host, (host + step) % 4 * 4 + host));
+    }
+  }
+  expect_every_step_ok(simulate(fmt::format(
+      "fabric = {{planes = 4, leaves = 4, spines = 2, hosts_per_leaf = 1, link_rate = '100Gbps'}}\n"
+      "job = [{{kind = 'allreduce', algorithm = 'auto', size = '8MiB', start = '5ms', timeout = "
+      "'100ms'}}]\n"
+      "fault = [{}]",
+      cables_down(cables))));
+}
+
 TEST(ThirdHost, IsFoundThoughOnlyOneOfManyReachesBoth) {
   std::string faults = blackhole("host1-leaf4", 5);
   for (int host = 2; host < 16; ++host) {
