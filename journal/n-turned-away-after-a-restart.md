@@ -36,3 +36,11 @@ The cost is real: after `weft down` and `weft up` of a host whose 256 places wer
 **Mend.** A record without a process serves any of its user, as in 0.4.0. A client that ends in order frees its place, and records name the boot.
 
 **Tests.** The last two of `ReservedPlacesTest`. The script that showed the bug passes in both cases.
+
+### Short connections used up a job's places
+
+**How it showed.** An outside test of tenants restarted a daemon in a PID namespace of its own, beside a paused job with 119 clients. Another process of that user connected and closed 120 times, and only 97 of the job's came back.
+
+**Cause.** All unseen processes of a user count as one, so each orderly end freed one of the job's places.
+
+**Mend.** An unseen client's end frees no reserved place. **Cost.** Such a place stays with its user for the 30 s. **Test.** `ReservedPlacesTest.ShortConnectionsOfUnseenProcessesFreeNoPlace`, which fails without the mend.

@@ -107,12 +107,13 @@ An outside test of PyTorch found the other side of it. A share depends on who ca
 
 **How it showed.** By reading: if `weft-watches` was killed with the daemon, as when their container is replaced, the count started afresh.
 
-**Mend.** That process empties the file `watches.held` when it ends by itself, so the next daemon can tell a loss. At first it removed its socket, which made an `rm -r` after `weft down` fail. That daemon counts all regions in `fills.presumed`, which now names their memory, and watches what is lent to it again.
-The end of the rest cannot be seen. So a tenant's part of it counts for no more than the least shared memory, with swap, that the machine has held at that start or at a tenant's connection since.
+**An attempt that was undone.** The next daemon counted all regions in `fills.presumed`. It could not see them end, so it bounded each tenant's part by the machine's shared memory.
+That stopped the second share. But an outside test of tenants then restarted the daemon's container in order, while honest jobs ended, on a machine with 300 MB of other shared memory.
+One tenant could no longer connect, and a new user's call on 30 MB was refused, for good. No tighter bound helps, since any other program's shared memory looks like an ended job's.
 
-**Tests.** `test_nor_does_the_end_of_all_the_daemons_processes` fails without the mend. `MemoryLedger.LoansThatLostTheirWatchCountOnlyWhileTheMachineHasThatMuch` has the bound.
+That takes only plain use, whereas no tenant can kill `weft-watches`. So the count starts afresh again.
 
-**Cost.** If an honest job ends while both processes are dead, on a machine that holds much other shared memory, its user loses that much of its share until the machine restarts or the file is removed.
+**Tests.** `test_memory_that_ends_with_all_the_daemons_processes_counts_no_more` fails with the attempt. `tests/open_bugs/lost_watches_give_a_second_share.py` shows the open bug.
 
 ## Page tables
 

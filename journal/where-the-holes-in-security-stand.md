@@ -6,7 +6,7 @@ C1's packets and C9 need features, and stay stated limits.
 |---|---|---|
 | C2 | a script's `Bearer` header went to any listener | [Mended](s3-the-token-went-to-any-listener.md#bearer-on-a-fabric-that-is-not-shared): no document asks for the header, and the port is held. What crosses the network, etcd's traffic too, is C1 |
 | C3 | a tenant with FUSE holds its folder's lock | [No mend is possible](s6-tenant-hangs-the-disk.md#why-the-daemon-cannot-mend-it) without privilege, by two trials |
-| C4 | memory charged to the daemon without `userfaultfd` | [Mended](s9-memory-charged-to-the-daemon.md), and so are [a share that never came back](unwatched-memory-counts-for-good.md) and [one that came twice](s9-memory-charged-to-the-daemon.md#when-the-watches-are-lost) |
+| C4 | memory charged to the daemon without `userfaultfd` | [Mended](s9-memory-charged-to-the-daemon.md), and so is [a share that never came back](unwatched-memory-counts-for-good.md). One that comes twice if the daemon's container is killed [survived an attempt](s9-memory-charged-to-the-daemon.md#when-the-watches-are-lost) |
 | C5 | a share of the disk for each restart | [Mended](s8-tenants-share-of-the-disk.md#across-a-restart) |
 | C6 | a descriptor keeps a killed daemon from ending | Open. It [survived an attempt](s7-descriptors-that-never-close.md#an-attempt-a-second-process-that-shares-the-table-of-descriptors), made outside the daemon |
 | C7 | a tenant takes a node's port | [Mended](tenant-takes-a-port.md), but for the machine's start |

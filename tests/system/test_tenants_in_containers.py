@@ -69,20 +69,15 @@ def kill_watcher_of_host1(fabric: Fabric) -> None:
     wait_for(lambda: not Path(f"/proc/{watcher}/exe").exists(), "its end")
 
 
-def test_nor_does_the_end_of_all_the_daemons_processes(fabric: Fabric) -> None:
-    first = Lender(fabric, host=1)
-    assert first.copy(FIRST, SHARE // 2)
-    kill_watcher_of_host1(fabric)
-    for _ in range(2):
+def test_memory_that_ends_with_all_the_daemons_processes_counts_no_more(fabric: Fabric) -> None:
+    with open(os.memfd_create("another program's"), "wb") as other:
+        os.posix_fallocate(other.fileno(), 0, SHARE)
+        first = Lender(fabric, host=1)
+        assert first.copy(FIRST, SHARE // 2)
+        kill_watcher_of_host1(fabric)
         restart_host1(fabric, SHARE)
-        assert not Lender(fabric, host=1).copy(FIRST, SHARE // 2)
-    first = Lender(fabric, host=1, memory=first.client.file)
-    first.count = 1
-    assert first.copy(FIRST, SHARE // 2)
-    restart_host1(fabric, SHARE)
-    assert not Lender(fabric, host=1).copy(FIRST, SHARE // 2)
-    del first
-    wait_for(lambda: Lender(fabric, host=1).copy(FIRST, SHARE // 2), "the share to come back")
+        del first
+        assert Lender(fabric, host=1).copy(FIRST, SHARE // 2)
 
 
 def test_tenants_can_lend_what_they_had_in_whatever_order_they_return(fabric: Fabric) -> None:

@@ -7,7 +7,6 @@
 
 #include <array>
 
-#include "daemon/clients/lasting_watches.h"
 #include "io/process.h"
 #include "io/record_file.h"
 #include "io/thread.h"
@@ -34,9 +33,7 @@ HoleFiller::~HoleFiller() {
 void HoleFiller::keep_count_in(const std::filesystem::path& path) {
   ledger_->keep_count_in(open_record_file(path, read_boot_id()));
   if (sees_holes()) return;
-  ledger_->keep_loans_in(open_record_file(path.native() + ".presumed", read_boot_id()),
-                         were_watches_lost());
-  note_loss_of_watches();
+  ledger_->keep_loans_in(open_record_file(path.native() + ".presumed", read_boot_id()));
 }
 
 Result<HoleFiller::Adopted> HoleFiller::adopt(std::shared_ptr<ClientMemory> memory, int descriptor,

@@ -1,6 +1,5 @@
 #include "daemon/clients/lasting_watches.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/inotify.h>
@@ -11,7 +10,6 @@
 
 #include <array>
 #include <fstream>
-#include <tuple>
 #include <vector>
 
 #include "io/local_socket.h"
@@ -23,7 +21,6 @@ constexpr int kMillisecondsBetweenLooks = 200;
 constexpr int kMillisecondsForAnswer = 5000;
 
 Descriptor lasting_instance;
-std::filesystem::path mark_of_loss;
 
 Descriptor make_instance() {
   return Descriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
@@ -34,20 +31,12 @@ bool becomes_readable(const Descriptor& socket, int milliseconds) {
   return poll(&awaited, 1, milliseconds) > 0;
 }
 
-// That file is empty once the process has ended by itself. To remove it then would upset whoever is
-// copying or removing the folder of a daemon that has stopped.
-std::string mark_of_life(const std::filesystem::path& socket) {
-  return socket.native() + ".held";
-}
-
 // It reads no event: those that come between two daemons wait for the second.
-[[noreturn]] void hold_watches(const Descriptor& listener, const std::filesystem::path& socket) {
+[[noreturn]] void hold_watches(const Descriptor& listener) {
   prctl(PR_SET_NAME, "weft-watches");
   setsid();
   if (listener.get() > 0) close_range(0, listener.get() - 1, 0);
   close_range(listener.get() + 1, ~0U, 0);
-  const Descriptor mark(open(mark_of_life(socket).c_str(), O_WRONLY | O_CREAT, 0600));
-  std::ignore = ftruncate(mark.get(), 1);
   const Descriptor instance = make_instance();
   std::vector<Descriptor> daemons;
   do {
@@ -59,7 +48,6 @@ std::string mark_of_life(const std::filesystem::path& socket) {
     }
     std::erase_if(daemons, [](const Descriptor& each) { return becomes_readable(each, 0); });
   } while (!daemons.empty() || !list_watches(instance).empty());
-  std::ignore = ftruncate(mark.get(), 0);
   _exit(0);
 }
 
@@ -68,7 +56,7 @@ Result<Descriptor> start_process(const std::filesystem::path& socket) {
   const Result<Descriptor> listener = listen_at(socket);
   umask(mask);
   Result<Descriptor> connection = listener ? connect_to(socket) : listener.error();
-  if (connection && fork() == 0) hold_watches(*listener, socket);
+  if (connection && fork() == 0) hold_watches(*listener);
   return connection;
 }
 
@@ -83,21 +71,7 @@ bool receive_instance(Result<Descriptor> connection) {
 }  // namespace
 
 void join_lasting_watches(const std::filesystem::path& socket) {
-  mark_of_loss = socket.native() + ".lost";
-  if (receive_instance(connect_to(socket))) return;
-  const std::string mark = mark_of_life(socket);
-  if (struct stat facts{}; stat(mark.c_str(), &facts) == 0 && facts.st_size > 0) {
-    rename(mark.c_str(), mark_of_loss.c_str());
-  }
-  receive_instance(start_process(socket));
-}
-
-bool were_watches_lost() {
-  return access(mark_of_loss.c_str(), F_OK) == 0;
-}
-
-void note_loss_of_watches() {
-  unlink(mark_of_loss.c_str());
+  if (!receive_instance(connect_to(socket))) receive_instance(start_process(socket));
 }
 
 Descriptor take_lasting_watches() {

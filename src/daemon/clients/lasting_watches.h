@@ -17,11 +17,6 @@ void join_lasting_watches(const std::filesystem::path& socket);
 // That instance, or without it a new one. It never blocks.
 Descriptor take_lasting_watches();
 
-// Whether an earlier such process was killed, so that memory which it watched may still exist. That
-// holds for later daemons too, until one has taken note.
-bool were_watches_lost();
-void note_loss_of_watches();
-
 // The watches of an instance that have not ended.
 std::set<int> list_watches(const Descriptor& inotify);
 

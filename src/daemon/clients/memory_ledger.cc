@@ -47,10 +47,7 @@ struct LentRegion {
   int watch = -1;
   UserId share = kOperator;
   uint32_t region = 0;
-  uint64_t memory = 0;  // As above.
 };
-
-constexpr int kLostWatch = -2;
 
 uint64_t bytes_of_machine() {
   return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
@@ -125,19 +122,8 @@ uint64_t cost_of(const File& file, uint64_t more_bytes) {
 
 }  // namespace
 
-// Any of what is in swap may be shared memory.
-uint64_t MemoryLedger::shared_bytes_of_machine() {
-  std::map<std::string, uint64_t> kilobytes;
-  std::ifstream lines("/proc/meminfo");
-  for (std::string name, rest; lines >> name && std::getline(lines, rest);) {
-    kilobytes[name] = std::strtoull(rest.c_str(), nullptr, 10);
-  }
-  return (kilobytes["Shmem:"] + kilobytes["SwapTotal:"] - kilobytes["SwapFree:"]) << 10;
-}
-
-MemoryLedger::MemoryLedger(std::function<uint64_t()> shared_bytes)
-    : shared_bytes_(std::move(shared_bytes)),
-      faults_(open_faults()),
+MemoryLedger::MemoryLedger()
+    : faults_(open_faults()),
       inotify_(take_lasting_watches()),
       overdrafts_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       limit_of_group_(limit_of_control_group()),
@@ -158,55 +144,22 @@ void MemoryLedger::keep_count_in(RecordTable records) {
   for (const auto& [identity, file] : inherited_) shares_[file->share].inherited += file->bytes;
 }
 
-void MemoryLedger::keep_loans_in(RecordTable records, bool were_watches_lost) {
+void MemoryLedger::keep_loans_in(RecordTable records) {
   const std::lock_guard lock(mutex_);
   loans_ = std::move(records);
   const std::set<int> watches = list_watches(inotify_);
   for (const auto& [row, loan] : loans_.read<LentRegion>()) {
-    const bool is_lost = were_watches_lost || loan.watch == kLostWatch;
-    if (!is_lost && !watches.contains(loan.watch)) {
+    if (!watches.contains(loan.watch)) {
       loans_.erase(row);
       continue;
     }
-    std::shared_ptr<File>& file = is_lost ? inherited_[loan.memory] : watched_[loan.watch];
-    if (file == nullptr) file = make_file(loan.memory, loan.share);
-    file->watch = is_lost ? kLostWatch : loan.watch;
-    if (!file->loans.emplace(loan.region, row).second) {
-      loans_.erase(row);
-      continue;
-    }
+    std::shared_ptr<File>& file = watched_[loan.watch];
+    if (file == nullptr) file = make_file(0, loan.share);
+    file->watch = loan.watch;
     file->presumed_filled.set(loan.region);
-    const uint64_t bytes = cost_of(*file, kRegionBytes);
-    count(*file, bytes);
-    if (is_lost) shares_[file->share].inherited += bytes;
+    file->loans.push_back(row);
+    count(*file, cost_of(*file, kRegionBytes));
   }
-  forget_impossible_loans();
-  for (const auto& [identity, file] : inherited_) rewrite_loans(*file);
-}
-
-// Under the watch that the file has now.
-void MemoryLedger::rewrite_loans(File& file) {
-  for (auto& [region, row] : file.loans) {
-    loans_.replace(row, LentRegion{file.watch, file.share, region, file.identity});
-  }
-}
-
-// Nothing tells when memory that has lost its watch is gone, but the machine's total bounds it.
-void MemoryLedger::forget_impossible_loans() {
-  if (faults_.is_open() || inherited_.empty()) return;
-  const uint64_t most = shared_bytes_();
-  std::erase_if(inherited_, [&](const auto& entry) {
-    File& file = *entry.second;
-    Share& share = shares_[file.share];
-    while (share.inherited > most && !file.loans.empty()) {
-      const auto loan = file.loans.extract(file.loans.begin());
-      loans_.erase(loan.mapped());
-      file.presumed_filled.reset(loan.key());
-      const uint64_t bytes = file.loans.empty() && file.pieces.empty() ? file.bytes : kRegionBytes;
-      for (uint64_t* sum : {&file.bytes, &share.inherited, &share.bytes, &bytes_}) *sum -= bytes;
-    }
-    return file.bytes == 0;
-  });
 }
 
 bool MemoryLedger::can_see_holes() {
@@ -242,7 +195,6 @@ Result<std::shared_ptr<File>> MemoryLedger::add_mapping(uint64_t base, int descr
   const std::lock_guard lock(mutex_);
   watch_the_unwatched();
   forget_ended_files();
-  forget_impossible_loans();
   if (shares_[share].overdrawn_files > 0) return overdraft(share);
   most_bytes_ = std::min(most_resident_bytes(faults_.is_open()), limit_of_group_) / 2;
   // Inherited memory may be gone unseen, so one overdraft of it must not bar its tenant for good.
@@ -260,7 +212,6 @@ Result<std::shared_ptr<File>> MemoryLedger::add_mapping(uint64_t base, int descr
     file = take_inherited(identity);
     if (file == nullptr) file = make_file(identity, share);
     file->watch = watch;
-    rewrite_loans(*file);
     if (watch >= 0) {
       watched_[watch] = file;
     } else if (inotify_.is_open()) {
@@ -342,7 +293,7 @@ void MemoryLedger::enter(Mapping& mapping, std::span<const uint32_t> regions) {
   for (const uint32_t region : regions) {
     if (file.presumed_filled[region]) continue;
     file.presumed_filled.set(region);
-    file.loans[region] = loans_.add(LentRegion{file.watch, file.share, region, file.identity});
+    file.loans.push_back(loans_.add(LentRegion{file.watch, file.share, region}));
   }
 }
 
@@ -419,7 +370,7 @@ void MemoryLedger::forget_ended_files() {
     if (!ended) continue;
     File& file = *ended.mapped();
     for (const auto& [offset, row] : std::exchange(file.pieces, {})) records_.erase(row);
-    for (const auto& [region, row] : std::exchange(file.loans, {})) loans_.erase(row);
+    for (const RecordTable::Row row : std::exchange(file.loans, {})) loans_.erase(row);
     shares_[file.share].bytes -= file.bytes;
     bytes_ -= std::exchange(file.bytes, 0);
     if (file.is_overdrawn) --shares_[file.share].overdrawn_files;

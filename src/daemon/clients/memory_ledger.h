@@ -3,7 +3,6 @@
 #include <atomic>
 #include <bitset>
 #include <deque>
-#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -39,11 +38,10 @@ class MemoryLedger {
     uint64_t bytes = 0;
     std::map<uint64_t, RecordTable::Row> pieces;  // By their offsets.
     std::bitset<kRegions> presumed_filled;
-    std::map<uint32_t, RecordTable::Row> loans;  // One for each of those, by its region.
+    std::vector<RecordTable::Row> loans;  // One for each of those.
   };
 
-  // The function tells how many bytes of shared memory the machine holds at most.
-  explicit MemoryLedger(std::function<uint64_t()> shared_bytes = shared_bytes_of_machine);
+  MemoryLedger();
 
   static bool can_see_holes();
 
@@ -58,9 +56,8 @@ class MemoryLedger {
   void keep_count_in(RecordTable records);
 
   // For what is only presumed filled. Honest jobs have that too, so an earlier daemon's count holds
-  // only for memory that is still watched: see lasting_watches.h. If the watches were lost, it
-  // holds as far as the machine has had that much shared memory ever since.
-  void keep_loans_in(RecordTable records, bool were_watches_lost);
+  // only for memory that is still watched: see lasting_watches.h.
+  void keep_loans_in(RecordTable records);
 
   // Fails while the share is overdrawn.
   Result<std::shared_ptr<File>> add_mapping(uint64_t base, int descriptor, UserId share);
@@ -101,13 +98,10 @@ class MemoryLedger {
     uint64_t address() const { return base + offset; }
   };
 
-  static uint64_t shared_bytes_of_machine();
   bool watch_for_holes(uint64_t address, uint64_t bytes) const;
   int watch_for_end(int descriptor) const;
   void watch_the_unwatched();
   std::shared_ptr<File> take_inherited(uint64_t identity);
-  void rewrite_loans(File& file);
-  void forget_impossible_loans();
   void note_recent(const RecentPiece& piece);
   uint64_t cost_of_lending(const File& file, std::span<const uint32_t> regions) const;
   void enter(Mapping& mapping, std::span<const uint32_t> regions);
@@ -116,7 +110,6 @@ class MemoryLedger {
   void count(File& file, uint64_t bytes);
   void forget_ended_files();
 
-  const std::function<uint64_t()> shared_bytes_;
   Descriptor faults_;
   const Descriptor inotify_;
   const Descriptor overdrafts_;

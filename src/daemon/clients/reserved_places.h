@@ -76,10 +76,10 @@ class ReservedPlaces {
     if (own.rows.empty()) holders_.erase(holder);
   }
 
-  // For a client that will not come back.
+  // For a client that will not come back. An unseen one may have had another process's place.
   void note_goodbye(const Holder& holder) {
     note_departure(holder);
-    if (is_vacant(holder)) release_one(holder);
+    if (holder.process != kUnseen && is_vacant(holder)) release_one(holder);
   }
 
   void stop_reserving() {

@@ -65,28 +65,5 @@ TEST(MemoryLedger, AShareComesBackThoughItsMemoryCouldNotBeWatchedAtFirst) {
   setrlimit(RLIMIT_RSS, &before);
 }
 
-TEST(MemoryLedger, LoansThatLostTheirWatchCountOnlyWhileTheMachineHasThatMuch) {
-  rlimit before{};
-  getrlimit(RLIMIT_RSS, &before);
-  const rlimit small{kLimit, before.rlim_max};
-  ASSERT_EQ(setrlimit(RLIMIT_RSS, &small), 0);
-  std::vector<uint64_t> words(64 * RecordTable::kRowWords);
-  const Descriptor first(memfd_create("first", 0));
-  const Descriptor second(memfd_create("second", 0));
-  const auto new_daemon_takes = [&](const Descriptor& file, uint64_t shared_bytes, bool is_lost) {
-    MemoryLedger ledger([shared_bytes] { return shared_bytes; });
-    ledger.leave_holes_to_kernel();
-    ledger.keep_loans_in(RecordTable(words, 1), is_lost);
-    const std::array<uint32_t, 5> regions = {0, 1, 2, 3, 4};  // Nearly a share.
-    return ledger.add_mapping(0, file.get(), kTenant) && ledger.lend_within_share(0, regions);
-  };
-  EXPECT_TRUE(new_daemon_takes(first, kLimit, false));
-  EXPECT_FALSE(new_daemon_takes(second, kLimit, true));
-  EXPECT_FALSE(new_daemon_takes(second, kLimit / 8, false));
-  EXPECT_TRUE(new_daemon_takes(second, 0, false));
-  EXPECT_TRUE(new_daemon_takes(Descriptor(memfd_create("third", 0)), kLimit, false));
-  setrlimit(RLIMIT_RSS, &before);
-}
-
 }  // namespace
 }  // namespace weft::clients

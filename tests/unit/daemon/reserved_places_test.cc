@@ -65,6 +65,18 @@ TEST(ReservedPlacesTest, APlaceIsFreeOnceItsClientHasSaidGoodbyeOrTheMachineHasR
   EXPECT_EQ(ReservedPlaces(table, none_has_ended, 2).vacant(), 0);
 }
 
+TEST(ReservedPlacesTest, ShortConnectionsOfUnseenProcessesFreeNoPlace) {
+  std::array<uint64_t, 8 * RecordTable::kRowWords> words{};
+  RecordTable table(words, 0);
+  const ReservedPlaces::Holder unseen{kTenant.share, ReservedPlaces::kUnseen};
+  ReservedPlaces(table, none_has_ended).note_arrival(unseen);
+
+  ReservedPlaces second(table, none_has_ended);
+  second.note_arrival(unseen);
+  second.note_goodbye(unseen);
+  EXPECT_TRUE(second.awaits(unseen));
+}
+
 struct RecordWithoutProcess {
   static constexpr RecordTable::Kind kKind = RecordTable::Kind::kClient;
   UserId share = kTenant.share;
