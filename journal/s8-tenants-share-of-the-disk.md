@@ -103,3 +103,22 @@ That is an explicit error, after which `weft.h` has always said that the file ma
 **Tests.** `test_so_do_the_records_of_transfers_that_it_cancels_before_they_begin` and the one after it. Both fail without the mend. The superseded send has no test of its own.
 
 **Cost.** One more job on the disk's thread for such a record. A tenant that takes its share in files and then cancels without end holds up to three quarters of what tenants may use.
+
+### Only 64 cancellations on a full disk
+
+**How it showed.** In an outside test of tenants, the operator's files had filled a disk into its reserve. A tenant had 100 sends refused there, and could cancel only 64.
+
+**Mend.** Beyond those 64, its records have a share of half of what is left of the reserve: some 30,000 on a disk of 32 GiB or more. **Cost.** A tenant can so take a quarter of the reserve for two days, and of the rest again after a restart.
+
+**Test.** `test_a_larger_reserve_takes_more_such_cancellations_but_is_not_used_up`, which fails without the mend.
+
+## Inodes
+
+**How it showed.** In an outside test of files, 1,400 sends of 100 bytes used up the inodes of a 64 MB ext4, and the operator could no longer send.
+
+**Cause.** Shares counted only bytes. A transfer leaves up to four inodes for a day or two.
+
+**Mend.** Those have a share of the free inodes, less a reserve, where the file system reports any. **Cost.** Two `statvfs` for each file of a tenant, which is refused sooner on a disk with few inodes.
+Files older than two days are not counted as their tenant's inodes, so only the reserve bounds those.
+
+**Test.** `test_a_tenant_has_only_its_share_of_the_inodes`, which fails without the mend.

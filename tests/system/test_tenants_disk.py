@@ -341,3 +341,26 @@ def test_a_refused_file_leaves_nothing_and_can_be_cancelled_on_a_disk_without_ro
         send.wait()
     assert not any((disk.state / "transfers/partial").iterdir())
     assert disk.client(ALICE).cancel_file("refused", 1).state == FILE_CANCELLED
+
+
+def test_a_larger_reserve_takes_more_such_cancellations_but_is_not_used_up(program: Path, library: Library, folder: Path) -> None:
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin(device="-t tmpfs -o size=256M larger")
+        with (disk.state / "filler").open("wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk.state).free - (7 << 20))
+        for _ in range(150):
+            cancel_anew(disk, ALICE)
+        with pytest.raises(Failure, match="cannot record the cancellation"):
+            while shutil.disk_usage(disk.state).free > 4 << 20:
+                cancel_anew(disk, ALICE)
+
+
+@pytest.mark.parametrize("cancels", [False, True])
+def test_a_tenant_has_only_its_share_of_the_inodes(program: Path, library: Library, folder: Path, cancels: bool) -> None:
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin(device=f"-t tmpfs -o size={DISK},nr_inodes=512 small")
+        with pytest.raises(Failure, match="more of the disk than it leaves free"):
+            for number in itertools.count():
+                cancel_anew(disk, MALLORY) if cancels else disk.send(MALLORY, str(number), 1).wait()
+        assert number > 32
+        assert disk.takes(ALICE, "hers", 1) and disk.takes(0, "operators", 1)

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "io/clock.h"
@@ -28,8 +29,37 @@ constexpr std::chrono::milliseconds kLongestWaitForWalk(50);
 // The ledger is counted again at this length, to forget the files that have arrived.
 constexpr size_t kUsualMostArriving = 4096;
 
-// A tenant must be able to cancel the sends that a full disk has refused.
-constexpr int kMostRecordsBeyondShare = 64;
+// However little is left of the reserve.
+constexpr int kLeastRecordsBeyondShare = 64;
+
+// Two for its record, one for the note of its name, and its file's, which is later retired.
+constexpr uint64_t kInodesOfTransfer = 4;
+constexpr uint64_t kLargestReserveOfInodes = kLargestReserve / 4096;
+
+uint64_t reserve_of(const fs::space_info& space) {
+  return std::min<uint64_t>(space.capacity / kReservedPart, kLargestReserve);
+}
+
+// A tenant must be able to cancel the sends that a full disk has refused. So beyond its share, its
+// records have a share of half of what is left of the reserve.
+bool has_reserve_for_record(const fs::path& state, UserId tenant, int taken) {
+  std::error_code error;
+  const fs::space_info space = fs::space(state, error);
+  return !error && is_within_share(tenant, taken * RecordCounts::kBytesAtFirst,
+                                   std::min<uint64_t>(space.available, reserve_of(space)) / 2,
+                                   RecordCounts::kBytesAtFirst);
+}
+
+// Small files use up a disk's inodes before its blocks. Some file systems report none.
+bool has_inodes_for_transfer(const fs::path& state, UserId tenant, uint64_t record_bytes) {
+  struct statvfs disk {};
+  if (statvfs(state.c_str(), &disk) != 0 || disk.f_files == 0 || disk.f_ffree == 0) return true;
+  const uint64_t reserve =
+      std::min<uint64_t>(disk.f_files / kReservedPart, kLargestReserveOfInodes);
+  return is_within_share(tenant, record_bytes / RecordCounts::kBytesAtFirst * kInodesOfTransfer,
+                         disk.f_ffree - std::min<uint64_t>(disk.f_ffree, reserve),
+                         kInodesOfTransfer);
+}
 
 Error too_many_records(UserId tenant) {
   return {ErrorCode::kStorage,
@@ -91,17 +121,19 @@ Status TenantFolders::assign(const std::string& file, UserId tenant, const std::
 Status TenantFolders::charge_record(UserId tenant, bool may_refuse) {
   Ledger& own = ledgers_[share_of(tenant)];
   own.tenants.insert(tenant);
+  uint64_t bytes = 0;
+  for (const UserId each : own.tenants) bytes += records_.bytes_of(each);
+  const bool has_inodes = has_inodes_for_transfer(state_, tenant, bytes);
   const auto has_room = [&] {
-    uint64_t bytes = 0;
-    for (const UserId each : own.tenants) bytes += records_.bytes_of(each);
     return is_within_share(tenant, bytes, unused_bytes(), RecordCounts::kBytesAtFirst);
   };
   if (!has_room()) {
     for (auto& [share, ledger] : ledgers_) count(ledger, "");
   }
-  if (has_room()) {
+  if (has_inodes && has_room()) {
     own.records_beyond_share = 0;
-  } else if (own.records_beyond_share < kMostRecordsBeyondShare) {
+  } else if (own.records_beyond_share < kLeastRecordsBeyondShare ||
+             (has_inodes && has_reserve_for_record(state_, tenant, own.records_beyond_share))) {
     ++own.records_beyond_share;
   } else if (may_refuse) {
     return too_many_records(tenant);
@@ -156,6 +188,14 @@ Status TenantFolders::admit(UserId tenant, Ledger& own, const std::string& folde
     return Error{ErrorCode::kUnavailable,
                  fmt::format("it has yet to count the files in {}", (state_ / folder).string())};
   }
+  if (!has_inodes_for_transfer(state_, tenant, own.record_bytes)) count(own, "");
+  if (!has_inodes_for_transfer(state_, tenant, own.record_bytes)) {
+    return Error{ErrorCode::kStorage,
+                 fmt::format("user {} would hold more of the disk than it leaves free, in inodes; "
+                             "free some in the file system of {}, or wait two days for the "
+                             "records of its transfers to go",
+                             tenant, state_.string())};
+  }
   if (has_room()) return {};
   // Others' figures matter too: their files may have arrived long ago, and have been removed since.
   for (auto& [share, ledger] : ledgers_) count(ledger, &ledger == &own ? folder : "");
@@ -177,7 +217,7 @@ uint64_t TenantFolders::unused_bytes() const {
   std::error_code error;
   const fs::space_info space = fs::space(state_, error);
   if (error) return 0;
-  uint64_t taken = std::min<uint64_t>(space.capacity / kReservedPart, kLargestReserve);
+  uint64_t taken = reserve_of(space);
   for (const auto& [user, ledger] : ledgers_) taken += ledger.promised_bytes;
   return space.available - std::min<uint64_t>(space.available, taken);
 }
