@@ -1,12 +1,18 @@
 #include "core/transport/outcomes.h"
 
 #include <bit>
+#include <limits>
 
 namespace weft {
 namespace {
 
 constexpr size_t kMostGroupsOfOwner = 8192;
 constexpr size_t kMostGroups = 4 * kMostGroupsOfOwner;
+
+// No user has this id. Its list holds the latest groups of all, which no total pushes out: the
+// lists of users that have long gone would otherwise leave little to a newcomer.
+constexpr std::pair<UserId, bool> kAllUsers{std::numeric_limits<UserId>::max(), false};
+
 constexpr size_t kMostRunsPerGroup = 1 << 16;
 constexpr size_t kMostIncarnationsPerGroup = 2048;  // Twice the ranks that a host can have.
 
@@ -23,24 +29,31 @@ Outcomes::Group& Outcomes::touch(GroupId id, UserId user, bool has_succeeded) {
                     has_succeeded || group.owner.second};
   if (owner != group.owner) unlist(id, std::exchange(group.owner, owner));
   if (kept_.contains(id)) return group;
-  const auto* largest = &by_use_[owner];
-  by_use_[owner].renew(id);
-  if (largest->size() > kMostGroupsOfOwner) {
-    forget(largest->oldest());
+  auto& latest = by_use_[kAllUsers];
+  latest.renew(id);
+  if (latest.size() > kMostGroupsOfOwner) latest.take(GroupId{latest.oldest()});
+  auto& own = by_use_[owner];
+  own.renew(id);
+  if (own.size() > kMostGroupsOfOwner) {
+    forget(own.oldest());
   } else if (groups_.size() > kMostGroups + kept_.size()) {
+    const LruMap<GroupId, std::monostate>* largest = nullptr;
     for (const auto& [other, listed] : by_use_) {
-      if (listed.size() > largest->size()) largest = &listed;
+      const bool is_larger = largest == nullptr || listed.size() > largest->size();
+      if (is_larger && latest.find(listed.oldest()) == nullptr) largest = &listed;
     }
-    if (largest->oldest() != id) forget(largest->oldest());
+    if (largest != nullptr) forget(largest->oldest());
   }
   return group;
 }
 
 void Outcomes::unlist(GroupId id, Owner owner) {
-  const auto listed = by_use_.find(owner);
-  if (listed == by_use_.end()) return;
-  listed->second.take(id);
-  if (listed->second.size() == 0) by_use_.erase(listed);
+  for (const Owner& each : {owner, kAllUsers}) {
+    const auto listed = by_use_.find(each);
+    if (listed == by_use_.end()) continue;
+    listed->second.take(id);
+    if (listed->second.size() == 0) by_use_.erase(listed);
+  }
 }
 
 void Outcomes::keep(GroupId group, bool is_kept) {

@@ -120,6 +120,19 @@ TEST(Outcomes, NoNumberOfTenantsGroupsPushesOutAnothers) {
   EXPECT_LE(known, 32'768);
 }
 
+TEST(Outcomes, UsersThatHaveLongGoneLeaveANewcomerItsThousandsOfGroups) {
+  constexpr GroupId kEarlier = 40'000;
+  Outcomes outcomes;
+  for (GroupId group = 0; group < kEarlier; ++group) {
+    outcomes.record_success(group, 9, 0, 0, kTenant + 1 + group / 400);
+  }
+  for (GroupId group = kEarlier; group < kEarlier + 8000; ++group) {
+    outcomes.record_success(group, 9, 0, 0, kTenant);
+  }
+  EXPECT_TRUE(outcomes.succeeded_for({kEarlier, 0}));
+  EXPECT_FALSE(outcomes.succeeded_for({0, 0}));
+}
+
 TEST(Outcomes, ATenantsShareBoundsItsIncarnationsToo) {
   Outcomes outcomes(kSmallShare);
   size_t known = 0;
