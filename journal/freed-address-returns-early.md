@@ -16,3 +16,5 @@ The script `freed_address_returns_early.py` also demanded rising addresses, whic
 An outside test of the client found that under `ulimit -v 4000000`, a program that frees 16 MiB and keeps one page in each step failed after 184 steps. 0.4.0 passes.
 Offsets rotated over 4 GiB whatever the limit, and each small buffer keeps a window of 20 MiB mapped. Under such a limit they rotate over 1 GiB again, at the cost of one `getrlimit` for each new block.
 `test_small_buffers_between_large_ones_do_not_use_up_the_addresses` sets the limit before and after connecting, and fails in both ways without the mend.
+
+An outside test of files then found the same under `ulimit -v 1500000`, at step 78. So offsets rotate over no more than a quarter of the limit. Under 4 GiB, a freed address therefore returns sooner. The test's third case fails without that.

@@ -15,12 +15,17 @@ constexpr int kMostGapsTriedInTurn = 256;
 // Small blocks that live long are strewn over all offsets that are handed out in turn, and keep
 // their surroundings mapped.
 constexpr uint64_t kRotatedBytesIfShort = uint64_t{1} << 30;
+constexpr int kRotatedPartOfLimit = 4;
+
+uint64_t limit_on_addresses() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_AS, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
 
 }  // namespace
 
 bool is_short_of_addresses() {
-  rlimit limit{};
-  return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < kClientMemoryBytes;
+  return limit_on_addresses() < kClientMemoryBytes;
 }
 
 AddressSpace::AddressSpace(uint64_t reserved, uint64_t bytes)
@@ -54,7 +59,10 @@ void AddressSpace::give_back(uint64_t offset) {
 
 // The limit can be set at any time.
 uint64_t AddressSpace::end_of_turn() const {
-  const uint64_t rotated = is_short_of_addresses() ? kRotatedBytesIfShort : kRotatedBytes;
+  const uint64_t limit = limit_on_addresses();
+  const uint64_t rotated = limit < kClientMemoryBytes
+                               ? std::min(kRotatedBytesIfShort, limit / kRotatedPartOfLimit)
+                               : kRotatedBytes;
   return std::min(reserved_ + rotated, bytes_ / 2);
 }
 

@@ -80,12 +80,12 @@ report(lambda: library.make("alloc", client.handle, 4 << 30))
     assert lines[:3] == ["True"] * 3 and lines[3].startswith(f"{UNAVAILABLE} ") and "ulimit -v" in lines[3]
 
 
-@pytest.mark.parametrize("is_limited_first", [True, False])
-def test_small_buffers_between_large_ones_do_not_use_up_the_addresses(application: Callable[[str], list[str]], is_limited_first: bool) -> None:
+@pytest.mark.parametrize("is_limited_first, gibibytes", [(True, 3), (False, 3), (True, 1)])
+def test_small_buffers_between_large_ones_do_not_use_up_the_addresses(application: Callable[[str], list[str]], is_limited_first: bool, gibibytes: int) -> None:
     application(f"""
 in_use = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
 client = None if {is_limited_first} else library.connect(socket)
-limit(resource.RLIMIT_AS, in_use + (3 << 30))
+limit(resource.RLIMIT_AS, in_use + ({gibibytes} << 30))
 client = client or library.connect(socket)
 for _ in range(300):
     library.call("free", client.handle, library.make("alloc", client.handle, 16 << 20))
