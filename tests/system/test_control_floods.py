@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -28,8 +29,9 @@ def fill(address: tuple[str, int], source: tuple[str, int]) -> None:
     with contextlib.closing(socket.socket(type=socket.SOCK_DGRAM)) as stranger:
         stranger.bind(source)
         for size in 60_000, 8, 1, 0:  # The small ones take the last of the room.
-            dropped, junk = queues_at(*address)[1], os.urandom(size)
+            dropped, junk, deadline = queues_at(*address)[1], os.urandom(size), time.monotonic() + PATIENCE
             while queues_at(*address)[1] < dropped + 100:
+                assert time.monotonic() < deadline, "the port does not fill"
                 for _ in range(100):
                     stranger.sendto(junk, address)
 

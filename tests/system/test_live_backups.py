@@ -87,11 +87,11 @@ def test_a_file_on_its_way_replaces_the_copy_of_an_older_one_and_no_other(fabric
     send(fabric, "step1", "weights")
     os.utime(fabric.received(1, "weights"), ns=(1_000_000_001,) * 2)  # Whatever the clock's grain.
     (tmp_path / "step2").write_bytes(newer := os.urandom(30 << 20))
+    fabric.run("fault", "degrade", "host0-leaf0", "--share", 0.1)
     sending = fabric.start("send", tmp_path / "step2", "--as", "weights", "--from", "host0", "--to", "host1", "--timeout", "100s")
     wait_for(lambda: len({record.stem for record in state.glob("transfers/records/*.1")}) == 2, "its journal")
     fabric.run("fault", "kill", "host1")
-    if fabric.received(1, "weights").stat().st_size == len(newer):
-        pytest.skip("the file was saved before its receiver was killed")
+    assert fabric.received(1, "weights").stat().st_size != len(newer)
     shutil.move(state, tmp_path / "old")
     copy("cp", list((tmp_path / "old").iterdir()), state)
     if older == "rewritten":

@@ -28,9 +28,9 @@ def leave_a_send(fabric: Fabric, library: Library, source: Path) -> None:
     """To a receiver that is down. Returns once it has outlasted its timeout."""
     fabric.run("fault", "kill", "host3")
     client = library.connect(fabric.socket(0))
-    client.send_file("step9", 3, source, "step9", 2.0)
+    client.send_file("step9", 3, source, "step9", 6.0)
     client.close()
-    fabric.run("send", "--ask", *ROUTE, "--timeout", "2.2s", status=1)
+    fabric.run("send", "--ask", *ROUTE, "--timeout", "6.2s", status=1)
 
 
 def try_to_connect(library: Library, path: Path) -> Client | None:

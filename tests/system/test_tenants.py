@@ -204,9 +204,9 @@ def test_a_source_of_another_owner_resumes_only_as_the_file_that_was_passed(prog
         fabric.run("fault", "kill", "host2")
         with acting_as(ALICE):
             client = library.connect(fabric.socket(0))
-        client.send_file("id", 2, source, "weights", 2.0)
+        client.send_file("id", 2, source, "weights", 6.0)  # After the restart it waits this long for its application.
         client.close()
-        fabric.run("send", "--ask", "--id", "id", "--from", "host0", "--to", "host2", "--timeout", "2.2s", status=1)
+        wait_for(lambda: any(fabric.directory.glob("host0/state/transfers/sending/*")), "its journal")
         fabric.run("fault", "kill", "host0")
         if change == "mode":
             source.chmod(0o600)
@@ -218,6 +218,7 @@ def test_a_source_of_another_owner_resumes_only_as_the_file_that_was_passed(prog
         saved = received(fabric, ALICE, "weights")
         wait_for(lambda: saved.exists() or "send_failed" in (fabric.directory / "host0/log").read_text(), "its end")
         assert saved.exists() == (change == "none")
+        assert change == "none" or "may not open the file by itself" in (fabric.directory / "host0/log").read_text()
 
 
 def test_one_user_gets_half_of_the_clients(fabric, connect, folder):
