@@ -722,3 +722,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A receive from any rank that a strided receive has passed is slow, and can time its sender out](passed-receive-is-listed-by-element.md)
 - [A send that has failed stays in the status as a stalled operation](failed-send-stays-stalled.md)
 - [A host that was briefly silent as a step timed out was voted out](short-outage-evicts-a-host.md)
+- [A tenant that removes a file during a live `tar` is locked out after the restore](live-tar-locks-a-tenant-out.md)

@@ -16,3 +16,6 @@ A time in whole milliseconds does not count, since many files may share it.
 The send is still refused if the backup keeps only seconds, as `tar` does by default (`tests/open_bugs/restore_fails_a_half_sent_file.py`), or is older than the send.
 In the last case the receiver finds a file and a note that the turn has never seen, from another of its lives. A later send leaves just the same, if it came while this one's host was down.
 Only clocks could tell the two apart, and a clock that is set wrong would then have an older checkpoint replace a newer one. `ItHoldsWhateverDiskTheReceiverComesBackWith` has that history.
+
+An outside test of files found one more case. Of two sends to one name that are called together, the first is saved and the second half sent when the state is copied.
+The second knows the first's file only by the name's note, whose fingerprint holds the old inode (`tests/open_bugs/copy_fails_the_second_of_two_sends.py`). A mend needs sizes and times in the notes, which changes their format. It has not been tried.

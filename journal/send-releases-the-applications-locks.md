@@ -34,3 +34,7 @@ That costs three passes over the application's descriptors for each reader and e
 The earlier way, with its race, remains where there can be no such table: without both calls, and under ThreadSanitizer, which knows descriptors only by number.
 The C library starts no thread with a table of its own, and every way of taking a descriptor out of the application's table releases its locks.
 The earlier way also serves a path in `/proc/thread-self`, and a source that the kernel will not pass: `tests/open_bugs/closing_a_source_harms_its_application.py`.
+
+The way by `unshare` has a lesser harm, which an outside test of files found. Until a copy is closed it keeps its file's `flock`, as after a `fork`. So another thread that has just closed a locked file can be refused the lock:
+`tests/open_bugs/send_holds_a_closed_files_flock.py`. To start readers from the sources' thread would not be enough, since that thread too begins with a copy whenever no send is under way.
+It stays, because the earlier way released a lock in silence.
