@@ -36,6 +36,9 @@ Any other, such as a restored one, waits if a host is ready to join while anothe
 
 The test is `test_hosts_with_new_disks_bring_back_no_earlier_fabric`, which fails without the mend. Machines that are all restored whole, disks and salt, see just what they would if the others' salt were wrong, and no rule can stop them.
 
+At first only a copy in a host's first answer counted. An outside test of restores slowed the hosts' disks, and one host with a wrong salt then kept the controller from serving for good.
+A copy in any later answer counts too, as to the next request for telemetry. `ControllerTest.CopiesFromSlowDisksShowThatTheFabricLives` fails without that.
+
 ## A state directory on a new machine
 
 The same outside test restored a state directory alone, beside the salt that `weft init` drew. Its files were set aside at once, since the mark that tells a new `weft init` from an old salt lay outside it. It now lies inside too.

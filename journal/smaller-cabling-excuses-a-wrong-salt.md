@@ -10,3 +10,10 @@ Saved files left `received/`, and a send exited with 0 whose file was gone once 
 **Cost.** One optional field, sent only during a doubt. A deliberate change of salt needs the newest cabling in force.
 
 **Test.** `test_a_controller_with_an_older_cabling_bears_out_no_salt`, in `tests/system/test_wrong_files.py`, with and without the new `cabling.toml` on the hosts. Both fail without the mend.
+
+## The cabling of another `weft init`
+
+An outside test of restores went back to a fabric after `weft init --force`. Both began as full grids, whose cablings have no origin, so the later fabric's seemed newer. The hosts waited for good for an `apply`, and their files stayed set aside.
+
+A state directory now has one more empty file, `state-with-NAME`, which tells its last `id`. If the key and the `id` both differ, the stored cabling is another fabric's and is not named. A new key alone is not enough: it may have been replaced together with the salt.
+`test_a_return_to_an_earlier_fabric_waits_for_no_cabling_of_another` fails without the mend.

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "config/node_directory.h"
+#include "core/base/hash.h"
 #include "core/base/invalid.h"
 #include "core/files/file_request.h"
 
@@ -24,6 +25,7 @@ constexpr std::string_view kMark = "fabric-";
 constexpr std::string_view kAdoption = "adopted-";
 constexpr std::string_view kLastFabric = "state-of-";
 constexpr std::string_view kLastKey = "state-under-";
+constexpr std::string_view kLastId = "state-with-";
 constexpr std::string_view kChange = "changed-to-";
 constexpr const char* kOthersFolder = "other-fabrics";
 constexpr const char* kUnmarked = "unmarked";
@@ -120,6 +122,19 @@ bool make_only_mark(const fs::path& folder, std::string_view prefix, const std::
 // By the part that rotations keep.
 std::string name_of_key(const KeyRing& keys) {
   return name_of_fabric(keys.switch_secret.hash("adoption"));
+}
+
+std::string name_of_id(const Cluster& cluster) {
+  return name_of_fabric(hash_of(cluster.plan().id));
+}
+
+// Only `weft init` changes the key and the `id` together.
+bool was_used_by_another_init(const fs::path& state, const KeyRing& keys, const Cluster& cluster) {
+  const auto names_another = [&](std::string_view prefix, const std::string& own) {
+    const std::vector<std::string> marked = fabrics_marked_in(state, prefix);
+    return marked.size() == 1 && marked.front() != own;
+  };
+  return names_another(kLastKey, name_of_key(keys)) && names_another(kLastId, name_of_id(cluster));
 }
 
 std::string name_of_key_and_fabric(const KeyRing& keys, const Cluster& cluster) {
@@ -404,7 +419,7 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
         state.string());
     spdlog::warn("event=fabric_in_doubt error={:?}", doubt.message);
     folder.keep_intents();
-    return await_fabric() ? Status() : doubt;
+    return await_fabric(!was_used_by_another_init(state, *keys, cluster)) ? Status() : doubt;
   };
 
   const bool has_name = cluster.settings().fabric_id != 0;
@@ -413,6 +428,7 @@ Status claim_state(const Cluster& cluster, NodeId node, const ReadOwner& read_ow
     make_only_mark(beside, kLastFabric, cluster.fabric_name());
     make_only_mark(beside, kLastKey, name_of_key(*keys));
     make_only_mark(state, kLastKey, name_of_key(*keys));
+    make_only_mark(state, kLastId, name_of_id(cluster));
     if (last != std::vector{cluster.fabric_name()}) try_to_sync(beside);
   }
   return claimed;

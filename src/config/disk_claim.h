@@ -28,8 +28,9 @@ using ReadOwner = std::function<std::optional<uint64_t>()>;
 // A machine with one wrong file must move nothing. A new `salt` or `id` differs from a wrong one
 // only in that every host has it, since any number of nodes can read one machine's files. So this
 // is called to wait for that. It gives false if the node stops first. A controller has no user's
-// files and does not wait: see mark_of_change().
-using AwaitFabric = std::function<bool()>;
+// files and does not wait: see mark_of_change(). Unless `is_related`, the folder's records are
+// those of another `weft init`, and say nothing of this fabric.
+using AwaitFabric = std::function<bool(bool is_related)>;
 
 Status claim_state_directory(const Cluster& cluster, NodeId node, const ReadOwner& read_owner,
                              const AwaitFabric& await_fabric = {});

@@ -6,8 +6,8 @@ namespace weft {
 
 AwaitFabric Joining::waiter(std::function<CablingVersion()> read_cabling) {
   return [question = question_, read_cabling = std::move(read_cabling),
-          joining = joined_.get_future().share()] {
-    if (!question->is_asked) question->stored = read_cabling();
+          joining = joined_.get_future().share()](bool is_related) {
+    if (!question->is_asked && is_related) question->stored = read_cabling();
     question->is_asked = true;
     try {
       joining.get();

@@ -29,6 +29,10 @@ constexpr char kMark[] = "not-a-copy";
 // first was begun after that stop. The second goes where the records go.
 constexpr std::string_view kStopped = "stopped-";
 
+// The state directory gets a time this long before the stop. rsync does not restore a folder's time
+// that lies in the second in which it runs.
+constexpr std::chrono::seconds kBackdating{2};
+
 constexpr size_t kRecordsInAPart = 1024;
 
 struct Times {
@@ -110,7 +114,7 @@ History read_last_stop(const fs::path& state) {
     if (time < history.stopped_at || !times_of(state / kTransfersFolder / mark.filename())) {
       continue;
     }
-    history = {time, time, is_stamped(state / ".", time) || !is_stamped(mark, time)};
+    history = {time, time, is_stamped(state / ".", time - kBackdating) || !is_stamped(mark, time)};
   }
   return history;
 }
@@ -145,6 +149,7 @@ std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path&
 // Tools read a folder's time before anything inside it. If that is later than the receipt, the copy
 // has seen the file or what an application did with it. But a time after the original last ran may
 // be that of a change in the copy. Receipts of 0.4.0 do not say when that was.
+// Only whole seconds count: rsync leaves the time of its own last write if that is in the same one.
 bool was_listed_after(const fs::path& state, const Receipt& receipt, const History& history) {
   fs::path reached = state;
   const bool has_stopped = receipt.saved_at() < history.stopped_at;
@@ -158,7 +163,8 @@ bool was_listed_after(const fs::path& state, const Receipt& receipt, const Histo
     const bool has_originals_time =
         folder->modified < std::max(receipt.times.changed, folder->made()) &&
         (!receipt.is_dated() || folder->modified <= history.last_ran_at);
-    if (receipt.saved_at() < folder->modified && has_originals_time) return true;
+    const CalendarTime listed_since = std::chrono::floor<std::chrono::seconds>(folder->modified);
+    if (receipt.saved_at() < listed_since && has_originals_time) return true;
   }
   return false;
 }
@@ -242,8 +248,8 @@ void mark_as_stopped(const fs::path& state) {
   if (!times_of(state / kRecordsFolder)) return;
   timespec now{};
   clock_gettime(CLOCK_REALTIME, &now);
-  const auto stamp = [now](const fs::path& path) {
-    const timespec times[] = {now, now};
+  const auto stamp = [now](const fs::path& path, std::chrono::seconds earlier_by = 0s) {
+    const timespec times[] = {now, {now.tv_sec - earlier_by.count(), now.tv_nsec}};
     utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW);
   };
   stamp(state / kReceivedFolder);
@@ -254,7 +260,7 @@ void mark_as_stopped(const fs::path& state) {
     mknod((folder / name).c_str(), S_IFREG | 0600, 0);
     stamp(folder / name);
   }
-  stamp(state / ".");
+  stamp(state / ".", kBackdating);
 }
 
 void note_clean_stop(Disk& disk, const fs::path& state) {

@@ -31,7 +31,7 @@ def make_like_an_old_release(directory: Path) -> None:
     """Takes out of a stopped fabric what releases up to 0.3 did not write: its id, and its marks on the disks."""
     for path in directory.glob("*.toml"):
         path.write_text(re.sub(r'(?m)^(id|fabric) = ".*\n', "", path.read_text()))
-    for mark in [path for kind in ("fabric", "adopted", "state-of", "state-under", "host-of") for path in directory.rglob(f"{kind}-*")]:
+    for mark in [path for kind in ("fabric", "adopted", "state-of", "state-under", "state-with", "host-of") for path in directory.rglob(f"{kind}-*")]:
         mark.unlink()
 
 

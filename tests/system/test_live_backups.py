@@ -154,3 +154,41 @@ def test_a_stopped_receiver_is_moved_without_a_doubt(fabric: Fabric, tmp_path: P
     for step in "early", "late":
         send(fabric, step, step)
     assert not fabric.received(1, "early").exists()
+
+
+def leave_time_as_rsync_does(folder: Path, written_at: int) -> None:
+    """It compares whole seconds, so a folder may keep the time of its last write there."""
+    if folder.stat().st_mtime_ns // 10**9 == written_at // 10**9:
+        os.utime(folder, ns=(written_at, written_at))
+
+
+def test_the_time_that_rsync_leaves_on_a_folder_confirms_no_missed_file(fabric: Fabric, tmp_path: Path) -> None:
+    state, backup = fabric.directory / "host1/state", tmp_path / "backup"
+    time.sleep(1 - time.time() % 1)
+    send(fabric, "step1", "kept")
+    copy("cp", [state / "received"], backup)
+    send(fabric, "step2", "missed")
+    leave_time_as_rsync_does(backup / "received", time.time_ns())
+    send(fabric, "step3", "later")
+    fabric.run("fault", "kill", "host1")
+    copy("cp", [entry for entry in state.iterdir() if entry.name != "received"], backup)
+    shutil.rmtree(state)
+    backup.rename(state)
+    fabric.run("fault", "heal")
+    assert "new identity" in send(fabric, "step2", "missed", status=1)
+    send(fabric, "step1", "kept")
+
+
+def test_rsync_in_the_second_of_a_stop_leaves_no_doubt(fabric: Fabric, tmp_path: Path) -> None:
+    state = fabric.directory / "host1/state"
+    send(fabric, "step1", "taken")
+    fabric.received(1, "taken").unlink()
+    stop_receiver(fabric)
+    fabric.run("down")
+    copy("cp", [state.rename(tmp_path / "state")], state.parent)
+    [mark] = state.glob("stopped-*")
+    for folder in state, state / "received":
+        leave_time_as_rsync_does(folder, mark.stat().st_mtime_ns + 1)
+    fabric.up()
+    send(fabric, "step1", "taken")
+    assert not fabric.received(1, "taken").exists()

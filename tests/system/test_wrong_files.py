@@ -573,6 +573,32 @@ def test_a_controller_with_an_older_cabling_bears_out_no_salt(hall: Hall, hosts_
     assert (hall.directory / "gpu-2/state/received/weights").read_text() == "first"
 
 
+def test_a_return_to_an_earlier_fabric_waits_for_no_cabling_of_another(fabric: Fabric, tmp_path: Path) -> None:
+    send(fabric, "first")
+    fabric.run("down")
+    earlier = {name: (fabric.directory / name).read_bytes() for name in ("cluster.toml", "key", "token", "salt")}
+    new_id = "0123456789abcdef"
+    for name, text in earlier.items():  # As by `weft init --force`.
+        if name != "token":
+            (fabric.directory / name).write_bytes(re.sub(rb'(?m)^id = ".*"', f'id = "{new_id}"'.encode(), text) if name == "cluster.toml" else b"cd" * 32)
+    (fabric.directory / "new-fabric").touch()
+    fabric.up()
+    lines = fabric.run("cabling", "show").stdout.splitlines()
+    lines.remove(next(line for line in lines if "spine1" in line and "leaf1" in line))
+    (tmp_path / "plan.dot").write_text("\n".join(lines))
+    fabric.run("cabling", "update", tmp_path / "plan.dot")
+    fabric.run("cabling", "apply", "--force", "--timeout", "100s")
+    send(fabric, "second")
+    fabric.run("down")
+
+    (fabric.directory / "cabling.toml").unlink()
+    for name, text in earlier.items():
+        (fabric.directory / name).write_bytes(text)
+    fabric.up()
+    send(fabric, "third", "20s", name="other")
+    assert fabric.received(1, "weights").read_text() == "first"
+
+
 def test_a_return_to_an_earlier_salt_needs_no_host_that_has_been_removed(hall: Hall) -> None:
     site, salt = Recabled(hall, grows=False), hall.directory / "salt"
     for step, text in ("first", salt.read_text()), ("second", "ab" * 32):

@@ -247,7 +247,15 @@ Status LeaderTerm::check_fabric_lives(Instant now) const {
   if (publisher_.is_only_planned()) {
     return check_is_only_fabric(*this, planned_, is_new_fabric_, doubt_, now);
   }
-  if (is_serving() || poller_.copies_found() > 0) return {};
+  // A slow disk gives a host its copy only after its first answer.
+  const auto holds_copy = [this](NodeId host) {
+    const PollState& state = poller_.state_of(host);
+    return state.heard && state.version != 0;
+  };
+  if (is_serving() || poller_.copies_found() > 0 ||
+      std::ranges::any_of(poller_.hosts(), holds_copy)) {
+    return {};
+  }
   const bool has_changed = doubt_ == ControlStore::Doubt::kChanged;
   const auto would_join = [this](NodeId host) {
     const PollState& state = poller_.state_of(host);

@@ -73,6 +73,33 @@ TEST_F(ControllerTest, AnAbsentHostIsNoMemberUntilItJoins) {
   EXPECT_TRUE(network.controller().state().is_up(6));
 }
 
+TEST_F(ControllerTest, CopiesFromSlowDisksShowThatTheFabricLives) {
+  network.settings.fabric_id = 1;
+  bring_up();
+  std::map<NodeId, std::string> disks;
+  for (const NodeId host : network.topology.hosts()) {
+    network.kill(host);
+    disks[host] = std::exchange(network.nodes[host].disk, "");
+  }
+  network.kill(kController);
+  network.run_for(10ms);
+  network.start_nodes({kHost0});
+  network.settings.fabric_id = 2;
+  network.start(kHost0);
+  network.settings.fabric_id = 1;
+  network.start_controller(store, 0, /*telemetry_period=*/1s);
+  network.run_for(3s);
+  ASSERT_FALSE(network.term().is_serving());
+
+  disks.erase(kHost0);
+  for (const auto& [host, disk] : disks) {
+    network.nodes[host].client->restore(disk, network.now);
+    network.settle(host);
+  }
+  network.run_for(3s);
+  EXPECT_TRUE(network.term().is_serving());
+}
+
 TEST_F(ControllerTest, AHostResumesFromItsDiskWithNobodyToAsk) {
   bring_up();
   drain_a_link();
