@@ -33,6 +33,10 @@ A folder's time now proves only whole seconds, as it always has after `tar`. A s
 The cost: a live copy also doubts consumed files that were saved in the second of their folder's last change.
 `test_the_time_that_rsync_leaves_on_a_folder_confirms_no_missed_file` and `test_rsync_in_the_second_of_a_stop_leaves_no_doubt` fail without the mend.
 
+The same test ran `rsync` twice, before and after a stop. The second pass skipped a file that had been replaced by one of its size within a second, and the stop vouched for the later receipt.
+Now a name whose last two deliveries of one size were within ten minutes is hashed at the first start in a copy. If it holds an earlier one's bytes, the later ones are in doubt.
+`test_a_second_pass_that_skips_a_replaced_file_does_not_confirm_it` fails without that. Such a copy still lacks the file, so the documents name `--modify-window=-1`.
+
 ## What is left
 
 - **Needless doubts after a clean stop** (`copy_by_entries_doubts_consumed_files.py`), if `received/` changes after the stop and the copy loses the state directory's own time, as with `cp -a state/* new/`.

@@ -35,21 +35,32 @@ constexpr const char* kHasOtherFabric =
     "it has another `salt`, or another `id` in cluster.toml. Copy the right files to it, or to "
     "this machine, and restart it";
 
+json ask_controller(const Cluster& cluster, int index) {
+  Contact contact(cluster, index);
+  const Result<json> summary = contact.call({.path = kSummaryPath}, 2s);
+  if (!summary) return json::object();
+  return contact.is_proven() ? *summary : json{{"unproven", contact.address().text()}};
+}
+
+bool leads(const json& summary) {
+  return summary.value("serving", json()) == true;
+}
+
 }  // namespace
 
 Summaries ask_each_controller(const Cluster& cluster, const json& own) {
   Summaries summaries;
   for (int index = 0; index < cluster.settings().controllers; ++index) {
-    const NodeId node = NodeId::controller(index);
-    if (own.value("name", "") == node.name()) {
-      summaries[node.name()] = own;
-      continue;
+    const std::string name = NodeId::controller(index).name();
+    summaries[name] = own.value("name", "") == name ? own : ask_controller(cluster, index);
+  }
+  // They were asked in turn, so one may have handed over to another meanwhile.
+  for (int index = 0; index < cluster.settings().controllers && !check_only_one_leads(summaries);
+       ++index) {
+    const std::string name = NodeId::controller(index).name();
+    if (own.value("name", "") != name && leads(summaries[name])) {
+      summaries[name] = ask_controller(cluster, index);
     }
-    Contact contact(cluster, index);
-    const Result<json> summary = contact.call({.path = kSummaryPath}, 2s);
-    json& known = summaries[node.name()] = json::object();
-    if (!summary) continue;
-    known = contact.is_proven() ? *summary : json{{"unproven", contact.address().text()}};
   }
   return summaries;
 }
@@ -57,7 +68,7 @@ Summaries ask_each_controller(const Cluster& cluster, const json& own) {
 Status check_only_one_leads(const Summaries& summaries) {
   std::vector<std::string> leaders;
   for (const auto& [name, summary] : summaries) {
-    if (summary.value("serving", json()) == true) leaders.push_back(name);
+    if (leads(summary)) leaders.push_back(name);
   }
   if (leaders.size() < 2) return {};
   return Error{ErrorCode::kRefused,

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "config/text_file.h"
@@ -32,6 +33,9 @@ constexpr std::string_view kStopped = "stopped-";
 // The state directory gets a time this long before the stop. rsync does not restore a folder's time
 // that lies in the second in which it runs.
 constexpr std::chrono::seconds kBackdating{2};
+
+// Files that were last written in the same second have receipts that are closer than this.
+constexpr std::chrono::minutes kLongestSaving{10};
 
 constexpr size_t kRecordsInAPart = 1024;
 
@@ -177,11 +181,18 @@ Result<Value> finish(DiskTaskOf<Value> task) {
   }
 }
 
-// Those whose delivery may have come too late for the copy of its folder.
-Result<std::vector<Receipt>> find_late_receipts(Directory& directory, const fs::path& state) {
+// The deliveries of one name and size, by their times.
+using Versions = std::multimap<CalendarTime, TransferKey>;
+
+struct Suspects {
+  std::vector<Receipt> late;  // Their delivery may have come too late for the copy of its folder.
+  std::map<std::pair<std::string, uint64_t>, Versions> versions;
+};
+
+Result<Suspects> find_suspects(Directory& directory, const fs::path& state) {
   History history = read_last_stop(state);
   std::set<TransferKey> seen;
-  std::vector<Receipt> receipts;
+  Suspects suspects;
   const Listing listing = directory.browse(kRecordsFolder);
   for (bool has_more = true; has_more;) {
     const std::vector<std::string> names = listing(kRecordsInAPart);
@@ -190,25 +201,31 @@ Result<std::vector<Receipt>> find_late_receipts(Directory& directory, const fs::
       const std::optional<TransferKey> key = key_of_file(name);
       if (!key || !seen.insert(*key).second) continue;
       std::optional<Receipt> receipt = read_copied_receipt(directory, state, *key, history);
-      if (receipt && !was_listed_after(state, *receipt, history)) {
-        receipts.push_back(std::move(*receipt));
-      }
+      if (!receipt) continue;
+      const files::Manifest& manifest = receipt->journal.manifest();
+      suspects.versions[{manifest.name(), manifest.size()}].emplace(receipt->saved_at(), *key);
+      if (!was_listed_after(state, *receipt, history)) suspects.late.push_back(std::move(*receipt));
     }
   }
   // The later receipts may have vouched for more.
-  std::erase_if(receipts,
+  std::erase_if(suspects.late,
                 [&](const Receipt& receipt) { return was_listed_after(state, receipt, history); });
-  return receipts;
+  return suspects;
 }
 
-bool has_its_file(Disk& disk, const files::Manifest& manifest) {
+Digest digest_in(const files::Manifest& manifest) {
+  return {manifest.digest_low(), manifest.digest_high()};
+}
+
+// Nothing unless a file of that size is there.
+std::optional<Digest> digest_under_name(Disk& disk, const files::Manifest& manifest) {
   const Result<std::shared_ptr<File>> file =
       finish(disk.run(clock_now(), [manifest](Directory& directory) {
         return open_under_name(directory, manifest);
       }));
-  if (!file || *file == nullptr) return false;
+  if (!file || *file == nullptr) return std::nullopt;
   const Result<Digest> digest = finish((*file)->digest(clock_now()));
-  return digest && *digest == Digest{manifest.digest_low(), manifest.digest_high()};
+  return digest ? std::optional(*digest) : std::nullopt;
 }
 
 // To forget it instead might deliver a file twice that was consumed at once. Both of the record's
@@ -228,15 +245,48 @@ Status put_in_doubt(Disk& disk, Receipt receipt) {
   return finish(disk.run(clock_now(), record.copy_job(value)));
 }
 
+// A second pass of rsync skips a file that was replaced by one of its size within its second. The
+// name then holds an earlier delivery's very bytes, and the copy lacks all that came after.
+Status doubt_skipped_versions(Disk& disk, const fs::path& state, const Versions& versions) {
+  const Versions last(versions.lower_bound(versions.rbegin()->first - kLongestSaving),
+                      versions.end());
+  if (last.size() < 2) return {};
+  const Result<std::vector<Receipt>> receipts = finish(
+      disk.run(clock_now(), [state, last](Directory& directory) -> Result<std::vector<Receipt>> {
+        std::vector<Receipt> found;
+        History unused;
+        for (const auto& [time, key] : last) {
+          std::optional<Receipt> receipt = read_copied_receipt(directory, state, key, unused);
+          if (receipt) found.push_back(std::move(*receipt));
+        }
+        return found;
+      }));
+  if (!receipts) return receipts.error();
+  if (receipts->size() < 2) return {};
+  const std::optional<Digest> digest = digest_under_name(disk, receipts->back().journal.manifest());
+  const auto held = std::find_if(receipts->rbegin(), receipts->rend(), [&](const Receipt& receipt) {
+    return digest == digest_in(receipt.journal.manifest());
+  });
+  if (held == receipts->rend()) return {};
+  for (auto skipped = receipts->rbegin(); skipped != held; ++skipped) {
+    if (Status put = put_in_doubt(disk, *skipped); !put) return put;
+  }
+  return {};
+}
+
 Status check_receipts(const fs::path& state) {
   const Result<std::unique_ptr<Disk>> disk = open_directory_disk(state);
   if (!disk) return disk.error();
-  const Result<std::vector<Receipt>> late = finish((*disk)->run(
-      clock_now(), [state](Directory& directory) { return find_late_receipts(directory, state); }));
-  if (!late) return late.error();
-  for (const Receipt& receipt : *late) {
-    if (has_its_file(**disk, receipt.journal.manifest())) continue;
+  const Result<Suspects> suspects = finish((*disk)->run(
+      clock_now(), [state](Directory& directory) { return find_suspects(directory, state); }));
+  if (!suspects) return suspects.error();
+  for (const Receipt& receipt : suspects->late) {
+    const files::Manifest& manifest = receipt.journal.manifest();
+    if (digest_under_name(**disk, manifest) == digest_in(manifest)) continue;
     if (Status put = put_in_doubt(**disk, receipt); !put) return put;
+  }
+  for (const auto& [file, versions] : suspects->versions) {
+    if (Status checked = doubt_skipped_versions(**disk, state, versions); !checked) return checked;
   }
   return {};
 }

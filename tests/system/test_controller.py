@@ -146,13 +146,32 @@ def test_a_standby_takes_over_and_the_paused_leader_is_fenced_off(etcd, make_fab
 def test_a_leader_that_stops_hands_over_before_its_hung_standbys_answer(etcd, make_fabric) -> None:
     fabric = make_fabric("--controllers", 4, "--etcd", etcd.url)
     leader = status_of(fabric)["controller"]["name"]
-    for standby in {"controller", "controller1", "controller2", "controller3"} - {leader}:
+    # In the order in which they are asked, so that a round which hangs on one hangs on the rest too.
+    for standby in sorted({"controller", "controller1", "controller2", "controller3"} - {leader}):
         fabric.run("fault", "pause", standby)
     time.sleep(1.2)  # It asks them every second, and waits two for each.
     process = fabric.pid(leader)
     os.kill(process, signal.SIGTERM)
+    stopped_at = time.monotonic()
     wait_for(lambda: "ID" not in request(f"{etcd.url}/v3/lease/leases", b"{}")[1], "the end of its lease")
-    assert fabric.pid(leader) == process
+    assert fabric.pid(leader) == process or time.monotonic() - stopped_at < 3  # It may have been between two rounds.
+
+
+def test_a_handover_beside_a_hung_standby_is_not_taken_for_two_leaders(etcd, make_fabric) -> None:
+    fabric = make_fabric("--controllers", 3, "--etcd", etcd.url)
+    for standby in "controller1", "controller2":
+        fabric.run("fault", "kill", standby)
+    wait_for_status(fabric, lambda status: status.get("controller", {}).get("serving") and status["controller"]["name"] == "controller",
+                    "the first to lead")
+    fabric.run("fault", "heal")
+    wait_for_status(fabric, lambda status: status.get("problems") == [], "the standbys to answer")
+    fabric.run("fault", "pause", "controller1")
+    leader = fabric.pid("controller")
+    with ThreadPoolExecutor() as pool:
+        draining = pool.submit(fabric.run, "drain", "spine0", status=None)
+        time.sleep(0.5)  # It has asked the first, and waits two seconds for the second.
+        os.kill(leader, signal.SIGTERM)
+        assert "both lead" not in draining.result().stderr
 
 
 def test_etcd_refuses_a_leader_who_does_not_know_that_it_was_replaced(etcd, make_fabric):

@@ -192,3 +192,19 @@ def test_rsync_in_the_second_of_a_stop_leaves_no_doubt(fabric: Fabric, tmp_path:
     fabric.up()
     send(fabric, "step1", "taken")
     assert not fabric.received(1, "taken").exists()
+
+
+@pytest.mark.parametrize("is_skipped", [False, True])
+def test_a_second_pass_that_skips_a_replaced_file_does_not_confirm_it(fabric: Fabric, tmp_path: Path, is_skipped: bool) -> None:
+    state = fabric.directory / "host1/state"
+    for step in "step1", "step2", "step3":
+        send(fabric, step, "latest")
+    stop_receiver(fabric)
+    fabric.run("down")
+    copy("cp", [state.rename(tmp_path / "state")], state.parent)
+    if is_skipped:  # As by rsync, if all three have the same size and second.
+        fabric.received(1, "latest").write_text("step1")
+    fabric.up()
+    send(fabric, "step1", "latest")
+    for step in "step2", "step3":
+        assert ("new identity" in send(fabric, step, "latest", status=int(is_skipped))) == is_skipped

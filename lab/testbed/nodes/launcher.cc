@@ -86,16 +86,16 @@ struct StoppedHost {
 
 // Does for killed daemons what they do when they are stopped. A disk that hangs is left behind.
 void mark_stopped_hosts(std::vector<StoppedHost> hosts) {
-  if (hosts.empty()) return;
-  std::packaged_task<void()> task([hosts = std::move(hosts)] {
-    for (const StoppedHost& host : hosts) {
-      if (host.had_unchecked_receipts && has_unchecked_receipts(host.state)) continue;
+  for (StoppedHost& stopped : hosts) {
+    std::packaged_task<void()> task([host = std::move(stopped)] {
+      if (host.had_unchecked_receipts && has_unchecked_receipts(host.state)) return;
       mark_as_stopped(host.state);
-    }
-  });
-  const std::future<void> done = task.get_future();
-  std::thread marking(std::move(task));
-  done.wait_for(3s) == std::future_status::ready ? marking.join() : marking.detach();
+    });
+    const std::future<void> done = task.get_future();
+    std::thread marking(std::move(task));
+    if (done.wait_for(3s) != std::future_status::ready) return marking.detach();
+    marking.join();
+  }
 }
 
 }  // namespace
