@@ -724,3 +724,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A host that was briefly silent as a step timed out was voted out](short-outage-evicts-a-host.md)
 - [A tenant that removes a file during a live `tar` is locked out after the restore](live-tar-locks-a-tenant-out.md)
 - [A drain during a handover was refused with "both lead"](handover-is-called-two-leaders.md)
+- [A live `tar` stored a file as a link to other bytes](live-tar-links-a-file-to-other-bytes.md)

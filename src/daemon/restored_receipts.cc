@@ -12,6 +12,8 @@
 #include "config/text_file.h"
 #include "core/base/text.h"
 #include "core/files/receiver_jobs.h"
+#include "daemon/false_links.h"
+#include "daemon/finish_task.h"
 #include "io/clock.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
@@ -173,20 +175,13 @@ bool was_listed_after(const fs::path& state, const Receipt& receipt, const Histo
   return false;
 }
 
-template <typename Value>
-Result<Value> finish(DiskTaskOf<Value> task) {
-  while (true) {
-    if (std::optional<Result<Value>> outcome = task->poll(clock_now())) return std::move(*outcome);
-    sleep_until(clock_now() + 50us);
-  }
-}
-
 // The deliveries of one name and size, by their times.
 using Versions = std::multimap<CalendarTime, TransferKey>;
 
 struct Suspects {
   std::vector<Receipt> late;  // Their delivery may have come too late for the copy of its folder.
   std::map<std::pair<std::string, uint64_t>, Versions> versions;
+  CopiedRecords copied;
 };
 
 Result<Suspects> find_suspects(Directory& directory, const fs::path& state) {
@@ -202,6 +197,7 @@ Result<Suspects> find_suspects(Directory& directory, const fs::path& state) {
       if (!key || !seen.insert(*key).second) continue;
       std::optional<Receipt> receipt = read_copied_receipt(directory, state, *key, history);
       if (!receipt) continue;
+      suspects.copied.journals.emplace(*key, receipt->journal);
       const files::Manifest& manifest = receipt->journal.manifest();
       suspects.versions[{manifest.name(), manifest.size()}].emplace(receipt->saved_at(), *key);
       if (!was_listed_after(state, *receipt, history)) suspects.late.push_back(std::move(*receipt));
@@ -210,6 +206,7 @@ Result<Suspects> find_suspects(Directory& directory, const fs::path& state) {
   // The later receipts may have vouched for more.
   std::erase_if(suspects.late,
                 [&](const Receipt& receipt) { return was_listed_after(state, receipt, history); });
+  if (history.was_copied_after_stop) suspects.copied.copied_after = history.stopped_at;
   return suspects;
 }
 
@@ -274,6 +271,27 @@ Status doubt_skipped_versions(Disk& disk, const fs::path& state, const Versions&
   return {};
 }
 
+// A copy's files are made after they were last written.
+bool has_copied_partial_file(const fs::path& state) {
+  std::error_code error;
+  for (fs::directory_iterator entry(state / kPartialFolder, error);
+       !error && entry != fs::end(entry); entry.increment(error)) {
+    const std::optional<Times> times = times_of(entry->path());
+    if (times && times->born > times->modified) return true;
+  }
+  return false;
+}
+
+Status check_links(Disk& disk, const fs::path& state, const CopiedRecords& copied) {
+  if (copied.journals.empty() && !has_copied_partial_file(state)) return {};
+  return undo_false_links(disk, state, copied, [&](TransferKey key) -> Status {
+    const Result<StoredTransfer> found = finish(disk.run(
+        clock_now(), [key](Directory& directory) { return load_transfer(directory, key); }));
+    if (!found) return found.error();
+    return put_in_doubt(disk, {key, found->record, copied.journals.at(key)});
+  });
+}
+
 Status check_receipts(const fs::path& state) {
   const Result<std::unique_ptr<Disk>> disk = open_directory_disk(state);
   if (!disk) return disk.error();
@@ -288,7 +306,7 @@ Status check_receipts(const fs::path& state) {
   for (const auto& [file, versions] : suspects->versions) {
     if (Status checked = doubt_skipped_versions(**disk, state, versions); !checked) return checked;
   }
-  return {};
+  return check_links(**disk, state, suspects->copied);
 }
 
 }  // namespace

@@ -26,6 +26,8 @@ namespace weft {
 // of the file system would count them as its own.
 class TenantFolders {
  public:
+  static constexpr char kHeldFolder[] = "transfers/held";
+
   explicit TenantFolders(std::filesystem::path state)
       : state_(std::move(state)),
         held_(state_ / kHeldFolder, state_ / kTenantsFolder),
@@ -44,8 +46,6 @@ class TenantFolders {
   const RetiredInodes& retired_inodes() const { return held_.retired(); }
 
  private:
-  static constexpr char kHeldFolder[] = "transfers/held";
-
   using Clock = std::chrono::steady_clock;
 
   // Of one share. Between two counts its figures only rise, which errs on the safe side.

@@ -1,0 +1,41 @@
+"""Promised: a file that is restored from a live backup has its own bytes, or is missing.
+
+tar has two paths, and so remembers every inode. Once it has read one file, a consumer removes that, and a new file gets its inode.
+Here the old inode is kept and filled with the new file's bytes, which tar cannot tell from that, so that any file system will do.
+In the control tar has one path."""
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from operatorlib import Site, verdict
+
+
+def trial(checkout: str, has_two_paths: bool) -> bool:
+    with Site(checkout) as s:
+        s.init()
+        s.bring_up([f"host{n}" for n in range(4)])
+        state = Path(s.state("host1"))
+        for name, data in ("a/old", b"old"), ("b/large", bytes(1 << 20)), ("c/first", b"first"):
+            assert s.send("host0", "host1", name, data, name[0]).returncode == 0
+        (state.parent / "notes").touch()
+        tar = subprocess.Popen(["tar", "c", "--sort=name", "-C", state.parent, *["notes"] * has_two_paths, state.name], stdout=subprocess.PIPE)
+        head = tar.stdout.read(1 << 19)
+        assert s.send("host0", "host1", "c/new", b"new", "new").returncode == 0
+        old, new = state / "received/a/old", state / "received/c/new"
+        old.write_bytes(new.read_bytes())
+        old.rename(new)
+        packed = head + tar.stdout.read()
+        tar.wait()
+        s.stop("host1", gently=False)
+        shutil.rmtree(state)
+        subprocess.run(["tar", "x", "-C", state.parent], input=packed, check=True)
+        s.start("host1")
+        time.sleep(1)
+        s.wait_in_sync(4)
+        again = s.show("send", s.root + "/source-new", "--from", "host0", "--to", "host1", "--as", "c/new", "--id", "new", on="host0")
+        assert again.returncode != 0 or new.read_bytes() == b"new"
+        return new.exists() and new.read_bytes() != b"new"
+
+
+verdict(trial)

@@ -1,0 +1,123 @@
+"""Beside a running receiver, tar can store a file as a link to other bytes that had its inode's number. These make such links by hand."""
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from c_api import OK, Failure, Library
+from fabrics import Fabric
+from test_tenants import ALICE, acting_as, file_of, folder, pytestmark  # A fixture, and marks.
+
+OPERATOR = 0
+BYTES = 5000
+
+
+class Receiver(Fabric):
+    def __init__(self, program: Path, library: Library, folder: Path) -> None:
+        super().__init__(program, folder / "fabric")
+        self.library, self.folder, self.state = library, folder, self.directory / "host1/state"
+
+    def home(self, user: int) -> Path:
+        return self.state / (f"users/{user}" if user else "received")
+
+    def send(self, user: int, name: str) -> bool:
+        """Says whether it is saved, or else in doubt."""
+        source = file_of(user, self.folder, bytes_of(name))
+        with acting_as(user):
+            client = self.library.connect(self.socket(0))
+        try:
+            return client.send_file(name, 1, source, name).wait() == OK
+        except Failure as failure:
+            assert "new identity" in str(failure)
+            return False
+
+    def restore(self) -> None:
+        old = self.state.rename(self.folder / "old")
+        packed = subprocess.run(["tar", "c", "-C", old, "."], check=True, capture_output=True)
+        self.state.mkdir()
+        subprocess.run(["tar", "x", "-C", self.state], input=packed.stdout, check=True)
+        shutil.rmtree(old)
+
+    def set_aside(self) -> set[bytes]:
+        return {path.read_bytes() for path in self.state.glob("transfers/set-aside/**/*") if path.is_file()}
+
+
+def bytes_of(name: str) -> bytes:
+    return name.encode().ljust(BYTES, b".")
+
+
+def link_all_names(file: Path, state: Path, to: Path) -> None:
+    for name in [file, *(held for held in state.glob("transfers/held/*/*") if held.samefile(file))]:
+        name.unlink()
+        os.link(to, name)
+
+
+@pytest.fixture
+def receiver(program: Path, library: Library, folder: Path) -> Iterator[Receiver]:
+    with contextlib.closing(Receiver(program, library, folder)) as made:
+        made.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
+        yield made
+
+
+@pytest.mark.parametrize("user, is_recorded", [(OPERATOR, True), (OPERATOR, False), (ALICE, True)])
+def test_a_stump_loses_its_name(receiver: Receiver, user: int, is_recorded: bool) -> None:
+    assert receiver.send(user, "weights")
+    records = list(receiver.state.glob("transfers/records/*"))
+    assert receiver.send(user, "later")
+    receiver.run("fault", "kill", "host1")
+    partial, weights = receiver.state / "transfers/partial" / records[0].stem, receiver.home(user) / "weights"
+    partial.write_bytes(stump := bytes_of("weights")[:100])
+    os.utime(partial, ns=(0, weights.stat().st_mtime_ns))
+    link_all_names(weights, receiver.state, partial)
+    for record in [] if is_recorded else records:
+        record.unlink()
+    receiver.restore()
+    receiver.run("fault", "heal")
+    assert receiver.send(user, "later")
+    assert not weights.exists() and receiver.set_aside() == {stump}
+    assert receiver.send(user, "weights") != is_recorded
+    assert is_recorded or weights.read_bytes() == bytes_of("weights")
+
+
+def test_no_file_with_a_removed_ones_bytes_is_called_saved_or_left_to_another_user(receiver: Receiver) -> None:
+    for user, name in (OPERATOR, "secret"), (OPERATOR, "next"), (ALICE, "hers"):
+        assert receiver.send(user, name)
+    receiver.run("fault", "kill", "host1")
+    secret, following, hers = receiver.home(OPERATOR) / "secret", receiver.home(OPERATOR) / "next", receiver.home(ALICE) / "hers"
+    for file in following, hers:
+        link_all_names(file, receiver.state, secret)
+    receiver.restore()
+    receiver.run("fault", "heal")
+    assert not receiver.send(ALICE, "hers") and not hers.exists()
+    assert not receiver.send(OPERATOR, "next") and following.exists()  # A consumer may have linked it.
+    assert receiver.send(OPERATOR, "secret") and secret.read_bytes() == bytes_of("secret")
+
+
+@pytest.mark.parametrize("copy", ["none", "stopped", "killed"])
+def test_consumers_links_are_left_alone(receiver: Receiver, copy: str) -> None:
+    sent = [(OPERATOR, "old"), (OPERATOR, "latest"), (OPERATOR, "edited"), (ALICE, "hers"), (ALICE, "given")]
+    for user, name in sent:
+        assert receiver.send(user, name)
+    home, her_home = receiver.home(OPERATOR), receiver.home(ALICE)
+    os.link(her_home / "hers", home / "borrowed")
+    os.link(home / "edited", home / "best")
+    (home / "edited").write_text("a consumer's")
+    os.utime(home / "edited", (0, (home / "edited").stat().st_mtime + 2))  # tar keeps only seconds.
+    for replaced in home / "latest", her_home / "given":
+        replaced.unlink()
+        os.link(home / "old", replaced)
+    before = {path: path.read_bytes() for path in [*home.iterdir(), *her_home.iterdir()]}
+    receiver.run(*(["down"] if copy == "stopped" else ["fault", "kill", "host1"]))
+    if copy != "none":
+        receiver.restore()
+    if copy == "stopped":
+        receiver.up()
+    else:
+        receiver.run("fault", "heal")
+    for user, name in sent:
+        assert receiver.send(user, name) or (copy == "killed" and name not in ("old", "hers"))
+    assert {path: path.read_bytes() for path in before} == before and not receiver.set_aside()
