@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/auxv.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include <numeric>
 #include <string>
 #include <system_error>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -96,7 +98,7 @@ int run(int argc, char** argv) {
     try {
       return action();
     } catch (const std::system_error&) {  // So fmt tells of a failed write.
-      if (std::ferror(stdout) == 0) throw;
+      if (std::ferror(stdout) == 0 && std::ferror(stderr) == 0) throw;
       return kFailed;
     } catch (const nlohmann::json::exception& error) {
       return report({ErrorCode::kRefused,
@@ -111,6 +113,8 @@ int run(int argc, char** argv) {
 // A configuration that a full disk has cut short must not pass for whole.
 int check_output(int status) {
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+  pollfd pipe{.fd = STDOUT_FILENO};
+  if (poll(&pipe, 1, 0) == 1 && (pipe.revents & POLLERR) != 0) return status;  // As under `head`.
   const int failed = report({ErrorCode::kStorage, "cannot write all of the standard output"});
   return status == kSucceeded ? failed : status;
 }
@@ -123,7 +127,7 @@ Command::Command(const char* name, const char* summary, Action (*declare_options
 }
 
 ExitStatus report(const Error& error) {
-  fmt::print(stderr, "weft: {}\n", error.message);
+  std::ignore = std::fputs(fmt::format("weft: {}\n", error.message).c_str(), stderr);
   return error.code == ErrorCode::kInvalid ? kBadInput : kFailed;
 }
 

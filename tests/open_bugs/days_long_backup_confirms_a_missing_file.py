@@ -1,6 +1,6 @@
 """Promised: a restored receiver never calls a file saved that its backup missed.
 
-A backup of host1 takes received/, misses a file, and takes transfers/ once that file's record is a day old and has been archived.
+A backup of host1 takes received/, misses a file, and takes transfers/ once that file's record is two days old, and only in the archive.
 In the control the record is still new."""
 import os
 import shutil
@@ -26,13 +26,14 @@ def trial(checkout: str, takes_a_day: bool) -> bool:
         copy(state + "/received", backup)
         assert s.send("host0", "host1", "late", b"l").returncode == 0
         if takes_a_day:
-            s.restart("host1")  # It looks for old records 10 s after its start.
-            s.wait_in_sync(4)
-            time.sleep(1)
             records = Path(state, "transfers/records")
-            for record in records.iterdir():
-                os.utime(record, (0, time.time() - 25 * 3600))
-            until(lambda: not any(records.iterdir()), 60, "the archive")
+            for has_swept in (lambda: any(records.parent.glob("archive/*")), lambda: not any(records.iterdir())):
+                s.restart("host1")  # It looks for old records 10 s after its start.
+                s.wait_in_sync(4)
+                time.sleep(1)
+                for record in records.iterdir():
+                    os.utime(record, (0, time.time() - 49 * 3600))
+                until(has_swept, 60, "a sweep")
         copy(*(f"{state}/{entry}" for entry in os.listdir(state) if entry != "received"), backup)
         s.stop("host1", gently=False)
         shutil.rmtree(state)

@@ -283,7 +283,11 @@ def collection(checkout, rng, tally):
         time.sleep(1)
         fabric.fault("kill", "host1")
         for each in glob.glob(transfers + "/*/*"):
-            os.utime(each, (now() - 2 * 86400,) * 2)
+            os.utime(each, (now() - 3 * 86400,) * 2)
+        fabric.fault("heal")
+        assert until(lambda: glob.glob(transfers + "/archive/*"), 60), "nothing was archived"
+        time.sleep(3)  # For the rest of that sweep. Only a later one removes.
+        fabric.fault("kill", "host1")
         fabric.fault("heal")
         assert until(lambda: not glob.glob(transfers + "/records/*"), 60), "nothing was collected"
         time.sleep(1)

@@ -71,6 +71,7 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("long_step_without_a_host", [0, 1, 2, 2], [0, 1, 2]),
     ("newcomer_that_dies", [0, 1, 1], [0, 1]),
     ("founder_that_never_joins", [0, 1, 2], [0, 1]),
+    ("founder_that_never_joins", [0, 1, 2, 2], [0, 1]),
     ("founder_that_dies_in_the_first_barrier", [0, 1, 2], [0, 1]),
     ("early_close", [0, 0, 1, 2], [0, 1, 2, 3]),
     ("death_among_subgroups", [0, 1, 2, 3], [0, 1, 2, 3]),

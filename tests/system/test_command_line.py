@@ -78,3 +78,4 @@ def test_a_launcher_restarts_nodes_after_its_bundle_was_unpacked_anew(program, t
 def test_output_that_a_full_disk_has_lost_is_a_failure(fabric: Fabric, words: list[str]) -> None:
     with open("/dev/full", "w") as full:
         assert "cannot write" in fabric.run(*words, stdout=full, status=1).stderr
+        fabric.run(*words, stdout=full, stderr=full, status=1)

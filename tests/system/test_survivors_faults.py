@@ -122,13 +122,13 @@ def test_the_others_outlast_a_long_fault(job: Job, faults: Faults, victim: int, 
 
 def test_a_late_rank_and_then_a_restart_cost_no_host_its_place(make_fabric: Callable[..., Fabric], job: Job) -> None:
     fabric = make_fabric(leaves=6, hosts_per_leaf=1)
-    groups = [job.form(fabric, range(6), 4.0) for _ in range(5)]
+    groups = [job.form(fabric, range(6), 12.0) for _ in range(5)]
 
     def step(player: Player, root: int) -> int:
-        time.sleep(3 if player.name == 2 else 0)
+        time.sleep({2: 9, 0: 2.4 * (root % 2)}.get(player.name, 0))  # In some groups the host that restarts was late too.
         return len(player.group.step(np.ones(50_000, np.int32), root=root).contributors)
 
     endings = [job.pool.submit(step, player, root) for root, players in enumerate(groups, 1) for player in players]
-    time.sleep(2.8)
-    fabric.run("fault", "kill", "host0", "--for", "2400ms")
+    time.sleep(8.4)
+    fabric.run("fault", "kill", "host0", "--for", "7200ms")
     assert [each.exception(PATIENCE) or each.result() for each in endings] == [6] * 30

@@ -81,6 +81,7 @@ class ElasticJob:
         self._is_vote_open = False  # It has found no majority, and only the first word in it counts.
         self._kept_gradients: list[torch.Tensor | None] | None = None  # Of a step that such a vote has let stand.
         self._earlier_gradients: list[torch.Tensor | None] = []  # As they were when the attempt began.
+        self._is_passed = False  # It closes, and the others go on.
         self._fruitless_votes = 0
         self._failure: Error | None = None  # That the next vote is about.
 
@@ -96,8 +97,8 @@ class ElasticJob:
         if self._is_founder:
             meeting = dist._reconfigure(0, founders, timeout=self._patience_for_arrivals())
             self._note_group(0)
-            if self._finds_loss(meeting.wait):
-                self._vote(self.step)
+            if self._finds_loss(meeting.wait):  # A host waits in the vote for a rank of its own that never came.
+                self._vote_within(self._patience_for_arrivals())
         self._settle()
 
     @contextlib.contextmanager
@@ -140,7 +141,7 @@ class ElasticJob:
         with contextlib.suppress(Error):  # A mismatch shows that others go on.
             self._subgroups.leave()
             # Those who wait for this rank's message, or in a new subgroup, would never meet its last call.
-            self._lobby.when_others_go_on(self._backend.abort)
+            self._lobby.when_others_go_on(self._make_way)
             if self._offers:  # The others may be voting on those, and a vote meets no collective.
                 self._vote(self.step)
             self._wait_for_all_to_close()
@@ -156,9 +157,19 @@ class ElasticJob:
                 dist.all_reduce(torch.zeros(61, dtype=torch.int8), op=dist.ReduceOp.BXOR)
                 return
             except (PeerLostError, TimedOutError, AbortedError):
-                self._backend.set_timeout(_LONGEST_LAST_VOTE)
-                self._vote(self.step)
-                self._backend.set_timeout(self._timeout)
+                if self._is_passed:
+                    raise
+                self._vote_within(_LONGEST_LAST_VOTE)
+
+    def _make_way(self) -> None:
+        """From the lobby's thread. This rank must not vote itself back in."""
+        self._is_passed = True
+        self._backend.abort()
+
+    def _vote_within(self, timeout: timedelta) -> None:
+        self._backend.set_timeout(timeout)
+        self._vote(self.step)
+        self._backend.set_timeout(self._timeout)
 
     def _patience_for_arrivals(self) -> timedelta:
         """A process that has died since it was chosen would be waited for as if late."""

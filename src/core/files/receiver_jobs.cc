@@ -25,11 +25,19 @@ Result<std::shared_ptr<File>> open_partial_file(Directory& directory, TransferKe
 }
 
 // A record is removed only after its entry in the archive has been synced. While it is still there,
-// that sync may have failed.
+// that sync may have failed, so it speaks for itself if it can.
 Result<StoredTransfer> confirm_archived(Directory& directory, TransferKey key,
                                         const ArchivedTransfer& archived) {
   const Result<bool> is_recorded = DurableValue::exists(directory, record_path(key));
   if (!is_recorded) return is_recorded.error();
+  if (*is_recorded) {
+    const Result<DurableValue::Found> record = DurableValue::read(directory, record_path(key));
+    files::ReceiverJournal journal;
+    if (record && record->value && journal.ParseFromString(*record->value) &&
+        journal.outcome() == archived.outcome) {
+      return StoredTransfer{.record = *record};
+    }
+  }
   if (Status written = *is_recorded ? rewrite_in_archive(directory, key) : Status(); !written) {
     return written.error();
   }

@@ -163,6 +163,7 @@ void QueueWatch::Evidence::add(std::optional<Symptom> symptom, Duration time) {
   if (symptom) {
     suspect.lasted += time;
     in_all += time;
+    if (symptom == Symptom::kSilent) silent_in_all += time;
   }
 }
 
@@ -218,6 +219,7 @@ void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, In
       first.request().on_absence(host, now);
     }
     peer.evidence.in_all = std::min(peer.evidence.in_all, now - idle_since_);
+    peer.evidence.silent_in_all = std::min(peer.evidence.silent_in_all, now - idle_since_);
   }
   own_.add(own, time);
   inherit(own_);
@@ -404,9 +406,11 @@ QueueWatch::Certainty QueueWatch::certainty_of(const Evidence& evidence) const {
 
 // The stall had another cause before, so this host has not had its time, and may yet be back.
 bool QueueWatch::is_briefly_silent(const Evidence& evidence) const {
-  return evidence.suspect.symptom == Symptom::kSilent &&
-         evidence.in_all <= evidence.suspect.lasted &&
-         evidence.suspect.lasted < std::min(timeout_ * 3 / 4, unreachable_timeout_);
+  const Suspect& suspect = evidence.suspect;
+  if (suspect.symptom != Symptom::kSilent || evidence.silent_in_all > suspect.lasted) return false;
+  // A silence is seen only once a query has gone unanswered, and goes on after a warning.
+  const Duration longest = suspect.lasted + round() + between_queries() + evidence.age;
+  return longest < std::min(timeout_ * 3 / 4, unreachable_timeout_);
 }
 
 // The surest suspect, and of those the one that has held the queue up for longest.
@@ -437,6 +441,7 @@ std::optional<QueueWatch::Evidence> QueueWatch::find_culprit(bool believes_warni
     }
     Evidence told{warning.suspect, warning.witness,
                   std::min(warning.suspect.lasted, warning.heard_at - idle_since_)};
+    told.age = looked_at_ - std::min(looked_at_, warning.heard_at);
     if (warning.heard_at < in_touch_at_ - kRoundsOfAWarning * round()) {
       told.suspect.lasted = {};
     }

@@ -76,7 +76,9 @@ class QueueWatch {
   struct Evidence {
     Suspect suspect;
     HostId witness = 0;
-    Duration in_all{};  // For how much of this stall, with any breaks.
+    Duration in_all{};         // For how much of this stall, with any breaks.
+    Duration silent_in_all{};  // Likewise.
+    Duration age{};            // Of a warning.
 
     void add(std::optional<Symptom> symptom, Duration time);
   };

@@ -209,6 +209,26 @@ TEST_F(FileEnding, RecordsAndNotesOutlastTheSweepThatArchivesThem) {
   }
 }
 
+// Or a disk that has gone read-only could not tell the outcome.
+TEST_F(FileEnding, AQuestionAboutARecordThatIsInTheArchiveTooWritesNothing) {
+  begin(1000);
+  expect_delivery();
+  sweep_after(25h);
+  const std::vector<std::string> buckets = disk(kReceiver).paths_under(kArchiveFolder);
+  ASSERT_THAT(buckets, testing::Not(IsEmpty()));
+  const auto times = [&] {
+    std::vector<CalendarTime> all;
+    all.reserve(buckets.size());
+    for (const std::string& path : buckets)
+      all.push_back((*disk(kReceiver).look_up(path))->modified);
+    return all;
+  };
+  for (const std::string& path : buckets) disk(kReceiver).age(path, 1h);
+  const std::vector<CalendarTime> before = times();
+  EXPECT_EQ(ask(), FilePhase::kSaved);
+  EXPECT_EQ(times(), before);
+}
+
 TEST_F(FileEnding, CollectedRecordsStillPreventASecondDeliveryWhereverThePowerIsCut) {
   for (Duration after{}; after < 10ms; after += 250us) {
     ++request_.id;

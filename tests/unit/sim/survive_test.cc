@@ -94,6 +94,21 @@ TEST(Survive, AShortOutageAsAStepTimesOutForAnotherCauseCostsNoPlace) {
   }
 }
 
+// On such slow links the first query comes late in the timeout, yet the silence has lasted for all
+// of it.
+TEST(Survive, OneOfTwoHostsThatLoseEachOtherIsLeftOutUnderAShortTimeout) {
+  for (const int timeout : {100, 200, 400}) {
+    const ScenarioResult result = simulate(fmt::format(
+        "fabric = {{leaves = 5, spines = 2, hosts_per_leaf = 1, link_rate = '20Mbps'}}\n"
+        "job = [{{kind = 'allreduce', algorithm = 'auto', size = '200KB', start = '2s', "
+        "survive = true, timeout = '{}ms'}}]\n"
+        "fault = [{{kind = 'down', link = 'leaf1-spine0', at = '1s'}}, "
+        "{{kind = 'down', link = 'leaf2-spine1', at = '1s'}}]",
+        timeout));
+    EXPECT_THAT(who_left(result), ElementsAre(testing::AnyOf(1, 2))) << timeout;
+  }
+}
+
 // No data passes from one rack to another. Half of the stuck links are at either end, so that each
 // rack still reaches some spines.
 std::string stuck_between(int from, int to) {
