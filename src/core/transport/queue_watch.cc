@@ -206,8 +206,9 @@ void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, In
     } else if (!peer.is_asked || !is_silent(first, host, now)) {
       peer.evidence.add(symptom_in_answers(host, streams->second), time);
     } else if (is_in_touch) {
-      if (peer.evidence.suspect.host != host)
-        peer.evidence = {{host}, self};  // It was of this one.
+      if (peer.evidence.suspect.host != host) {
+        peer.evidence = {{host}, self};  // What it held was against this host.
+      }
       peer.evidence.add(Symptom::kSilent, time);
     }
     Suspect& suspect = peer.evidence.suspect;
