@@ -725,3 +725,6 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A tenant that removes a file during a live `tar` is locked out after the restore](live-tar-locks-a-tenant-out.md)
 - [A drain during a handover was refused with "both lead"](handover-is-called-two-leaders.md)
 - [A live `tar` stored a file as a link to other bytes](live-tar-links-a-file-to-other-bytes.md)
+- [Forwarding made a large call crawl, so that it neither ended nor failed](forwarding-makes-a-call-crawl.md)
+- [One stuck host port got sound spine paths named](stuck-port-blames-sound-spines.md)
+- [A stuck link that was drained and repaired stayed named, and blocked the next drain](repaired-path-stays-named.md)

@@ -6,6 +6,6 @@ An outside test of planes found it on real processes. host0's port in one plane 
 
 **The mend.** Data that does not arrive, although opens are answered, [gets a third host](stale-verdict-stops-forwarding.md) as unanswered opens do. On real processes those sums now take 0.24 s at most.
 
-**The cost.** No plan changes, so each call in which the two meet waits 16 round trips, and is then forwarded.
+**The cost.** No plan changes, so each call in which the two meet waits 16 round trips, and is then forwarded. That is [limited to small calls](forwarding-makes-a-call-crawl.md).
 
 **The test** is `ThirdHost.ForwardsIfTheLastCommonPlanePassesOnlySmallPackets`, whose cases timed out before.

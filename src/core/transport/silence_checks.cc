@@ -59,9 +59,14 @@ std::vector<Packet> SilenceChecks::take_due(Instant now) {
     const Token token = due_.extract(due_.begin()).value().second;
     Watch& watch = watches_.at(token);
     const Silence* const silence = silence_of(watch);
-    if (silence == nullptr || is_drained(watch) || watch.unanswered == kMostUnanswered) {
+    if (silence == nullptr || watch.unanswered == kMostUnanswered) {
       tokens_.erase(watch.subject);
       watches_.erase(token);
+      continue;
+    }
+    // A link is drained to be repaired, and only a check after the drain can show that it was.
+    if (is_drained(watch)) {
+      due_.emplace(now + timing_.idle_check / kPartsBetweenLaterChecks, token);
       continue;
     }
     const Instant first_at = silence->first_seen + timing_.idle_check / kPartsUntilFirstCheck;
@@ -92,11 +97,19 @@ std::optional<Packet> SilenceChecks::receive(const Packet& check, Instant now) {
   if (found == watches_.end()) return std::nullopt;
   Watch& watch = found->second;
   Silence* const silence = silence_of(watch);
+  const auto& [port, path, far_end] = watch.subject;
+  PathTable& table = steering_.paths(port);
   if ((check.offset & kOfScout) != 0) {
-    const auto& [port, path, far_end] = watch.subject;
-    steering_.paths(port).end_silence(watch.peer, path);
+    table.end_silence(watch.peer, path);
   } else if (std::exchange(watch.unanswered, 0) > 0 && silence != nullptr) {
-    silence->note_scout(/*is_repeat=*/false, now);
+    // A peer that no path of this plane reaches is no witness against one of them.
+    const Silence* const of_plane =
+        path == kNoPath ? nullptr : table.find_silence(watch.peer, kNoPath);
+    if (of_plane == nullptr) {
+      silence->note_scout(/*is_repeat=*/false, now);
+    } else if (of_plane->is_proved(timing_)) {
+      table.end_silence(watch.peer, path);
+    }
   }
   return std::nullopt;
 }

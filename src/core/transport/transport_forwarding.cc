@@ -23,6 +23,11 @@ constexpr int kRoundTripsOfForwarding = 64;
 constexpr size_t kMostTriedIfCutOff = 64;
 constexpr size_t kMostTriedIfInDoubt = 8;
 
+// A stream whose opens are answered gets only a few packets forwarded after each wait. Each renews
+// the timeout, so without these limits a call would crawl, and neither end nor fail.
+constexpr uint64_t kLargestCallToNudge = 1 << 20;
+constexpr int kTimeoutsOfNudging = 2;
+
 constexpr int kLongestControlBody = 1024;  // Or a full payload, if that is more.
 
 // The round trip is measured only while data flows, and a third host may be much slower.
@@ -61,7 +66,9 @@ void Operation::ask_for_forwarding(const Sender& sender, Instant now) {
   Planes& planes = context_.steering;
   if (!request_.relief || planes.size() == 1) return;
   const HostId peer = sender.peer();
-  const bool is_held_up = sender.is_unanswered() || sender.has_stalled();
+  const bool needs_nudge = sender.has_stalled() && bytes_in_all_ <= kLargestCallToNudge &&
+                           (now - started_at_) / kTimeoutsOfNudging < timeout_;
+  const bool is_held_up = sender.is_unanswered() || needs_nudge;
   const bool goes_on = context_.forwarders.contains(peer) && planes.seems_cut_off(peer);
   if (!is_held_up && !goes_on) return;
 
@@ -97,7 +104,7 @@ void Operation::ask_for_forwarding(const Sender& sender, Instant now) {
   Forwarder& forwarder = context_.forwarders[peer];
   forwarder.until = forwarder.needed_here_until = now + span_of_forwarding(context_.timing);
   // A peer that seems sound was most often only paused, and would get all data twice as it resumes.
-  if (sender.has_stalled() || !seems_sound(peer, planes)) {
+  if (needs_nudge || !seems_sound(peer, planes)) {
     forwarder.carries_data_until = forwarder.until;
   }
   forwarder.has_stand_ins = request_.storage->has_stand_ins();

@@ -312,6 +312,8 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
 
 // Data has arrived, which shows that the receiver would have answered.
 void Way::note_missing_scouts(Instant now) {
+  // If no path of this plane reaches the peer, that is reported once, and not of each path.
+  if (silent_since() != kNever) scouted_since_.clear();
   for (const auto& [path, since] : scouted_since_) {
     if (!paths_->contains(path)) continue;
     paths_->note_missing_scout(path, !missed_on_.insert(path).second, since);

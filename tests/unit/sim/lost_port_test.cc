@@ -192,6 +192,18 @@ TEST(ThirdHost, ForwardsIfTheLastCommonPlanePassesOnlySmallPackets) {
       "4KB");
 }
 
+// No verdict comes for a stuck queue, so these would get a few packets through after each wait.
+TEST(ThirdHost, KeepsNoCallCrawlingBeyondAFewTimeouts) {
+  for (const char* size : {"200KB", "1MB", "4MB"}) {
+    const ScenarioResult result = simulate(fmt::format(
+        "fabric = {{planes = 2, leaves = 5, spines = 2, hosts_per_leaf = 1, link_rate = "
+        "'10Gbps'}}\n"
+        "job = [{{kind = 'allreduce', size = '{}', timeout = '50ms', start = '5ms'}}]\n{}{}",
+        size, blackhole("host1-leaf1", 0), blackhole("host2-leaf7", 0, "data_only = true")));
+    EXPECT_LT(result["jobs"][0]["steps"][0]["seconds"].get<double>(), 5 * 0.05) << size;
+  }
+}
+
 TEST(OneWayOutAndOneWayBack, SufficeInAnyTwoOfEightPlanes) {
   for (const auto& [out, back] : {std::pair(0, 1), std::pair(7, 2), std::pair(3, 6)}) {
     std::string faults;
