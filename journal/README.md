@@ -728,3 +728,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Forwarding made a large call crawl, so that it neither ended nor failed](forwarding-makes-a-call-crawl.md)
 - [One stuck host port got sound spine paths named](stuck-port-blames-sound-spines.md)
 - [A stuck link that was drained and repaired stayed named, and blocked the next drain](repaired-path-stays-named.md)
+- [`weft up` can call a fabric up just before its daemons refuse their disks](up-does-not-wait-for-disks.md)
+- [A brief restart at a step's second timeout fails the step](restart-at-the-second-timeout.md)

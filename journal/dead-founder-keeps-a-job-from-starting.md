@@ -16,6 +16,8 @@
 
 **Mend.** It now leads to one. It waits for a founder that never joins only as long as the barrier after an admission does: `WEFT_UNREACHABLE_TIMEOUT`.
 
+The vote has the same limit, since a host waits in it for a rank of its own that never came (`repro_dead_founder_beside_a_live_one_costs_a_timeout.py`, of an outside test).
+
 **Cost.** A founder that stalls for those 30 s just then is left out, and is admitted again. Founders that are left without a majority now wait for one, as after any later loss.
 
 **Reproducer and tests.** `founder_that_never_joins` and `founder_that_dies_in_the_first_barrier`, in `tests/python/test_torch_survivors.py`. Both fail without the mend.

@@ -12,4 +12,6 @@
 
 **What that mend broke.** At first any attempt counted. An outside test (`repro_close_cuts_a_last_attempt_short.py`) had two ranks evaluate in a subgroup while the rest closed, and their block ended early, in silence. `close_beside_a_last_attempt_of_some` now guards that. Such an attempt is still ended if it sends messages in a group of all ranks, and only `commit()` tells.
 
+That test also found that a closer which woke between its abort and the closing of its group voted itself back in, and was aborted again, until the job ended (`repro_early_close_ends_an_elastic_job.py`, one close in 100 beside 20 ms of delay). It now leaves without a vote. No test forces that race.
+
 **Tests.** `close_beside_messages` and `close_before_a_new_subgroup` in `tests/python/test_torch_survivors.py`. Both hang without the mend.

@@ -4,6 +4,6 @@
 
 **Cause.** Nothing checked the last flush of the standard output, or caught the exception of a longer write.
 
-**Mend.** `main` does both, for every command, and exits with 1. It costs nothing.
+**Mend.** `main` does both, for every command, and exits with 1. It costs nothing. At first `weft capture -w - | head` failed too, and a full disk under both streams aborted, as an outside test found (`repro_exit_statuses_after_a_failed_output.py`). A reader that has gone is now no failure.
 
 **Test.** `test_output_that_a_full_disk_has_lost_is_a_failure`, which fails without the mend.

@@ -8,6 +8,9 @@ An outside check of clients' records found it on real processes, with `repro_two
 
 **Mend.** A culprit whose one silence has lasted under three quarters of the timeout is [marked as a guess](survivors-keep-the-faulty-host.md), so the vote waits for it in full. One that comes and goes is still a suspect. A peer that falls silent starts without the time that was charged to this host.
 
+**What that mend broke.** An outside test found two faults in its first form. It counted only the silence that had been seen, so under a short timeout, or by an old warning, a whole silence passed for a guess, and two hosts that had lost each other failed the step (`repro_parted_pair_fails_the_step.py`). It now takes the longest that the silence can have lasted.
+And a host that had also been late passed for one that comes and goes (`repro_small_delay_then_outage_evicts.py`). Only silences now count for that. `Survive.OneOfTwoHostsThatLoseEachOtherIsLeftOutUnderAShortTimeout` never ends without the first of these mends.
+
 **Cost.** A host that dies late in a wait for something else now costs up to one more timeout. A silence within about a tenth of the timeout of its end can still count as whole.
 
 **Tests.** `Survive.AShortOutageAsAStepTimesOutForAnotherCauseCostsNoPlace` and `test_a_late_rank_and_then_a_restart_cost_no_host_its_place`. Both cases were expected failures before the mend.

@@ -10,6 +10,8 @@
 
 **Cost.** Records and notes stay for two days, and a tenant's cancellations count against its share for as long. In the second day, each sweep reads the archive once for each.
 
-**What is left.** After an outage of over a day, what the first sweep archives is already that old, and goes in the next: an hour later, or 10 s after a restart.
+**What that mend broke.** A question in the second day rewrote the archive's entry, and so failed on a disk that had gone read-only (`repro_read_only_disk_hides_yesterdays_outcomes.py`, of an outside test). The record now answers while it is there: `FileEnding.AQuestionAboutARecordThatIsInTheArchiveTooWritesNothing`.
+
+**What is left.** A tenant's records stop counting against its share up to a day before they go. After an outage of over a day, what the first sweep archives is already that old, and goes in the next: an hour later, or 10 s after a restart.
 
 **Test.** `FileEnding.RecordsAndNotesOutlastTheSweepThatArchivesThem`, which failed while one sweep could still do both. Tests that want an archive alone now run two sweeps, and the soak ages records by 49 hours for 25.

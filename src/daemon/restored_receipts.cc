@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "config/text_file.h"
 #include "core/base/text.h"
@@ -186,7 +185,6 @@ struct Suspects {
 
 Result<Suspects> find_suspects(Directory& directory, const fs::path& state) {
   History history = read_last_stop(state);
-  std::set<TransferKey> seen;
   Suspects suspects;
   const Listing listing = directory.browse(kRecordsFolder);
   for (bool has_more = true; has_more;) {
@@ -194,7 +192,7 @@ Result<Suspects> find_suspects(Directory& directory, const fs::path& state) {
     has_more = names.size() == kRecordsInAPart;
     for (const std::string& name : names) {
       const std::optional<TransferKey> key = key_of_file(name);
-      if (!key || !seen.insert(*key).second) continue;
+      if (!key || suspects.copied.journals.contains(*key)) continue;
       std::optional<Receipt> receipt = read_copied_receipt(directory, state, *key, history);
       if (!receipt) continue;
       suspects.copied.journals.emplace(*key, receipt->journal);
