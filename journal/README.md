@@ -730,3 +730,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A stuck link that was drained and repaired stayed named, and blocked the next drain](repaired-path-stays-named.md)
 - [`weft up` can call a fabric up just before its daemons refuse their disks](up-does-not-wait-for-disks.md)
 - [A brief restart at a step's second timeout fails the step](restart-at-the-second-timeout.md)
+- [The check of a copy's links took a tenant's sound file away](check-of-links-takes-a-tenants-old-file.md)
+- [The copy of a stopped daemon doubts some sends that it has confirmed](stopped-copy-doubts-confirmed-sends.md)

@@ -204,3 +204,14 @@ None asserts nothing.
 | `test_a_leader_that_stops_hands_over_before_its_hung_standbys_answer` | The leader must still be asking its standbys. If it is between two rounds, it rightly ends at once. |
 | `test_a_stopped_receiver_is_moved_without_a_doubt` | `weft down` gives the marks of all hosts 3 s. |
 | `test_a_source_of_another_owner_resumes_only_as_the_file_that_was_passed` | Its client must close within the send's timeout of 2 s. |
+
+## From `2b9399cf` to `ceebb5f7`
+
+By reading. The rest is as strict or stricter.
+
+| change | judgement |
+|---|---|
+| The two tests of a second share of memory are gone, with the mend that was undone. | Looser. The case is an open bug with a script. |
+| `test_a_new_fabric_without_an_id_is_refused_the_disks` is an expected failure if `weft up` exits with 0. | Looser, even if that happened every time. The refusal and the records are still checked. |
+| The handover beside hung standbys also passes if the lease ends within 3 s. | Slightly looser. |
+| Three tests' times are tripled, and their assertions kept. | Fixed delays get three times the slack. The test of another owner's source no longer outlasts its timeout, but checks the reason. |

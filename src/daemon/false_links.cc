@@ -139,7 +139,12 @@ Status Repair::check(const LinkedFile& file) {
   const bool has_partial_name = partial != file.names.end();
   if (!has_partial_name && deliveries.empty()) return {};
 
-  const Result<Digest> digest = digest_of(has_partial_name ? *partial : deliveries.begin()->second);
+  // A tenant can link a sparse file of any size, which would take hours to hash.
+  const bool has_known_size = std::ranges::any_of(records_.journals, [&](const auto& entry) {
+    return entry.second.manifest().size() == file.size;
+  });
+  const std::string& any_name = has_partial_name ? *partial : deliveries.begin()->second;
+  const Result<Digest> digest = has_known_size ? digest_of(any_name) : Digest();
   if (!digest) return {};  // A consumer may have made it private.
   const auto describes_it = [&](const Journal& journal) {
     const files::Manifest& manifest = journal.manifest();
@@ -165,11 +170,15 @@ Status Repair::check(const LinkedFile& file) {
     rightful_users.insert(user_of(journal));
     is_whole |= std::ranges::count(file.names, received_path(journal.manifest().name())) > 0;
   }
-  // Only the daemon gives names in transfers/held, and never to another user's file.
+  // Only the daemon gives names in transfers/held, and never to another user's file. But one whose
+  // names are all the user's may be an older file of its own, whose record is in the archive.
   const auto is_anothers = [&](UserId user) {
     const auto is_held = [user](const std::string& name) { return is_in(name, links_of(user)); };
+    const auto is_own = [&](const std::string& name) {
+      return is_held(name) || is_in(name, folder_of(user));
+    };
     return !rightful_users.empty() && !rightful_users.contains(user) &&
-           std::ranges::any_of(file.names, is_held);
+           !std::ranges::all_of(file.names, is_own) && std::ranges::any_of(file.names, is_held);
   };
   Names wrong;
   std::ranges::copy_if(file.names, std::back_inserter(wrong), [&](const std::string& name) {

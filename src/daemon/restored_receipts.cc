@@ -264,6 +264,7 @@ Status doubt_skipped_versions(Disk& disk, const fs::path& state, const Versions&
   });
   if (held == receipts->rend()) return {};
   for (auto skipped = receipts->rbegin(); skipped != held; ++skipped) {
+    if (skipped->saved_at() == held->saved_at()) break;  // A copy's whole seconds tell no order.
     if (Status put = put_in_doubt(disk, *skipped); !put) return put;
   }
   return {};

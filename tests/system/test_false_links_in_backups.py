@@ -121,3 +121,19 @@ def test_consumers_links_are_left_alone(receiver: Receiver, copy: str) -> None:
     for user, name in sent:
         assert receiver.send(user, name) or (copy == "killed" and name not in ("old", "hers"))
     assert {path: path.read_bytes() for path in before} == before and not receiver.set_aside()
+
+
+def test_a_tenants_old_file_stays_though_another_user_has_just_had_its_bytes(receiver: Receiver) -> None:
+    assert receiver.send(ALICE, "base")
+    records = list(receiver.state.glob("transfers/records/*"))
+    assert receiver.send(OPERATOR, "base") and receiver.send(ALICE, "latest")
+    receiver.run("fault", "kill", "host1")
+    for record in records:  # As two days later.
+        record.unlink()
+    base, latest = receiver.home(ALICE) / "base", receiver.home(ALICE) / "latest"
+    latest.unlink()
+    os.link(base, latest)
+    receiver.restore()
+    receiver.run("fault", "heal")
+    assert receiver.send(OPERATOR, "base")
+    assert base.read_bytes() == latest.read_bytes() == bytes_of("base") and not receiver.set_aside()
