@@ -12,20 +12,25 @@
 | 4 | 10 | 1% | 0.1% | 184 |
 | 5 | 12 | 3% | 0.1% | 177 |
 
-## Fresh seeds, at `34377adb`
+## Fresh seeds
 
-| mode | first seed | seeds | failed |
-|---|---|---|---|
-| `--elastic` | 9270100000 | 6,000 | 1: a sound host was left out. It is mended, and the mode has since drawn more kinds of fault. |
-| `--combined` | 9271000000 | 4,000 | 8, of which 4 were [the checker's error](replaced-tests.md#stricter-after-the-second-reading). None was a hang. |
-| `--planes` | 9272000000 | 4,000 | 3, none a wrong answer or a hang. |
+None gave a wrong answer or a hang. Each that failed is in `tests/open_bugs/failing_seeds.txt`. The 16 in 100,000 are over the limit of ten, and were not traced. Six of the ten with planes fail at `0bce344e` too.
 
-## Reproducers of earlier releases' bugs
+| mode | commit | first seed | seeds | failed |
+|---|---|---|---|---|
+| `--elastic` | `0bce344e` | 73000000 | 10,000 | [2](f21-known-soak-seeds.md#two-seeds-of---elastic) |
+| `--planes` | `ceebb5f7` | 81000000 | 10,000 | 4 |
+| `--combined` | `ceebb5f7` | 82000000 | 10,000 | 6 |
+| plain | `ceebb5f7` | 83000000 | 80,000 | 6 |
 
-At `590180f9`, beside a load of about 160, 111 of 117 passed, as did the ten of PyTorch. One that needs 25 GB and the two of upgrades were not run.
+Seed 312 of `--lossy`, which is one of CI's, began to fail when longer records moved its course by some microseconds. A link that corrupts 2% is judged gray by chance, is then probed less, and never fails. No mend was tried, and the seed is listed.
+
+## Reproducers
+
+At `ceebb5f7`, beside a load of about 140, all 133 scripts of the bugs of 0.4.0 passed. So did 113 of the 118 of earlier releases, the ten of PyTorch and the two of upgrades from 0.1.
 
 | reproducer | why it did not pass |
 |---|---|
-| `data_class_blackhole` | A new bug, [since mended](stuck-queue-goes-unnamed.md). |
-| `known_soak_seeds`, `lossy_links_go_unfound`, `slow_link_hides_a_lossy_one`, `unshaped_links_blamed` | Each is a known issue. |
-| `grouping_skews_paths` | Its control failed, by the known issue of a starved sender. |
+| `known_soak_seeds`, `lossy_links_go_unfound`, `slow_link_hides_a_lossy_one` | Each is a known issue. |
+| `call_takes_anothers_timeout` | Its four checks hold. But it leaves a failed send unseen, which [now turns its exit status into 1](failed-send-leaves-exit-statuses.md). |
+| `questions_exhaust_descriptors` | It waits for one sweep to remove old records, which [now takes two](sweep-hides-receipts-from-a-backup.md). With a second restart it passes. |
