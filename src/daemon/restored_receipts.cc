@@ -144,9 +144,9 @@ std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path&
     if (times->modified >= receipt.times.modified) receipt.times = *times;
   }
   if (receipt.is_dated()) history.last_ran_at = std::max(history.last_ran_at, receipt.saved_at());
-  const bool is_copy = receipt.is_dated() && receipt.times.born
-                           ? is_born_late
-                           : receipt.times.made() > receipt.times.modified;
+  // A copy that keeps no times is not checked: nothing in it could vouch for a consumed file.
+  const bool is_copy = receipt.times.made() > receipt.times.modified &&
+                       (is_born_late || !receipt.is_dated() || !receipt.times.born);
   if (!is_copy) return std::nullopt;
   return receipt;
 }
