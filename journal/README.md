@@ -166,6 +166,7 @@ and commits, why one won, and what we guessed wrong. If you read three, read the
 | [control-in-detail](control-in-detail.md) | Catching up, merging drains and restoring backups, case by case. |
 | [fuzzing](fuzzing.md) | Fuzzing a protocol whose packets are signed. |
 | [ci-side-by-side](ci-side-by-side.md) | Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle. |
+| [kernel-message-fails-ci](kernel-message-fails-ci.md) | A status that shares a console with the kernel is now and then cut in two. |
 
 ## The bugs of 9d21989
 

@@ -28,7 +28,7 @@ export PATH=/usr/sbin:/usr/bin:/sbin:/bin TMPDIR=/run/tmp PYTHONDONTWRITEBYTECOD
 export OPENBLAS_NUM_THREADS=1
 mkdir -m 1777 /run/tmp
 cd ${PWD@Q} && ${*@Q}
-echo "The guest's command exited with status \$?."
+printf %d \$? >/dev/ttyS1
 echo o >/proc/sysrq-trigger
 while true; do :; done
 END
@@ -49,12 +49,17 @@ chmod +x "$work"/initrd/{init,modprobe}
 (cd "$work/initrd" && find . | cpio --create --format=newc --quiet) >"$work/initrd.cpio"
 
 # The limit is only for a hang. On a busy machine the guest's timers are late, so the kernel is told
-# not to test them.
+# not to test them. The status has a port of its own, since the kernel breaks into lines on the console.
 cores=$(nproc)
 timeout --foreground 1200 setpriv --pdeathsig KILL qemu-system-x86_64 -accel tcg -cpu max \
-  -smp $((cores < 4 ? cores : 4)) -m 2G -nodefaults -nic none -display none -serial stdio -no-reboot \
+  -smp $((cores < 4 ? cores : 4)) -m 2G -nodefaults -nic none -display none -no-reboot \
+  -serial stdio -serial "file:$work/status" \
   -kernel "$guest/boot/vmlinuz-$version" -initrd "$work/initrd.cpio" \
   -append "console=ttyS0 loglevel=2 panic=-1 mitigations=off no_timer_check tsc=reliable" \
   -virtfs local,path=/,mount_tag=root,security_model=none,readonly=on,multidevs=remap \
-  </dev/null | tee "$work/console"
-grep --quiet "The guest's command exited with status 0\." "$work/console"
+  </dev/null | cat # QEMU would make a log that others share nonblocking.
+[[ -s $work/status ]] || {
+  echo "The guest ended before its command did." >&2
+  exit 1
+}
+exit "$(<"$work/status")"

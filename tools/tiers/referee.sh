@@ -44,6 +44,8 @@ in_guest() {
     -p no:cacheprovider -p no:xdist --exitfirst --verbose "$@"
 }
 
+(($# > 0)) || tests/referee/check-status.sh "$guest"
+
 # With cores to spare, each file of tests gets a machine of its own.
 if (($# > 0 || CORES < 8)); then
   in_guest tests/referee "$@"
