@@ -73,6 +73,8 @@ class QueueWatch {
   QueueDeadline calls_behind;  // Those that the transport has not been given yet.
 
  private:
+  static constexpr int kRoundsOfAWarning = 4;
+
   struct Evidence {
     Suspect suspect;
     HostId witness = 0;
@@ -106,6 +108,8 @@ class QueueWatch {
   bool is_briefly_silent(const Evidence& evidence) const;
   std::optional<Evidence> find_culprit(bool believes_warnings) const;
   void warn(Operation& first, const Evidence& culprit, Instant now);
+
+  // In queue_watch_errors.cc, with blame_unreachable_host().
   std::string describe(const Suspect& suspect, HostId awaited) const;
   Error explain(const Operation& first, const AwaitedPeers& awaited, Instant now) const;
   Error explain_why_unstarted(const Operation& first) const;
