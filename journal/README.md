@@ -388,6 +388,23 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A call could time out if its daemon died just as it asked for a slice](a-wanted-slice-is-never-copied.md)
 - [Newcomers that never accepted ended a job whose old ranks were all alive](absent-newcomer-ends-the-job.md)
 - [NCCL's `accept` never heard of a sender that had gone](accept-waits-for-ever.md)
+- [A delivered send is told that its receiver left without starting it](forgotten-success-blames-the-receiver.md)
+- [A damaged list of failed sends keeps `weft status` at 1 for a week](damaged-list-keeps-status-at-1.md)
+- [A vote does not release an attempt that waits for another thread's call](vote-leaves-a-threads-call-waiting.md)
+- [A send that nobody waits for fails if a receiver of 0.4.0 first answers after the timeout](late-send-to-an-old-receiver-fails.md)
+- [A host cannot be upgraded from 0.4.0 under its running jobs](upgrade-turns-away-running-jobs.md)
+- [An all-reduce times out if no one host reaches all the others](no-host-joins-the-planes.md)
+- [An all-reduce among hosts with no plane in common takes over 1.3 times its ideal](parted-hosts-slow-a-step.md)
+- [Beside a cable at half rate, a small all-reduce on 8 lanes takes over 1.3 times its ideal](many-lanes-delay-a-slow-host.md)
+- [A lossy link is not found while hosts' cables repeat most packets](repeats-hide-a-lossy-link.md)
+- [Bit errors are at times found late](bit-errors-are-found-late.md)
+- [In the largest fabrics a drain holds a packet thread for over 5 ms](drain-holds-the-packet-thread.md)
+- [The step in which a leaf dies takes over 1.3 times its ideal](dying-leaf-slows-its-step.md)
+- [A sender that is short of CPU puts over 40% of its data on one of four equal spines](starved-sender-herds.md)
+- [A link that holds packets back, and loses none, is reported as failed](delaying-link-is-blamed.md)
+- [Processes that are starved of CPU can report sound links as failed](starved-hosts-blame-sound-links.md)
+- [A host's own probes can fill a cable that crawls](probes-fill-a-crawling-cable.md)
+- [Under DPDK, on slow links and a busy machine, data can stay on a failed link for over 5 ms](dpdk-reacts-late-when-starved.md)
 - [Accessors were ignored for addresses in shared memory, and the sum was wrong](accessors-are-bypassed.md)
 - [Raising `planes` from 1 made `weftd` exit on a real network](adding-a-plane-stops-the-daemons.md)
 - [`weft adopt` vouched for records that the nodes then set aside](adopt-vouches-for-records-that-are-then-set-aside.md)

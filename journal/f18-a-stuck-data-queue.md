@@ -10,5 +10,6 @@
 
 **What it does not do.** There is no verdict on the link, so each sender finds out by itself, and the operator is told the path and not which of its two links is at fault.
 Only a stream that is long enough to lose eight scouts names it, and only on a host's first lane. Probes in the data class were not tried: congestion would drop them, and get sound links failed.
+`tests/open_bugs/stuck_data_queue_gets_no_verdict.py` shows that the verdict is missing.
 
 **A second tester** ran the original script on processes after these mends. With kernel switches the sum completed, and `weft status` reported a failure.

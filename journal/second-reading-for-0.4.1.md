@@ -215,3 +215,16 @@ By reading. The rest is as strict or stricter.
 | `test_a_new_fabric_without_an_id_is_refused_the_disks` is an expected failure if `weft up` exits with 0. | Looser, even if that happened every time. The refusal and the records are still checked. |
 | The handover beside hung standbys also passes if the lease ends within 3 s. | Slightly looser. |
 | Three tests' times are tripled, and their assertions kept. | Fixed delays get three times the slack. The test of another owner's source no longer outlasts its timeout, but checks the reason. |
+
+## From `ceebb5f7` to `0165c56b`
+
+Another model, which had written none of these changes, read and ran them.
+
+| change | judgement |
+|---|---|
+| Sixteen fresh seeds are listed. | None was CI's. Three miss a path that swallows data, four time out early, four time out needlessly, three blame a sound link, one keeps a healed link out, and one names the wrong host. |
+| Seed 312 of `--lossy` is listed again. | **Looser:** CI ran it, and it now fails without failing CI. A link that has lost 54 packets is held to be healthy, and all 22 tasks succeed. Seeds 472 and 1995 pass. |
+| "None gave a wrong answer or a hang." | A run stops at its first breach, so the soak had shown that only up to there. With *detection*, *patience*, *completion*, *just blame* and *healing* silenced in a scratch build, all 17 ran to their ends and broke nothing else. |
+| The case `no times` is an expected failure. | **Looser,** with the mend that was undone. It fails for the listed reason: the repeated send says "saved" of a file that is missing. But any other error would pass for that. |
+| `copy_doubts_a_version_that_was_rolled_back.py` | Its control is fair. But `operatorlib.verdict`, like `fileslib.main`, turns a failed control or an exception into a skip, so such a script cannot fail the tier. |
+| The referee's guest gives its status on a serial port of its own. | Stricter. Statuses 0, 1, 127, 137 and 255 came through, and a panic or an early power-off gave 1. No part of another status reads as 0, and closing the port waits until it is sent. `check-status.sh` passed five times of five, under a load of 55 to 85 on 32 cores. |

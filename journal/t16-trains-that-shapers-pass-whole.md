@@ -22,4 +22,4 @@ covers the whole on kernel switches, though the old code may pass it by chance.
 
 **The fix brought a new bug,** which [the outside check](the-outside-check.md) found. With the settings for 100 and 400 Gb/s, a send takes many times as long as a packet, so the sender itself spread
 the train, and sound links were failed as too slow: 8 in a minute. Probes now go one by one only where a packet takes 16 us or more, which is up to about 2 Gb/s. Faster links are measured as in 0.2.0.
-Real switches forward packet by packet and need no more, but a kernel shaper on such a link still hides its rate. `storm_shipped` in the audit shows it, and so does `SendQueue.OnAFastLink...`.
+Real switches forward packet by packet and need no more, but a kernel shaper on such a link still hides its rate. `storm_shipped` in the audit shows it, and so do `SendQueue.OnAFastLink...` and `tests/open_bugs/shaper_hides_a_fast_slow_link.py`.

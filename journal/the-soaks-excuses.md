@@ -9,7 +9,7 @@
 | *detection* | never checked a loss of 2% | asks for a verdict once such a link has lost 20 packets of data. `weft soak --lossy` draws one, and a message long enough |
 
 **What they found.** Nothing in 33,000 of the usual seeds. Of 2,500 with `--lossy`, three fail: 312, 472 and 1995. In each, bit errors take 2% of packets that hold only 512 bytes.
-Small probes then lose 0.4%, which passes for the whole fault, and the link is called gray or nothing. That was open, as a part of T15. In 0.4.1 it shows on none of the first 2,820 seeds of `--lossy`, though no mend was aimed at it, and the tier `soak` no longer leaves out seed 312.
+Small probes then lose 0.4%, which passes for the whole fault, and the link is called gray or nothing. That was open, as a part of T15. For a while it showed on none of the first 2,820 seeds of `--lossy`, though no mend was aimed at it. Seed 312 [fails again](checks-of-0.4.1.md#fresh-seeds), and the tier `soak` leaves it out.
 Late verdicts on bit errors in full-size packets are still open: `tests/open_bugs/bit_errors_are_found_late.py`.
 Raising the loss that small probes must show, in proportion to their size, mended two of the seeds or one, by the factor chosen. That was taken for chance, and not kept.
 
