@@ -750,3 +750,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A brief restart at a step's second timeout fails the step](restart-at-the-second-timeout.md)
 - [The check of a copy's links took a tenant's sound file away](check-of-links-takes-a-tenants-old-file.md)
 - [The copy of a stopped daemon doubts some sends that it has confirmed](stopped-copy-doubts-confirmed-sends.md)
+- [A backup that was updated by the guide brought back consumed files](updated-backup-keeps-consumed-files.md)
