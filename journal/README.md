@@ -751,3 +751,5 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [The check of a copy's links took a tenant's sound file away](check-of-links-takes-a-tenants-old-file.md)
 - [The copy of a stopped daemon doubts some sends that it has confirmed](stopped-copy-doubts-confirmed-sends.md)
 - [A backup that was updated by the guide brought back consumed files](updated-backup-keeps-consumed-files.md)
+- [A live `rsync -aAH` hangs while tenants replace their files](live-rsync-hangs.md)
+- [After a plain `tar`, the daemon is locked out of folders that a tenant made](tar-locks-the-daemon-out.md)
