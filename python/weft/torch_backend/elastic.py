@@ -84,6 +84,7 @@ class ElasticJob:
         self._is_passed = False  # It closes, and the others go on.
         self._fruitless_votes = 0
         self._failure: Error | None = None  # That the next vote is about.
+        self._untold_failure: Error | None = None  # Of an attempt that no commit has followed.
 
         dist.init_process_group(
             "weft", store=dist.HashStore(), rank=0, world_size=1, timeout=timeout, enable_reconfigure=True)
@@ -116,13 +117,17 @@ class ElasticJob:
             except RuntimeError:  # backward() hides the error's class, so the calls and the group are asked.
                 if not (self._finds_loss(lambda: native.end_recording(awaits=False)) or self._has_any_failed()):
                     raise
+                self._untold_failure = self._failure
                 with contextlib.suppress(Error):  # One that is still running would call on the survivors.
                     self._backend.await_callbacks()
             else:  # The block may have hidden a failure, or not have waited.
-                self._has_gradients = not self._finds_loss(lambda: native.end_recording(awaits=True))
+                if self._finds_loss(lambda: native.end_recording(awaits=True)):
+                    self._untold_failure = self._failure
+                self._has_gradients = self._untold_failure is None
 
     def commit(self) -> bool:
         """Whether to apply the gradients. If any rank hears yes, even one that is then lost, all that go on do."""
+        self._untold_failure = None
         held = self.step + self._has_gradients
         # Whoever has passed the barrier knows that all hold the gradients.
         stands = self._has_gradients and self._pass_barrier() or self._vote(held) > self.step
@@ -137,7 +142,10 @@ class ElasticJob:
         return stands
 
     def close(self) -> None:
-        """In place of destroy_process_group. Others may still need this rank's vote on the last step."""
+        """In place of destroy_process_group. Others may still need this rank's vote on the last step.
+
+        Once it has closed, it raises AbortedError if an attempt was cut short and no commit() has told so.
+        """
         with contextlib.suppress(Error):  # A mismatch shows that others go on.
             self._subgroups.leave()
             # Those who wait for this rank's message, or in a new subgroup, would never meet its last call.
@@ -149,6 +157,8 @@ class ElasticJob:
                 self._lobby.close()
         self._lobby.stop()
         dist.destroy_process_group()
+        if failure := self._untold_failure:
+            raise AbortedError(f"an attempt was cut short, and no commit() followed it: {failure}") from failure
 
     def _wait_for_all_to_close(self) -> None:
         while not self._is_excluded:
@@ -312,19 +322,15 @@ class ElasticJob:
                 self._lobby.invite(offers, invitation)
         return True
 
-    def _is_writer(self) -> bool:
-        """Whether this is one of the few ranks that write to the store."""
-        hosts = self._backend.hosts
-        return dist.get_rank() in (0, *map(hosts.index, spread(sorted(set(hosts)))))
-
     def _choose_writers(self) -> bool:
-        """Of the heartbeat and invitations. Returns whether this rank is one."""
-        is_chosen = self._is_writer()
-        self._lobby.beat_for(self._backend.hosts[dist.get_rank()] if is_chosen else None)
+        """Of the heartbeat and invitations. Returns whether this rank is one of those few."""
+        hosts = self._backend.hosts
+        is_chosen = dist.get_rank() in (0, *map(hosts.index, spread(sorted(set(hosts)))))
+        self._lobby.beat_for(hosts[dist.get_rank()] if is_chosen else None)
         return is_chosen
 
     def _note_group(self, name: int) -> None:
-        self._lobby.note_group(name, self._backend.hosts, self._subgroups.waits_among_all if self._is_writer() else None)
+        self._lobby.note_group(name, self._backend.hosts, dist.get_rank(), self._subgroups.list_waits)
 
     def _share_state(self) -> None:
         """The first rank that has come furthest gives its state to those behind it."""

@@ -16,6 +16,7 @@ from torch.distributed import Store
 
 from .. import ExcludedError, PeerLostError, TimedOutError, UnavailableError, connect
 from .._reach import out_of_reach, spread
+from .closers import CloserWatch, Wait
 from .successors import SuccessorWatch, beat, is_job_gone
 
 _NEWCOMERS_PAUSE_SECONDS = 0.02
@@ -61,8 +62,7 @@ class Lobby:
         self._invited_at: float | None = None  # This process, if it has made no step since.
         self._absence = 0.0
         self._group: tuple[int, set[int]] | None = None  # The last one's name, and its hosts.
-        self._attempts = "", 0  # The store's key for that group, and how many this process has begun in it.
-        self._needs_everyone: Callable[[], bool] | None = None
+        self._closers: CloserWatch | None = None
         self._when_passed: Callable[[], object] | None = None
         self._successors: SuccessorWatch | None = None
         self._beats_for: int | None = None  # This host.
@@ -86,29 +86,30 @@ class Lobby:
         for offer in offers:
             self._writes.put((f"invitation/{offer.ticket.hex()}", invitation.hex()))
 
-    def note_group(self, name: int, hosts: Sequence[int], needs_everyone: Callable[[], bool] | None) -> None:
-        """A rank that writes to the store also tells there of an attempt that `needs_everyone`."""
-        self._needs_everyone = needs_everyone
-        self._group, self._attempts = (name, set(hosts)), (f"attempts/{name}", 0)
+    def note_group(self, name: int, hosts: Sequence[int], rank: int, list_waits: Callable[[], list[Wait]]) -> None:
+        self._group = name, set(hosts)
+        self._closers = CloserWatch(self._store, name, rank, len(hosts), list_waits)
 
     def note_attempt(self) -> None:
-        key, count = self._attempts
-        self._attempts = key, count + 1
+        if self._closers:
+            self._closers.note_attempt()
 
     def when_others_go_on(self, action: Callable[[], object]) -> None:
-        """For a rank that closes. Another thread takes the action if they wait in an attempt that it has not begun."""
+        """For a rank that closes. Another thread takes the action if they wait for it in an attempt that it has not begun."""
         self._when_passed = action
 
     def beat_for(self, host: int | None) -> None:
         self._beats_for = host
 
     def note_exclusion(self, hosts: Sequence[int], rank: int) -> None:
-        self._is_looking, self._beats_for = False, None
+        self._is_looking, self._beats_for, self._closers = False, None, None
         group, self._group = self._group, None
         self._successors = SuccessorWatch(self._store, *group, hosts, rank) if group else None
 
     def note_step(self) -> None:
         self._invited_at, self._absence = None, 0.0
+        if self._closers:
+            self._closers.note_step()
 
     def close(self) -> None:
         self._writes.put(("closed", ""))
@@ -178,15 +179,8 @@ class Lobby:
                         beat(self._store, host)
                     if self._is_looking:
                         self._found = time.monotonic(), self._find_offers()
-                    self._compare_attempts()
-
-    def _compare_attempts(self) -> None:
-        key, count = self._attempts
-        if (action := self._when_passed) is None:
-            if count > 0 and (needs_everyone := self._needs_everyone) and needs_everyone():
-                self._store.set(key, str(count))
-        elif self._store.check([key]) and int(self._store.get(key)) > count:
-            action()
+                    if closers := self._closers:
+                        closers.look(self._when_passed)
 
     def _find_offers(self) -> set[Offer]:
         key = f"offers/{int(self._store.get('round'))}"

@@ -17,6 +17,7 @@ import torch.distributed as dist
 
 from .. import Error
 from . import extension
+from .closers import Wait
 from .rank_tables import CPU, renumber, subgroups
 
 _SECONDS_BETWEEN_LOOKS = 0.2
@@ -70,10 +71,16 @@ class Subgroups:
             if group not in self._labels or self._labels[group] is not None:
                 backend.raise_if_failed()
 
-    def waits_among_all(self) -> bool:
-        """Whether a call is unfinished in a group of all ranks. Some may go on in a smaller one while the rest close."""
-        backends = [self._world, *(backend for _, backend in subgroups())]
-        return any(each.size() == self._world.size() and not each.is_idle() for each in backends)
+    def list_waits(self) -> list[Wait]:
+        """In the default group, and in those on which the block has called."""
+        waits = []
+        for group, backend in [(dist.group.WORLD, self._world), *_called_groups().items()]:
+            names = {rank: name for name, rank in dist.distributed_c10d._world.pg_group_ranks[group].items()}
+            for serial, is_message, peer in backend.list_awaited_calls():
+                is_named = is_message and peer in names
+                ranks = [names[peer]] if is_named else list(names.values())
+                waits.append(Wait((group, serial), ranks, needs_all=is_named or not is_message))
+        return waits
 
     def end_step(self) -> None:
         if not self.need_forming:

@@ -384,6 +384,12 @@ bool Group::is_idle() {
   return std::ranges::all_of(unfinished(), &Task::has_ended);
 }
 
+Tasks Group::awaited() {
+  Tasks tasks = unfinished();
+  std::erase_if(tasks, [](const auto& task) { return !task->is_timed() || task->advance({}); });
+  return tasks;
+}
+
 void Group::abort(const std::string& reason) {
   const std::lock_guard lock(mutex_);
   if (handles_) weft_group_abort(handles_->group.get(), reason.c_str());

@@ -66,6 +66,8 @@ class Group : public std::enable_shared_from_this<Group> {
   static void drain_callbacks(Instant began, Instant deadline);
   void abort(const std::string& reason);
   bool is_idle();
+  // The unfinished ones, without messages that have only been posted.
+  Tasks awaited();
   // Aborts what is unfinished.
   void close();
 

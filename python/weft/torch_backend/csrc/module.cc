@@ -79,6 +79,16 @@ pybind11::bytes admit(Backend& backend, const std::vector<std::string>& offered)
   return invitation;
 }
 
+// Each by its serial, whether it is a message, and then its peer, which may be kAnyRank.
+std::vector<std::tuple<uint64_t, bool, int>> list_awaited_calls(Backend& backend) {
+  std::vector<std::tuple<uint64_t, bool, int>> calls;
+  for (const std::shared_ptr<Task>& task : backend.group()->awaited()) {
+    const auto [route, serial] = task->place();
+    calls.emplace_back(serial, task->is_message(), task->is_launched() ? task->peer() : route.peer);
+  }
+  return calls;
+}
+
 }  // namespace
 
 PYBIND11_MODULE(_weft_c10d, module) {
@@ -95,6 +105,7 @@ PYBIND11_MODULE(_weft_c10d, module) {
       .def("has_noted_call", [](Backend& self) { return self.group()->has_noted_call(); })
       .def(
           "is_idle", [](Backend& self) { return self.group()->is_idle(); }, WithoutGil())
+      .def("list_awaited_calls", &list_awaited_calls, WithoutGil())
       .def("await_callbacks", [](Backend& self) { await_turn(*self.group(), {}); })
       .def(
           "subset",
