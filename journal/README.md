@@ -737,6 +737,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [After a script's own `_reconfigure`, a subgroup broadcast from another root](reconfiguring-leaves-roots-stale.md)
 - [An early `close()` stalled an `ElasticJob` for its whole timeout](early-close-beside-messages.md)
 - [An early `close()` ended the others' last attempt, and nothing told the script](early-close-cuts-an-attempt-short.md)
+- [An `ElasticJob` committed a step with no gradients](kept-step-has-no-gradients.md)
+- [After a job's first `_reconfigure`, a subgroup broadcast from another root](first-reconfigure-keeps-old-roots.md)
+- [The ranks of an `ElasticJob` got different weights if they changed while gradients were accumulated](new-wrapper-forgets-used-parameters.md)
 - [A failed attempt's functional call fails the next attempt, and ends the job](failed-functional-call-fails-the-next.md)
 - [A receive from any rank that a strided receive has passed is slow, and can time its sender out](passed-receive-is-listed-by-element.md)
 - [A send that has failed stays in the status as a stalled operation](failed-send-stays-stalled.md)

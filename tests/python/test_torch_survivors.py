@@ -33,6 +33,12 @@ def test_a_group_goes_on_without_rank_0(fabric: Fabric, tmp_path: Path, case: st
     assert_success(job, [1, 2, 3, 4])
 
 
+@pytest.mark.parametrize("case", ["roots_after_a_first_reconfiguring", "roots_after_forming_the_default_group"])
+def test_a_subgroup_follows_the_first_change_of_ranks(fabric: Fabric, tmp_path: Path, case: str) -> None:
+    job = Job(fabric, tmp_path / "job").start_ranks([0, 0, 2, 3, 2], SCRIPT, case, tmp_path)
+    assert_success(job, [0, 1, 2, 3, 4])
+
+
 def test_an_interrupted_step_stands_only_if_all_hold_its_sum(fabric: Fabric, tmp_path: Path) -> None:
     job = Job(fabric, tmp_path / "job").start_ranks([0, 1, 2, 3], SCRIPT, "interrupted_steps", tmp_path)
     assert_success(job, [0, 1])
@@ -65,6 +71,9 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("failure_that_nobody_waits_for", [0, 1, 2], [0, 1]),
     ("failure_in_another_group", [0, 1, 2], [0, 1, 2]),
     ("newcomer", [0, 1, 2], [0, 1, 2]),
+    ("death_amid_accumulation", [0, 1, 2], [0, 1]),
+    ("no_majority_amid_accumulation", [0, 1, 2], [0, 1, 2]),
+    ("newcomer_amid_accumulation", [0, 1, 2], [0, 1, 2]),
     ("death_on_every_host", [0, 0], [0]),
     ("death_on_every_host", [0, 1, 0, 1], [0, 1]),
     ("death_on_every_host", [0, 0, 1], [0]),

@@ -27,7 +27,7 @@ from .._reach import spread
 from . import extension
 from .groups import form_new_groups_without_store, unreachable_timeout
 from .lobby import Lobby, Offer, choose_founders
-from .states import Stateful, copy_gradients, from_rank, load_exactly, send_state, set_gradients
+from .states import Stateful, average_local_gradients, copy_gradients, from_rank, load_exactly, send_state, set_gradients
 from .subgroups import Subgroups
 
 _log = logging.getLogger("weft")
@@ -77,8 +77,10 @@ class ElasticJob:
         self._parallel: DistributedDataParallel | None = None  # None since the ranks have changed.
         self._offers: list[Offer] = []  # To be admitted before the next step.
         self._has_gradients = False
+        self._has_skipped_sums = False  # As under no_sync(), so the gradients may be this rank's own.
         self._has_state = False
         self._is_vote_open = False  # It has found no majority, and only the first word in it counts.
+        self._doubted_gradients: list[torch.Tensor | None] | None = None  # Of the step that such a vote is about.
         self._kept_gradients: list[torch.Tensor | None] | None = None  # Of a step that such a vote has let stand.
         self._earlier_gradients: list[torch.Tensor | None] = []  # As they were when the attempt began.
         self._is_passed = False  # It closes, and the others go on.
@@ -225,13 +227,15 @@ class ElasticJob:
         try:
             least = self._backend.go_on_with_survivors(2 * held + bool(self._offers), _GRACE)
         except (TimedOutError, UnavailableError):
+            if self._has_gradients and not self._is_vote_open:  # The script may clear them before it tries again.
+                self._doubted_gradients = copy_gradients(self._model)
             self._is_vote_open = True
             raise
         except ExcludedError as error:
             _log.warning("weft: %s", error)
             self._subgroups.note_survivors(hosts, [])
             self._is_excluded, self._is_founder, self._has_state = True, False, False
-            self._offers, self._is_vote_open, self._kept_gradients = [], False, None
+            self._offers, self._is_vote_open, self._doubted_gradients, self._kept_gradients = [], False, None, None
             self._drop_gradients()
             self._lobby.beat_for(None)
             return 0
@@ -241,6 +245,9 @@ class ElasticJob:
         least_held, all_have_offers = divmod(least, 2)
         if least_held <= self.step:
             self._drop_gradients()
+        elif self._kept_gradients is None:
+            self._kept_gradients = self._doubted_gradients
+        self._doubted_gradients = None
         if not all_have_offers:
             self._offers = []
         if dist.get_world_size() == size and isinstance(failure, MismatchError):
@@ -262,18 +269,22 @@ class ElasticJob:
         If another rank has applied that, this one gets its state. Otherwise the next commit brings
         back these gradients, which a rank that is lost may have applied.
         """
-        if self._vote(self.step + self._has_gradients) > self.step and self._kept_gradients is None:
-            self._kept_gradients = copy_gradients(self._model)
+        self._vote(self.step + self._has_gradients)
         self._has_gradients = False
         self._drop_gradients()
 
+    def _note_skipped_sums(self) -> None:
+        self._has_skipped_sums |= not getattr(self._parallel, "require_forward_param_sync", True)
+
     def _unwrap(self) -> None:
+        self._note_skipped_sums()
         if self._parallel is not None:
             self._parallel._remove_autograd_hooks()
         self._parallel = None
 
     def _settle(self) -> DistributedDataParallel:
         """A new wrapper is made for new ranks, since an old one has rearranged its buckets."""
+        self._note_skipped_sums()
         if self._is_vote_open:
             self._finish_vote()
         self._has_gradients = False
@@ -294,6 +305,7 @@ class ElasticJob:
                 with self._subgroups.in_step():
                     self._share_state()
                     self._parallel = self._wrap(self._model)
+                    self._average_local_gradients(self._parallel)
                 if dist.get_rank() == 0:
                     self._lobby.lead(self._backend.hosts)
             except RuntimeError as error:
@@ -303,6 +315,13 @@ class ElasticJob:
                     raise
                 self._vote(self.step)
         return self._parallel
+
+    def _average_local_gradients(self, parallel: DistributedDataParallel) -> None:
+        if getattr(parallel, "find_unused_parameters", False):
+            average = functools.partial(average_local_gradients, parallel, self._model, may_be_local=self._has_skipped_sums)
+            set_gradients(self._model, average([each.grad for each in self._model.parameters()]))
+            if self._kept_gradients is not None:
+                self._kept_gradients = average(self._kept_gradients)
 
     def _admit(self) -> bool:
         """False if a loss has left too few to admit so many, who then offer again."""

@@ -15,6 +15,9 @@ from . import extension
 
 CPU = torch.device("cpu")
 
+# A handle. Until the default group is first reconfigured none is known, but each shows its first rank and its host.
+_Identity = str | tuple[int, int]
+
 
 class _Members:
     """Of a subgroup, each by the rank that it first had there."""
@@ -22,7 +25,7 @@ class _Members:
     def __init__(self, table: Mapping[int, int]) -> None:
         self.order = sorted(table.values())
         self.names = {first: name for name, first in table.items()}  # Their ranks in the default group.
-        self.away: dict[str, int] = {}  # By the handles with which they may return to that.
+        self.away: dict[_Identity, int] = {}  # They may return to that.
 
     def table(self) -> dict[int, int]:
         """One that has come from another group has no name, or is like another. PyTorch then refuses it as `src`."""
@@ -61,19 +64,24 @@ def renumber(group: dist.ProcessGroup, new_ranks: Mapping[int, int]) -> bool:
 
 def note_reordering(handle: str, handles: Sequence[str], first_ranks: Sequence[int]) -> None:
     """Once the group with the first handle has been reconfigured."""
-    for changed in [group for group, backend in _own_groups() if backend.get_reconfigure_handle() == handle]:
+    for changed, backend in [each for each in _own_groups() if each[1].get_reconfigure_handle() == handle]:
         if changed is dist.group.WORLD:
-            _follow_default_group(_last_handles.get(changed, []), handles)
+            _follow_default_group(_last_handles.get(changed, []), handles, list(zip(first_ranks, backend.hosts)))
             _last_handles[changed] = handles
         else:
             with _changing(changed) as members:
                 members.order = list(first_ranks)
 
 
-def _follow_default_group(former: Sequence[str], handles: Sequence[str]) -> None:
-    ranks = {handle: rank for rank, handle in enumerate(handles)}
-    for group, _ in subgroups() if former else ():
+def _follow_default_group(former: Sequence[str], handles: Sequence[str], origins: Sequence[tuple[int, int]]) -> None:
+    ranks: dict[_Identity, int] = {origin: rank for rank, origin in enumerate(origins)}
+    # A newcomer may be like a member. To mistake them only makes PyTorch refuse that member's number.
+    ranks.update((origin, rank) for rank, origin in enumerate(origins) if origin[0] == rank)
+    ranks.update((handle, rank) for rank, handle in enumerate(handles))
+    for group, backend in subgroups():
         with _changing(group) as members:
-            known = members.away | {former[name]: first for first, name in members.names.items()}
-            members.names = {first: ranks[handle] for handle, first in known.items() if handle in ranks}
-            members.away = {handle: first for handle, first in known.items() if handle not in ranks}
+            hosts = dict(zip(members.order, backend.hosts))
+            known = members.away | {former[name] if former else (name, hosts.get(first, -1)): first
+                                    for first, name in members.names.items()}
+            members.names = {first: ranks[each] for each, first in known.items() if each in ranks}
+            members.away = {each: first for each, first in known.items() if each not in ranks}

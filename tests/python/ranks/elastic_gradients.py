@@ -1,4 +1,5 @@
 """Elastic jobs whose gradients last from step to step. The arguments are as for new_ranks.py."""
+import contextlib
 import functools
 import mmap
 import os
@@ -158,6 +159,57 @@ def newcomer() -> None:
                 STORE.set("trained", "")
     assert [each.grad for each in model.terms] == [pytest.approx(1), 0, None]
     job.close()
+
+
+def accumulate(founders: int, meanwhile: Callable[[ElasticJob], object], final_size: int) -> list[Any]:
+    """Only the first attempt, which sums nothing, uses the second term, and only on rank 0. Returns the gradients."""
+    wrap = functools.partial(DistributedDataParallel, init_sync=False, find_unused_parameters=True)
+    job, is_summed = ElasticJob(STORE, founders, model := Sum(), wrap=wrap), False
+    while not is_summed:
+        meanwhile(job)
+        with job.attempt() as parallel:
+            is_last = job.step > 1 and dist.get_world_size() == final_size
+            if job.step == 0 or is_last:
+                with contextlib.nullcontext() if is_last else parallel.no_sync():
+                    parallel(2 if job.step == 0 and ME == 0 else 1).backward()
+        is_summed = job.commit() and is_last
+    own = [None if each.grad is None else each.grad.item() for each in model.terms]
+    dist.all_gather_object(everybodys := [own] * final_size, own)
+    assert everybodys == [own] * final_size, "the gradients differ"
+    job.close()
+    return own
+
+
+def death_amid_accumulation() -> None:
+    gradients = accumulate(SIZE, lambda job: job.step == 1 and ME == SIZE - 1 and os._exit(0), SIZE - 1)
+    assert gradients == [2, 0.5, None]
+
+
+def no_majority_amid_accumulation() -> None:
+    """Each rank commits alone. The step stands, and its gradients are brought back under a new wrapper."""
+    def meanwhile(job: ElasticJob) -> None:
+        if job.step != 1:
+            return
+        with job.attempt():
+            pass
+        for turn in range(SIZE):
+            meet(f"turn {turn}", range(SIZE))
+            if ME == turn:
+                dist.group.WORLD.set_timeout(timedelta(seconds=0.2))
+                with pytest.raises(weft.TimedOutError, match="no majority"):
+                    job.commit()
+                dist.group.WORLD.set_timeout(timedelta(minutes=5))
+        meet("all turns", range(SIZE))
+
+    assert accumulate(SIZE, meanwhile, SIZE) == [pytest.approx(2), pytest.approx(1 / SIZE), None]
+
+
+def newcomer_amid_accumulation() -> None:
+    meet("started", range(SIZE))
+    if ME == SIZE - 1:
+        STORE.wait(["trained"])
+    first, second, third = accumulate(SIZE - 1, lambda job: job.step == 1 and STORE.set("trained", ""), SIZE)
+    assert first == pytest.approx(2) and 0 < second < 1 and third is None
 
 
 def death_on_every_host() -> None:

@@ -113,6 +113,7 @@ def lose_majority_in_commit(ranks: range) -> None:
             with pytest.raises(weft.TimedOutError, match="no majority"):
                 trainer.commit()
             dist.group.WORLD.set_timeout(timedelta(minutes=5))
+            trainer.model.zero_grad(set_to_none=ME == 0)  # As at the top of the loop.
     meet("all turns", range(SIZE))
     if ME not in ranks:
         trainer.commit()

@@ -108,6 +108,27 @@ def roots_after_reconfiguring() -> None:
     meet("done", members)
 
 
+def roots_after_a_first_reconfiguring(reconfigures: bool = False) -> None:
+    """Rank 1 misses it, and returns. Rank 4 has begun alone, and so as another rank 0."""
+    if ME == 4:
+        dist.init_process_group("weft", store=dist.HashStore(), rank=0, world_size=1)
+    else:
+        dist.init_process_group("weft", store=STORE, rank=ME, world_size=4, enable_reconfigure=reconfigures)
+        subgroup = dist.new_group()
+    for uuid, members in enumerate([[3, 4, 0, 2], [2, 1, 4, 3, 0]]):
+        if ME in members:
+            reconfigure(uuid, members)
+        for root in sorted({*members} - {4}) if ME != 4 else ():
+            source = {"src": members.index(root)} if ME in members else {"group_src": root}
+            dist.broadcast(came_from := torch.tensor([ME]), group=subgroup, **source)
+            assert came_from.item() == root
+        meet(f"tried {uuid}", range(SIZE))
+
+
+def roots_after_forming_the_default_group() -> None:
+    roots_after_a_first_reconfiguring(reconfigures=True)
+
+
 def reconfiguring() -> None:
     start(reconfigures=True)
     assert dist._supports_reconfigure()
