@@ -740,6 +740,11 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [An `ElasticJob` committed a step with no gradients](kept-step-has-no-gradients.md)
 - [After a job's first `_reconfigure`, a subgroup broadcast from another root](first-reconfigure-keeps-old-roots.md)
 - [The ranks of an `ElasticJob` got different weights if they changed while gradients were accumulated](new-wrapper-forgets-used-parameters.md)
+- [An `ElasticJob`'s old wrappers left hooks and buffers behind](old-wrappers-hooks-stay.md)
+- [A death ended an `ElasticJob` whose next attempt ran in inference mode](loss-in-inference-mode.md)
+- [A death stalled an `ElasticJob` that waited for a subgroup's message of the attempt before](wait-for-an-earlier-attempts-message.md)
+- [A shrunk subgroup, and one of Gloo's, broadcast from another root](subgroups-table-names-another-root.md)
+- [In PyTorch, a second `irecv` never meets its send while the first is put off](second-irecv-waits-for-a-put-off-one.md)
 - [A failed attempt's functional call fails the next attempt, and ends the job](failed-functional-call-fails-the-next.md)
 - [A receive from any rank that a strided receive has passed is slow, and can time its sender out](passed-receive-is-listed-by-element.md)
 - [A send that has failed stays in the status as a stalled operation](failed-send-stays-stalled.md)

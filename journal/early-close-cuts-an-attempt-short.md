@@ -1,6 +1,6 @@
 # An early `close()` ended the others' last attempt, and nothing told the script
 
-**Found by** an outside test of PyTorch, in [the mend of a stall](early-close-beside-messages.md).
+**Found by** an outside test of PyTorch, in [the mend of a stall](early-close-beside-messages.md). Another found the count that runs ahead, with `close_cuts_a_second_evaluation_short.py`.
 
 **How it showed.** Two ranks exchanged messages in the default group, in a last attempt that they never committed, while the third closed. Their block ended early, and `close()` returned as usual.
 

@@ -16,6 +16,7 @@ from jobs import await_ranks, start_case, succeed
     ("blocking_sends_into_tensors_that_partly_overlap", [0, 2]),
     pytest.param("blocking_send_into_part_of_an_element", [0, 2], marks=pytest.mark.xfail(reason="a known issue")),
     pytest.param("passed_by_a_strided_receive", [0, 2], marks=pytest.mark.xfail(reason="a known issue")),
+    pytest.param("second_receive_behind_one_that_is_put_off", [0, 2], marks=pytest.mark.xfail(reason="a known issue")),
     ("calls_that_never_begin_fail_the_group", [0, 2]),
     ("very_many_posted", [0, 0]),
     ("leaving_with_sends_waiting", [0, 0]),

@@ -33,7 +33,8 @@ def test_a_group_goes_on_without_rank_0(fabric: Fabric, tmp_path: Path, case: st
     assert_success(job, [1, 2, 3, 4])
 
 
-@pytest.mark.parametrize("case", ["roots_after_a_first_reconfiguring", "roots_after_forming_the_default_group"])
+@pytest.mark.parametrize("case", ["roots_after_a_first_reconfiguring", "roots_after_forming_the_default_group",
+                                  "roots_of_shrunk_and_foreign_subgroups"])
 def test_a_subgroup_follows_the_first_change_of_ranks(fabric: Fabric, tmp_path: Path, case: str) -> None:
     job = Job(fabric, tmp_path / "job").start_ranks([0, 0, 2, 3, 2], SCRIPT, case, tmp_path)
     assert_success(job, [0, 1, 2, 3, 4])
@@ -88,6 +89,7 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("close_among_messages_of_a_subgroup", [0, 1, 2, 3], [0, 1, 2, 3]),
     pytest.param("renumbering_beside_a_save", [0, 1, 2, 3], [0, 1, 2, 3], marks=pytest.mark.xfail(reason="a known issue")),
     ("death_before_a_subgroups_first_call", [0, 1, 2, 3], [0, 1, 2, 3]),
+    ("wait_for_a_message_of_the_last_attempt", [0, 1, 2], [0, 1, 2]),
     ("death_beside_a_background_thread", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("new_subgroups_after_a_commit", [0, 0, 1, 2, 3], [0, 1, 2, 3, 4]),
     ("death_as_subgroups_are_formed", [0, 1, 2, 2, 3], [0, 1, 2, 3, 4]),
@@ -106,6 +108,13 @@ def test_an_elastic_job_with_lasting_gradients(
         fabric: Fabric, tmp_path: Path, case: str, hosts: list[int], survivors: list[int]) -> None:
     job = Job(fabric, tmp_path / "job").start_ranks(hosts, HERE / "ranks/elastic_gradients.py", case, tmp_path)
     assert_success(job, survivors)
+
+
+@pytest.mark.parametrize("case", ["delayed_sums_and_a_death", "delayed_sums_and_a_newcomer", "python_reducer_and_a_newcomer",
+                                  "death_in_inference_mode"])
+def test_an_elastic_job_changes_its_wrapper(fabric: Fabric, tmp_path: Path, case: str) -> None:
+    job = Job(fabric, tmp_path / "job").start_ranks([0, 1, 2], HERE / "ranks/elastic_wrappers.py", case, tmp_path)
+    assert_success(job, [0, 1, 2])
 
 
 def test_only_a_job_that_can_go_on_gives_an_unreachable_host_up(fabric: Fabric, tmp_path: Path) -> None:

@@ -11,6 +11,8 @@ PyTorch imports this module while it is itself being imported, so this one must 
     torchrun.py      keeps a host that is cut off out of torchrun's rendezvous
     elastic.py       a DDP job that loses hosts and takes them back; lobby.py is where those wait
     successors.py    tells one that waits there whether the job still exists
+    closers.py       tells one that closes early when the others wait for it
+    wrappers.py      takes a model from one DDP wrapper to the next
 """
 
 import math

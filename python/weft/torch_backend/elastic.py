@@ -27,8 +27,9 @@ from .._reach import spread
 from . import extension
 from .groups import form_new_groups_without_store, unreachable_timeout
 from .lobby import Lobby, Offer, choose_founders
-from .states import Stateful, average_local_gradients, copy_gradients, from_rank, load_exactly, send_state, set_gradients
+from .states import Stateful, copy_gradients, from_rank, load_exactly, send_state, set_gradients
 from .subgroups import Subgroups
+from .wrappers import adopt_delayed_gradients, average_local_gradients, remove_hooks
 
 _log = logging.getLogger("weft")
 
@@ -279,9 +280,10 @@ class ElasticJob:
     def _unwrap(self) -> None:
         self._note_skipped_sums()
         if self._parallel is not None:
-            self._parallel._remove_autograd_hooks()
+            remove_hooks(self._parallel)
         self._parallel = None
 
+    @torch.inference_mode(False)  # What is made here outlasts an attempt that only evaluates.
     def _settle(self) -> DistributedDataParallel:
         """A new wrapper is made for new ranks, since an old one has rearranged its buckets."""
         self._note_skipped_sums()
@@ -314,6 +316,7 @@ class ElasticJob:
                 if self._offers or not is_loss:
                     raise
                 self._vote(self.step)
+        adopt_delayed_gradients(self._parallel)
         return self._parallel
 
     def _average_local_gradients(self, parallel: DistributedDataParallel) -> None:

@@ -14,6 +14,7 @@ from .. import InvalidError
 from . import DEVICES, extension
 from .exits import close_groups_at_exit
 from .losses import LossWatch
+from .rank_tables import follow_shrinking
 from .rendezvous import ask_for_patience, meet
 from .torchrun import has_restarts, round_of_job, tell_agent_of, tell_agent_of_hosts
 
@@ -83,6 +84,7 @@ def _connect(store: dist.Store, timeout: timedelta, can_go_on: bool) -> Any:
     native = extension.load(while_compiling=lambda: ask_for_patience(store))
     close_groups_at_exit(os.getpid())
     _end_events_before_profilers_stop()
+    follow_shrinking()
     if torch.cuda.device_count() == 0:  # ShardedTensor gathers on any other device that a backend lists.
         dist.Backend.backend_capability["weft"] = ["cpu"]
     socket = _absolute_path_of(os.environ.get("WEFT_SOCKET") or "/run/weft/socket")

@@ -5,6 +5,7 @@ It fills them only when a group is made, so they must follow each change of rank
 
 import collections
 import contextlib
+import functools
 import weakref
 from typing import Any, Iterator, Mapping, Sequence
 
@@ -17,6 +18,7 @@ CPU = torch.device("cpu")
 
 # A handle. Until the default group is first reconfigured none is known, but each shows its first rank and its host.
 _Identity = str | tuple[int, int]
+_ANY_HOST = -1  # For the members of another backend's group.
 
 
 class _Members:
@@ -62,6 +64,25 @@ def renumber(group: dist.ProcessGroup, new_ranks: Mapping[int, int]) -> bool:
     return len(members.table()) == group.size()
 
 
+@functools.cache
+def follow_shrinking() -> None:
+    """PyTorch takes the ranks that a subgroup excludes for those of the default group as it fills the new table."""
+    if (finalize := getattr(dist.distributed_c10d, "_finalize_shrunk_group", None)) is None:
+        return
+
+    def finalize_and_name(info: Any, excluded: set[int], backend: Any, *arguments: Any, **options: Any) -> Any:
+        if info["is_default_group"] or not isinstance(backend, extension.load().Backend):
+            return finalize(info, excluded, backend, *arguments, **options)
+        tables, whole = dist.distributed_c10d._world.pg_group_ranks, info["process_group"]
+        new_ranks = {former: rank for rank, former in enumerate(sorted(set(range(whole.size())) - excluded))}
+        table = {name: new_ranks[former] for name, former in tables[whole].items() if former in new_ranks}
+        shrunk = finalize(info, excluded, backend, *arguments, **options)
+        tables[shrunk] = table
+        return shrunk
+
+    vars(dist.distributed_c10d)["_finalize_shrunk_group"] = finalize_and_name
+
+
 def note_reordering(handle: str, handles: Sequence[str], first_ranks: Sequence[int]) -> None:
     """Once the group with the first handle has been reconfigured."""
     for changed, backend in [each for each in _own_groups() if each[1].get_reconfigure_handle() == handle]:
@@ -74,14 +95,17 @@ def note_reordering(handle: str, handles: Sequence[str], first_ranks: Sequence[i
 
 
 def _follow_default_group(former: Sequence[str], handles: Sequence[str], origins: Sequence[tuple[int, int]]) -> None:
-    ranks: dict[_Identity, int] = {origin: rank for rank, origin in enumerate(origins)}
+    placed = [((first, each), rank) for rank, (first, host) in enumerate(origins) for each in (host, _ANY_HOST)]
+    ranks: dict[_Identity, int] = dict(placed)
     # A newcomer may be like a member. To mistake them only makes PyTorch refuse that member's number.
-    ranks.update((origin, rank) for rank, origin in enumerate(origins) if origin[0] == rank)
+    ranks.update((origin, rank) for origin, rank in placed if origin[0] == rank)
     ranks.update((handle, rank) for rank, handle in enumerate(handles))
-    for group, backend in subgroups():
+    own_hosts = {group: backend.hosts for group, backend in subgroups()}
+    world = dist.distributed_c10d._world
+    for group in [each for each in world.pg_map if each is not dist.group.WORLD and each in world.pg_group_ranks]:
         with _changing(group) as members:
-            hosts = dict(zip(members.order, backend.hosts))
-            known = members.away | {former[name] if former else (name, hosts.get(first, -1)): first
+            hosts = dict(zip(members.order, own_hosts.get(group, ())))
+            known = members.away | {former[name] if former else (name, hosts.get(first, _ANY_HOST)): first
                                     for first, name in members.names.items()}
             members.names = {first: ranks[each] for each, first in known.items() if each in ranks}
             members.away = {each: first for each, first in known.items() if each not in ranks}

@@ -6,7 +6,6 @@ from typing import Any, Iterator, Mapping, Protocol, Sequence
 
 import torch
 import torch.distributed as dist
-from torch.nn.parallel import DistributedDataParallel
 
 from .. import MismatchError
 
@@ -17,6 +16,7 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> Any: ...
 
 
+@torch.inference_mode(False)  # Or no later backward() could add to the copies.
 def copy_gradients(model: torch.nn.Module) -> list[torch.Tensor | None]:
     return [None if each.grad is None else each.grad.detach().clone() for each in model.parameters()]
 
@@ -24,25 +24,6 @@ def copy_gradients(model: torch.nn.Module) -> list[torch.Tensor | None]:
 def set_gradients(model: torch.nn.Module, gradients: Sequence[torch.Tensor | None]) -> None:
     for parameter, gradient in zip(model.parameters(), gradients):
         parameter.grad = None if gradient is None else gradient.to(parameter.device)
-
-
-def average_local_gradients(parallel: DistributedDataParallel, model: torch.nn.Module,
-                            gradients: Sequence[torch.Tensor | None], may_be_local: bool) -> list[torch.Tensor | None]:
-    """For all ranks of a new wrapper that finds unused parameters, which sums only the gradients that it has seen made.
-
-    Those that it does sum later come out as they would have. Sparse ones are always among them.
-    """
-    group, wrapped, means = parallel.process_group, set(parallel._module_parameters), list(gradients)
-    absent, dense, sparse = range(3)
-    own_kinds = [absent if each is None else sparse if each.is_sparse else dense for each in gradients]
-    dist.all_reduce(facts := torch.tensor([may_be_local, *own_kinds], device=parallel.device), dist.ReduceOp.MAX, group)
-    may_any_be_local, *kinds = facts.tolist()
-    for index, (parameter, own, kind) in enumerate(zip(model.parameters(), gradients, kinds)):
-        if may_any_be_local and kind == dense and parameter in wrapped:
-            own = torch.zeros_like(parameter, dtype=parameter.grad_dtype) if own is None else own.detach()
-            dist.all_reduce(mean := own.to(parameter.device) / group.size(), group=group)
-            means[index] = mean
-    return means
 
 
 def from_rank(source: int, value: Any) -> Any:

@@ -74,7 +74,8 @@ class Subgroups:
     def list_waits(self) -> list[Wait]:
         """In the default group, and in those on which the block has called."""
         waits = []
-        for group, backend in [(dist.distributed_c10d._get_default_group(), self._world), *_called_groups().items()]:
+        world: Any = dist.group.WORLD
+        for group, backend in [(world, self._world), *_called_groups().items()]:
             names = {rank: name for name, rank in dist.distributed_c10d._world.pg_group_ranks[group].items()}
             for serial, is_message, peer in backend.list_awaited_calls():
                 is_named = is_message and peer in names

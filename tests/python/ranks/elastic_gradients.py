@@ -385,6 +385,22 @@ def death_before_a_subgroups_first_call() -> None:
     job.close()
 
 
+def wait_for_a_message_of_the_last_attempt() -> None:
+    """Its receiver learns of the death first, and votes."""
+    job = ElasticJob(STORE, SIZE, Sum())
+    me, pair = dist.get_rank(), dist.new_group([0, 1])
+    with job.attempt():
+        sent = dist.isend(torch.ones(1), 1, pair) if me == 0 else None
+    assert job.commit()
+    meet("committed", range(SIZE))
+    if me == 2:
+        os._exit(0)
+    with job.attempt():
+        sent.wait() if sent else dist.barrier()
+    assert not job.commit() and step_with_a_death(job)
+    job.close()
+
+
 def death_beside_a_background_thread() -> None:
     """The vote finds rank 0's thread in a call, and rank 1's before it."""
     job = ElasticJob(STORE, SIZE, Sum())

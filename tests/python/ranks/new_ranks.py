@@ -129,6 +129,20 @@ def roots_after_forming_the_default_group() -> None:
     roots_after_a_first_reconfiguring(reconfigures=True)
 
 
+def roots_of_shrunk_and_foreign_subgroups() -> None:
+    start()
+    groups = [dist.new_group([2, 3, 4], backend="gloo"), dist.new_group([1, 2, 3, 4])]
+    if ME >= 2:
+        groups[1] = dist.shrink_group([0], groups[1])
+    for uuid, members in enumerate([[0, 1, 2, 3, 4], [1, 2, 3, 4], [4, 2, 3]]):
+        if ME in members and uuid > 0:
+            reconfigure(uuid, members)
+        for group in groups if ME >= 2 else ():
+            dist.broadcast(came_from := torch.tensor([ME]), members.index(3), group)
+            assert came_from.item() == 3
+    meet("done", range(SIZE))
+
+
 def reconfiguring() -> None:
     start(reconfigures=True)
     assert dist._supports_reconfigure()

@@ -13,6 +13,7 @@ import torch.distributed as dist
 from this_rank import CASE, LONG, RANK, SHORT, SIZE, group_with, hear, ones, tell
 
 import weft
+import weft.torch_backend
 
 dist.init_process_group("weft")
 
@@ -117,6 +118,19 @@ def passed_by_a_strided_receive() -> None:
     for work in works:
         work.wait()
     assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before < 20 * whole.nbytes >> 10
+
+
+def second_receive_behind_one_that_is_put_off() -> None:
+    """The first writes to shared memory, and so ends only after the sum."""
+    group = group_with(SHORT)
+    first, second = weft.torch_backend.empty([4], group=group).fill_(1), torch.zeros(4)
+    if RANK == 0:
+        for _ in range(2):
+            dist.send(torch.ones(4), 1, group)
+        dist.all_reduce(first, group=group)
+    else:
+        for work in dist.all_reduce(first, group=group, async_op=True), dist.irecv(first, 0, group), dist.irecv(second, 0, group):
+            work.wait()
 
 
 def very_many_posted() -> None:

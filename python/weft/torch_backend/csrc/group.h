@@ -47,9 +47,10 @@ class Group : public std::enable_shared_from_this<Group> {
   static void begin_recording();
   static void end_recording(bool awaits);
 
-  // Whether, since the first, a call has been made here by its thread, by autograd or by a
-  // callback.
+  // Whether, since the first, a call has been made or asked after here by its thread, by autograd
+  // or by a callback.
   static void begin_noting_calls();
+  void note_call();
   bool has_noted_call() const;
 
   // Aborts the group if `wait` throws. The other ranks have started their part of the call, which
@@ -99,7 +100,6 @@ class Group : public std::enable_shared_from_this<Group> {
  private:
   void hold_vote(const std::function<void()>& vote);
   std::shared_ptr<Task> make_task(Call& call, const std::shared_ptr<Task>& earlier);
-  void note_call();
   Tasks unfinished();
   bool has_futures();
   void await_end_of_work(Instant deadline);

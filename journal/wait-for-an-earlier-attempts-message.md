@@ -1,0 +1,13 @@
+# A death stalled an `ElasticJob` that waited for a subgroup's message of the attempt before
+
+**Found by** an outside test of the clients, with `wait_for_an_earlier_attempts_message.py`. It breaks P241 and P363.
+
+**How it showed.** The receiver went to vote, and the sender waited for it until the timeout.
+
+**Cause.** A loss aborts only the subgroups on which the attempt has called, and a wait did not count.
+
+**Mend.** To wait for a call, or to poll it, counts. A wait for its future does not, since that never reaches the backend.
+
+**Cost.** A loss now also aborts a background thread's group if the attempt itself has waited for a call there.
+
+**Test.** `wait_for_a_message_of_the_last_attempt` in `tests/python/test_torch_survivors.py`, which hangs without the mend.
