@@ -90,6 +90,7 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     pytest.param("renumbering_beside_a_save", [0, 1, 2, 3], [0, 1, 2, 3], marks=pytest.mark.xfail(reason="a known issue")),
     ("death_before_a_subgroups_first_call", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("wait_for_a_message_of_the_last_attempt", [0, 1, 2], [0, 1, 2]),
+    pytest.param("wait_for_a_future_of_the_last_attempt", [0, 1, 2], [0, 1, 2], marks=pytest.mark.xfail(reason="a known issue")),
     ("death_beside_a_background_thread", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("new_subgroups_after_a_commit", [0, 0, 1, 2, 3], [0, 1, 2, 3, 4]),
     ("death_as_subgroups_are_formed", [0, 1, 2, 2, 3], [0, 1, 2, 3, 4]),
