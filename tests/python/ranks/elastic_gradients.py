@@ -16,7 +16,7 @@ import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
 import weft
-from new_ranks import ME, SIZE, STORE, meet
+from new_ranks import ME, SIZE, STORE, commit_without_a_majority, meet
 from weft.torch_backend.elastic import ElasticJob
 from weft.torch_backend.lobby import Lobby
 
@@ -193,14 +193,7 @@ def no_majority_amid_accumulation() -> None:
             return
         with job.attempt():
             pass
-        for turn in range(SIZE):
-            meet(f"turn {turn}", range(SIZE))
-            if ME == turn:
-                dist.group.WORLD.set_timeout(timedelta(seconds=0.2))
-                with pytest.raises(weft.TimedOutError, match="no majority"):
-                    job.commit()
-                dist.group.WORLD.set_timeout(timedelta(minutes=5))
-        meet("all turns", range(SIZE))
+        commit_without_a_majority(job, range(SIZE))
 
     assert accumulate(SIZE, meanwhile, SIZE) == [pytest.approx(2), pytest.approx(1 / SIZE), None]
 

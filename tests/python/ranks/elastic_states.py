@@ -1,16 +1,13 @@
 """Elastic jobs that compare all ranks' states, bit for bit, in every step. The arguments are as for new_ranks.py."""
 import hashlib
 import sys
-from datetime import timedelta
 from typing import Any
 
-import pytest
 import torch
 import torch.distributed as dist
 from torch.utils._pytree import tree_leaves
 
-import weft
-from new_ranks import ME, SIZE, STORE, meet
+from new_ranks import ME, SIZE, STORE, commit_without_a_majority, meet
 from weft.torch_backend.elastic import ElasticJob
 
 
@@ -106,16 +103,10 @@ def lose_majority_in_commit(ranks: range) -> None:
     trainer.train_until(2)
     trainer.attempt()
     gradient = trainer.model.layer.weight.grad.clone()
-    for turn in ranks:
-        meet(f"turn {turn}", range(SIZE))
-        if ME == turn:
-            dist.group.WORLD.set_timeout(timedelta(seconds=0.2))
-            with pytest.raises(weft.TimedOutError, match="no majority"):
-                trainer.commit()
-            dist.group.WORLD.set_timeout(timedelta(minutes=5))
-            trainer.model.zero_grad(set_to_none=ME == 0)  # As at the top of the loop.
-    meet("all turns", range(SIZE))
-    if ME not in ranks:
+    commit_without_a_majority(trainer.job, ranks)
+    if ME in ranks:
+        trainer.model.zero_grad(set_to_none=ME == 0)  # As at the top of the loop.
+    else:
         trainer.commit()
     trainer.train_until(3)
     assert len(ranks) < SIZE or trainer.model.layer.weight.grad.equal(gradient)

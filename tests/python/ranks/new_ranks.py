@@ -55,6 +55,18 @@ def lose(victim: int, members: Sequence[int]) -> None:
         dist.all_reduce(torch.eye(2).to_sparse())
 
 
+def commit_without_a_majority(job: ElasticJob, ranks: range) -> None:
+    """Each of these commits alone."""
+    for turn in ranks:
+        meet(f"turn {turn}", range(SIZE))
+        if ME == turn:
+            dist.group.WORLD.set_timeout(timedelta(seconds=0.2))
+            with pytest.raises(weft.TimedOutError, match="no majority"):
+                job.commit()
+            dist.group.WORLD.set_timeout(timedelta(minutes=5))
+    meet("all turns", range(SIZE))
+
+
 def shrinking() -> None:
     start()
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1, bias=False))
