@@ -1,9 +1,13 @@
-# `weft up` can call a fabric up just before its daemons refuse their disks
+# `weft up` called a fabric up just before its daemons refused their disks
 
-**Found by** the tests, once, at a load of 140. It is **open**.
+**Found by** the tests, once, at a load of 140.
 
-**How it showed.** `weft up` exited with 0 on a state directory that needed `weft adopt`. Both daemons then logged that advice and ended. No record changed.
+**How it showed.** `weft up` exited with 0 on a state directory that needed `weft adopt`. No record changed.
 
-**Cause.** A daemon joins while another thread opens its disk, so that a disk which hangs stops no job. The launcher waits only for the joining. To wait for the disks too would fail `weft up` beside one that hangs, or that doubts its `salt`. No mend has been tried.
+**Cause.** A daemon joins while another thread opens its disk, so that a disk which hangs stops no job. Hosts that have stored their paths need no controller either. The launcher waited only for the joining. Its hosts also ran on after a late refusal, where `weftd` ends.
 
-**Test.** `test_a_new_fabric_without_an_id_is_refused_the_disks` is an expected failure when it meets this, which is looser than before. It still demands the refusal of both daemons, and unchanged records.
+**Mend.** Hosts and controllers tell the launcher once they have accepted their state directories, and `weft up` and `weft start` wait for that. A host that doubts its `salt` counts as having done so, since it waits for the fabric. A late refusal ends a launched host too.
+
+**Cost.** A disk that hangs holds up the start for 10 s. The launcher then names it and goes on, so a refusal that takes longer still comes after "up".
+
+**Test.** `test_up_fails_if_a_slow_disk_is_refused`, in `tests/system/test_hung_disks.py`, fails without the mend for a host and for a controller. `test_up_goes_on_beside_a_disk_that_hangs` has the limit. `test_a_new_fabric_without_an_id_is_refused_the_disks` is strict again.

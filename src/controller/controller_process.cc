@@ -9,6 +9,11 @@
 namespace weft {
 
 Status run_controller(const Cluster& cluster, NodeId self) {
+  return run_watched_controller(cluster, self, [] {});
+}
+
+Status run_watched_controller(const Cluster& cluster, NodeId self,
+                              const std::function<void()>& on_start) {
   EventLoop loop;
   const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
 
@@ -24,6 +29,7 @@ Status run_controller(const Cluster& cluster, NodeId self) {
   }
   const auto driver = ControllerDriver::start(cluster, self);
   if (!driver) return driver.error();
+  on_start();
 
   OperatorApi api(**driver);
   RequestChecker checker(*FabricKey::parse(*token), self, !cluster.plan().is_shared);

@@ -17,6 +17,8 @@ class Joining {
   // gone. `read_cabling` gives the one on that disk.
   AwaitFabric waiter(std::function<CablingVersion()> read_cabling);
 
+  bool is_awaited() const { return question_->is_asked; }
+
   // Returns whether the disk has asked and been answered, after which it must not be called.
   bool advance(Host& host, Instant now);
 

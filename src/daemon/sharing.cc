@@ -100,11 +100,14 @@ Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
   const AwaitFabric await_fabric = joining.waiter([state = cluster.state_directory(host)] {
     return cabling_of_record(read_hosts_record(state));
   });
+  const auto claim = std::make_shared<std::promise<Status>>();
+  std::future<Status> claimed = claim->get_future();
   auto disk = open_directory_disk(
-      cluster.state_directory(host), [&cluster, host, await_fabric, on_refusal] {
+      cluster.state_directory(host), [&cluster, host, await_fabric, claim, on_refusal] {
         Status prepared = prepare_state_directory(cluster, host);
         const auto read_owner = [&] { return read_hosts_fabric_id(cluster.state_directory(host)); };
         if (prepared) prepared = claim_state_directory(cluster, host, read_owner, await_fabric);
+        claim->set_value(prepared);
         if (prepared && cluster.plan().is_shared) {
           prepared = share_state_directory(cluster.state_directory(host));
         }
@@ -113,7 +116,7 @@ Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
         return prepared;
       });
   if (!disk) return disk.error();
-  return HostDisk{std::move(*disk), std::move(joining)};
+  return HostDisk{std::move(*disk), std::move(joining), std::move(claimed)};
 }
 
 Status open_to_tenants(const Cluster& cluster, NodeId host) {

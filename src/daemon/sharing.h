@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <memory>
 
 #include "config/cluster.h"
@@ -13,6 +14,8 @@ struct HostDisk {
 
   // The disk may wait for this: see AwaitFabric. It goes first, which ends that wait.
   Joining joining;
+
+  std::future<Status> claim;  // Whether the directory is this fabric's.
 };
 
 // Prepares and opens a host's state directory, without waiting long for it. On a shared fabric,

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from c_api import wait_all
-from fabrics import PATIENCE, wait_for
+from c_api import Library, wait_all
+from fabrics import PATIENCE, Fabric, wait_for
 from local_protocol import RawClient
 
 
@@ -183,3 +183,37 @@ def test_a_daemon_stops_although_its_disk_hangs(fabric, disks, tmp_path):
     disks.wait_until_stuck()
     os.kill(daemon, signal.SIGTERM)
     wait_for(lambda: not Path(f"/proc/{daemon}/fd/0").exists(), "the daemon to end")
+
+
+def start_again_beside_a_hung_disk(fabric: Fabric, shim: Path, disks: Disks, node: str) -> subprocess.Popen[str]:
+    (disks.folder / "controllers").touch()
+    disks.hang(fabric.directory / node / "state")
+    up = fabric.start("up", "--foreground", env=fabric.environment() | {"LD_PRELOAD": str(shim), "HANGING_DISK": str(disks.folder)})
+    disks.wait_until_stuck()
+    return up
+
+
+@pytest.fixture
+def stopped(fabric: Fabric) -> Fabric:
+    """Its hosts have stored their paths, and so need no controller."""
+    wait_for(lambda: all(any(fabric.directory.glob(f"host{host}/state/path-set.*")) for host in range(4)), "the paths")
+    fabric.run("down")
+    return fabric
+
+
+@pytest.mark.parametrize("node", ["host3", "controller"])
+def test_up_fails_if_a_slow_disk_is_refused(stopped: Fabric, shim: Path, disks: Disks, node: str) -> None:
+    (stopped.directory / node / "state/fabric-0123456789abcdef").touch()
+    up = start_again_beside_a_hung_disk(stopped, shim, disks, node)
+    time.sleep(2)  # The hosts join meanwhile.
+    disks.mend()
+    assert up.stdout.readline() == ""
+    assert up.wait(PATIENCE) == 1 and "records of two fabrics" in up.stderr.read()
+
+
+def test_up_goes_on_beside_a_disk_that_hangs(stopped: Fabric, shim: Path, disks: Disks, library: Library) -> None:
+    up = start_again_beside_a_hung_disk(stopped, shim, disks, "host3")
+    assert " is up" in up.stdout.readline()
+    wait_all([each.barrier() for each in library.form(stopped, [0, 3])])
+    up.terminate()
+    assert "host3 is still opening" in up.communicate(timeout=PATIENCE)[1]

@@ -95,13 +95,8 @@ def test_a_new_fabric_without_an_id_is_refused_the_disks(stored: StoredFabric, h
         assert f"`weft adopt --fabric {stored.directory}`" in refused.communicate(timeout=PATIENCE)[1]
         assert refused.returncode == 2
     refusal = stored.run("up", status=None)
-    if refusal.returncode == 0:  # A known issue: daemons join before a slow disk has refused them.
-        for host in stored.sender, stored.receiver:
-            wait_for(lambda host=host: "`weft adopt" in (stored.directory / host / "log").read_text(), "the refusal")
+    assert refusal.returncode != 0 and "`weft adopt" in refusal.stderr
     assert records_of(stored) == before
-    if refusal.returncode == 0:
-        pytest.xfail("`weft up` has not waited for the disks")
-    assert "`weft adopt" in refusal.stderr
 
 
 @pytest.mark.parametrize("stored", ["0.3"], indirect=True)

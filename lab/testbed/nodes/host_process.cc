@@ -87,6 +87,22 @@ int hosts_missing_from(const PathSet& in_force, const Topology& planned) {
   }));
 }
 
+// As in `weftd`, jobs run on beside a failing disk, but a folder that awaits the operator ends the
+// daemon. A disk that waits for the rest of the fabric must not hold that up.
+Status follow_claim(HostDisk& state, TestbedNode& node, Instant& deadline) {
+  constexpr Duration kBetweenLooks = 20ms;
+  if (!state.claim.valid()) return {};
+  if (state.claim.wait_for(0s) == std::future_status::ready) {
+    Status claimed = state.claim.get();
+    if (!claimed && claimed.error().code == ErrorCode::kInvalid) return claimed;
+  } else if (!state.joining.is_awaited()) {
+    deadline = std::min(deadline, node.loop().now() + kBetweenLooks);
+    return {};
+  }
+  node.note_disk_judged();
+  return {};
+}
+
 }  // namespace
 
 // The same daemon as in `weftd`, given the testbed's devices.
@@ -118,6 +134,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
     meters.unlock();
     while (const auto message = node.take_control()) daemon.receive_control(*message);
     deadline = daemon.poll();
+    if (Status claimed = follow_claim(*state, node, deadline); !claimed) return claimed;
     // DPDK's NICs have no meters, which would slow them, so they are asked when the launcher asks.
     if (cluster.plan().network.nic == NicKind::kDpdk &&
         std::exchange(faults_seen, node.fault_version()) != node.fault_version()) {

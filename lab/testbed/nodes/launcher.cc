@@ -248,6 +248,15 @@ std::vector<NodeId> Launcher::not_up(int hosts) const {
   return waiting;
 }
 
+std::vector<NodeId> Launcher::judging_disks() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, child] : children_) {
+    if (!child.process || !(node.is_host() || node.is_controller())) continue;
+    if (!tables_->stats(child.slot).has_judged_disk) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 bool Launcher::is_up(int hosts) const {
   return not_up(hosts).empty();
 }
@@ -296,6 +305,7 @@ void Launcher::reap(Child& child) {
   add(settled_, slot.measured, cluster_);
   slot.measured = {};
   slot.members_known = 0;
+  slot.has_judged_disk = false;
   slot.links_failed = 0;
 }
 

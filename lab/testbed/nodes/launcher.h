@@ -67,6 +67,10 @@ class Launcher {
   std::vector<NodeId> not_up(int hosts) const;
   Status wait_until_up(int hosts, Duration patience);
 
+  // Hosts and controllers that may yet refuse their state directories, and end. Hosts join without
+  // waiting for a disk, or for a controller.
+  std::vector<NodeId> judging_disks() const;
+
   // As in a crash. Returns once the process is gone.
   void kill(NodeId node);
   void pause(NodeId node);

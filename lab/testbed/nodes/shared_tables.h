@@ -79,6 +79,7 @@ inline uint64_t digest_of_hosts(const Labels& labels) {
 struct NodeStats {
   std::atomic<uint64_t> version_applied;
   std::atomic<int> members_known;        // 0 until it is ready.
+  std::atomic<bool> has_judged_disk;     // A host or controller has not refused its state.
   std::atomic<int> hosts_unapplied;      // Those of its cabling.toml that are not in force yet.
   std::atomic<uint64_t> hosts_in_force;  // By digest_of_hosts().
   std::atomic<size_t> links_failed;      // In its view.

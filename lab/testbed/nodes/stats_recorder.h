@@ -19,6 +19,7 @@ class StatsRecorder final : public VerdictLogger {
   // `members` is how many hosts the node can reach; 0 until it is ready. The launcher asks for
   // fresh figures by changing the fault table, and waits until `fault_version` is its new version.
   void publish(int members, const TransportCounters& counters, uint64_t fault_version, Instant now);
+  void note_disk_judged() { stats_.has_judged_disk = true; }
   void note_hosts(uint64_t in_force, int unapplied) {
     stats_.hosts_in_force = in_force;
     stats_.hosts_unapplied = unapplied;

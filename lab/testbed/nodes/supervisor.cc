@@ -1,5 +1,6 @@
 #include "lab/testbed/nodes/supervisor.h"
 
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -48,9 +49,20 @@ class Supervisor {
     }
   }
 
+  // A disk that hangs stops no job, so it holds up the start only for a while.
+  size_t count_awaited_disks() const {
+    const std::vector<NodeId> nodes = launcher_.judging_disks();
+    if (loop_.now() < started_at_ + kTimeToStart) return nodes.size();
+    for (const NodeId node : nodes) {
+      fmt::print(stderr, "{} is still opening {}, and may yet refuse it; see {}\n", node.name(),
+                 cluster_.state_directory(node).string(), cluster_.log_file(node).string());
+    }
+    return 0;
+  }
+
   void report_progress() {
-    const size_t waiting =
-        launcher_.not_up(static_cast<int>(cluster_.topology().hosts().size())).size();
+    size_t waiting = launcher_.not_up(static_cast<int>(cluster_.topology().hosts().size())).size();
+    if (waiting == 0) waiting = count_awaited_disks();
     if (!progress_(waiting, launcher_.nodes().size())) loop_.stop();
     has_been_up_ = waiting == 0;
     if (!has_been_up_) progress_timer_.set(loop_.now() + kProgressPeriod);

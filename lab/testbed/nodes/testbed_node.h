@@ -35,6 +35,7 @@ class TestbedNode {
 
   // `members` is how many hosts the node can reach; 0 until it is ready.
   void publish(int members, const TransportCounters& counters);
+  void note_disk_judged() { recorder_->note_disk_judged(); }
   void note_hosts(uint64_t in_force, int unapplied) { recorder_->note_hosts(in_force, unapplied); }
 
   // Waits for packets, messages, clients or `deadline`. Returns false when it is time to stop.
