@@ -754,8 +754,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A live `tar` stored a file as a link to other bytes](live-tar-links-a-file-to-other-bytes.md)
 - [Forwarding made a large call crawl, so that it neither ended nor failed](forwarding-makes-a-call-crawl.md)
 - [One stuck host port got sound spine paths named](stuck-port-blames-sound-spines.md)
+- [A drain took a host's last working port beside stuck ports of two hosts](drain-takes-a-port-beside-stuck-ones.md)
 - [A stuck link that was drained and repaired stayed named, and blocked the next drain](repaired-path-stays-named.md)
-- [`weft up` can call a fabric up just before its daemons refuse their disks](up-does-not-wait-for-disks.md)
+- [`weft up` called a fabric up just before its daemons refused their disks](up-does-not-wait-for-disks.md)
 - [A brief restart at a step's second timeout fails the step](restart-at-the-second-timeout.md)
 - [The check of a copy's links took a tenant's sound file away](check-of-links-takes-a-tenants-old-file.md)
 - [The copy of a stopped daemon doubts some sends that it has confirmed](stopped-copy-doubts-confirmed-sends.md)

@@ -11,7 +11,7 @@ A silent plane is reported as one of its paths with both hosts, so that the chec
 
 An outside test of this mend found that of two stuck paths only one was named, since a stream watched one at a time, and that scouts grew so rare that a silence was forgotten after ten minutes. A stream now watches all, and a path is scouted at least once a second while data goes its way.
 
-A later test found that a job of one short call a second named the path only after 32 calls, and that a drain before that took the last path. The report also lapsed a minute after the last call. Now the first missing scout starts [checks that need no stream](long-queue-is-named-as-stuck.md). Each whose priority half is answered counts as a missing scout, so the path is named a second after the first, and stays so until a check gets through. A drain within that second is still confirmed, as is one before any data has met the link.
+A later test found that a job of one short call a second named the path only after 32 calls, and that a drain before that took the last path. The report also lapsed a minute after the last call. Now the first missing scout starts [checks that need no stream](long-queue-is-named-as-stuck.md). Each whose priority half is answered counts as a missing scout, so the path is named a second after the first, and stays so until a check gets through. A drain [waits for those checks](drain-takes-a-port-beside-stuck-ones.md), but one before any data has met the link is still confirmed.
 
 **Cost.** One small scout a second for each path that has rested for over 8 s. A stuck path also gets about 100 full packets from each lane in its first second, and then four a second until it heals or is drained.
 

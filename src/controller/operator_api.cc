@@ -19,6 +19,9 @@ using nlohmann::json;
 
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kBetweenLooks = 5ms;
+constexpr Duration kLongestWaitForChecks = 3s;
+constexpr Duration kLossIsRecentFor = 1s;
+constexpr Duration kBetweenReports = 250ms;
 constexpr Duration kLifeOfTurn = 1min;
 
 using Ends = std::pair<HostId, HostId>;
@@ -110,6 +113,27 @@ void OperatorApi::await_reports(const std::vector<NodeId>& nodes) {
   };
   while (wait_until(kAnswerTimeout, has_advanced) && next != nodes.end()) {
     sleep_until(clock_now() + kBetweenLooks);
+  }
+}
+
+// A host needs a second to tell a stuck queue from a long one. With short calls it begins only
+// after a few losses, which come slowly. The wait has a limit, since a large fabric always has
+// some.
+void OperatorApi::await_checks_of_silences() {
+  const Instant limit = clock_now() + kLongestWaitForChecks;
+  const auto is_any_under_way = [](const LeaderTerm& term, Instant now) {
+    const auto is_recent = [&](const HostLoss& loss) {
+      return loss.last_rose > now - kLossIsRecentFor;
+    };
+    return std::ranges::any_of(term.poller().hosts(), [&](NodeId host) {
+      const NodeView& seen = term.telemetry().node(host);
+      return !term.liveness(host).is_silent(now) && (seen.telemetry.is_checking_a_silence() ||
+                                                     std::ranges::any_of(seen.losses, is_recent));
+    });
+  };
+  while (wait_until(0s, is_any_under_way) && clock_now() < limit) {
+    sleep_until(clock_now() + kBetweenReports);
+    refresh();
   }
 }
 
@@ -230,7 +254,10 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   if (const Result<std::vector<Drain>> drains = parse(); !drains) return drains.error();
   if (const Status alone = standbys_.check_leads_alone(); !alone) return alone.error();
   // Which paths remain depends on what has failed.
-  if (request.drained && !request.force) refresh();
+  if (request.drained && !request.force) {
+    refresh();
+    await_checks_of_silences();
+  }
 
   Order order{.frees_links = request.drained};
   json view = {{"target", request.target}, {"drained", request.drained}};
@@ -276,6 +303,7 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
 // have shown other drains.
 Status OperatorApi::check_is_unused(const DrainRequest& request, const Order& order, json& view) {
   refresh();
+  await_checks_of_silences();
   std::optional<std::string> path;
   Status status = with_term([&](LeaderTerm& term, Instant now) {
     if (const Result<std::vector<Drain>> drains = Drain::parse(request.target, term.shape())) {
@@ -327,6 +355,7 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   }
   const Instant limit = clock_now() + request.timeout;
   await_reports(asked);
+  if (!request.force) await_checks_of_silences();
   if (Status waited = await_hosts(request, cabling->topology, limit); !waited) {
     return waited.error();
   }

@@ -89,6 +89,7 @@ class OperatorApi {
   void refresh() { await_reports(ask_for_reports()); }
   std::vector<NodeId> ask_for_reports();
   void await_reports(const std::vector<NodeId>& nodes);
+  void await_checks_of_silences();  // As of the last reports, which it renews meanwhile.
   void refresh_for_status();
   bool is_watching() const;
   Status check_is_unused(const DrainRequest& request, const Order& order, nlohmann::json& view);

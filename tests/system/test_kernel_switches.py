@@ -3,11 +3,12 @@ import json
 import re
 import signal
 import subprocess
+from typing import Callable
 
 import pytest
 
 from c_api import check_sum
-from fabrics import PATIENCE, wait_for
+from fabrics import PATIENCE, Fabric, wait_for
 from namespaces import WITHOUT_PRIVILEGE, namespace_of, needs_root, new_namespace
 from operating import Job, status_of, wait_for_status
 from scenarios import TRAIN, outcomes, run_scenario, write_scenario
@@ -146,6 +147,31 @@ def test_two_stuck_data_queues_are_both_named(make_fabric):
         wait_for_status(fabric, lambda status: {"leaf0>spine1>leaf1", "leaf0>spine2>leaf1"} <= {
             problem["subject"] for problem in status["problems"]}, "both paths")
         assert "would take away" in fabric.run("drain", "spine0", status=1).stderr
+
+
+@needs_root
+def test_no_drain_takes_the_last_port_beside_stuck_ports_of_two_hosts(make_fabric: Callable[..., Fabric]) -> None:
+    """Host1 finds both of its planes silent, each towards another peer, so every path is suspect."""
+    fabric = make_fabric("--switches", "kernel", "--planes", 2, leaves=3, hosts_per_leaf=1)
+    for host, leaf in ("host0", "leaf0"), ("host2", "leaf5"):
+        # A host's port has no priority class of its own.
+        namespace_of(fabric, host).run(f"tc filter add dev {leaf} parent 1: protocol ipv6 u32 match ip6 priority 0xc0 0xfc flowid 1:2")
+        namespace_of(fabric, host).run(f"tc qdisc replace dev {leaf} parent 1:3 bfifo limit 1")
+        namespace_of(fabric, leaf).run(f"tc qdisc replace dev {host} parent 1:3 bfifo limit 1")
+    with Job(fabric, [0, 1]), Job(fabric, [1, 2]):
+        wait_for_status(fabric, lambda status: len({
+            (each["subject"][:5], each["subject"][-5:]) for each in status["problems"]
+            if re.fullmatch("host.>.*>host.", each["subject"])}) == 4, "the four ways")
+        for plane in "plane0", "plane1":
+            assert "would take away" in fabric.run("drain", plane, status=1).stderr
+
+
+@needs_root
+def test_a_drain_waits_for_the_check_of_a_port_that_data_has_just_met(make_fabric: Callable[..., Fabric]) -> None:
+    fabric = make_fabric("--switches", "kernel", "--planes", 2, hosts_per_leaf=1)
+    namespace_of(fabric, "leaf3").run("tc qdisc replace dev host1 parent 1:3 bfifo limit 1")
+    with Job(fabric, [0, 1]):
+        assert "path from host0 to host1" in fabric.run("drain", "plane0", status=1).stderr
 
 
 @needs_root

@@ -25,22 +25,12 @@ std::set<std::vector<Link>> silent_paths(const LeaderTerm& term, Instant now) {
   return paths;
 }
 
-// Ways to read what is known, the most careful first. Any link of a silent path may be the stuck
-// one, and silence others that no host has tried. Or only the paths that were reported are silent.
-// Or they all are because of a host's own cable, and are sound.
-std::vector<Obstacles> readings_of(const std::set<Link>& failed,
-                                   const std::set<std::vector<Link>>& silent) {
-  if (silent.empty()) return {{.links = failed}};
-  std::set<Link> suspect = failed;
-  for (const std::vector<Link>& path : silent) suspect.insert(path.begin(), path.end());
-  return {{.links = suspect}, {.links = failed, .paths = silent}, {.links = failed}};
-}
-
 // Which places have no way round `drained`, and one through `part` of it.
 struct Need {
-  Need(const PathPlan& plan, const Shape& shape, const Obstacles& known,
+  Need(const PathPlan& plan, const Shape& shape, const auto& reading,
        const std::vector<Link>& drained, const std::vector<Link>& part)
-      : undrained(plan, shape, known.with(drained)), all(plan, shape, known, part) {}
+      : undrained(plan, shape, reading.known.with(drained)),
+        all(plan, shape, reading.certain, part) {}
 
   bool operator()(Reach::Place from, Reach::Place to) const {
     return !undrained.joins(from, to) && all.joins_by_watched_link(from, to);
@@ -68,6 +58,34 @@ std::set<Link> missing_ports(const LeaderTerm& term) {
   return links;
 }
 
+// Ways to read what is known, the least careful last. Any link of a silent path may be the stuck
+// one, and silence others that no host has tried. Or only the paths that were reported are silent.
+// Or they all are because of a host's own cable, and are sound.
+//
+// With several faults, every path between two hosts can be suspect, although one of them delivers.
+// So each plane has a reading in which the path that is taken away is the sound one, and all the
+// other suspects are stuck. The hosts' cables in that plane are on that path too.
+std::vector<LastPaths::Reading> LastPaths::readings_of(const Shape& shape,
+                                                       const std::set<Link>& failed,
+                                                       const std::set<std::vector<Link>>& silent) {
+  if (silent.empty()) return {{.known = {.links = failed}}};
+  std::set<Link> suspect = failed;
+  for (const std::vector<Link>& path : silent) suspect.insert(path.begin(), path.end());
+  std::vector<Reading> readings = {{.known = {.links = suspect}},
+                                   {.known = {.links = failed, .paths = silent}}};
+  for (int plane = 0; plane < shape.planes; ++plane) {
+    Reading reading{.known = {.links = failed}, .certain = {.links = failed, .paths = silent}};
+    for (const Link link : suspect) {
+      const bool is_elsewhere = shape.plane_of(link) != plane;
+      if (is_elsewhere) reading.certain.links.insert(link);
+      if (is_elsewhere || !link.touches_host()) reading.known.links.insert(link);
+    }
+    readings.push_back(std::move(reading));
+  }
+  readings.push_back({.known = {.links = failed}});
+  return readings;
+}
+
 // Hosts need the last healthy path between them and, where only lossy paths are left, the last of
 // those.
 LastPaths::LastPaths(const LeaderTerm& term, Instant now)
@@ -79,9 +97,12 @@ LastPaths::LastPaths(const LeaderTerm& term, Instant now)
     for (const auto& [link, seen] : term.telemetry().links()) {
       if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) failed.insert(link);
     }
-    for (Obstacles& known : readings_of(failed, silent)) {
-      if (std::ranges::count(readings_, known, &Reading::known) > 0) continue;
-      readings_.push_back({std::move(known), !lossy_will_do});
+    for (Reading& reading : readings_of(term.shape(), failed, silent)) {
+      const auto is_same = [&](const Reading& other) {
+        return other.known == reading.known && other.certain == reading.certain;
+      };
+      reading.is_of_healthy_paths = !lossy_will_do;
+      if (std::ranges::none_of(readings_, is_same)) readings_.push_back(std::move(reading));
     }
   }
 }
@@ -96,23 +117,31 @@ std::optional<std::string> LastPaths::find_through(const std::set<Drain>& part) 
   std::set<Drain> drains = term_.config().drains;
   drains.insert(part.begin(), part.end());
   for (const Reading& reading : readings_) {
-    const Need need(term_.plan(), shape, reading.known, links_of(drains, shape),
-                    links_of(part, shape));
+    const Need need(term_.plan(), shape, reading, links_of(drains, shape), links_of(part, shape));
     const auto pair = Reach::find_pair({&need.undrained, &need.all}, std::cref(need));
     if (pair) return reading.describe(*pair);
   }
   return std::nullopt;
 }
 
-std::optional<std::string> LastPaths::find_lost_in(const PathPlan& next,
+std::optional<std::string> LastPaths::find_lost_in(const PathPlan& next, const Topology& cabling,
                                                    const std::set<Drain>& drains) const {
   const Shape& shape = term_.shape();
+  const std::vector<Link> drained_before = links_of(term_.config().drains, shape);
+  const std::vector<Link> drained = links_of(drains, shape);
+  std::vector<Link> taken = drained;
+  for (const Link cable : term_.topology().cables()) {
+    if (cabling.has_cable(cable.from, cable.to)) continue;
+    taken.insert(taken.end(), {cable, cable.reversed()});
+  }
   for (const Reading& reading : readings_) {
-    const Reach before(term_.plan(), shape,
-                       reading.known.with(links_of(term_.config().drains, shape)));
-    const Reach after(next, shape, reading.known.with(links_of(drains, shape)));
+    const Reach before(term_.plan(), shape, reading.certain.with(drained_before), taken);
+    const Reach after(next, shape, reading.known.with(drained));
+    // Two hosts whose paths are all suspect lose nothing if they keep them all.
+    const bool is_in_doubt = reading.certain != reading.known;
     const auto pair = Reach::find_pair({&after, &before}, [&](Reach::Place from, Reach::Place to) {
-      return before.joins(from, to) && !after.joins(from, to);
+      return (is_in_doubt ? before.joins_by_watched_link(from, to) : before.joins(from, to)) &&
+             !after.joins(from, to);
     });
     if (pair) return reading.describe(*pair);
   }
@@ -132,8 +161,8 @@ std::optional<std::string> LastPaths::find_newly_drained_in(const PathPlan& next
     readings.push_back({{.links = missing_ports_}});
   }
   for (const Reading& reading : readings) {
-    const Need before(term_.plan(), shape, reading.known, drained_before, drained_before);
-    const Need after(next, shape, reading.known, drained, drained);
+    const Need before(term_.plan(), shape, reading, drained_before, drained_before);
+    const Need after(next, shape, reading, drained, drained);
     const auto pair = Reach::find_pair(
         {&after.undrained, &after.all, &before.undrained, &before.all},
         [&](Reach::Place from, Reach::Place to) { return after(from, to) && !before(from, to); });

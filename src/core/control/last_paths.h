@@ -29,7 +29,7 @@ class LastPaths {
   std::optional<std::string> find_through(const std::set<Drain>& part) const;
 
   // One that another cabling, with its drains, would take away.
-  std::optional<std::string> find_lost_in(const PathPlan& next,
+  std::optional<std::string> find_lost_in(const PathPlan& next, const Topology& cabling,
                                           const std::set<Drain>& drains) const;
 
   // "From a to b", if it would give them only drained paths, and they do not use such paths now.
@@ -39,10 +39,14 @@ class LastPaths {
  private:
   struct Reading {
     Obstacles known;
+    Obstacles certain = known;  // Those that would also stop a path which an order takes away.
     bool is_of_healthy_paths = true;
 
     std::string describe(Reach::Pair pair) const;
   };
+
+  static std::vector<Reading> readings_of(const Shape& shape, const std::set<Link>& failed,
+                                          const std::set<std::vector<Link>>& silent);
 
   const LeaderTerm& term_;
   std::set<Link> missing_ports_;

@@ -435,7 +435,7 @@ Status LeaderTerm::check_paths_remain(const Topology& next, Instant now) const {
   const PathPlan plan = make_plan(next, shape_);
   const std::set<Drain> drains = publisher_.drains_in(next);
   const LastPaths last_paths(*this, now);
-  if (const auto path = last_paths.find_lost_in(plan, drains)) return would_take_away(*path);
+  if (const auto path = last_paths.find_lost_in(plan, next, drains)) return would_take_away(*path);
   const std::optional<std::string> ends = last_paths.find_newly_drained_in(plan, next, drains);
   if (!ends) return {};
   return Error{ErrorCode::kRefused,

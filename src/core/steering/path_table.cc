@@ -193,11 +193,12 @@ std::vector<TroubledPath> PathTable::troubled_paths() const {
     if (group) group->list_troubled(troubled);
   }
   for (const auto& [peer, silence] : silent_hosts_) {
+    troubled.push_back({.to_host = peer, .silent_since = silence.first_seen});
     if (!silence.is_proved(timing_)) continue;
     const LeafId leaf = paths_.leaf_of[peer];
-    const Path path =
+    troubled.back().silence = silence;
+    troubled.back().path =
         leaf == own_leaf_ ? Path{.switches = {own_leaf()}} : groups_[leaf]->first_path();
-    troubled.push_back({.path = path, .silence = silence, .to_host = peer});
   }
   return troubled;
 }

@@ -52,6 +52,31 @@ class LastPathsTest : public testing::TestWithParam<int> {
     state.set_to(link.to.bits());
   }
 
+  // As a host does whose data gets through to that peer, but by no path of that plane.
+  void report_silent(std::span<const Link> path) {
+    auto& reported = *network.nodes[path.front().from].telemetry.add_silent_paths();
+    reported.add_switches(path.front().from.bits());
+    for (const Link link : path) reported.add_switches(link.to.bits());
+  }
+
+  // Every host has sent to every other.
+  void report_silent_planes() {
+    for (const NodeId from : network.topology.hosts()) {
+      for (const NodeId to : network.topology.hosts()) {
+        std::map<int, std::vector<Link>> silent;
+        std::set<int> working;
+        for (const std::vector<Link>& path : paths_between(network.topology, from, to)) {
+          silent.try_emplace(kShape.plane_of(path.front()), path);
+          if (std::ranges::find_first_of(path, dead) == path.end())
+            working.insert(kShape.plane_of(path.front()));
+        }
+        for (const auto& [plane, path] : silent) {
+          if (from != to && !working.empty() && !working.contains(plane)) report_silent(path);
+        }
+      }
+    }
+  }
+
   Status apply(Topology next) {
     next.set_version({.number = network.term().topology().version().number + 1});
     Status status = network.term().set_topology(next, false, network.now);
@@ -130,6 +155,40 @@ TEST_P(LastPathsTest, DrainApplyAndStatusAgreeWithTheListOfPaths) {
   const Status status = apply(next);
   EXPECT_FALSE(status && !is_sound);
   EXPECT_TRUE(status || !is_sound || !dead.empty());
+}
+
+TEST_P(LastPathsTest, NoOrderTakesWhatStuckPortsHaveLeft) {
+  Random random(GetParam());
+  for (int count = 1 + GetParam() % 2; count > 0; --count) {
+    const NodeId host = NodeId::host(3 * (count - 1) + static_cast<int>(random.next() % 3));
+    const Link port = kShape.link_from(host, static_cast<Port>(random.next() % 2));
+    if (random.chance(0.7)) dead.push_back(port);
+    dead.push_back(port.reversed());
+  }
+  report_silent_planes();
+  start();
+
+  for (const int plane : {0, 1}) {
+    const Drain drain{NodeId::plane(plane), {}};
+    const bool is_needed = !pairs_that_need({drain}, network.topology).empty();
+    EXPECT_NE(network.drain(drain.name()).ok(), is_needed) << drain.name();
+    ASSERT_TRUE(network.drain(drain.name(), /*drained=*/false));
+  }
+  for (int step = 0; step < 4; ++step) {
+    const Drain drain = draw_drain(random);
+    const bool is_needed = !pairs_that_need({drain}, network.topology).empty();
+    EXPECT_FALSE(network.drain(drain.name()) && is_needed) << drain.name();
+    ASSERT_TRUE(network.drain(drain.name(), /*drained=*/false));
+  }
+
+  EXPECT_TRUE(apply(network.topology));
+  const Link port =
+      kShape.link_from(NodeId::host(static_cast<int>(random.next() % 6)), GetParam() / 2 % 2);
+  const bool is_needed =
+      !pairs_that_need({{port.from, port.to}, {port.to, port.from}}, network.topology).empty();
+  Topology next = network.topology;
+  next.remove_cable(port.from, port.to);
+  EXPECT_FALSE(apply(next) && is_needed) << port.name();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LastPathsTest, testing::Range(0, 60));
