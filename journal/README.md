@@ -389,7 +389,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Newcomers that never accepted ended a job whose old ranks were all alive](absent-newcomer-ends-the-job.md)
 - [NCCL's `accept` never heard of a sender that had gone](accept-waits-for-ever.md)
 - [A delivered send is told that its receiver left without starting it](forgotten-success-blames-the-receiver.md)
-- [A damaged list of failed sends keeps `weft status` at 1 for a week](damaged-list-keeps-status-at-1.md)
+- [A damaged list of failed sends kept `weft status` at 1 for a week](damaged-list-keeps-status-at-1.md)
 - [A vote does not release an attempt that waits for another thread's call](vote-leaves-a-threads-call-waiting.md)
 - [A send that nobody waits for fails if a receiver of 0.4.0 first answers after the timeout](late-send-to-an-old-receiver-fails.md)
 - [A host cannot be upgraded from 0.4.0 under its running jobs](upgrade-turns-away-running-jobs.md)

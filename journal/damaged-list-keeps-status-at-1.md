@@ -1,9 +1,13 @@
-# A damaged list of failed sends keeps `weft status` at 1 for a week
+# A damaged list of failed sends kept `weft status` at 1 for a week
 
-It breaks P71, and is **open**.
+**Found by** a reading of the code. It breaks P71.
 
-**How it shows.** Both copies of `transfers/failed` are overwritten while the daemon is down. `weft status` then lists a send named `(unknown)`, and exits with 1. No cancellation clears it. Damage to one copy loses nothing.
+**How it showed.** Both copies of `transfers/failed` were overwritten while the daemon was down. `weft status` then listed a send named `(unknown)`, and exited with 1. No cancellation cleared it.
 
-**Cause.** `FailedSends::load` reports the damage as a failed send of the operator's, with the id 0. A failure is cleared only by its identity, and this one has none, so it stays until it is a week old. No mend has been tried.
+**Cause.** The damage was reported as a failed send of the operator's, with the id 0. A failure is cleared only by its identity, and none has that id.
 
-**Test.** `tests/open_bugs/damaged_list_keeps_status_at_1.py`, expected to fail. It does not wait for the week.
+**Mend.** The notice has the identity `(unknown)`, and gives the command that cancels it.
+
+**Cost.** None. A notice that an earlier release has stored still stays for its week.
+
+**Test.** `test_the_notice_of_a_damaged_list_is_cleared_as_it_says`, in `tests/system/test_send_fates.py`.

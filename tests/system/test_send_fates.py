@@ -1,7 +1,9 @@
 """Wherever a send is held up, and however its application goes on, it is saved or reported, and replaces no newer file."""
 import ctypes
 import os
+import re
 import resource
+import shlex
 import signal
 import subprocess
 import sys
@@ -174,6 +176,21 @@ def test_a_failure_is_stored_once_the_disk_takes_it_again(fabric: Fabric, librar
     for table in tables:
         table.rmdir()
     wait_for(lambda: all(table.exists() and b"refused" in table.read_bytes() for table in tables), "the failure to be stored")
+
+
+def test_the_notice_of_a_damaged_list_is_cleared_as_it_says(fabric: Fabric, library: Library) -> None:
+    tables = [fabric.directory / f"host0/state/transfers/failed.{number}" for number in (0, 1)]
+    fail_unseen(library, client := library.connect(fabric.socket(0)), "refused")
+    client.close()
+    wait_for(lambda: all(table.exists() and b"refused" in table.read_bytes() for table in tables), "the failure to be stored")
+    fabric.run("fault", "kill", "host0")
+    wait_for(lambda: fabric.pid("host0") is None, "the daemon to end")
+    for table in tables:
+        table.write_bytes(b"x" * table.stat().st_size)
+    fabric.run("fault", "heal")
+    advice = wait_for(lambda: re.search("`weft (send --cancel .*)`", fabric.run("status", status=None).stdout), "the notice")
+    fabric.run(*shlex.split(advice[1]))
+    wait_for(lambda: fabric.run("status", status=None).returncode == 0, "a clean status")
 
 
 def test_sends_wait_for_a_daemon_that_may_have_few_descriptors(fabric: Fabric, library: Library) -> None:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/hash.h"
 #include "core/files/sender_journal.h"
 #include "core/transport/transport.h"
 
@@ -41,7 +42,7 @@ FailedSend read(const files::FailedSends::Send& send) {
 
 FailedSend failure_to_read(HostId self, TransferId id, const std::string& path,
                            const std::string& reason) {
-  return {
+  FailedSend failure{
       .id = id,
       .receiver = FailedSend::kUnknownReceiver,
       .name = "(unknown)",
@@ -49,6 +50,14 @@ FailedSend failure_to_read(HostId self, TransferId id, const std::string& path,
                 fmt::format("{} cannot read {}: {}; check its disk, ask about the files that it "
                             "was sending, and send those that are missing again",
                             host_name(self), path, reason)}};
+  if (id != 0) return failure;
+
+  // It stands for no one send, and only an identity lets the operator clear it.
+  failure.id = hash_of(failure.name);
+  failure.error.message +=
+      fmt::format(". Then clear this with `weft send --cancel --id '{0}' --from {1} --to {1}`",
+                  failure.name, host_name(self));
+  return failure;
 }
 
 void FailedSends::set_listener(Listener listener) {
