@@ -755,6 +755,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [Forwarding made a large call crawl, so that it neither ended nor failed](forwarding-makes-a-call-crawl.md)
 - [One stuck host port got sound spine paths named](stuck-port-blames-sound-spines.md)
 - [A drain took a host's last working port beside stuck ports of two hosts](drain-takes-a-port-beside-stuck-ones.md)
+- [An `apply` swaps the only working spine for a dead one](apply-swaps-in-a-dead-spine.md)
 - [A stuck link that was drained and repaired stayed named, and blocked the next drain](repaired-path-stays-named.md)
 - [`weft up` called a fabric up just before its daemons refused their disks](up-does-not-wait-for-disks.md)
 - [A brief restart at a step's second timeout fails the step](restart-at-the-second-timeout.md)
