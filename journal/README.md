@@ -758,7 +758,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [An `apply` swaps the only working spine for a dead one](apply-swaps-in-a-dead-spine.md)
 - [A stuck link that was drained and repaired stayed named, and blocked the next drain](repaired-path-stays-named.md)
 - [`weft up` called a fabric up just before its daemons refused their disks](up-does-not-wait-for-disks.md)
-- [A brief restart at a step's second timeout fails the step](restart-at-the-second-timeout.md)
+- [A brief outage in a step's second try failed the step, or cost a sound host its place](restart-at-the-second-timeout.md)
 - [The check of a copy's links took a tenant's sound file away](check-of-links-takes-a-tenants-old-file.md)
 - [The copy of a stopped daemon doubts some sends that it has confirmed](stopped-copy-doubts-confirmed-sends.md)
 - [A backup that was updated by the guide brought back consumed files](updated-backup-keeps-consumed-files.md)

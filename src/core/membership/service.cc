@@ -21,6 +21,9 @@ constexpr Duration kRestPerMember = 10us;  // Sockets take several for a questio
 constexpr int kTimeoutsPerLastChance = 16;
 constexpr Duration kLongestLastChance = 250ms;
 
+// An application that never raises `held` may shrink again much later, and for another cause.
+constexpr int kMostTimeoutsPerTry = 8;
+
 // To forget a group costs those who still ask about it a wait, and nothing else.
 constexpr size_t kMostDesertedGroups = 1024;
 constexpr int64_t kMostRanksOfDeserted = 1 << 17;
@@ -137,12 +140,32 @@ Status Service::call(GroupId group, int rank, const Call& call, Instant now) {
   if (call.newcomers.empty()) {
     transport_.abort(group, roster.hosts(), shrinking_on(self_), now, vote.group().user);
   }
-  vote.call(rank, call, terms_for(vote.group(), call), now);
+  found->second.suspect = suspect_in(transport_.outcomes().failure_of(group), roster);
+  found->second.called_at = now;
+  vote.call(rank, call, terms_for(vote, call, now), now);
   follow_up(found->second, now);
   return {};
 }
 
-Terms Service::terms_for(const Group& group, const Call& call) const {
+// A passing outage can hide the cause of a timeout. If that was the second try of the same hosts at
+// the same step, the evidence from the first still stands.
+Member Service::suspect_for(const GroupVote& vote, const Call& call, Instant now) const {
+  const Error* const failure = transport_.outcomes().failure_of(vote.group().id);
+  if (failure == nullptr || !failure->culprit_is_guess) {
+    return suspect_in(failure, *vote.group().roster);
+  }
+  const auto parent = parent_of_.find(vote.group().id);
+  if (!vote.parent() || parent == parent_of_.end()) return kNobody;
+  const Entry& first = groups_.at(parent->second);
+  const Successor& decided = vote.parent()->vote.accepted.successor;
+  const bool is_second_try = decided.keeps_all() && decided.newcomers.empty() &&
+                             decided.least_held == call.held &&
+                             (now - first.called_at) / kMostTimeoutsPerTry < call.timeout;
+  return is_second_try ? first.suspect : kNobody;
+}
+
+Terms Service::terms_for(const GroupVote& vote, const Call& call, Instant now) const {
+  const Group& group = vote.group();
   const Roster& roster = *group.roster;
   const Duration to_ask_all = roster.members() * timing_.packet / settings_.shape.planes;
   const Duration rest = kLongestRest + roster.members() * kRestPerMember;
@@ -151,7 +174,7 @@ Terms Service::terms_for(const Group& group, const Call& call) const {
               .self = static_cast<Member>(roster.member_at(self_)),
               .period = std::max(timing_.fabric_return() + to_ask_all,
                                  std::min(call.timeout / kRoundsPerTimeout, rest)),
-              .suspect = suspect_in(failure, roster),
+              .suspect = suspect_for(vote, call, now),
               .new_hosts = new_hosts_among(call.newcomers, roster),
               .newcomers = call.newcomers};
   const Duration silence = std::min(call.timeout, call.unreachable_timeout);

@@ -86,6 +86,8 @@ class Service {
     std::map<int, Search> searches;         // By rank.
     Instant repeat_searches_at = kNever;
     std::optional<Sequence> barrier;
+    Member suspect = kNobody;  // Of the group's own failure, as of the last call.
+    Instant called_at;
   };
 
   // Groups with no rank left here.
@@ -97,7 +99,8 @@ class Service {
   Entry& entry_for(const Group& group);
   void forget(GroupId group);
   Entry& note_departure(const Group& group, int rank);
-  Terms terms_for(const Group& group, const Call& call) const;
+  Member suspect_for(const GroupVote& vote, const Call& call, Instant now) const;
+  Terms terms_for(const GroupVote& vote, const Call& call, Instant now) const;
   bool answer_for_parent(const Piece& piece, HostId from, Instant now);
   bool answer_for_ancestor(const Piece& piece, HostId from, Instant now);
   bool answer_for_lost_rank(const Piece& piece, HostId from, Instant now);

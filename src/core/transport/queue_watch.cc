@@ -41,6 +41,11 @@ bool is_from_echoes(Symptom symptom) {
   return symptom == Symptom::kDataNotEchoed || symptom == Symptom::kGetsNoData;
 }
 
+// What a restart, a pause or a dead link shows, or the verdict on that link, which outlasts it.
+bool is_of_outage(Symptom symptom) {
+  return symptom > Symptom::kLost && !is_from_echoes(symptom);
+}
+
 }  // namespace
 
 Duration QueueWatch::round_for(Duration timeout, uint64_t client, const Context& context) {
@@ -81,6 +86,7 @@ QueueWatch::QueueWatch(Context& context, StallNews& news, const Request& request
   // The restarts are no cause of the stall if an earlier daemon has found another.
   if (request.has_restarted_again && !request.suspect) {
     own_.in_all = now - idle_since_;
+    own_.outages = {.has_recurred = true, .seen_at = now};
   }
   if (request.suspect) {
     if (request.suspect->is_unreachable()) inherited_ = request.suspect;
@@ -151,6 +157,13 @@ Status QueueWatch::look(Operation& first, const QueueDeadline& deadline, Instant
 
 void QueueWatch::Evidence::add(std::optional<Symptom> symptom, Duration time) {
   const bool was_unreachable = suspect.is_unreachable();
+  if (symptom && is_of_outage(*symptom)) {
+    const bool goes_on = suspect.lasted > 0s && is_of_outage(suspect.symptom);
+    outages.has_recurred |= !goes_on && outages.include(*symptom);
+    outages.symptoms |= 1U << static_cast<int>(*symptom);
+    outages.in_all += time;
+    if (symptom == Symptom::kSilent) outages.silent += time;
+  }
   suspect.symptom = symptom.value_or(suspect.symptom);
   if (!symptom || was_unreachable != suspect.is_unreachable()) {
     suspect.lasted = {};
@@ -158,8 +171,15 @@ void QueueWatch::Evidence::add(std::optional<Symptom> symptom, Duration time) {
   if (symptom) {
     suspect.lasted += time;
     in_all += time;
-    if (symptom == Symptom::kSilent) silent_in_all += time;
   }
+}
+
+// What came before the last progress says nothing of this stall.
+void QueueWatch::Evidence::limit_to(Instant idle_since, Instant now) {
+  in_all = std::min(in_all, now - idle_since);
+  outages.in_all = std::min(outages.in_all, now - idle_since);
+  if (suspect.lasted > 0s && is_of_outage(suspect.symptom)) outages.seen_at = now;
+  if (outages.seen_at < idle_since) outages = {};
 }
 
 // On a link that control packets fill, an answer is overdue only once its query has left.
@@ -214,8 +234,7 @@ void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, In
     if (suspect.symptom == Symptom::kAbsent && suspect.lasted > 0s && first.request().on_absence) {
       first.request().on_absence(host, now);
     }
-    peer.evidence.in_all = std::min(peer.evidence.in_all, now - idle_since_);
-    peer.evidence.silent_in_all = std::min(peer.evidence.silent_in_all, now - idle_since_);
+    peer.evidence.limit_to(idle_since_, now);
   }
   own_.add(own, time);
   inherit(own_);
@@ -224,7 +243,7 @@ void QueueWatch::observe(const Operation& first, const AwaitedPeers& awaited, In
   } else if (is_in_touch) {
     in_touch_at_ = now;
   }
-  own_.in_all = std::min(own_.in_all, now - idle_since_);
+  own_.limit_to(idle_since_, now);
 }
 
 void QueueWatch::inherit(Evidence& evidence) {
@@ -400,12 +419,28 @@ QueueWatch::Certainty QueueWatch::certainty_of(const Evidence& evidence) const {
   return suspect.lasted >= timeout_ / 2 ? Certainty::kUnreachable : Certainty::kOnAndOff;
 }
 
+// A shorter silence may be only a lost query.
+bool QueueWatch::was_out_once(HostId host) const {
+  if (host == context_->self) {
+    return own_.outages.include(Symptom::kNoEcho) && !own_.outages.has_recurred;
+  }
+  const auto peer = peers_.find(host);
+  if (peer == peers_.end()) return false;
+  const Outages& outages = peer->second.evidence.outages;
+  return outages.silent >= round() && !outages.has_recurred;
+}
+
 // The stall had another cause before, so this host has not had its time, and may yet be back.
-bool QueueWatch::is_briefly_silent(const Evidence& evidence) const {
+bool QueueWatch::may_be_passing(const Evidence& evidence) const {
   const Suspect& suspect = evidence.suspect;
-  if (suspect.symptom != Symptom::kSilent || evidence.silent_in_all > suspect.lasted) return false;
-  // A silence is seen only once a query has gone unanswered, and goes on after a warning.
-  const Duration longest = suspect.lasted + round() + between_queries() + evidence.age;
+  if (!is_of_outage(suspect.symptom) || evidence.outages.has_recurred) return false;
+  // A cable that was dead is held to be so for a while after, which says nothing of its data now.
+  if (suspect.symptom == Symptom::kDropsData && was_out_once(suspect.host)) return true;
+  // It is over, or its witness would have warned again.
+  if (suspect.lasted == 0s || evidence.age > (kRoundsBetweenWarnings + 1) * round()) return true;
+  // An outage is seen only once a query has gone unanswered, and may go on after a warning.
+  const Duration longest = std::max(suspect.lasted, evidence.outages.in_all) + round() +
+                           between_queries() + std::min(evidence.age, round());
   return longest < std::min(timeout_ * 3 / 4, unreachable_timeout_);
 }
 

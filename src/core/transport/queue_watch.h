@@ -75,14 +75,26 @@ class QueueWatch {
  private:
   static constexpr int kRoundsOfAWarning = 4;
 
+  // The spells of this stall in which a host showed a symptom that a passing outage can cause.
+  struct Outages {
+    Duration in_all{};
+    Duration silent{};      // The part of that.
+    uint32_t symptoms = 0;  // A bit for each.
+    bool has_recurred = false;
+    Instant seen_at = Instant::min();
+
+    bool include(Symptom symptom) const { return (symptoms >> static_cast<int>(symptom) & 1) != 0; }
+  };
+
   struct Evidence {
     Suspect suspect;
     HostId witness = 0;
-    Duration in_all{};         // For how much of this stall, with any breaks.
-    Duration silent_in_all{};  // Likewise.
-    Duration age{};            // Of a warning.
+    Duration in_all{};  // For how much of this stall, with any breaks.
+    Duration age{};     // Of a warning.
+    Outages outages;
 
     void add(std::optional<Symptom> symptom, Duration time);
+    void limit_to(Instant idle_since, Instant now);
   };
 
   struct Peer {
@@ -105,7 +117,8 @@ class QueueWatch {
   void test_own_data(const Operation& first, const AwaitedPeers& awaited, Instant now);
   void ask(Operation& first, const AwaitedPeers& awaited, Instant now);
   Certainty certainty_of(const Evidence& evidence) const;
-  bool is_briefly_silent(const Evidence& evidence) const;
+  bool was_out_once(HostId host) const;
+  bool may_be_passing(const Evidence& evidence) const;
   std::optional<Evidence> find_culprit(bool believes_warnings) const;
   void warn(Operation& first, const Evidence& culprit, Instant now);
 

@@ -76,14 +76,15 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
     if (!cut.empty() && context_->steering.explain_cut(peer, /*own_cable_works=*/true).empty()) {
       error.culprit = self;
     }
-    error.culprit_is_guess = cut.empty() && !culprit;
+    // The verdict may be left from an outage that was too short to count as evidence.
+    error.culprit_is_guess = !culprit && (cut.empty() || own_.outages.in_all > 0s);
   }
   if (!culprit) {
     return error;
   }
   const Suspect& suspect = culprit->suspect;
   error.culprit = suspect.host;
-  error.culprit_is_guess = is_briefly_silent(*culprit);
+  error.culprit_is_guess = may_be_passing(*culprit);
   if (suspect.symptom == Symptom::kLost) {
     error.code = ErrorCode::kPeerLost;
   } else if (suspect.symptom == Symptom::kMismatch) {
@@ -109,7 +110,7 @@ bool QueueWatch::blame_unreachable_host(Error& timeout) const {
   }
   timeout.message += but_first(culprit->witness, weft::describe(culprit->suspect));
   timeout.culprit = culprit->suspect.host;
-  timeout.culprit_is_guess = is_briefly_silent(*culprit);
+  timeout.culprit_is_guess = may_be_passing(*culprit);
   return true;
 }
 

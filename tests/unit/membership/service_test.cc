@@ -55,9 +55,10 @@ class Ranks {
   void call_all(std::initializer_list<int> ranks, const Call& each = {}) {
     for (const int rank : ranks) ASSERT_TRUE(call(rank, each));
   }
-  void blame(HostId culprit) {
-    host_of(0).abort(group_.id, roster().hosts(), {ErrorCode::kTimedOut, "stalled", culprit},
-                     fabric_.now());
+  void blame(HostId culprit, bool is_guess = false) {
+    Error error{ErrorCode::kTimedOut, "stalled", culprit};
+    error.culprit_is_guess = is_guess;
+    host_of(0).abort(group_.id, roster().hosts(), error, fabric_.now());
     fabric_.run_for(kAtOnce);
   }
 
@@ -421,6 +422,24 @@ TEST_F(Votes, AHostThatAnswersButStallsOneStepTwiceIsLeftOut) {
     fabric.run_for(kAtOnce);
     EXPECT_EQ(next.verdict(2), later == 5 ? Verdict::kExcluded : Verdict::kStays);
   }
+}
+
+TEST_F(Votes, AGuessInTheSecondTryLeavesTheEvidenceOfTheFirst) {
+  const auto lost = [this](GroupId id, uint64_t held_later, Duration pause) {
+    Ranks ranks(fabric, id, {0, 1, 2, 3});
+    ranks.form();
+    ranks.blame(2);
+    ranks.call_all({0, 1, 2, 3}, {.held = 5});
+    fabric.run_for(pause);
+    Ranks next = ranks.successor({0, 1, 2, 3});
+    next.blame(3, /*is_guess=*/true);
+    next.call_all({0, 1, 2, 3}, {.held = held_later});
+    fabric.run_for(kAtOnce);
+    return next.decision(0).lost;
+  };
+  EXPECT_THAT(lost(10, 5, kAtOnce), ElementsAre(2));
+  EXPECT_THAT(lost(20, 6, kAtOnce), IsEmpty());
+  EXPECT_THAT(lost(30, 5, 9 * kTimeout), IsEmpty());
 }
 
 // Each host waits for a message from the next, so none has anything against another.

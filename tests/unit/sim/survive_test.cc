@@ -94,6 +94,36 @@ TEST(Survive, AShortOutageAsAStepTimesOutForAnotherCauseCostsNoPlace) {
   }
 }
 
+// Two tries take 17 s. A third, which the library would not make, ends after 24 s.
+ScenarioResult with_an_outage(const std::string& stuck, const std::string& outage, int at,
+                              int length) {
+  return simulate(
+      fmt::format("fabric = {{leaves = 4, spines = 2, hosts_per_leaf = 1, buffer = '32KiB', "
+                  "link_rate = '20Mbps'}}\n"
+                  "job = [{{kind = 'allreduce', algorithm = 'auto', size = '1MiB', steps = 2, "
+                  "survive = true, timeout = '8s'}}]\n"
+                  "fault = [{{kind = 'blackhole', link = '{}', data_only = true}}, "
+                  "{{{}, at = '{}ms', until = '{}ms'}}]",
+                  stuck, outage, at, at + length));
+}
+
+class SurviveAnOutage : public testing::TestWithParam<const char*> {};
+
+TEST_P(SurviveAnOutage, InTheSecondTryItCostsNeitherAPlaceNorAThirdTry) {
+  for (const char* stuck : {"host2>leaf2", "leaf2>host2"}) {
+    for (int at = 10'000; at < 16'000; at += 1400) {
+      const ScenarioResult result = with_an_outage(stuck, GetParam(), at, 3000);
+      EXPECT_THAT(who_left(result), ElementsAre(2)) << stuck << " " << at;
+      EXPECT_LT(result["jobs"][0]["steps"][0]["seconds"].get<double>(), 24) << stuck << " " << at;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Survive, SurviveAnOutage,
+                         testing::Values("kind = 'kill', node = 'host3'",
+                                         "kind = 'pause', node = 'host3'",
+                                         "kind = 'down', link = 'host3-leaf3'"));
+
 // On such slow links the first query comes late in the timeout, yet the silence has lasted for all
 // of it.
 TEST(Survive, OneOfTwoHostsThatLoseEachOtherIsLeftOutUnderAShortTimeout) {
