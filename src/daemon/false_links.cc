@@ -153,12 +153,16 @@ Status Repair::check(const LinkedFile& file) {
   };
   bool is_whole = false;
   std::set<UserId> misled_users;
+  std::set<std::string> late_names;
   for (const auto& [key, name] : deliveries) {
     const Journal& journal = records_.journals.at(key);
     if (describes_it(journal)) {
       is_whole = true;
     } else {
       misled_users.insert(user_of(journal));
+      // Even if a consumer has made this link, it has done so after the copy was begun.
+      const CalendarTime saved_at(std::chrono::nanoseconds(journal.saved_at()));
+      if (records_.begun_after && saved_at > *records_.begun_after) late_names.insert(name);
       if (Status put = put_in_doubt_(key); !put) return put;
     }
   }
@@ -184,6 +188,7 @@ Status Repair::check(const LinkedFile& file) {
   std::ranges::copy_if(file.names, std::back_inserter(wrong), [&](const std::string& name) {
     if (is_partial(name)) return true;  // To resume it would write into the other names' file.
     if (has_partial_name && !is_whole) return is_final(name) || is_in(name, kHeldFolder);
+    if (late_names.contains(name)) return true;
     return std::ranges::any_of(misled_users, [&](UserId user) {
       return (is_in(name, folder_of(user)) || is_in(name, links_of(user))) && is_anothers(user);
     });

@@ -16,11 +16,15 @@ namespace weft {
 struct CopiedRecords {
   std::map<TransferKey, files::ReceiverJournal> journals;  // Those that say "saved".
   CalendarTime copied_after;  // If that is known. No file that was saved before can be affected.
+
+  // The copy's latest time mark. It need not hold what was saved later. See TimeMarks.
+  std::optional<CalendarTime> begun_after;
 };
 using PutInDoubt = std::function<Status(TransferKey)>;
 
-// Moves a file to transfers/set-aside if it is surely a stump, or surely not its tenant's. One that
-// a consumer may have linked stays, and only its record is put in doubt. It blocks.
+// Moves a file to transfers/set-aside if it is surely a stump, or surely not its tenant's, or was
+// delivered while the copy ran and has other bytes. One that a consumer may have linked before that
+// stays, and only its record is put in doubt. It blocks.
 Status undo_false_links(Disk& disk, const std::filesystem::path& state,
                         const CopiedRecords& records, const PutInDoubt& put_in_doubt);
 

@@ -13,9 +13,11 @@
 #include "core/files/receiver_jobs.h"
 #include "daemon/false_links.h"
 #include "daemon/finish_task.h"
+#include "daemon/restored_archive.h"
 #include "io/clock.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
+#include "io/disk/time_marks.h"
 
 namespace weft {
 namespace {
@@ -101,6 +103,11 @@ struct History {
   CalendarTime stopped_at;
   CalendarTime last_ran_at;
   bool was_copied_after_stop = false;
+  std::optional<CalendarTime> begun_after;  // The copy's latest time mark.
+
+  bool may_have_begun_before(const Receipt& receipt) const {
+    return receipt.is_dated() && begun_after && *begun_after < receipt.saved_at();
+  }
 };
 
 bool is_stamped(const fs::path& path, CalendarTime stopped_at) {
@@ -144,10 +151,10 @@ std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path&
     if (times->modified >= receipt.times.modified) receipt.times = *times;
   }
   if (receipt.is_dated()) history.last_ran_at = std::max(history.last_ran_at, receipt.saved_at());
-  // A copy that keeps no times is not checked: nothing in it could vouch for a consumed file.
-  const bool is_copy = receipt.times.made() > receipt.times.modified &&
-                       (is_born_late || !receipt.is_dated() || !receipt.times.born);
-  if (!is_copy) return std::nullopt;
+  if (!is_born_late && receipt.is_dated() && receipt.times.born) return std::nullopt;
+  // In a copy that keeps no times, only the marks tell what it may have missed.
+  const bool has_kept_times = receipt.times.made() > receipt.times.modified;
+  if (!has_kept_times && !history.may_have_begun_before(receipt)) return std::nullopt;
   return receipt;
 }
 
@@ -156,6 +163,8 @@ std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path&
 // be that of a change in the copy. Receipts of 0.4.0 do not say when that was.
 // Only whole seconds count: rsync leaves the time of its own last write if that is in the same one.
 bool was_listed_after(const fs::path& state, const Receipt& receipt, const History& history) {
+  // The times may be those of an earlier copy that kept none.
+  if (history.may_have_begun_before(receipt)) return false;
   fs::path reached = state;
   const bool has_stopped = receipt.saved_at() < history.stopped_at;
   for (const fs::path& part :
@@ -186,6 +195,11 @@ struct Suspects {
 Result<Suspects> find_suspects(Directory& directory, const fs::path& state) {
   History history = read_last_stop(state);
   Suspects suspects;
+  // Without any, the copy is of an earlier release, or of chosen folders. A stop's mark says as
+  // much.
+  if (const std::optional<CalendarTime> marked = TimeMarks(state).latest()) {
+    suspects.copied.begun_after = history.begun_after = std::max(*marked, history.stopped_at);
+  }
   const Listing listing = directory.browse(kRecordsFolder);
   for (bool has_more = true; has_more;) {
     const std::vector<std::string> names = listing(kRecordsInAPart);
@@ -305,7 +319,10 @@ Status check_receipts(const fs::path& state) {
   for (const auto& [file, versions] : suspects->versions) {
     if (Status checked = doubt_skipped_versions(**disk, state, versions); !checked) return checked;
   }
-  return check_links(**disk, state, suspects->copied);
+  if (Status checked = check_links(**disk, state, suspects->copied); !checked) return checked;
+  // Last, since a doubt in the archive hides the record.
+  const std::optional<CalendarTime> begun_after = suspects->copied.begun_after;
+  return begun_after ? check_restored_archive(**disk, state, *begun_after) : Status();
 }
 
 }  // namespace
@@ -346,9 +363,13 @@ bool has_unchecked_receipts(const fs::path& state) {
 }
 
 Status check_restored_receipts(const fs::path& state) {
-  if (!has_unchecked_receipts(state)) return {};
+  const bool is_unchecked = has_unchecked_receipts(state);
+  if (Status checked = is_unchecked ? check_receipts(state) : Status(); !checked) return checked;
+  // For what has just been checked, and so that a copy which precedes all deliveries has a mark.
+  TimeMarks marks(state);
+  if (is_unchecked || !marks.latest()) marks.pass(std::chrono::system_clock::now());
+  if (!is_unchecked) return {};
   const fs::path mark = state / kTransfersFolder / kMark;
-  if (Status checked = check_receipts(state); !checked) return checked;
   unlink(mark.c_str());
   // On a full disk, the next start looks again.
   const Descriptor made(open(mark.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));

@@ -137,3 +137,21 @@ def test_a_tenants_old_file_stays_though_another_user_has_just_had_its_bytes(rec
     receiver.run("fault", "heal")
     assert receiver.send(OPERATOR, "base")
     assert base.read_bytes() == latest.read_bytes() == bytes_of("base") and not receiver.set_aside()
+
+
+@pytest.mark.parametrize("user", [OPERATOR, ALICE])
+def test_a_file_that_came_during_the_backup_keeps_no_name_with_other_bytes(receiver: Receiver, user: int) -> None:
+    assert receiver.send(user, "old")
+    listed = set(receiver.state.iterdir())
+    assert receiver.send(user, "new") and receiver.send(user, "linked")
+    receiver.run("fault", "kill", "host1")
+    for entry in set(receiver.state.iterdir()) - listed:
+        entry.unlink()
+    home = receiver.home(user)
+    link_all_names(home / "new", receiver.state, home / "old")
+    os.link(home / "linked", home / "by a consumer")
+    receiver.restore()
+    receiver.run("fault", "heal")
+    assert not receiver.send(user, "new") and receiver.send(user, "old") and receiver.send(user, "linked")
+    assert {path.name: path.read_bytes() for path in home.iterdir()} == {
+        "old": bytes_of("old"), "linked": bytes_of("linked"), "by a consumer": bytes_of("linked")}

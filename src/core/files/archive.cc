@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <map>
+#include <utility>
 #include <vector>
 
 #include "core/base/hash.h"
@@ -18,11 +20,15 @@ constexpr uint64_t kBuckets = 4096;
 // Turns are filed under this sender, which is no host's number.
 constexpr uint16_t kTurns = 0xffff;
 
+// So is the date that comes just before a delivery's entry. It has one of these as its outcome.
+constexpr uint16_t kOperatorsDate = 1;
+constexpr uint16_t kTenantsDate = 2;
+
 struct Entry {
   TransferId id = 0;  // For a turn, the hash of its name.
 
-  // A transfer's size and the hash of its manifest, a turn's incarnation and serial, or the
-  // fingerprints of its note.
+  // A transfer's size and the hash of its manifest, a turn's incarnation and serial, the
+  // fingerprints of its note, or a delivery's time and the hash of its name.
   std::array<uint64_t, 2> words{};
 
   uint16_t sender = 0;
@@ -55,6 +61,14 @@ TransferId id_of_fingerprints(uint64_t name_hash, const TurnNote& note) {
   return mix(name_hash, note.turn_hash());
 }
 
+TransferId id_of_date(Key key) {
+  return mix(key.id, key.sender);
+}
+
+bool is_date_of(const Entry& entry, Key key) {
+  return entry.sender == kTurns && entry.outcome != 0 && entry.id == id_of_date(key);
+}
+
 std::string bucket_path(Key key) {
   return fmt::format("{}/{:03x}", kArchiveFolder, mix(key.id, key.sender) % kBuckets);
 }
@@ -69,15 +83,21 @@ Result<std::optional<Entry>> find_latest(Directory& directory, Key key) {
   return latest;
 }
 
-Status append(Directory& directory, Entry entry) {
-  entry.checksum = entry.expected_checksum();
-  const Result<std::unique_ptr<File>> file = directory.open(bucket_path({entry.sender, entry.id}));
+// To the bucket of the last.
+Status append(Directory& directory, std::vector<Entry> entries) {
+  for (Entry& entry : entries) entry.checksum = entry.expected_checksum();
+  const Result<std::unique_ptr<File>> file =
+      directory.open(bucket_path({entries.back().sender, entries.back().id}));
   if (!file) return file.error();
   const Result<FileFacts> facts = (*file)->facts();
   if (!facts) return facts.error();
   // A last entry that a power cut tore is overwritten. What it was copied from is still there.
   const uint64_t end = facts->size / sizeof(Entry) * sizeof(Entry);
-  return (*file)->write(end, std::as_bytes(std::span(&entry, 1)));
+  return (*file)->write(end, std::as_bytes(std::span(entries)));
+}
+
+Status append(Directory& directory, const Entry& entry) {
+  return append(directory, std::vector{entry});
 }
 
 }  // namespace
@@ -99,10 +119,23 @@ Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, Tr
 
 Status add_to_archive(Directory& directory, TransferKey key, const files::ReceiverJournal& record) {
   const Key filed = key_of(key);
-  return append(directory, {filed.id,
-                            {record.manifest().size(), hash_of(record.manifest())},
-                            filed.sender,
-                            static_cast<uint16_t>(record.outcome())});
+  const files::Manifest& manifest = record.manifest();
+  const Entry entry{filed.id,
+                    {manifest.size(), hash_of(manifest)},
+                    filed.sender,
+                    static_cast<uint16_t>(record.outcome())};
+  if (record.outcome() != files::ReceiverJournal::SAVED || record.saved_at() == 0) {
+    return append(directory, entry);
+  }
+  const bool is_tenants = split_full_name(manifest.name()).first != kOperator;
+  // A copy that holds this entry and an earlier time of that folder may have missed the file.
+  directory.date_folder(is_tenants ? kTenantsFolder : kReceivedFolder,
+                        CalendarTime(std::chrono::nanoseconds(record.saved_at())));
+  const Entry date{id_of_date(filed),
+                   {static_cast<uint64_t>(record.saved_at()), hash_of_name(manifest.name())},
+                   kTurns,
+                   is_tenants ? kTenantsDate : kOperatorsDate};
+  return append(directory, std::vector{date, entry});
 }
 
 Status rewrite_in_archive(Directory& directory, TransferKey key) {
@@ -113,11 +146,48 @@ Status rewrite_in_archive(Directory& directory, TransferKey key) {
   if (!file) return file.error();
   for (size_t index = 0; index < entries->size(); ++index) {
     const Entry& entry = (*entries)[index];
-    if (entry.id != filed.id || entry.sender != filed.sender) continue;
+    if ((entry.id != filed.id || entry.sender != filed.sender) && !is_date_of(entry, filed))
+      continue;
     Status written = (*file)->write(index * sizeof(Entry), std::as_bytes(std::span(&entry, 1)));
     if (!written) return written;
   }
   return {};
+}
+
+Result<std::vector<DatedReceipt>> find_dated_receipts(
+    Directory& directory, const std::function<bool(const DatedReceipt&)>& is_wanted) {
+  std::vector<DatedReceipt> found;
+  for (const std::string& bucket : directory.browse(kArchiveFolder)(2 * kBuckets)) {
+    const Result<std::vector<Entry>> entries =
+        read_entries<Entry>(directory, fmt::format("{}/{}", kArchiveFolder, bucket));
+    if (!entries) continue;  // It confirms nothing.
+    std::map<std::pair<uint16_t, TransferId>, DatedReceipt> latest;
+    Entry before;
+    for (const Entry& entry : *entries) {
+      const Entry date = std::exchange(before, entry);
+      latest.erase({entry.sender, entry.id});
+      if (!is_date_of(date, {entry.sender, entry.id})) continue;
+      const DatedReceipt receipt{entry.sender,
+                                 entry.id,
+                                 entry.words[0],
+                                 entry.words[1],
+                                 date.words[1],
+                                 CalendarTime(std::chrono::nanoseconds(date.words[0])),
+                                 date.outcome == kTenantsDate};
+      if (entry.outcome == files::ReceiverJournal::SAVED && is_wanted(receipt)) {
+        latest.emplace(std::pair(entry.sender, entry.id), receipt);
+      }
+    }
+    for (const auto& [key, receipt] : latest) found.push_back(receipt);
+  }
+  return found;
+}
+
+Status doubt_in_archive(Directory& directory, const DatedReceipt& receipt) {
+  return append(directory, Entry{receipt.id,
+                                 {receipt.size, receipt.manifest_hash},
+                                 receipt.sender,
+                                 files::ReceiverJournal::IN_DOUBT});
 }
 
 Result<std::optional<TurnNote>> find_turn_in_archive(Directory& directory, uint64_t name_hash) {
@@ -135,9 +205,9 @@ Result<std::optional<TurnNote>> find_turn_in_archive(Directory& directory, uint6
 
 Status add_turn_to_archive(Directory& directory, uint64_t name_hash, const TurnNote& note) {
   const TransferId id = id_of_fingerprints(name_hash, note);
-  Status added = append(directory, {id, {note.placed, note.replaced}, kTurns});
+  Status added = append(directory, Entry{id, {note.placed, note.replaced}, kTurns});
   if (!added) return added;
-  return append(directory, {name_hash, {note.incarnation, note.serial}, kTurns});
+  return append(directory, Entry{name_hash, {note.incarnation, note.serial}, kTurns});
 }
 
 }  // namespace weft

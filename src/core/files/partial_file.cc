@@ -474,7 +474,9 @@ Status PartialFile::conclude(Outcome outcome, Instant now) {
   const bool is_in_doubt = outcome != Journal::SAVED && journal_.may_have_appeared();
   journal_.set_outcome(is_in_doubt ? Journal::IN_DOUBT : outcome);
   if (outcome == Journal::SAVED) {
-    journal_.set_saved_at(context_.disk.calendar_time(now).time_since_epoch().count());
+    const CalendarTime saved_at = context_.disk.calendar_time(now);
+    journal_.set_saved_at(saved_at.time_since_epoch().count());
+    context_.disk.mark_time(saved_at);  // A copy that lacks the mark may lack the file.
   }
   stage_ = Stage::kConcluding;
   if (is_record_charged_ || user_ == kOperator) return store_journal(now);

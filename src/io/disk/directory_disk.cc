@@ -15,6 +15,7 @@
 #include "io/disk/guarded_rename.h"
 #include "io/disk/syncer.h"
 #include "io/disk/tenant_folders.h"
+#include "io/disk/time_marks.h"
 #include "io/disk/whole_io.h"
 #include "io/disk/worker_task.h"
 #include "io/file_version.h"
@@ -32,6 +33,8 @@ using SharedDescriptor = std::shared_ptr<Descriptor>;
 // Its folder is out of tenants' reach, and not one that operators empty.
 constexpr char kArrivingFolder[] = "transfers/partial/";
 constexpr char kRenameNote[] = "transfers/renaming";
+
+constexpr std::chrono::seconds kCoarsestTimes{2};  // That a backup keeps.
 
 FileFacts facts_in(const struct stat& facts) {
   const CalendarTime modified(facts.st_mtim.tv_sec * 1s + facts.st_mtim.tv_nsec * 1ns);
@@ -199,7 +202,7 @@ class RealSources final : public Sources {
 class RealDirectory final : public Directory {
  public:
   explicit RealDirectory(const fs::path& directory)
-      : directory_(directory), syncer_(directory), tenants_(directory) {}
+      : directory_(directory), syncer_(directory), tenants_(directory), marks_(directory) {}
 
   Status open_root(const std::function<Status()>& prepare) {
     if (prepare) usable_ = prepare();
@@ -341,6 +344,17 @@ class RealDirectory final : public Directory {
     return tenants_.charge_record(tenant, may_refuse);
   }
 
+  void date_folder(const std::string& folder, CalendarTime time) override {
+    struct stat facts {};
+    if (!usable_ || ::fstatat(root_->get(), folder.c_str(), &facts, 0) != 0) return;
+    if (facts_in(facts).modified >= time + kCoarsestTimes) return;
+    ::utimensat(root_->get(), folder.c_str(), nullptr, 0);
+  }
+
+  void mark_time(CalendarTime time) {
+    if (usable_) marks_.pass(time);
+  }
+
   const std::shared_ptr<DiskSteps>& steps() const { return syncer_.steps(); }
 
   void start_sync(std::shared_ptr<std::promise<Status>> outcome) {
@@ -413,6 +427,7 @@ class RealDirectory final : public Directory {
   Status usable_;
   Syncer syncer_;
   TenantFolders tenants_;
+  TimeMarks marks_;
   GuardedRename guarded_rename_;
 };
 
@@ -456,6 +471,10 @@ class DirectoryDisk final : public Disk {
   }
 
   CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
+
+  void mark_time(CalendarTime time) override {
+    worker_.run_once([&directory = directory_, time] { directory.mark_time(time); });
+  }
 
   Status open(std::function<Status()> prepare) {
     opening_ = run_at_start(Instant(), [&directory = directory_, prepare = std::move(prepare)](
