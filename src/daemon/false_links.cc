@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/base/text.h"
+#include "core/files/receiver_jobs.h"
 #include "daemon/finish_task.h"
 #include "io/disk/tenant_access.h"
 #include "io/disk/tenant_folders.h"
@@ -79,6 +80,7 @@ class Repair {
 
  private:
   std::optional<TransferKey> delivery_of(const std::string& name, const LinkedFile& file) const;
+  std::optional<Journal> journal_of_partial_file(const std::string& name);
   Result<Digest> digest_of(const std::string& name);
   Status set_aside(Names names);
 
@@ -107,6 +109,16 @@ std::optional<TransferKey> Repair::delivery_of(const std::string& name,
     latest = journal.saved_at();
   }
   return last;
+}
+
+// Whatever its outcome so far. Nothing if the copy has missed it.
+std::optional<Journal> Repair::journal_of_partial_file(const std::string& name) {
+  const TransferKey key = key_of_file(fs::path(name).filename()).value_or(TransferKey());
+  const Result<StoredTransfer> found = finish(disk_.run(
+      clock_now(), [key](Directory& directory) { return load_transfer(directory, key); }));
+  Journal journal;
+  const bool is_read = found && journal.ParseFromString(found->record.value.value_or(""));
+  return is_read && journal.has_manifest() ? std::optional(journal) : std::nullopt;
 }
 
 Result<Digest> Repair::digest_of(const std::string& name) {
@@ -139,10 +151,13 @@ Status Repair::check(const LinkedFile& file) {
   const bool has_partial_name = partial != file.names.end();
   if (!has_partial_name && deliveries.empty()) return {};
 
+  const std::optional<Journal> arriving =
+      has_partial_name ? journal_of_partial_file(*partial) : std::nullopt;
   // A tenant can link a sparse file of any size, which would take hours to hash.
-  const bool has_known_size = std::ranges::any_of(records_.journals, [&](const auto& entry) {
-    return entry.second.manifest().size() == file.size;
-  });
+  const bool has_known_size = (arriving && arriving->manifest().size() == file.size) ||
+                              std::ranges::any_of(records_.journals, [&](const auto& entry) {
+                                return entry.second.manifest().size() == file.size;
+                              });
   const std::string& any_name = has_partial_name ? *partial : deliveries.begin()->second;
   const Result<Digest> digest = has_known_size ? digest_of(any_name) : Digest();
   if (!digest) return {};  // A consumer may have made it private.
@@ -151,7 +166,12 @@ Status Repair::check(const LinkedFile& file) {
     return manifest.size() == file.size &&
            *digest == Digest{manifest.digest_low(), manifest.digest_high()};
   };
-  bool is_whole = false;
+  // A copy can meet a whole file before its rename and again after it.
+  const auto is_its_own = [&](const std::string& name) {
+    return !is_final(name) || name == received_path(arriving->manifest().name());
+  };
+  bool is_whole =
+      arriving && describes_it(*arriving) && std::ranges::all_of(file.names, is_its_own);
   std::set<UserId> misled_users;
   std::set<std::string> late_names;
   for (const auto& [key, name] : deliveries) {

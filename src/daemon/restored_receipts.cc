@@ -8,15 +8,14 @@
 #include <algorithm>
 #include <map>
 
-#include "config/text_file.h"
 #include "core/base/text.h"
 #include "core/files/receiver_jobs.h"
 #include "daemon/false_links.h"
 #include "daemon/finish_task.h"
 #include "daemon/restored_archive.h"
 #include "io/clock.h"
-#include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
+#include "io/disk/original_mark.h"
 #include "io/disk/time_marks.h"
 
 namespace weft {
@@ -24,9 +23,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using Journal = files::ReceiverJournal;
-
-// It holds its own identity, which no copy of it has.
-constexpr char kMark[] = "not-a-copy";
 
 // With the time at which a daemon stopped, this names an empty file in the state directory and one
 // beside the records. Tools list a folder before they read anything in it, so a copy that has the
@@ -46,7 +42,6 @@ struct Times {
   std::optional<CalendarTime> born;  // Not every file system keeps it.
   CalendarTime modified;             // Most copies keep this one.
   CalendarTime changed;
-  uint64_t inode = 0;
   bool is_folder = false;
 
   CalendarTime made() const { return born.value_or(changed); }
@@ -63,13 +58,7 @@ std::optional<Times> times_of(const fs::path& path) {
   };
   return Times{
       (facts.stx_mask & STATX_BTIME) != 0 ? std::optional(read(facts.stx_btime)) : std::nullopt,
-      read(facts.stx_mtime), read(facts.stx_ctime), facts.stx_ino, S_ISDIR(facts.stx_mode)};
-}
-
-std::string identity_of(const fs::path& path) {
-  const Times times = times_of(path).value_or(Times());
-  return fmt::format("{} {}", times.inode,
-                     times.born.value_or(CalendarTime()).time_since_epoch().count());
+      read(facts.stx_mtime), read(facts.stx_ctime), S_ISDIR(facts.stx_mode)};
 }
 
 std::vector<fs::path> stop_marks_in(const fs::path& folder) {
@@ -151,10 +140,10 @@ std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path&
     if (times->modified >= receipt.times.modified) receipt.times = *times;
   }
   if (receipt.is_dated()) history.last_ran_at = std::max(history.last_ran_at, receipt.saved_at());
-  if (!is_born_late && receipt.is_dated() && receipt.times.born) return std::nullopt;
-  // In a copy that keeps no times, only the marks tell what it may have missed.
-  const bool has_kept_times = receipt.times.made() > receipt.times.modified;
-  if (!has_kept_times && !history.may_have_begun_before(receipt)) return std::nullopt;
+  const bool is_copy_with_times = receipt.times.made() > receipt.times.modified &&
+                                  (is_born_late || !receipt.is_dated() || !receipt.times.born);
+  // Only the marks tell of a copy that keeps no times, or that took one file before the receipt.
+  if (!is_copy_with_times && !history.may_have_begun_before(receipt)) return std::nullopt;
   return receipt;
 }
 
@@ -329,7 +318,8 @@ Status check_receipts(const fs::path& state) {
 
 // A mark that is lost only puts more files in doubt, so nothing here is synced or reported.
 void mark_as_stopped(const fs::path& state) {
-  if (!times_of(state / kRecordsFolder)) return;
+  // A backup may have been restored here since the daemon started, and awaits its check.
+  if (!is_marked_as_original(state)) return;
   timespec now{};
   clock_gettime(CLOCK_REALTIME, &now);
   const auto stamp = [now](const fs::path& path, std::chrono::seconds earlier_by = 0s) {
@@ -355,26 +345,13 @@ void note_clean_stop(Disk& disk, const fs::path& state) {
   });
 }
 
-// The mark lies with the records, and goes where they go.
-bool has_unchecked_receipts(const fs::path& state) {
-  const fs::path mark = state / kTransfersFolder / kMark;
-  const Result<std::string> text = read_text_file(mark);
-  return (!text || *text != identity_of(mark)) && times_of(state / kRecordsFolder);
-}
-
 Status check_restored_receipts(const fs::path& state) {
-  const bool is_unchecked = has_unchecked_receipts(state);
+  const bool is_unchecked = times_of(state / kRecordsFolder) && !is_marked_as_original(state);
   if (Status checked = is_unchecked ? check_receipts(state) : Status(); !checked) return checked;
   // For what has just been checked, and so that a copy which precedes all deliveries has a mark.
   TimeMarks marks(state);
   if (is_unchecked || !marks.latest()) marks.pass(std::chrono::system_clock::now());
-  if (!is_unchecked) return {};
-  const fs::path mark = state / kTransfersFolder / kMark;
-  unlink(mark.c_str());
-  // On a full disk, the next start looks again.
-  const Descriptor made(open(mark.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  const std::string identity = identity_of(mark);
-  std::ignore = write(made.get(), identity.data(), identity.size());
+  if (is_unchecked) mark_as_original(state, /*may_replace=*/true);
   return {};
 }
 

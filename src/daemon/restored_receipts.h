@@ -15,9 +15,7 @@ Status check_restored_receipts(const std::filesystem::path& state);
 // moment for a disk that hangs.
 void note_clean_stop(Disk& disk, const std::filesystem::path& state);
 
-// The same for whoever has killed a daemon, unless its receipts have been unchecked since before it
-// started. Both block.
+// The same for whoever has killed a daemon. It blocks.
 void mark_as_stopped(const std::filesystem::path& state);
-bool has_unchecked_receipts(const std::filesystem::path& state);
 
 }  // namespace weft

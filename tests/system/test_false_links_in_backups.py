@@ -9,7 +9,7 @@ from typing import Iterator
 import pytest
 
 from c_api import OK, Failure, Library
-from fabrics import Fabric
+from fabrics import PATIENCE, Fabric, wait_for
 from test_tenants import ALICE, acting_as, file_of, folder, pytestmark  # A fixture, and marks.
 
 OPERATOR = 0
@@ -155,3 +155,21 @@ def test_a_file_that_came_during_the_backup_keeps_no_name_with_other_bytes(recei
     assert not receiver.send(user, "new") and receiver.send(user, "old") and receiver.send(user, "linked")
     assert {path.name: path.read_bytes() for path in home.iterdir()} == {
         "old": bytes_of("old"), "linked": bytes_of("linked"), "by a consumer": bytes_of("linked")}
+
+
+def test_a_whole_file_keeps_its_name_though_the_copy_met_it_on_its_way(receiver: Receiver) -> None:
+    assert receiver.send(OPERATOR, "weights")
+    (source := receiver.folder / "newer").write_bytes(newer := os.urandom(30 << 20))
+    receiver.run("fault", "degrade", "host0-leaf0", "--share", 0.1)
+    sending = receiver.start("send", source, "--as", "weights", "--from", "host0", "--to", "host1", "--timeout", "100s")
+    wait_for(lambda: len({record.stem for record in receiver.state.glob("transfers/records/*.1")}) == 2, "its journal")
+    receiver.run("fault", "kill", "host1")
+    weights = receiver.home(OPERATOR) / "weights"
+    for partial in receiver.state.glob("transfers/partial/*"):  # It has none if this machine has been very slow.
+        partial.write_bytes(newer)
+        link_all_names(weights, receiver.state, partial)
+    receiver.restore()
+    restored = weights.stat().st_ino
+    receiver.run("fault", "heal")
+    assert sending.wait(PATIENCE) == 0
+    assert weights.read_bytes() == newer and weights.stat().st_ino == restored

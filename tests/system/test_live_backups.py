@@ -102,7 +102,7 @@ def test_a_file_on_its_way_replaces_the_copy_of_an_older_one_and_no_other(fabric
 
 
 @pytest.mark.parametrize("twist", ["times come before bytes", "touched and copied on", "touched and given away", "stopped midway",
-                                   "touched after a stop midway", pytest.param("no times", marks=pytest.mark.xfail(reason="a known issue"))])
+                                   "touched after a stop midway", pytest.param("no times", marks=pytest.mark.xfail(reason="a known issue of a copy in pieces", raises=AssertionError))])
 def test_no_times_of_files_make_a_restored_receiver_confirm_a_missed_file(fabric: Fabric, tmp_path: Path, twist: str) -> None:
     state, backup = fabric.directory / "host1/state", tmp_path / "backup"
     send(fabric, "step1", "kept")

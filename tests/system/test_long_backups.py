@@ -8,7 +8,7 @@ from typing import Callable
 import pytest
 
 from fabrics import Fabric, wait_for
-from test_live_backups import copy, send
+from test_live_backups import copy, send, stop_receiver
 
 
 class Backup:
@@ -141,3 +141,44 @@ def test_marks_change_neither_the_time_that_proves_a_stop_nor_what_consumers_lis
     send(fabric, "step2", "second")
     assert state.stat().st_mtime_ns == 1
     assert sorted(os.listdir(state / "received")) == ["first", "second"]
+
+
+def test_a_copy_that_took_half_of_a_record_before_its_receipt_confirms_no_missed_file(fabric: Fabric, tmp_path: Path) -> None:
+    send(fabric, "step1", "kept")
+    backup = Backup(fabric, "cp", tmp_path / "backup")
+    send(fabric, "step2", "missed")
+    fabric.run("fault", "kill", "host1")
+    copy("cp", [entry for entry in backup.listing if entry.name != "received"], backup.folder)
+    for record in backup.state.glob("transfers/records/*"):  # So one file of each was born before the receipt.
+        record.replace(backup.folder / "transfers/records" / record.name)
+    shutil.rmtree(backup.state)
+    backup.folder.rename(backup.state)
+    fabric.run("fault", "heal")
+    assert "new identity" in send(fabric, "step2", "missed", status=1)
+    send(fabric, "step1", "kept")
+
+
+@pytest.mark.parametrize("old_one, stop", [("removed", "its service"), ("emptied", "weft down"), ("moved", "its service")])
+def test_a_daemon_that_stops_after_a_restore_does_not_vouch_for_it(fabric: Fabric, tmp_path: Path, old_one: str, stop: str) -> None:
+    send(fabric, "step1", "kept")
+    backup = Backup(fabric, "cp", tmp_path / "backup")
+    send(fabric, "step2", "missed")
+    copy("cp", [entry for entry in backup.state.iterdir() if entry.name != "received"], backup.folder)
+    if old_one == "removed":
+        shutil.rmtree(backup.state)
+    elif old_one == "moved":
+        backup.state.rename(tmp_path / "old")
+    else:
+        (tmp_path / "old").mkdir()
+        for entry in list(backup.state.iterdir()):
+            entry.rename(tmp_path / "old" / entry.name)
+    copy("cp", list(backup.folder.iterdir()), backup.state)
+    if old_one == "moved":
+        send(fabric, "step3", "into the old one")
+        assert set(os.listdir(backup.state)) == set(os.listdir(backup.folder))
+    if stop == "its service":
+        stop_receiver(fabric)
+    fabric.run("down")
+    fabric.up()
+    assert "new identity" in send(fabric, "step2", "missed", status=1)
+    send(fabric, "step1", "kept")

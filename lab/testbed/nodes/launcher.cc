@@ -79,18 +79,10 @@ void amend(FaultTable& table, Change change) {
   ++table.version;
 }
 
-struct StoppedHost {
-  std::filesystem::path state;
-  bool had_unchecked_receipts = false;
-};
-
 // Does for killed daemons what they do when they are stopped. A disk that hangs is left behind.
-void mark_stopped_hosts(std::vector<StoppedHost> hosts) {
-  for (StoppedHost& stopped : hosts) {
-    std::packaged_task<void()> task([host = std::move(stopped)] {
-      if (host.had_unchecked_receipts && has_unchecked_receipts(host.state)) return;
-      mark_as_stopped(host.state);
-    });
+void mark_stopped_hosts(const std::vector<std::filesystem::path>& states) {
+  for (const std::filesystem::path& state : states) {
+    std::packaged_task<void()> task([state] { mark_as_stopped(state); });
     const std::future<void> done = task.get_future();
     std::thread marking(std::move(task));
     if (done.wait_for(3s) != std::future_status::ready) return marking.detach();
@@ -168,15 +160,13 @@ Launcher::~Launcher() {
   for (auto& [node, child] : children_) {
     if (child.process) child.process->signal(SIGKILL);
   }
-  std::vector<StoppedHost> stopped;
+  std::vector<std::filesystem::path> stopped;
   for (auto& [node, child] : children_) {
-    if (child.process && node.is_host()) {
-      stopped.push_back({cluster_.state_directory(node), child.had_unchecked_receipts});
-    }
+    if (child.process && node.is_host()) stopped.push_back(cluster_.state_directory(node));
     child.process.reset();
     if (tables_ && node.is_host()) unlink(cluster_.client_socket(node.index()).c_str());
   }
-  mark_stopped_hosts(std::move(stopped));
+  mark_stopped_hosts(stopped);
 }
 
 Status Launcher::start_all(const std::vector<NodeId>& except) {
@@ -195,9 +185,6 @@ Status Launcher::start(NodeId node) {
   if (node.is_host() && !cluster_.topology().contains(node)) return {};
   if (Status prepared = prepare_node_directory(cluster_, node); !prepared) return prepared;
   if (Status prepared = prepare_state_directory(cluster_, node); !prepared) return prepared;
-
-  child.had_unchecked_receipts =
-      node.is_host() && has_unchecked_receipts(cluster_.state_directory(node));
 
   std::vector<std::string> arguments = {"node", node.numbered_name(), "--fabric",
                                         cluster_.directory().string()};

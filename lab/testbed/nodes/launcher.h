@@ -104,8 +104,7 @@ class Launcher {
 
  private:
   struct Child {
-    bool had_unchecked_receipts = false;  // When it was started.
-    int slot = 0;                         // Its index in the shared tables.
+    int slot = 0;  // Its index in the shared tables.
     std::optional<ChildProcess> process;
     bool paused = false;
     uint64_t verdicts_taken = 0;

@@ -13,6 +13,7 @@
 #include "core/base/random.h"
 #include "io/disk/file_threads.h"
 #include "io/disk/guarded_rename.h"
+#include "io/disk/original_mark.h"
 #include "io/disk/syncer.h"
 #include "io/disk/tenant_folders.h"
 #include "io/disk/time_marks.h"
@@ -202,7 +203,7 @@ class RealSources final : public Sources {
 class RealDirectory final : public Directory {
  public:
   explicit RealDirectory(const fs::path& directory)
-      : directory_(directory), syncer_(directory), tenants_(directory), marks_(directory) {}
+      : directory_(directory), syncer_(directory), tenants_(directory) {}
 
   Status open_root(const std::function<Status()>& prepare) {
     if (prepare) usable_ = prepare();
@@ -352,7 +353,14 @@ class RealDirectory final : public Directory {
   }
 
   void mark_time(CalendarTime time) {
-    if (usable_) marks_.pass(time);
+    if (!usable_) return;
+    if (!marks_) {
+      // By now a restored copy may have the directory's name.
+      const fs::path opened = fmt::format("/proc/self/fd/{}", root_->get());
+      marks_.emplace(opened);
+      mark_as_original(opened, /*may_replace=*/false);  // For one that started without records.
+    }
+    marks_->pass(time);
   }
 
   const std::shared_ptr<DiskSteps>& steps() const { return syncer_.steps(); }
@@ -427,7 +435,7 @@ class RealDirectory final : public Directory {
   Status usable_;
   Syncer syncer_;
   TenantFolders tenants_;
-  TimeMarks marks_;
+  std::optional<TimeMarks> marks_;  // From the first delivery on.
   GuardedRename guarded_rename_;
 };
 
