@@ -752,6 +752,12 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A tenant that removes a file during a live `tar` is locked out after the restore](live-tar-locks-a-tenant-out.md)
 - [A drain during a handover was refused with "both lead"](handover-is-called-two-leaders.md)
 - [A live `tar` stored a file as a link to other bytes](live-tar-links-a-file-to-other-bytes.md)
+- [After a backup that kept no times, a send was answered "saved" and its file was not there](backup-without-times-confirms-a-missing-file.md)
+- [After a backup that took days, a send was answered "saved" and its file was not there](backup-of-days-confirms-a-missing-file.md)
+- [A live copy that was moved into place confirmed a file that it lacked](moved-copy-confirms-a-missing-file.md)
+- [A daemon that stopped after a restore vouched for the restored copy](stop-vouches-for-a-restored-copy.md)
+- [The first daemon in a live copy took a tenant's whole file from its name](restore-sets-a-whole-file-aside.md)
+- [The first daemon in a live copy undid a rename that had finished](restore-undoes-a-finished-rename.md)
 - [Forwarding made a large call crawl, so that it neither ended nor failed](forwarding-makes-a-call-crawl.md)
 - [One stuck host port got sound spine paths named](stuck-port-blames-sound-spines.md)
 - [A drain took a host's last working port beside stuck ports of two hosts](drain-takes-a-port-beside-stuck-ones.md)

@@ -43,10 +43,6 @@ Now a name whose last two deliveries of one size were within ten minutes is hash
   A copy in pieces with the stop in between, which is then consumed from and copied on, has the same bytes and times, and lacks a file. So the doubt stays.
 - **Needless doubts** (`tests/open_bugs/live_copy_doubts_consumed_files.py`). Take a daemon that saves a file and is killed, a consumer that takes it, and a copy. Then a backup that misses the file, is restored, loses another to a consumer, and is copied on. Both leave the same bytes and times, so one must be answered wrongly, and the doubt is the safe answer.
   It covers all the day's consumed files of that folder, since a folder has only one time.
-- **A copy in pieces that keeps no times,** with a clean stop in between, passes for a stopped daemon's. Copy the directory whole.
-- **A backup that takes over a day** (`days_long_backup_confirms_a_missing_file.py`) can hold the receipt in the archive, whose entries have neither a name nor a time to check.
+- **A copy in pieces that keeps no times** [cannot be checked](backup-without-times-confirms-a-missing-file.md#what-is-left). Copy the directory whole.
 
-## A copy that keeps no times
-
-**Open, after a mend that was undone.** The check was extended to copies such as those of `cp -r`, by the birth of their records. Nothing in such a copy of a running daemon can vouch for a file that was consumed, so all of the last days' were put in doubt.
-The audit brings old disks back in that way, and failed on both seeds: 44 and 10 repeated sends were refused. So such a copy is again not checked, and can confirm a file that it lacks. The case `no times` of `test_no_times_of_files_make_a_restored_receiver_confirm_a_missed_file` is expected to fail.
+Whole copies [that keep no times](backup-without-times-confirms-a-missing-file.md), and backups [that take days](backup-of-days-confirms-a-missing-file.md), have proofs of their own.

@@ -18,11 +18,19 @@ In a second case a tenant's file had the bytes of one that the operator had remo
 
 **Test.** In `test_false_links_in_backups.py`, the four cases of wrong bytes fail without the mend. The outside test of the half file passes, for the operator and for a tenant, once it waits for the daemon to start. In that of the removed files, no wrong one is called saved, and those that have a record leave the tenant's folder.
 
+## A file that came during the backup
+
+At first a link between two finished files kept its name, since `ln -f old new` by a consumer leaves the same archive. But a copy now knows [when it was begun](backup-without-times-confirms-a-missing-file.md), and a false link befalls only a file that came later.
+Whoever made such a link did so after the backup began, and a backup need not hold that. So the name is set aside.
+
+The cost: a consumer's own link over a file that was delivered during the backup, or shortly before one that outlasted its latest marks, moves to `transfers/set-aside` too.
+`test_a_file_that_came_during_the_backup_keeps_no_name_with_other_bytes` fails without the mend, and the first reproducer passes.
+
 ## What is left
 
 `tests/open_bugs/live_tar_links_a_file_to_other_bytes.py` shows the first.
 
-- A link between two finished files keeps its name, since `ln -f old new` by a consumer leaves the same archive. Its delivery is in doubt.
-- So does one in a tenant's folder if the backup missed its record, or the other file's is archived, or the tenant has renamed it. The outside test still meets the first of these; sending the file again then replaces it.
+- A false link keeps its name if the backup has missed its record, or a consumer has renamed it. The archive is then that of a consumer's `ln old new` from before the backup, with the same bytes and names, and those links must stay. Sending the file again replaces it.
+- So does one whose record is only in the archive of a backup that took days. It is in doubt.
 - A wrong file can be read until the daemon has started. A tenant has its access back a moment before the check.
 - By reading, a record can be stored as such a link too. It then counts as damaged.

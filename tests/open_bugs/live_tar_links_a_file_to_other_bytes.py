@@ -2,7 +2,7 @@
 
 tar has two paths, and so remembers every inode. Once it has read one file, a consumer removes that, and a new file gets its inode.
 Here the old inode is kept and filled with the new file's bytes, which tar cannot tell from that, so that any file system will do.
-In the control tar has one path."""
+tar reads the records first, and so has none of the new file. In the control tar has one path."""
 import shutil
 import subprocess
 import time
@@ -20,11 +20,14 @@ def trial(checkout: str, has_two_paths: bool) -> bool:
             assert s.send("host0", "host1", name, data, name[0]).returncode == 0
         (state.parent / "notes").touch()
         tar = subprocess.Popen(["tar", "c", "--sort=name", "-C", state.parent, *["notes"] * has_two_paths, state.name], stdout=subprocess.PIPE)
+        records = set(state.glob("transfers/records/*"))
         head = tar.stdout.read(1 << 19)
         assert s.send("host0", "host1", "c/new", b"new", "new").returncode == 0
         old, new = state / "received/a/old", state / "received/c/new"
         old.write_bytes(new.read_bytes())
         old.rename(new)
+        for record in set(state.glob("transfers/records/*")) - records:  # As in an order in which transfers/ comes first.
+            record.unlink()
         packed = head + tar.stdout.read()
         tar.wait()
         s.stop("host1", gently=False)
@@ -33,9 +36,10 @@ def trial(checkout: str, has_two_paths: bool) -> bool:
         s.start("host1")
         time.sleep(1)
         s.wait_in_sync(4)
+        has_other_bytes = new.exists() and new.read_bytes() != b"new"
         again = s.show("send", s.root + "/source-new", "--from", "host0", "--to", "host1", "--as", "c/new", "--id", "new", on="host0")
         assert again.returncode != 0 or new.read_bytes() == b"new"
-        return new.exists() and new.read_bytes() != b"new"
+        return has_other_bytes
 
 
 verdict(trial)

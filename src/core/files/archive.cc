@@ -146,8 +146,8 @@ Status rewrite_in_archive(Directory& directory, TransferKey key) {
   if (!file) return file.error();
   for (size_t index = 0; index < entries->size(); ++index) {
     const Entry& entry = (*entries)[index];
-    if ((entry.id != filed.id || entry.sender != filed.sender) && !is_date_of(entry, filed))
-      continue;
+    const bool is_its_own = entry.id == filed.id && entry.sender == filed.sender;
+    if (!is_its_own && !is_date_of(entry, filed)) continue;
     Status written = (*file)->write(index * sizeof(Entry), std::as_bytes(std::span(&entry, 1)));
     if (!written) return written;
   }

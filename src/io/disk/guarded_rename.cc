@@ -15,6 +15,7 @@
 
 #include "core/base/random.h"
 #include "core/base/time.h"
+#include "io/disk/original_mark.h"
 #include "io/disk/whole_io.h"
 #include "io/file_version.h"
 
@@ -137,8 +138,9 @@ Result<Directory::Renamed> GuardedRename::run(const FolderEntry& from, uint64_t 
   clear(notes);
   const UnfinishedRename rename{from.path, to.path, fingerprint_of(examine(to.folder, to.name)),
                                 fingerprint_of(checked), time_of(checked->st_mtim).count()};
-  const std::string note = fmt::format("{}\n{}\n{} {} {}", rename.from, rename.to, rename.replaced,
-                                       rename.checked, rename.written_at);
+  const std::string note =
+      fmt::format("{}\n{}\n{} {} {}\n{}", rename.from, rename.to, rename.replaced, rename.checked,
+                  rename.written_at, identity_of(notes));
   // Either can fail, as on a full disk, which must not keep a sound file from its name.
   std::ignore = ::linkat(to.folder, to.name, notes, kKept, 0);
   std::ignore = ::symlinkat(note.c_str(), notes, kNote);
@@ -164,7 +166,12 @@ std::optional<UnfinishedRename> UnfinishedRename::find_in(int notes) {
   UnfinishedRename rename;
   std::getline(note, rename.from);
   std::getline(note, rename.to);
-  if (note >> rename.replaced >> rename.checked >> rename.written_at) return rename;
+  if (note >> rename.replaced >> rename.checked >> rename.written_at) {
+    // In a copy of the folder all inodes and stamps are the copy's, and would condemn a sound file.
+    std::string written_in;
+    if (!std::getline(note >> std::ws, written_in) || written_in == identity_of(notes))
+      return rename;
+  }
   clear(notes);
   return std::nullopt;
 }

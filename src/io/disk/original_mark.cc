@@ -15,21 +15,21 @@ namespace {
 
 constexpr char kMark[] = "transfers/not-a-copy";
 
-std::string identity_of(const Descriptor& file) {
+}  // namespace
+
+std::string identity_of(int file) {
   struct statx facts {};
-  ::statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts);
+  ::statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts);
   const statx_timestamp born =
       (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : statx_timestamp{};
   return fmt::format("{} {}", facts.stx_ino, born.tv_sec * 1'000'000'000 + born.tv_nsec);
 }
 
-}  // namespace
-
 bool is_marked_as_original(const std::filesystem::path& state) {
   const Descriptor mark(::open((state / kMark).c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 64> text{};
   return mark.is_open() && ::read(mark.get(), text.data(), text.size() - 1) > 0 &&
-         identity_of(mark) == text.data();
+         identity_of(mark.get()) == text.data();
 }
 
 void mark_as_original(const std::filesystem::path& state, bool may_replace) {
@@ -37,7 +37,7 @@ void mark_as_original(const std::filesystem::path& state, bool may_replace) {
   if (may_replace) ::unlink(path.c_str());
   const Descriptor mark(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!mark.is_open()) return;
-  const std::string identity = identity_of(mark);
+  const std::string identity = identity_of(mark.get());
   std::ignore = ::write(mark.get(), identity.data(), identity.size());
 }
 

@@ -1,10 +1,14 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 // A file beside a receiver's records that holds its own inode and time of birth, which no copy of
-// it has. So it says that those records were written here, or have been checked. Both calls block.
+// it has. So it says that those records were written here, or have been checked. These calls block.
 namespace weft {
+
+// The inode and time of birth of an open file or folder.
+std::string identity_of(int file);
 
 bool is_marked_as_original(const std::filesystem::path& state);
 

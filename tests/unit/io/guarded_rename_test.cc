@@ -60,5 +60,16 @@ TEST_F(GuardedRenameTest, FailsAndMovesNothingIfAFolderHasTheName) {
   EXPECT_EQ(text_of("partial/file"), "new");
 }
 
+TEST_F(GuardedRenameTest, UndoesNothingForANoteThatCameWithACopy) {
+  fs::create_directories(state_ / "transfers");
+  fs::create_symlink("partial/file\nreceived/name\n1 3 0\n1 1", state_ / "transfers/renaming");
+  fs::rename(state_ / "partial/file", state_ / "received/name");
+  fs::last_write_time(state_ / "received/name", fs::file_time_type::clock::now() - 1h);
+  std::ofstream(state_ / "transfers/replaced") << "old";
+  disk_ = std::move(*open_directory_disk(state_));
+  EXPECT_NE(version_of("received/name"), 0);  // This waits for the start.
+  EXPECT_EQ(text_of("received/name"), "new");
+}
+
 }  // namespace
 }  // namespace weft
