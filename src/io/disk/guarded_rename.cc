@@ -169,8 +169,8 @@ std::optional<UnfinishedRename> UnfinishedRename::find_in(int notes) {
   if (note >> rename.replaced >> rename.checked >> rename.written_at) {
     // In a copy of the folder all inodes and stamps are the copy's, and would condemn a sound file.
     std::string written_in;
-    if (!std::getline(note >> std::ws, written_in) || written_in == identity_of(notes))
-      return rename;
+    std::getline(note >> std::ws, written_in);  // Earlier releases do not say.
+    if (written_in.empty() || written_in == identity_of(notes)) return rename;
   }
   clear(notes);
   return std::nullopt;
