@@ -1,11 +1,13 @@
 """A name means one node or is an error, and a renamed host stays the same host."""
+import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Callable
 
 import pytest
 
-from c_api import failure_of
+from c_api import Library, failure_of
 from halls import SMALL_ROOM, Hall, start
 from test_renumbering import site, weights  # Fixtures.
 
@@ -120,3 +122,21 @@ def test_no_host_takes_a_name_of_one_that_was_renamed(update: Callable[..., subp
     for former in None, "first", "second":
         assert "already" in update(0, third=former, spare=None).stdout
     update(0, first="third", spare=None)
+
+
+@pytest.mark.parametrize("name", ["host3", "store"])
+def test_a_daemon_that_has_just_restarted_gives_a_name_its_own_number(hall: Hall, library: Library, name: str) -> None:
+    cables = ["leaf1:swp9 spine1:swp1", "leaf2:swp9 spine1:swp2"]
+    cables += ["leaf1:swp1 host1:eth1", "leaf1:swp2 host2:eth1", "leaf2:swp1 host3:eth1", "leaf2:swp2 store:eth1"]
+    hall.up("--cabling", hall.write_plan(cables), "--leaves", 2, "--spines", 1, "--hosts-per-leaf", 2)
+    assert hall.numbers("host3") != [3]
+    client = library.connect(hall.socket("host1"))
+    others = [hall.pid("controller"), *(hall.pid(f"host{number}") for number in hall.numbers("host2", "host3", "store"))]
+    try:
+        for other in others:  # Unanswered, the daemon waits before it uses the paths on its disk.
+            os.kill(other, signal.SIGSTOP)
+        hall.run("fault", "kill", "host1", "--for", "20ms")
+        assert [client.find_host(name)] == hall.numbers(name)
+    finally:
+        for other in others:
+            os.kill(other, signal.SIGCONT)

@@ -17,7 +17,7 @@ FileQuery::FileQuery(FileContext& context, const FileRequest& request, Instant n
 }
 
 bool FileQuery::join(const FileRequest& request, Instant now) {
-  if (request.receiver != receiver_ || !exchange_.join(request)) return false;
+  if (!exchange_.join(request)) return false;
   if (!callers_.is_empty()) exchange_.begin_new_session(now);
   callers_.add(request, now);
   exchange_.set_timeout(callers_.shortest_timeout());
@@ -61,7 +61,7 @@ void FileQuery::advance(Instant now) {
   while (const std::optional<Callers::Lapse> lapse = callers_.take_lapse(last_progress_, now)) {
     Error error = explain_timeout(lapse->timeout, now);
     if (callers_.is_empty()) return finish(std::move(error));
-    lapses_.push_back({id_, std::move(error), action_, {}, lapse->caller});
+    lapses_.push_back({id_, std::move(error), action_, {}, lapse->caller, receiver_});
     exchange_.set_timeout(callers_.shortest_timeout());
   }
   if (now < exchange_.next_offer()) return;
@@ -81,7 +81,7 @@ Error FileQuery::explain_timeout(Duration timeout, Instant now) {
 }
 
 void FileQuery::finish(Status status, FileProgress progress) {
-  completion_ = FileCompletion{id_, std::move(status), action_, progress};
+  completion_ = FileCompletion{id_, std::move(status), action_, progress, std::nullopt, receiver_};
 }
 
 }  // namespace weft

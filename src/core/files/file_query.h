@@ -14,7 +14,7 @@ class FileQuery {
  public:
   FileQuery(FileContext& context, const FileRequest& request, Instant now);
 
-  // Returns false unless `request` is for the same receiver.
+  // Returns false if `request` means another host by the same number.
   bool join(const FileRequest& request, Instant now);
   void leave(CallerId caller) { callers_.leave(caller); }
 

@@ -137,6 +137,7 @@ struct FileCompletion {
   FileAction action = FileAction::kSend;
   FileProgress progress;
   std::optional<CallerId> only_for;  // Its time has run out, and other callers go on waiting.
+  std::optional<HostId> asked;       // Of a query or a cancellation: the host that it went to.
 };
 
 // How a send ends whose cancellation did not find it saved. kAborted says that the file will never

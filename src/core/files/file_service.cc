@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "core/files/file_query.h"
 #include "core/files/incoming_file.h"
@@ -107,7 +108,7 @@ Status FileService::send(FileRequest request, Instant now) {
   if (!request.called_at) request.called_at = now;
   if (!request.turn_deadline) request.turn_deadline.emplace(now + request.timeout, request.timeout);
   if (request.action != FileAction::kSend) {
-    const FileQueryKey key{request.id, request.action};
+    const FileQueryKey key{request.id, request.action, request.receiver};
     std::unique_ptr<FileQuery>& query = queries_[key];
     if (!query) query = std::make_unique<FileQuery>(context_, request, now);
     if (!query->join(request, now)) return identity_in_use();
@@ -151,8 +152,11 @@ void FileService::leave(TransferId id, FileAction action, CallerId caller) {
   if (action == FileAction::kSend) {
     loader_.leave(caller);
     if (const auto file = outgoing_.find(id); file != outgoing_.end()) file->second->leave(caller);
-  } else if (const auto query = queries_.find({id, action}); query != queries_.end()) {
-    query->second->leave(caller);
+  } else {
+    const auto end = queries_.upper_bound({id, action, std::numeric_limits<HostId>::max()});
+    for (auto query = queries_.lower_bound({id, action, 0}); query != end; ++query) {
+      query->second->leave(caller);
+    }
   }
 }
 
@@ -310,10 +314,11 @@ Status FileService::check(const FileRequest& request) const {
     return Error{ErrorCode::kInvalid, "the timeout must be more than 0 and at most a year"};
   }
   const bool is_query = request.action != FileAction::kSend;
-  const bool has_room = is_query ? queries_.contains({request.id, request.action}) ||
-                                       has_room_for(request.user, queries_, context_.share_of)
-                                 : request.has_place || outgoing_.contains(request.id) ||
-                                       has_room_for(request.user, outgoing_, context_.share_of);
+  const bool has_room = is_query
+                            ? queries_.contains({request.id, request.action, request.receiver}) ||
+                                  has_room_for(request.user, queries_, context_.share_of)
+                            : request.has_place || outgoing_.contains(request.id) ||
+                                  has_room_for(request.user, outgoing_, context_.share_of);
   if (!has_room) {
     return Error{
         ErrorCode::kUnavailable,
@@ -366,7 +371,7 @@ void FileService::receive_answer(HostId from, const files::Answer& answer, Insta
     if (advance_sender(*file->second, now)) outgoing_.erase(file);
   }
   for (const FileAction action : {FileAction::kQuery, FileAction::kCancel}) {
-    const auto query = queries_.find({answer.id(), action});
+    const auto query = queries_.find({answer.id(), action, from});
     if (query == queries_.end()) continue;
     query->second->receive(from, answer, now);
     if (advance_query(*query->second, now)) queries_.erase(query);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <utility>
 
 #include "core/base/ring.h"
@@ -104,7 +105,8 @@ class FileService {
   }
 
  private:
-  using FileQueryKey = std::pair<TransferId, FileAction>;
+  // An identity may have been used for several receivers.
+  using FileQueryKey = std::tuple<TransferId, FileAction, HostId>;
 
   void follow_loading(Instant now);
   void end_unbegun(const JournalLoader::EndedSend& send, Instant now);

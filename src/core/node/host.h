@@ -174,6 +174,8 @@ class Host : private Reporter {
 
   void install(std::vector<PathSet> by_plane, Instant now);
 
+  // Until it has one, path_set() is blank.
+  bool has_path_set() const { return steering_.front().paths().has_path_set(); }
   const PathSet& path_set(int plane = 0) const { return steering_[plane].paths().path_set(); }
 
   // For Roster::round_trip(), when a group forms.

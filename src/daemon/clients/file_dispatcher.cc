@@ -406,7 +406,8 @@ Status FileDispatcher::follow_proof(Order& order, const Order* earlier, Instant 
 // go on, and hear that for themselves.
 void FileDispatcher::cancel_unbegun(const FileCompletion& cancellation) {
   const auto cancel = [&](auto& order) {
-    if (order.request.id != cancellation.id || !std::exchange(order.is_cancelled, false) ||
+    if (order.request.id != cancellation.id || order.request.receiver != cancellation.asked ||
+        !std::exchange(order.is_cancelled, false) ||
         cancellation.progress.phase == FilePhase::kSaved) {
       return false;
     }
@@ -467,7 +468,9 @@ void FileDispatcher::complete(const FileCompletion& completion) {
   auto [waiter, end] = waiters_.equal_range(completion.id);
   while (waiter != end) {
     const CallerId caller = waiter->second.caller;
+    const HostId receiver = waiter->second.receiver;
     if (waiter->second.action != completion.action ||
+        completion.asked.value_or(receiver) != receiver ||
         completion.only_for.value_or(caller) != caller) {
       ++waiter;
       continue;

@@ -10,6 +10,7 @@
 #include "core/base/text.h"
 #include "core/collective/counts.h"
 #include "core/collective/opening.h"
+#include "core/topology/labels.h"
 #include "io/process.h"
 
 namespace weft::clients {
@@ -507,13 +508,15 @@ Session::Answer Session::answer_to(const Asked<OfferSend>& asked) const {
 Session::Answer Session::answer_to(const Asked<FindHost>& asked) const {
   const Host& host = services_.daemon.host;
   const PathSet& paths = host.path_set();
-  if (const std::optional<HostId> found = paths.host_called(asked.tail)) {
+  // A blank path set reads "host3" as a number, which under a cabling plan may be another host's.
+  const bool knows_names = host.has_path_set() || !has_given_names();
+  if (const auto found = knows_names ? paths.host_called(asked.tail) : std::nullopt) {
     const auto label = paths.labels.find(NodeId::host(*found));
     asked.slot.set_receiver_key(label != paths.labels.end() ? label->second.key() : *found);
     return *found;
   }
   // The library asks again, since a newer path set may have the name.
-  if (paths.leaf_of.empty() || paths.may_be_old) {
+  if (!host.has_path_set() || paths.may_be_old) {
     return host.admissibility() ? Result<int>(-1) : host.admissibility().error();
   }
   return Error{
