@@ -277,7 +277,9 @@ def test_so_is_one_that_is_called_before_its_library_has_noticed_a_restart(fabri
     fabric.run("fault", "kill", "host0")
     fabric.run("fault", "heal")
     asker = reconnect(fabric, library)
+    os.kill(daemon := fabric.pid("host0"), signal.SIGSTOP)  # If it greeted the sender within the call, the file would be saved.
     sender.communicate("\n", PATIENCE)
+    os.kill(daemon, signal.SIGCONT)
     wait_for(lambda: asker.find_file_failure("step9") != OK, "the failure")
 
 
