@@ -766,6 +766,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [`weft up` called a fabric up just before its daemons refused their disks](up-does-not-wait-for-disks.md)
 - [A brief outage in a step's second try failed the step, or cost a sound host its place](restart-at-the-second-timeout.md)
 - [An empty step succeeds where the others are told that their root is lost](empty-step-succeeds-beside-a-lost-root.md)
+- [A refused send fails the rightful one, whose file is saved](refused-send-fails-a-saved-one.md)
 - [A question to a dead host made the same question to a live one fail](question-to-a-dead-host-refuses-another.md)
 - [The test of a send beside an unnoticed restart failed by chance](test-of-an-unnoticed-restart-raced.md)
 - [A daemon that had just restarted refused a member's name, or gave it another host's number](restarted-daemon-refuses-a-members-name.md)
