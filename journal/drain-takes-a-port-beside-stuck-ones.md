@@ -12,10 +12,21 @@
 **Mend.**
 
 1. Each plane has one more reading, in which a path that the order takes away is sound, and every other suspect link is stuck. `weft cabling apply` and `weft status` share it.
-2. `weft drain` waits while a host is checking a silence or has lost a packet in the last second, for up to 3 s before the drain and 3 s after it. `apply` waits before. To wait only for the checks was tried first, and still confirmed one drain of eight. With both, none of 13 was, with calls as rare as one a second.
+2. `weft drain` waits while a host is checking a silence or has lost a packet in the last second, for up to 3 s before the drain and 3 s after it. `apply` waits before. To wait only for the checks was tried first, and still confirmed one drain of eight. With both, none of 13 was.
 
 **Cost.** A drain beside a link that loses packets takes up to 6 s longer. Beside several stuck links, a safe one can be refused, and `--force` overrides that. A fabric without reported paths gets no new refusal. A host's report has a new field, which earlier releases neither send nor read.
 
-**What is left.** Only data finds a stuck queue, so a drain before any has met it is confirmed. So is one whose evidence takes longer than the two waits.
-
 **Test.** `test_no_drain_takes_the_last_port_beside_stuck_ports_of_two_hosts` and `test_a_drain_waits_for_the_check_of_a_port_that_data_has_just_met`, in `tests/system/test_kernel_switches.py`, fail without the mends. `NoOrderTakesWhatStuckPortsHaveLeft` judges random stuck ports and orders by a list of every path.
+
+## What an outside test of the mend found
+
+- Losses within a rack, or on further lanes, caused no wait, and 11 drains of 11 were confirmed. The wait now goes by the host's count of all lost packets. `drain_outruns_a_stuck_port.py CHECKOUT rack` shows that.
+- An interrupted drain took effect after the wait, and so after a later `undrain`. The wait now ends with its command, for `apply` too.
+- A drain that was lifted and given again during the second wait passed for confirmed. Hosts must now confirm it again.
+
+`tests/system/test_drains_that_wait.py` has the last two, and fails without their mends.
+
+## What is left
+
+Only data finds a stuck queue, and a host begins its check after about eight losses. With a short call every 0.3 s those take longer than both waits, and the drain is confirmed (`tests/open_bugs/drain_outruns_a_stuck_port.py`). So is one before any data has met the queue.
+A mend would have hosts probe the remaining paths in the data class before each drain. That was not tried.

@@ -26,6 +26,10 @@ constexpr Duration kLifeOfTurn = 1min;
 
 using Ends = std::pair<HostId, HostId>;
 
+Error command_has_gone() {
+  return {ErrorCode::kRefused, "the command has gone. Nothing was changed"};
+}
+
 Result<Ends> parse_ends(const std::string& from, const std::string& to, const Shape& shape) {
   const Result<HostId> source = parse_host(from, shape);
   const Result<HostId> destination = parse_host(to, shape);
@@ -119,22 +123,22 @@ void OperatorApi::await_reports(const std::vector<NodeId>& nodes) {
 // A host needs a second to tell a stuck queue from a long one. With short calls it begins only
 // after a few losses, which come slowly. The wait has a limit, since a large fabric always has
 // some.
-void OperatorApi::await_checks_of_silences() {
+Result<bool> OperatorApi::await_checks_of_silences(const IsAbandoned& is_abandoned) {
   const Instant limit = clock_now() + kLongestWaitForChecks;
   const auto is_any_under_way = [](const LeaderTerm& term, Instant now) {
-    const auto is_recent = [&](const HostLoss& loss) {
-      return loss.last_rose > now - kLossIsRecentFor;
-    };
     return std::ranges::any_of(term.poller().hosts(), [&](NodeId host) {
       const NodeView& seen = term.telemetry().node(host);
-      return !term.liveness(host).is_silent(now) && (seen.telemetry.is_checking_a_silence() ||
-                                                     std::ranges::any_of(seen.losses, is_recent));
+      return !term.liveness(host).is_silent(now) &&
+             (seen.telemetry.is_checking_a_silence() || seen.lost_at > now - kLossIsRecentFor);
     });
   };
-  while (wait_until(0s, is_any_under_way) && clock_now() < limit) {
+  bool has_waited = false;
+  for (; wait_until(0s, is_any_under_way) && clock_now() < limit; has_waited = true) {
     sleep_until(clock_now() + kBetweenReports);
     refresh();
+    if (is_abandoned && is_abandoned()) return command_has_gone();
   }
+  return has_waited;
 }
 
 json OperatorApi::state() {
@@ -256,7 +260,8 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   // Which paths remain depends on what has failed.
   if (request.drained && !request.force) {
     refresh();
-    await_checks_of_silences();
+    if (auto waited = await_checks_of_silences(request.is_abandoned); !waited)
+      return waited.error();
   }
 
   Order order{.frees_links = request.drained};
@@ -303,7 +308,12 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
 // have shown other drains.
 Status OperatorApi::check_is_unused(const DrainRequest& request, const Order& order, json& view) {
   refresh();
-  await_checks_of_silences();
+  const Result<bool> has_waited = await_checks_of_silences(request.is_abandoned);
+  if (!has_waited) return failure_of_order({ControlStore::kInDoubt, "its check was cut short"});
+  if (*has_waited) {  // It may have been lifted and given again meanwhile.
+    Status held = await_confirmation(order, 0s, request.is_abandoned, view);
+    if (!held || !view["confirmed"]) return held;
+  }
   std::optional<std::string> path;
   Status status = with_term([&](LeaderTerm& term, Instant now) {
     if (const Result<std::vector<Drain>> drains = Drain::parse(request.target, term.shape())) {
@@ -336,7 +346,7 @@ Status OperatorApi::await_hosts(const CablingRequest& request, const Topology& n
     }
     return is_abandoned = request.is_abandoned && request.is_abandoned();
   });
-  if (is_abandoned) return Error{ErrorCode::kRefused, "the command has gone. Nothing was changed"};
+  if (is_abandoned) return command_has_gone();
   return {};
 }
 
@@ -355,7 +365,10 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   }
   const Instant limit = clock_now() + request.timeout;
   await_reports(asked);
-  if (!request.force) await_checks_of_silences();
+  if (!request.force) {
+    if (auto waited = await_checks_of_silences(request.is_abandoned); !waited)
+      return waited.error();
+  }
   if (Status waited = await_hosts(request, cabling->topology, limit); !waited) {
     return waited.error();
   }

@@ -89,7 +89,8 @@ class OperatorApi {
   void refresh() { await_reports(ask_for_reports()); }
   std::vector<NodeId> ask_for_reports();
   void await_reports(const std::vector<NodeId>& nodes);
-  void await_checks_of_silences();  // As of the last reports, which it renews meanwhile.
+  // As of the last reports, which it renews meanwhile. Returns whether there were any.
+  Result<bool> await_checks_of_silences(const IsAbandoned& is_abandoned);
   void refresh_for_status();
   bool is_watching() const;
   Status check_is_unused(const DrainRequest& request, const Order& order, nlohmann::json& view);

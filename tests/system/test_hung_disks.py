@@ -2,6 +2,7 @@
 import os
 import random
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -217,3 +218,18 @@ def test_up_goes_on_beside_a_disk_that_hangs(stopped: Fabric, shim: Path, disks:
     wait_all([each.barrier() for each in library.form(stopped, [0, 3])])
     up.terminate()
     assert "host3 is still opening" in up.communicate(timeout=PATIENCE)[1]
+
+
+def is_listening(path: Path) -> bool:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as probe:
+        return probe.connect_ex(str(path)) == 0
+
+
+def test_a_crash_while_up_waits_for_anothers_disk_ends_no_other_node(stopped: Fabric, shim: Path, disks: Disks, library: Library) -> None:
+    up = stopped.launcher = start_again_beside_a_hung_disk(stopped, shim, disks, "host3")
+    for host in range(4):
+        wait_for(lambda host=host: is_listening(stopped.socket(host)), "its daemon")
+    wait_all([each.barrier() for each in library.form(stopped, [0, 1, 2, 3])])
+    time.sleep(3)  # The launcher sees that they have joined, and waits for 10 s in all.
+    os.kill(stopped.pid("host1"), signal.SIGKILL)
+    assert any(" is up" in line for line in up.stdout)

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <csignal>
 
 namespace weft {
@@ -32,7 +33,8 @@ class Supervisor {
     if (signal != SIGCHLD) return loop_.stop();
     for (const NodeCrash& crash : launcher_.take_crashes()) {
       // One that cannot even start will do no better next time.
-      if (!has_been_up_ && loop_.now() < started_at_ + kTimeToStart) return fail(crash.error);
+      const bool is_starting = !have_joined_ || std::ranges::count(judging_, crash.node) > 0;
+      if (is_starting && loop_.now() < started_at_ + kTimeToStart) return fail(crash.error);
       spdlog::error("{}", crash.error.message);
       restart_later(crash.node);
     }
@@ -51,9 +53,8 @@ class Supervisor {
 
   // A disk that hangs stops no job, so it holds up the start only for a while.
   size_t count_awaited_disks() const {
-    const std::vector<NodeId> nodes = launcher_.judging_disks();
-    if (loop_.now() < started_at_ + kTimeToStart) return nodes.size();
-    for (const NodeId node : nodes) {
+    if (loop_.now() < started_at_ + kTimeToStart) return judging_.size();
+    for (const NodeId node : judging_) {
       fmt::print(stderr, "{} is still opening {}, and may yet refuse it; see {}\n", node.name(),
                  cluster_.state_directory(node).string(), cluster_.log_file(node).string());
     }
@@ -62,10 +63,11 @@ class Supervisor {
 
   void report_progress() {
     size_t waiting = launcher_.not_up(static_cast<int>(cluster_.topology().hosts().size())).size();
+    have_joined_ |= waiting == 0;
+    judging_ = launcher_.judging_disks();
     if (waiting == 0) waiting = count_awaited_disks();
     if (!progress_(waiting, launcher_.nodes().size())) loop_.stop();
-    has_been_up_ = waiting == 0;
-    if (!has_been_up_) progress_timer_.set(loop_.now() + kProgressPeriod);
+    if (waiting > 0) progress_timer_.set(loop_.now() + kProgressPeriod);
   }
 
   void fail(const Error& error) {
@@ -83,7 +85,8 @@ class Supervisor {
   Timer restart_timer_{loop_, [this] { restart(); }};
   std::vector<NodeId> crashed_;
   Instant started_at_;
-  bool has_been_up_ = false;
+  bool have_joined_ = false;
+  std::vector<NodeId> judging_;  // Their disks, at the last look.
   Status outcome_;
 };
 
