@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** That one, in `tests/system/test_send_machine_faults.py`.
+
+**Second reading.** The assertion is the same, and the pause only fixes the order that the test's name states.
