@@ -25,6 +25,10 @@ None gave a wrong answer or a hang. Each that failed is in `tests/open_bugs/fail
 
 Seed 312 of `--lossy`, which is one of CI's, began to fail when longer records moved its course by some microseconds. A link that corrupts 2% is judged gray by chance, is then probed less, and never fails. No mend was tried, and the seed is listed.
 
+## Fresh worlds
+
+At `0417f07f`, 996 of 1,000 kept every limit: 936 of 940 from number 910000, and all 60 with `--planes`. In 910099, 910312 and 910606 a step took 1.31, 1.33 and 1.42. In 910254 a link took 21 ms to be cleared, where 20 are allowed.
+
 ## Reproducers
 
 At `ceebb5f7`, beside a load of about 140, all 133 scripts of the bugs of 0.4.0 passed. So did 113 of the 118 of earlier releases, the ten of PyTorch and the two of upgrades from 0.1.
