@@ -14,3 +14,5 @@ For a copy in pieces, it also takes those that are later than the time of `recei
 If a copy or a consumer sets that folder's time back, the consumed files that were saved since that time are in doubt in the copy. What 0.4.0 and earlier releases saved has no date, and is not checked.
 
 **Test.** `test_a_backup_of_days_confirms_no_file_that_it_missed` in `tests/system/test_long_backups.py`, which replaces the reproducer. That passes too. `test_a_killed_receivers_copy_doubts_nothing_in_its_archive` is its control.
+
+Such a backup can still [forget a delivery](rsync-of-days-forgets-a-delivery.md), so the guide keeps its limit of a day.

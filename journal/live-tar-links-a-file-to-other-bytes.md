@@ -21,9 +21,9 @@ In a second case a tenant's file had the bytes of one that the operator had remo
 ## A file that came during the backup
 
 At first a link between two finished files kept its name, since `ln -f old new` by a consumer leaves the same archive. But a copy now knows [when it was begun](backup-without-times-confirms-a-missing-file.md), and a false link befalls only a file that came later.
-Whoever made such a link did so after the backup began, and a backup need not hold that. So the name is set aside.
+Its name is set aside if it is a link to another name, has the bytes of a delivery to that one, and not those of any to its own. [Anything else may be the file that it replaced](restore-empties-a-linked-name.md).
 
-The cost: a consumer's own link over a file that was delivered during the backup, or shortly before one that outlasted its latest marks, moves to `transfers/set-aside` too.
+The cost: a consumer's own link from one received name to another that gets a file during the backup, or shortly before one that outlasts its latest marks, moves to `transfers/set-aside` too.
 `test_a_file_that_came_during_the_backup_keeps_no_name_with_other_bytes` fails without the mend, and the first reproducer passes.
 
 ## What is left
@@ -32,5 +32,6 @@ The cost: a consumer's own link over a file that was delivered during the backup
 
 - A false link keeps its name if the backup has missed its record, or a consumer has renamed it. The archive is then that of a consumer's `ln old new` from before the backup, with the same bytes and names, and those links must stay. Sending the file again replaces it.
 - So does one whose record is only in the archive of a backup that took days. It is in doubt.
+- So does a link to a file that no record describes under its present name, such as one that is over two days old. It is in doubt.
 - A wrong file can be read until the daemon has started. A tenant has its access back a moment before the check.
 - By reading, a record can be stored as such a link too. It then counts as damaged.

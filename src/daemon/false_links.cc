@@ -180,7 +180,6 @@ Status Repair::check(const LinkedFile& file) {
       is_whole = true;
     } else {
       misled_users.insert(user_of(journal));
-      // Even if a consumer has made this link, it has done so after the copy was begun.
       const CalendarTime saved_at(std::chrono::nanoseconds(journal.saved_at()));
       if (records_.begun_after && saved_at > *records_.begun_after) late_names.insert(name);
       if (Status put = put_in_doubt_(key); !put) return put;
@@ -189,11 +188,15 @@ Status Repair::check(const LinkedFile& file) {
   if (!has_partial_name && misled_users.empty()) return {};
 
   std::set<UserId> rightful_users;
+  bool is_under_own_name = false;
   for (const auto& [key, journal] : records_.journals) {
     if (!describes_it(journal)) continue;
     rightful_users.insert(user_of(journal));
-    is_whole |= std::ranges::count(file.names, received_path(journal.manifest().name())) > 0;
+    const std::string name = received_path(journal.manifest().name());
+    is_under_own_name |= std::ranges::count(file.names, name) > 0;
+    late_names.erase(name);
   }
+  is_whole |= is_under_own_name;
   // Only the daemon gives names in transfers/held, and never to another user's file. But one whose
   // names are all the user's may be an older file of its own, whose record is in the archive.
   const auto is_anothers = [&](UserId user) {
@@ -208,7 +211,8 @@ Status Repair::check(const LinkedFile& file) {
   std::ranges::copy_if(file.names, std::back_inserter(wrong), [&](const std::string& name) {
     if (is_partial(name)) return true;  // To resume it would write into the other names' file.
     if (has_partial_name && !is_whole) return is_final(name) || is_in(name, kHeldFolder);
-    if (late_names.contains(name)) return true;
+    // Unless the file is provably another name's, the copy may only have missed its replacement.
+    if (late_names.contains(name) && is_under_own_name) return true;
     return std::ranges::any_of(misled_users, [&](UserId user) {
       return (is_in(name, folder_of(user)) || is_in(name, links_of(user))) && is_anothers(user);
     });

@@ -23,8 +23,8 @@ struct CopiedRecords {
 using PutInDoubt = std::function<Status(TransferKey)>;
 
 // Moves a file to transfers/set-aside if it is surely a stump, or surely not its tenant's, or was
-// delivered while the copy ran and has other bytes. One that a consumer may have linked before that
-// stays, and only its record is put in doubt. It blocks.
+// delivered while the copy ran and is a link to another name's delivery. Any other may be a
+// consumer's link. It stays, and only its record is put in doubt. It blocks.
 Status undo_false_links(Disk& disk, const std::filesystem::path& state,
                         const CopiedRecords& records, const PutInDoubt& put_in_doubt);
 

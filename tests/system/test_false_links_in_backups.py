@@ -157,6 +157,32 @@ def test_a_file_that_came_during_the_backup_keeps_no_name_with_other_bytes(recei
         "old": bytes_of("old"), "linked": bytes_of("linked"), "by a consumer": bytes_of("linked")}
 
 
+@pytest.mark.parametrize("held", ["recorded", "unrecorded", "edited", "a twin's"])
+def test_a_linked_file_keeps_its_name_if_the_backup_missed_its_replacement(receiver: Receiver, held: str) -> None:
+    assert receiver.send(OPERATOR, "latest")
+    latest, kept = receiver.home(OPERATOR) / "latest", receiver.home(OPERATOR) / "kept"
+    records, source = list(receiver.state.glob("transfers/records/*")), receiver.folder / "next"
+    if held == "a twin's":  # The consumer then stores equal files once.
+        source.write_bytes(bytes_of("latest"))
+        receiver.run("send", source, "--as", "kept", "--from", "host0", "--to", "host1")
+        kept.unlink()
+    os.link(latest, kept)
+    if held == "edited":
+        kept.write_text("a consumer's")
+    before, listed = latest.read_bytes(), set(receiver.state.iterdir())
+    source.write_bytes(bytes_of("next"))
+    send_next = ["send", source, "--as", "latest", "--id", "next", "--from", "host0", "--to", "host1"]
+    receiver.run(*send_next)
+    receiver.run("fault", "kill", "host1")
+    for entry in (set(receiver.state.iterdir()) - listed) | set(records if held == "unrecorded" else []):
+        entry.unlink()
+    link_all_names(latest, receiver.state, kept)
+    receiver.restore()
+    receiver.run("fault", "heal")
+    receiver.run(*send_next, status=1)
+    assert latest.read_bytes() == before and not receiver.set_aside()
+
+
 def test_a_whole_file_keeps_its_name_though_the_copy_met_it_on_its_way(receiver: Receiver) -> None:
     assert receiver.send(OPERATOR, "weights")
     (source := receiver.folder / "newer").write_bytes(newer := os.urandom(30 << 20))

@@ -184,3 +184,15 @@ def test_a_daemon_that_stops_after_a_restore_does_not_vouch_for_it(fabric: Fabri
     fabric.up()
     assert "new identity" in send(fabric, "step2", "missed", status=1)
     send(fabric, "step1", "kept")
+
+
+def test_a_stop_is_marked_though_the_records_were_removed_under_the_daemon(fabric: Fabric, tmp_path: Path) -> None:
+    state = fabric.directory / "host1/state"
+    send(fabric, "step1", "first")
+    (state / "transfers").rename(tmp_path / "removed")
+    deliver_and_consume(fabric, "step2")
+    fabric.run("down")
+    copy("cp", [state.rename(tmp_path / "state")], state.parent)
+    fabric.up()
+    send(fabric, "step2", "queue/step2")
+    assert not fabric.received(1, "queue/step2").exists()

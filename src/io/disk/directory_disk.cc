@@ -35,6 +35,9 @@ using SharedDescriptor = std::shared_ptr<Descriptor>;
 constexpr char kArrivingFolder[] = "transfers/partial/";
 constexpr char kRenameNote[] = "transfers/renaming";
 
+// Holds the mark of an original, which must be made again if this has been removed.
+constexpr char kMarkedFolder[] = "transfers";
+
 constexpr std::chrono::seconds kCoarsestTimes{2};  // That a backup keeps.
 
 FileFacts facts_in(const struct stat& facts) {
@@ -392,6 +395,7 @@ class RealDirectory final : public Directory {
       if (intent == Intent::kMake) {
         if (::mkdirat(entry.at(), part.c_str(), 0777) == 0) {
           note_folder(entry);
+          if (entry.folder_name + part == kMarkedFolder) marks_.reset();
         } else if (errno != EEXIST) {
           return disk_error("make the folder", entry.folder_name + part);
         }
