@@ -737,12 +737,15 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [After a script's own `_reconfigure`, a subgroup broadcast from another root](reconfiguring-leaves-roots-stale.md)
 - [An early `close()` stalled an `ElasticJob` for its whole timeout](early-close-beside-messages.md)
 - [An early `close()` ended the others' last attempt, and nothing told the script](early-close-cuts-an-attempt-short.md)
+- [An early `close()` stalled those who waited with a long limit, or through another thread](early-close-misses-some-waits.md)
 - [An `ElasticJob` committed a step with no gradients](kept-step-has-no-gradients.md)
 - [After a job's first `_reconfigure`, a subgroup broadcast from another root](first-reconfigure-keeps-old-roots.md)
 - [The ranks of an `ElasticJob` got different weights if they changed while gradients were accumulated](new-wrapper-forgets-used-parameters.md)
+- [After an evaluation, a change of ranks rounded an `ElasticJob`'s summed gradients](evaluation-makes-a-loss-change-gradients.md)
 - [An `ElasticJob`'s old wrappers left hooks and buffers behind](old-wrappers-hooks-stay.md)
 - [A death ended an `ElasticJob` whose next attempt ran in inference mode](loss-in-inference-mode.md)
 - [A death stalled an `ElasticJob` that waited for a subgroup's message of the attempt before](wait-for-an-earlier-attempts-message.md)
+- [A death ended an `ElasticJob` whose attempts polled an older receive in a subgroup](polled-receive-ends-an-elastic-job.md)
 - [A shrunk subgroup, and one of Gloo's, broadcast from another root](subgroups-table-names-another-root.md)
 - [In PyTorch, a second `irecv` never meets its send while the first is put off](second-irecv-waits-for-a-put-off-one.md)
 - [A failed attempt's functional call fails the next attempt, and ends the job](failed-functional-call-fails-the-next.md)

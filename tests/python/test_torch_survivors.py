@@ -89,8 +89,6 @@ def test_the_ranks_of_an_elastic_job_keep_equal_states(fabric: Fabric, tmp_path:
     ("close_among_messages_of_a_subgroup", [0, 1, 2, 3], [0, 1, 2, 3]),
     pytest.param("renumbering_beside_a_save", [0, 1, 2, 3], [0, 1, 2, 3], marks=pytest.mark.xfail(reason="a known issue")),
     ("death_before_a_subgroups_first_call", [0, 1, 2, 3], [0, 1, 2, 3]),
-    ("wait_for_a_message_of_the_last_attempt", [0, 1, 2], [0, 1, 2]),
-    pytest.param("wait_for_a_future_of_the_last_attempt", [0, 1, 2], [0, 1, 2], marks=pytest.mark.xfail(reason="a known issue")),
     ("death_beside_a_background_thread", [0, 1, 2, 3], [0, 1, 2, 3]),
     ("new_subgroups_after_a_commit", [0, 0, 1, 2, 3], [0, 1, 2, 3, 4]),
     ("death_as_subgroups_are_formed", [0, 1, 2, 2, 3], [0, 1, 2, 3, 4]),
@@ -112,9 +110,20 @@ def test_an_elastic_job_with_lasting_gradients(
 
 
 @pytest.mark.parametrize("case", ["delayed_sums_and_a_death", "delayed_sums_and_a_newcomer", "python_reducer_and_a_newcomer",
-                                  "death_in_inference_mode"])
+                                  "death_in_inference_mode", "death_after_an_evaluation"])
 def test_an_elastic_job_changes_its_wrapper(fabric: Fabric, tmp_path: Path, case: str) -> None:
     job = Job(fabric, tmp_path / "job").start_ranks([0, 1, 2], HERE / "ranks/elastic_wrappers.py", case, tmp_path)
+    assert_success(job, [0, 1, 2])
+
+
+@pytest.mark.parametrize("case", [
+    "wait_for_a_message_of_the_last_attempt",
+    pytest.param("wait_for_a_future_of_the_last_attempt", marks=pytest.mark.xfail(reason="a known issue")),
+    pytest.param("poll_for_a_message_of_the_last_attempt", marks=pytest.mark.xfail(reason="a known issue")),
+    "death_beside_a_receive_that_was_posted_ahead",
+])
+def test_an_elastic_job_with_lasting_messages(fabric: Fabric, tmp_path: Path, case: str) -> None:
+    job = Job(fabric, tmp_path / "job").start_ranks([0, 1, 2], HERE / "ranks/elastic_messages.py", case, tmp_path)
     assert_success(job, [0, 1, 2])
 
 

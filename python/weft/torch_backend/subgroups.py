@@ -11,6 +11,7 @@ abort, and would then meet its peers' next checkpoint.
 import collections
 import contextlib
 import threading
+import weakref
 from typing import Any, Iterable, Iterator, NamedTuple, Sequence
 
 import torch.distributed as dist
@@ -38,6 +39,7 @@ class Subgroups:
         self._parent = 0
         self._labels: dict[dist.ProcessGroup, _Label | None] = {}  # None once a rank of it is lost.
         self._in_use: set[dist.ProcessGroup] = set()  # By this step. All ranks form these again after a vote.
+        self._of_last_step: weakref.WeakSet[dist.ProcessGroup] = weakref.WeakSet()
         self._lock = threading.Lock()
         self._is_watching = False
         self._has_left = threading.Event()
@@ -63,6 +65,7 @@ class Subgroups:
                     try:
                         self._world.raise_if_failed()
                     except Error:
+                        self._in_use.update(called)  # A wait is noted only while it lasts.
                         _abort_unless_idle(called.values())
 
     def raise_if_failed(self) -> None:
@@ -72,11 +75,12 @@ class Subgroups:
                 backend.raise_if_failed()
 
     def list_waits(self) -> list[Wait]:
-        """In the default group, and in those on which the block has called."""
+        """In the default group, in those on which the block has called, and in new ones, which a closer cannot have shut."""
         waits = []
         world: Any = dist.group.WORLD
-        for group, backend in [(world, self._world), *_called_groups().items()]:
-            names = {rank: name for name, rank in dist.distributed_c10d._world.pg_group_ranks[group].items()}
+        new = {group: backend for group, backend in subgroups() if group not in self._of_last_step}
+        for group, backend in ({world: self._world} | new | _called_groups()).items():
+            names = {rank: name for name, rank in dist.distributed_c10d._world.pg_group_ranks.get(group, {}).items()}
             for serial, is_message, peer in backend.list_awaited_calls():
                 is_named = is_message and peer in names
                 ranks = [names[peer]] if is_named else list(names.values())
@@ -84,6 +88,7 @@ class Subgroups:
         return waits
 
     def end_step(self) -> None:
+        self._of_last_step = weakref.WeakSet(group for group, _ in subgroups())
         if not self.need_forming:
             self._in_use.clear()
 

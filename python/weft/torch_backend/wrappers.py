@@ -38,7 +38,17 @@ def average_local_gradients(parallel: DistributedDataParallel, model: torch.nn.M
     may_any_be_local, *kinds = facts.tolist()
     for index, (parameter, own, kind) in enumerate(zip(model.parameters(), gradients, kinds)):
         if may_any_be_local and kind == dense and parameter in wrapped:
-            own = torch.zeros_like(parameter, dtype=parameter.grad_dtype) if own is None else own.detach()
-            dist.all_reduce(mean := own.to(parameter.device) / group.size(), group=group)
-            means[index] = mean
+            if own is None:
+                means[index] = own = torch.zeros_like(parameter, dtype=parameter.grad_dtype)
+            if _differs(own := own.detach().to(parameter.device), group):  # To average equal ones would round them.
+                dist.all_reduce(mean := own / group.size(), group=group)
+                means[index] = mean
     return means
+
+
+def _differs(tensor: torch.Tensor, group: dist.ProcessGroup) -> bool:
+    """Between any two ranks, in any bit."""
+    own = tensor.clone(memory_format=torch.contiguous_format).reshape(-1).view(torch.uint8)
+    dist.broadcast(firsts := own.clone(), group=group, group_src=0)
+    dist.all_reduce(differs := torch.tensor(int(not own.equal(firsts)), device=tensor.device), dist.ReduceOp.MAX, group)
+    return bool(differs)

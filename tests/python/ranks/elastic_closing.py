@@ -3,6 +3,8 @@ import os
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from typing import Callable
 
 import pytest
@@ -103,6 +105,23 @@ def receive_in_a_chain(me: int) -> None:
 
 def chain_of_receives() -> None:
     step_that_needs_the_closer(receive_in_a_chain, *start())
+
+
+def chain_of_receives_with_a_long_limit() -> None:
+    step_that_needs_the_closer(lambda me: dist.irecv(torch.ones(1), me + 1).wait(timedelta(days=1)), *start())
+
+
+def new_subgroup_of_another_thread() -> None:
+    step_that_needs_the_closer(lambda _: ThreadPoolExecutor().submit(dist.barrier, dist.new_group()).result(), *start())
+
+
+def closer_that_has_made_an_attempt_of_its_own() -> None:
+    job, me = start()
+    if me == LAST:
+        with job.attempt():
+            pass
+    signal.alarm(SECONDS_OF_SILENCE // 2)
+    step_that_needs_the_closer(receive_in_a_chain, job, me)
 
 
 def chain_of_sends() -> None:

@@ -3,7 +3,6 @@ import contextlib
 import functools
 import mmap
 import os
-import signal
 import sys
 import threading
 import time
@@ -377,28 +376,6 @@ def death_before_a_subgroups_first_call() -> None:
         job.commit()
     assert dist.get_world_size() == 3
     job.close()
-
-
-def wait_for_a_message_of_the_last_attempt(by_future: bool = False) -> None:
-    """Its receiver learns of the death first, and votes."""
-    job = ElasticJob(STORE, SIZE, Sum())
-    me, pair = dist.get_rank(), dist.new_group([0, 1])
-    with job.attempt():
-        sent = dist.isend(torch.ones(1), 1, pair) if me == 0 else None
-        sent = sent.get_future() if sent and by_future else sent
-    assert job.commit()
-    meet("committed", range(SIZE))
-    signal.alarm(by_future * SECONDS_OF_SILENCE // 2)
-    if me == 2:
-        os._exit(0)
-    with job.attempt():
-        sent.wait() if sent else dist.barrier()
-    assert not job.commit() and step_with_a_death(job)
-    job.close()
-
-
-def wait_for_a_future_of_the_last_attempt() -> None:
-    wait_for_a_message_of_the_last_attempt(by_future=True)
 
 
 def death_beside_a_background_thread() -> None:

@@ -1,4 +1,5 @@
 """Elastic jobs that make a new wrapper in unusual settings. The arguments are as for new_ranks.py."""
+import functools
 import os
 import sys
 
@@ -58,6 +59,23 @@ def death_in_inference_mode() -> None:
             dist.barrier()
         job.commit()
     assert step_with_a_death(job) and model.terms[0].grad.item() > 1.9
+    job.close()
+
+
+def death_after_an_evaluation() -> None:
+    """The gradients have been summed, and must not change. Half of the smallest number is zero."""
+    wrap = functools.partial(DistributedDataParallel, init_sync=False, find_unused_parameters=True)
+    job = ElasticJob(STORE, SIZE, model := Sum(), wrap=wrap)
+    summed = torch.tensor([2.0**-149, 0.1, torch.nan])
+    for term, gradient in zip(model.terms, summed):
+        term.grad = gradient.clone()
+    while job.step < 3:
+        if job.step == 1 and ME == SIZE - 1:
+            os._exit(0)
+        with job.attempt() as parallel, torch.no_grad():
+            parallel(3)
+        job.commit()
+    assert torch.stack([each.grad for each in model.terms]).view(torch.int32).equal(summed.view(torch.int32))
     job.close()
 
 

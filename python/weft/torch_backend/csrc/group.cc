@@ -123,6 +123,12 @@ std::shared_ptr<Group::Handles> create(const Connection& connection, const weft_
   return interruptibly(join, longer > timeout ? timeout : Seconds::max());
 }
 
+// Those of this thread.
+bool are_calls_noted() {
+  const NotedCalls& noted = of_this_process<NotedCalls>();
+  return noted.period != 0 && works_for(noted.thread);
+}
+
 // For a wait inside a call, which cannot go on if the task fails.
 bool advance_in_call(Task& task) {
   task.hold_timeout(false);
@@ -288,12 +294,17 @@ void Group::begin_noting_calls() {
 }
 
 bool Group::has_noted_call() const {
-  return called_in_period_ == of_this_process<NotedCalls>().period;
+  return noted_waits_ > 0 || called_in_period_ == of_this_process<NotedCalls>().period;
+}
+
+bool Group::begin_wait() {
+  const bool is_noted = are_calls_noted();
+  if (is_noted) ++noted_waits_;
+  return is_noted;
 }
 
 void Group::note_call() {
-  const NotedCalls& noted = of_this_process<NotedCalls>();
-  if (noted.period != 0 && works_for(noted.thread)) called_in_period_ = noted.period.load();
+  if (are_calls_noted()) called_in_period_ = of_this_process<NotedCalls>().period.load();
 }
 
 void Group::wait_before_call(const std::function<void()>& wait) {
@@ -386,7 +397,9 @@ bool Group::is_idle() {
 
 Tasks Group::awaited() {
   Tasks tasks = unfinished();
-  std::erase_if(tasks, [](const auto& task) { return !task->is_timed() || task->advance({}); });
+  std::erase_if(tasks, [](const auto& task) {
+    return !(task->is_timed() || task->has_waiter()) || task->advance({});
+  });
   return tasks;
 }
 

@@ -47,11 +47,14 @@ class Group : public std::enable_shared_from_this<Group> {
   static void begin_recording();
   static void end_recording(bool awaits);
 
-  // Whether, since the first, a call has been made or asked after here by its thread, by autograd
-  // or by a callback.
+  // Whether, since the first, a call has been made here by its thread, by autograd or by a
+  // callback. So it has if they have learnt of an older one's failure, and while they wait for one.
   static void begin_noting_calls();
   void note_call();
   bool has_noted_call() const;
+  // Tells whether the wait is noted.
+  bool begin_wait();
+  void end_noted_wait() { --noted_waits_; }
 
   // Aborts the group if `wait` throws. The other ranks have started their part of the call, which
   // would meet this rank's next one instead.
@@ -110,6 +113,7 @@ class Group : public std::enable_shared_from_this<Group> {
   const Seconds unreachable_timeout_;
   std::atomic<Seconds> timeout_;
   std::atomic<uint64_t> called_in_period_ = UINT64_MAX;
+  std::atomic<int> noted_waits_ = 0;
 
   std::recursive_mutex mutex_;  // Taken before any task's.
   std::shared_ptr<Handles> handles_;

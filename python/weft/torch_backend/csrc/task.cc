@@ -1,5 +1,7 @@
 #include "task.h"
 
+#include <c10/util/ScopeExit.h>
+
 #include <utility>
 
 #include "group.h"
@@ -74,6 +76,13 @@ Error Task::explain(const Error& failure) const {
 }
 
 void Task::await(Seconds limit) {
+  const bool is_noted = group_->begin_wait();
+  ++waiters_;
+  const auto end = c10::make_scope_exit([&] {
+    --waiters_;
+    if (failure()) group_->note_call();
+    if (is_noted) group_->end_noted_wait();
+  });
   if (has_ended_) return throw_if_failed();
   group_->require_own_process();
   const bool is_limited = limit > Seconds();

@@ -65,6 +65,7 @@ class Task : public std::enable_shared_from_this<Task> {
 
   bool is_launched() const { return peer_ != kAnyRank; }
   bool is_timed();
+  bool has_waiter() const { return waiters_ > 0; }
   // For one that is not launched: the library times the others.
   bool is_overdue(Instant last_progress);
   bool writes(const Buffers& memory) const { return overlap(outputs_, memory); }
@@ -93,6 +94,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::atomic<bool> has_outlasted_wait_ = false;
   std::atomic<std::thread::id> due_waiter_;
   std::atomic<bool> has_had_limit_ = false;
+  std::atomic<int> waiters_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -27,7 +27,6 @@ void Work::follow(std::shared_ptr<Task> task, Storages used) {
 
 bool Work::wait(std::chrono::milliseconds timeout) {
   const auto pause = c10::make_scope_exit(pause_if_exiting);
-  task_->group().note_call();
   interpreter::without_gil([&] { task_->await(timeout); });
   if (event_) event_->end();
   synchronize();
@@ -36,12 +35,12 @@ bool Work::wait(std::chrono::milliseconds timeout) {
 
 bool Work::poll() const {
   pause_if_exiting();
-  task_->group().note_call();
   if (!task_->has_ended()) {
     task_->group().require_own_process();
     task_->hold_timeout(false);
     if (!task_->advance({})) return false;
   }
+  if (task_->failure()) task_->group().note_call();
   if (event_) event_->end();
   return true;
 }
