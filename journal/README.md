@@ -763,6 +763,7 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [The first daemon in a live copy undid a rename that had finished](restore-undoes-a-finished-rename.md)
 - [The first daemon in a live copy emptied a name whose file a consumer had linked](restore-empties-a-linked-name.md)
 - [A clean stop was not marked after the records were removed under the daemon](stop-is-not-marked-after-a-removal.md)
+- [After a power cut, a state directory passed for a live copy](power-cut-makes-an-original-a-copy.md)
 - [After an `rsync` of over a day, a file is delivered twice](rsync-of-days-forgets-a-delivery.md)
 - [The first start in a copy times sends out](first-start-in-a-copy-times-sends-out.md)
 - [Forwarding made a large call crawl, so that it neither ended nor failed](forwarding-makes-a-call-crawl.md)

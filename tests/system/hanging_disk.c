@@ -6,7 +6,7 @@
 //                   that serves packets, is noted in `packet-thread`.
 //   hung            While it exists, calls on paths that begin with its text do not return. Each is
 //                   noted in `waiting`.
-//   syncing         While it exists, each fsync is noted in `synced`.
+//   syncing         While it exists, each sync is noted in `synced`.
 //   controllers     While it exists, controllers count as daemons too.
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -78,7 +78,7 @@ static void intercept(const char* call, int descriptor, const char* name) {
     if (gettid() == getpid() && read_control("watching", ignored)) {
       note("packet-thread", call, path);
     }
-    if (strcmp(call, "fsync") == 0 && read_control("syncing", ignored)) note("synced", call, path);
+    if (strstr(call, "sync") && read_control("syncing", ignored)) note("synced", call, path);
     if (is_hung(path)) note("waiting", call, path);
     while (is_hung(path)) usleep(10000);
   }

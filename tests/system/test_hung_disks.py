@@ -6,6 +6,7 @@ import socket
 import subprocess
 import time
 from pathlib import Path
+from typing import Callable
 
 import pytest
 
@@ -233,3 +234,13 @@ def test_a_crash_while_up_waits_for_anothers_disk_ends_no_other_node(stopped: Fa
     time.sleep(3)  # The launcher sees that they have joined, and waits for 10 s in all.
     os.kill(stopped.pid("host1"), signal.SIGKILL)
     assert any(" is up" in line for line in up.stdout)
+
+
+def test_the_mark_of_an_original_is_synced_with_its_first_receipt(make_fabric: Callable[..., Fabric], disks: Disks) -> None:
+    """Without it, a power cut makes the state directory look like a live copy."""
+    fabric = make_fabric()
+    for control in "synced", "syncing":
+        (disks.folder / control).touch()
+    fabric.run("send", __file__, "--from", "host0", "--to", "host3")
+    transfers, synced = (fabric.directory / "host3/state/transfers").resolve(), disks.lines("synced")
+    assert f"fdatasync {transfers}" in synced[synced.index(f"fdatasync {transfers}/not-a-copy"):]

@@ -362,6 +362,7 @@ class RealDirectory final : public Directory {
       const fs::path opened = fmt::format("/proc/self/fd/{}", root_->get());
       marks_.emplace(opened);
       mark_as_original(opened, /*may_replace=*/false);  // For one that started without records.
+      note_original_mark();
     }
     marks_->pass(time);
   }
@@ -430,6 +431,17 @@ class RealDirectory final : public Directory {
     note_folder(*notes);
     rename->settle({source->at(), source->name.c_str()}, {target->at(), target->name.c_str()},
                    notes->at());
+  }
+
+  // Receipts that outlast it in a power cut would pass for those of a live copy.
+  void note_original_mark() {
+    const Result<Entry> entry = find(kOriginalMark, Intent::kLook);
+    if (!entry || !entry->folder) return;
+    const Result<SharedDescriptor> mark =
+        open_regular_file(entry->at(), entry->name, O_NOFOLLOW, kOriginalMark);
+    if (!mark) return;
+    syncer_.note_file(*mark);
+    note_folder(*entry);
   }
 
   void note_folder(const Entry& entry) { syncer_.note_folder(entry.folder); }

@@ -11,11 +11,6 @@
 #include "io/descriptor.h"
 
 namespace weft {
-namespace {
-
-constexpr char kMark[] = "transfers/not-a-copy";
-
-}  // namespace
 
 std::string identity_of(int file) {
   struct statx facts {};
@@ -26,14 +21,14 @@ std::string identity_of(int file) {
 }
 
 bool is_marked_as_original(const std::filesystem::path& state) {
-  const Descriptor mark(::open((state / kMark).c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor mark(::open((state / kOriginalMark).c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 64> text{};
   return mark.is_open() && ::read(mark.get(), text.data(), text.size() - 1) > 0 &&
          identity_of(mark.get()) == text.data();
 }
 
 void mark_as_original(const std::filesystem::path& state, bool may_replace) {
-  const std::filesystem::path path = state / kMark;
+  const std::filesystem::path path = state / kOriginalMark;
   if (may_replace) ::unlink(path.c_str());
   const Descriptor mark(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!mark.is_open()) return;

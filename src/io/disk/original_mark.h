@@ -7,6 +7,8 @@
 // it has. So it says that those records were written here, or have been checked. These calls block.
 namespace weft {
 
+inline constexpr char kOriginalMark[] = "transfers/not-a-copy";
+
 // The inode and time of birth of an open file or folder.
 std::string identity_of(int file);
 
