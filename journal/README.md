@@ -773,6 +773,9 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A stuck link that was drained and repaired stayed named, and blocked the next drain](repaired-path-stays-named.md)
 - [`weft up` called a fabric up just before its daemons refused their disks](up-does-not-wait-for-disks.md)
 - [A brief outage in a step's second try failed the step, or cost a sound host its place](restart-at-the-second-timeout.md)
+- [`shrink` left a sound host out for being late many calls before](old-suspect-is-left-out.md)
+- [A stuck host whose cable also flapped slowly was kept, and the step failed](flapping-stuck-host-fails-the-step.md)
+- [A step succeeded on the stale output of a call that had failed](step-reads-a-failed-output.md)
 - [An empty step succeeds where the others are told that their root is lost](empty-step-succeeds-beside-a-lost-root.md)
 - [A refused send fails the rightful one, whose file is saved](refused-send-fails-a-saved-one.md)
 - [A question to a dead host made the same question to a live one fail](question-to-a-dead-host-refuses-another.md)

@@ -496,7 +496,8 @@ typedef enum weft_fate {
  * the same step. The price is one barrier, and a copy of each output that overlaps an input or is a
  * broadcast's. Every call reads its input as it was before the step, and meets only a call of a
  * step. No two may have outputs that overlap. The step ends only when earlier calls of the group no
- * longer need what it overwrites.
+ * longer need what it overwrites. If one that writes its input fails, the step fails on every rank,
+ * here with WEFT_ABORTED, and the group can make another.
  *
  * After WEFT_TIMED_OUT or WEFT_UNAVAILABLE the step may yet count, so the next call must be the
  * same step, with the same inputs and roots. If it has counted, any other gets WEFT_INVALID.

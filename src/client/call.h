@@ -23,6 +23,7 @@ struct Call {
   std::string type_name;
   std::optional<Duration> timeout;  // In place of the group's.
   bool is_awaited = false;          // Its caller waits for it next.
+  bool is_own = false;              // The library waits for it, and not the application.
 };
 
 // Too large a value of one of the C API's enumerations must stay wrong when it is narrowed.

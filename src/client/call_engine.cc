@@ -415,6 +415,7 @@ void CallEngine::publish(Operation& call, Status outcome) {
   for (Notification& each : call.notifications) each.outcome = outcome;
   call.outcome = std::move(outcome);
   call.stage = kEnded;
+  if (call.outcome && call.step_behind != nullptr) --*call.step_behind;
   drop_copy(call);
   wake_those_behind(call);
   queues_.remove(call);

@@ -398,6 +398,9 @@ Status Client::release(Operation& operation, Outcome outcome) {
   const std::lock_guard lock(mutex_);
   Status status =
       operation.sequence ? std::move(operation.outcome) : requests_.outcome_of(operation);
+  if (operation.sequence && !status && !operation.call.is_own) {
+    operation.membership->has_told_of_failure = true;
+  }
   if (!operation.sequence) {
     requests_.settle(operation);
     if (outcome == Outcome::kSeen || !failure_of_send(operation)) note_failure_seen(operation);

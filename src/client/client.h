@@ -108,6 +108,7 @@ class Client final : private CallEngine::Driver {
   void set_standing_call(Membership& membership, std::optional<uint64_t> held);  // It never falls.
   bool has_started_a_collective(const Membership& membership);
   bool has_requests(const Membership& membership);  // That have not been released.
+  WritersOwed watch_writers_of(const BufferIndex& inputs, const Membership& membership);
   void copy_settings(const Membership& from, Membership& to);
   // Until none of the group's calls has yet to read or write any of these bytes.
   void await_users_of(const Buffers& buffers, const Membership& membership);

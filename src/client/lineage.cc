@@ -26,6 +26,7 @@ Duration timeout_for_admitting(Duration timeout) {
 Status pass_barrier(Client& client, const std::shared_ptr<Membership>& membership,
                     const char* label, std::optional<Sequence>* sequence) {
   Result<Call> call = make_call(weft_call{.kind = WEFT_BARRIER, .label = label}, {}, *membership);
+  call->is_own = true;
   const Result<Operation*> barrier = client.start(membership, std::move(*call));
   if (!barrier) return barrier.error();
   client.wait(**barrier, kNever);

@@ -58,6 +58,7 @@ struct Membership {
   Weight weight = kDefaultWeight;
   Successes succeeded;
   std::optional<Error> failure;
+  bool has_told_of_failure = false;  // A call or its start has given the application an error.
   bool fails_alone = false;  // It has left with only receives unfinished, so its group goes on.
   Unsaved unsaved;
   uint64_t first_failed_collective = UINT64_MAX;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <memory>
@@ -21,6 +22,9 @@ struct Notification {
   std::function<void(const Status&)> tell;
   Status outcome;
 };
+
+// How many of the earlier calls that write a step's inputs have not succeeded.
+using WritersOwed = std::shared_ptr<std::atomic<size_t>>;
 
 // A request that the application has not released: a call, which is a collective or a message, or
 // else a join, a question or a file. Only a call has any stage but kSubmitted.
@@ -88,6 +92,7 @@ struct Operation {
   int waiters = 0;
   bool expects_caller = false;  // One of the waiters is its caller, who has yet to wait.
   std::list<Notification> notifications;
+  WritersOwed step_behind;  // Of a step that reads its output.
   Status outcome;  // Once it is an error, the call copies nothing more, but to restore its input.
 
   // For a send of a file.

@@ -25,7 +25,10 @@ bool ends_soon(const Operation& operation, Duration patience) {
 
 Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, Call call) {
   const std::lock_guard lock(mutex_);
-  if (membership->failure) return *membership->failure;
+  if (membership->failure) {
+    membership->has_told_of_failure |= !call.is_own;
+    return *membership->failure;
+  }
   if (is_exiting_) return Error{ErrorCode::kInvalid, "the client has been closed"};
   watch_more_often(call.timeout.value_or(membership->timeout));
   note_in_searches(*membership, call);

@@ -58,7 +58,7 @@ class Step {
       // Ranks that have passed the barrier know of no vote. So all move on in their next call.
       return let_stand(*membership);
     }
-    calls_.await_earlier_calls();
+    if (Status written = calls_.await_earlier_calls(); roots_) roots_ = std::move(written);
     if (Status moved = change_.move_on(*decided); !moved) return moved.error();
     const std::shared_ptr<Membership> successor = group_.latest();
     client_.set_standing_call(*successor, successor->steps);
@@ -140,7 +140,7 @@ class Step {
   Client& client_;
   Lineage::Change& change_;
   StepCalls calls_;
-  Status roots_;  // An error once one is lost.
+  Status roots_;  // An error once one is lost, or an input is.
 };
 
 }  // namespace

@@ -12,7 +12,10 @@ namespace weft::clients {
 
 StepCalls::StepCalls(Client& client, std::shared_ptr<Membership> first, std::vector<Call> calls)
     : client_(client), first_(std::move(first)), calls_(std::move(calls)) {
-  for (const Call& call : calls_) first_roots_.push_back(call.collective.root);
+  for (Call& call : calls_) {
+    call.is_own = true;
+    first_roots_.push_back(call.collective.root);
+  }
 }
 
 StepCalls::~StepCalls() {
@@ -25,6 +28,7 @@ Status StepCalls::keep_outputs_aside() {
   for (const Call& call : calls_) inputs.add(call.inputs, place++);
   // Their inputs too must outlast a step that fails.
   const bool has_earlier_calls = client_.has_requests(*first_);
+  if (has_earlier_calls) writers_owed_ = client_.watch_writers_of(inputs, *first_);
   asides_.reserve(calls_.size());
   for (Call& call : calls_) {
     // What a rank has in a broadcast's buffer is its input, should it be the next root.
@@ -79,11 +83,15 @@ Status StepCalls::run_in(const std::shared_ptr<Membership>& membership) {
   return status;
 }
 
-void StepCalls::await_earlier_calls() {
+Status StepCalls::await_earlier_calls() {
   for (const Call& call : calls_) {
     client_.await_users_of(call.inputs, *first_);
     client_.await_users_of(call.outputs, *first_);
   }
+  if (writers_owed_ == nullptr || *writers_owed_ == 0) return {};
+  return Error{ErrorCode::kAborted,
+               "an earlier call that was to write an input of this step has failed: wait for it, "
+               "and make the step again with inputs that are whole"};
 }
 
 std::optional<uint64_t> StepCalls::digest() const {

@@ -33,7 +33,8 @@ class StepCalls {
   Status run_in(const std::shared_ptr<Membership>& membership);
 
   // Only calls of one group take effect in their order, so this comes before a run in another.
-  void await_earlier_calls();
+  // Fails if one of them has left an input unwritten.
+  Status await_earlier_calls();
 
   std::optional<StepResults> copy_results() const noexcept;
   bool have_given(const StepResults& results) const { return digest() == results.digest; }
@@ -55,6 +56,7 @@ class StepCalls {
   std::vector<Call> calls_;
   std::vector<int> first_roots_;
   std::vector<Aside> asides_;
+  WritersOwed writers_owed_;
 };
 
 }  // namespace weft::clients

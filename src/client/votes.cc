@@ -92,6 +92,20 @@ bool Client::has_requests(const Membership& membership) {
   return membership.requests > 0;
 }
 
+// An application that knows of the group's failure may have filled the outputs of ended calls anew.
+WritersOwed Client::watch_writers_of(const BufferIndex& inputs, const Membership& membership) {
+  WritersOwed owed = std::make_shared<WritersOwed::element_type>(0);
+  const std::lock_guard lock(mutex_);
+  for (Operation* const each : requests_.calls_in(membership)) {
+    const bool has_ended = each->stage == Operation::Stage::kEnded;
+    if (has_ended && (each->outcome || membership.has_told_of_failure)) continue;
+    if (inputs.find_before(each->call.outputs, UINT64_MAX) == 0) continue;
+    each->step_behind = owed;
+    ++*owed;
+  }
+  return owed;
+}
+
 void Client::copy_settings(const Membership& from, Membership& to) {
   if (&from == &to) return;
   set_timeout(to, timeout_of(from));

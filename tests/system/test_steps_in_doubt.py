@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from c_api import LONG
-from fabrics import PATIENCE, Fabric
+from fabrics import PATIENCE, Fabric, wait_for
 from surviving import NEVER, Job, Player, find_no_majority, form_without_steps, job, weft
 
 
@@ -169,3 +169,49 @@ def test_a_step_overwrites_no_unfinished_send(fabric: Fabric, job: Job, is_share
         assert set(message) == {1}
     stepping.result(PATIENCE)
     assert set(layers[-1]) == {11}
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+@pytest.mark.parametrize("readers", [1, 3])
+def test_no_step_reads_what_a_failed_call_was_to_write(fabric: Fabric, job: Job, readers: int, has_ended: bool) -> None:
+    *players, leaver = job.form(fabric, range(4), NEVER)
+    outputs = [np.full(100, -1000.0) for _ in players]
+    plain = [each.group.allreduce(np.ones(100), outputs[each.name]) for each in players]
+
+    def play(player: Player) -> None:
+        other = np.ones(100)
+        if has_ended:
+            wait_for(lambda: not plain[player.name]._is_under_way())
+        with pytest.raises(weft.Error, match="earlier call" if player.name < readers else None):
+            player.group.step(outputs[player.name] if player.name < readers else other)
+        player.group.step(other)
+        assert list(other) == [3] * 100
+
+    endings = [job.pool.submit(play, each) for each in players]
+    leaver.group.abort()
+    leaver.group.close()
+    for each in endings:
+        each.result(PATIENCE)
+
+
+@pytest.mark.parametrize("told_by", ["nothing", "a wait", "a refusal"])
+def test_a_step_goes_on_beside_a_failed_call_that_owes_it_nothing(fabric: Fabric, job: Job, told_by: str) -> None:
+    *players, leaver = job.form(fabric, range(4), NEVER)
+    sources, outputs = np.ones((3, 4)), np.zeros((3, 4))
+    plain = [each.group.allreduce(sources[each.name], outputs[each.name]) for each in players]
+    later = [each.group.barrier() for each in players]
+    leaver.group.abort()
+    leaver.group.close()
+
+    def play(player: Player) -> list[float]:
+        array = sources[player.name]
+        if told_by != "nothing":
+            wait_for(lambda: not plain[player.name]._is_under_way())
+            with pytest.raises(weft.Error):
+                later[player.name].wait() if told_by == "a wait" else player.group.barrier()
+            array = outputs[player.name]
+            array[:] = 1
+        player.group.step(array)
+        return list(array)
+
+    assert job.on_each(players, play) == [[3] * 4] * 3

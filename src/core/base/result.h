@@ -28,6 +28,7 @@ struct Error {
   std::string message;
   std::optional<uint16_t> culprit;  // The host to look at first, if the message blames one.
   bool culprit_is_guess = false;    // It was only waited for, so no vote holds this against it.
+  bool culprit_was_out = false;     // A guess rests on an outage. Only the host that made it knows.
 };
 
 template <typename Value = std::monostate>

@@ -46,6 +46,8 @@ struct Call {
   // Stands in for the timeout in that default, if it is shorter.
   Duration unreachable_timeout = Duration::max();
 
+  bool counts_steps = false;  // `held` rises with each step, which an application's need not.
+
   // They join only if every rank that stays gives the same list.
   std::vector<Newcomer> newcomers;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/invalid.h"
+#include "core/collective/opening.h"
 #include "core/membership/credentials.h"
 #include "core/membership/succession.h"
 
@@ -31,13 +32,17 @@ constexpr int64_t kMostRanksOfDeserted = 1 << 17;
 // Of 2^61, so that one lineage is not taken for another.
 constexpr uint64_t kMostGenerations = 1 << 24;
 
-Member suspect_in(const Error* failure, const Roster& roster) {
-  if (failure == nullptr || !failure->culprit || failure->culprit_is_guess) return kNobody;
-  const bool is_absence = failure->code == ErrorCode::kTimedOut ||
-                          failure->code == ErrorCode::kPeerLost ||
-                          failure->code == ErrorCode::kUnavailable;
-  const int member = roster.member_at(*failure->culprit);
+Member absentee_in(const Error& failure, const Roster& roster) {
+  if (!failure.culprit) return kNobody;
+  const bool is_absence = failure.code == ErrorCode::kTimedOut ||
+                          failure.code == ErrorCode::kPeerLost ||
+                          failure.code == ErrorCode::kUnavailable;
+  const int member = roster.member_at(*failure.culprit);
   return is_absence && member != Roster::kNoMember ? static_cast<Member>(member) : kNobody;
+}
+
+Member suspect_in(const Error* failure, const Roster& roster) {
+  return failure == nullptr || failure->culprit_is_guess ? kNobody : absentee_in(*failure, roster);
 }
 
 bool are_alike(const Roster& one, const Roster& other) {
@@ -140,28 +145,45 @@ Status Service::call(GroupId group, int rank, const Call& call, Instant now) {
   if (call.newcomers.empty()) {
     transport_.abort(group, roster.hosts(), shrinking_on(self_), now, vote.group().user);
   }
-  found->second.suspect = suspect_in(transport_.outcomes().failure_of(group), roster);
-  found->second.called_at = now;
+  const Error* const failure = transport_.outcomes().failure_of(group);
+  found->second.failed_try = Try{
+      .suspect = suspect_in(failure, roster),
+      .guess = failure != nullptr && failure->culprit_is_guess ? failure->culprit : std::nullopt,
+      .ended_at = now,
+      .counts_steps = call.counts_steps};
   vote.call(rank, call, terms_for(vote, call, now), now);
   follow_up(found->second, now);
   return {};
 }
 
-// A passing outage can hide the cause of a timeout. If that was the second try of the same hosts at
-// the same step, the evidence from the first still stands.
+// Null unless this group has failed in a second try of the same hosts at the same work.
+const Service::Try* Service::first_try(const GroupVote& vote, const Call& call, Instant now) const {
+  const GroupId group = vote.group().id;
+  const auto parent = parent_of_.find(group);
+  if (!vote.parent() || parent == parent_of_.end()) return nullptr;
+  const std::optional<Try>& first = groups_.at(parent->second).failed_try;
+  const Successor& decided = vote.parent()->vote.accepted.successor;
+  if (!first || !decided.keeps_all() || !decided.newcomers.empty() ||
+      decided.least_held != call.held ||
+      (now - first->ended_at) / kMostTimeoutsPerTry >= call.timeout) {
+    return nullptr;
+  }
+  // Some calls of a step may succeed in each try.
+  const bool has_gone_on = !(first->counts_steps && call.counts_steps) &&
+                           transport_.outcomes().has_success_after({group, kOpeningSequence});
+  return has_gone_on ? nullptr : &*first;
+}
+
+// A passing outage can hide the cause of a timeout, so the evidence from a first try still stands.
+// But a host that is out in both tries comes and goes.
 Member Service::suspect_for(const GroupVote& vote, const Call& call, Instant now) const {
   const Error* const failure = transport_.outcomes().failure_of(vote.group().id);
-  if (failure == nullptr || !failure->culprit_is_guess) {
-    return suspect_in(failure, *vote.group().roster);
-  }
-  const auto parent = parent_of_.find(vote.group().id);
-  if (!vote.parent() || parent == parent_of_.end()) return kNobody;
-  const Entry& first = groups_.at(parent->second);
-  const Successor& decided = vote.parent()->vote.accepted.successor;
-  const bool is_second_try = decided.keeps_all() && decided.newcomers.empty() &&
-                             decided.least_held == call.held &&
-                             (now - first.called_at) / kMostTimeoutsPerTry < call.timeout;
-  return is_second_try ? first.suspect : kNobody;
+  const Roster& roster = *vote.group().roster;
+  if (failure == nullptr || !failure->culprit_is_guess) return suspect_in(failure, roster);
+  const Try* const first = first_try(vote, call, now);
+  if (first == nullptr) return kNobody;
+  const bool is_out_again = failure->culprit_was_out && failure->culprit == first->guess;
+  return is_out_again ? absentee_in(*failure, roster) : first->suspect;
 }
 
 Terms Service::terms_for(const GroupVote& vote, const Call& call, Instant now) const {

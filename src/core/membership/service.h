@@ -76,6 +76,13 @@ class Service {
     std::optional<Wait> unknown;  // Since its host last knew it.
   };
 
+  struct Try {
+    Member suspect = kNobody;
+    std::optional<HostId> guess;
+    Instant ended_at;
+    bool counts_steps = false;
+  };
+
   struct Entry {
     GroupVote vote;
     Decoder decoder;
@@ -86,8 +93,7 @@ class Service {
     std::map<int, Search> searches;         // By rank.
     Instant repeat_searches_at = kNever;
     std::optional<Sequence> barrier;
-    Member suspect = kNobody;  // Of the group's own failure, as of the last call.
-    Instant called_at;
+    std::optional<Try> failed_try;  // As of the last call.
   };
 
   // Groups with no rank left here.
@@ -99,6 +105,7 @@ class Service {
   Entry& entry_for(const Group& group);
   void forget(GroupId group);
   Entry& note_departure(const Group& group, int rank);
+  const Try* first_try(const GroupVote& vote, const Call& call, Instant now) const;
   Member suspect_for(const GroupVote& vote, const Call& call, Instant now) const;
   Terms terms_for(const GroupVote& vote, const Call& call, Instant now) const;
   bool answer_for_parent(const Piece& piece, HostId from, Instant now);

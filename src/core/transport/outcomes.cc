@@ -1,5 +1,6 @@
 #include "core/transport/outcomes.h"
 
+#include <algorithm>
 #include <bit>
 #include <limits>
 
@@ -128,6 +129,15 @@ std::optional<Incarnation> Outcomes::succeeded_for(const OperationId& id) const 
     if (successes.sequences.contains(id.sequence)) return incarnation;
   }
   return std::nullopt;
+}
+
+bool Outcomes::has_success_after(const OperationId& id) const {
+  const auto group = groups_.find(id.group);
+  if (group == groups_.end()) return false;
+  return std::ranges::any_of(group->second.succeeded, [&](const auto& each) {
+    const auto& runs = each.second.sequences.runs();
+    return !runs.empty() && runs.rbegin()->second > id.sequence;
+  });
 }
 
 UserId Outcomes::user_of_failed(GroupId group) const {

@@ -33,6 +33,7 @@ class Outcomes {
 
   // The incarnation of the ranks for which it succeeded. The answer holds for no others.
   std::optional<Incarnation> succeeded_for(const OperationId& id) const;
+  bool has_success_after(const OperationId& id) const;  // In its group. Any message counts.
   const Error* failure_of(GroupId group) const;
   UserId user_of_failed(GroupId group) const;
 

@@ -78,13 +78,14 @@ Error QueueWatch::explain(const Operation& first, const AwaitedPeers& awaited, I
     }
     // The verdict may be left from an outage that was too short to count as evidence.
     error.culprit_is_guess = !culprit && (cut.empty() || own_.outages.in_all > 0s);
+    error.culprit_was_out = !cut.empty();
   }
   if (!culprit) {
     return error;
   }
   const Suspect& suspect = culprit->suspect;
   error.culprit = suspect.host;
-  error.culprit_is_guess = may_be_passing(*culprit);
+  error.culprit_is_guess = error.culprit_was_out = may_be_passing(*culprit);
   if (suspect.symptom == Symptom::kLost) {
     error.code = ErrorCode::kPeerLost;
   } else if (suspect.symptom == Symptom::kMismatch) {
@@ -110,7 +111,7 @@ bool QueueWatch::blame_unreachable_host(Error& timeout) const {
   }
   timeout.message += but_first(culprit->witness, weft::describe(culprit->suspect));
   timeout.culprit = culprit->suspect.host;
-  timeout.culprit_is_guess = may_be_passing(*culprit);
+  timeout.culprit_is_guess = timeout.culprit_was_out = may_be_passing(*culprit);
   return true;
 }
 

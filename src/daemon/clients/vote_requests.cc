@@ -70,6 +70,7 @@ Status VoteRequests::make_call(const GroupRank& rank, Voter& voter, membership::
   if (const Duration limit = voter.standing_call->unreachable_timeout_ms.load() * 1ms; limit > 0s) {
     call.unreachable_timeout = limit;
   }
+  call.counts_steps = voter.standing_call->timeout_ms != 0;
   call.on_round = std::bind_front(&VoteRequests::note_round, this, rank);
   voter.open_timeout = call.timeout;
   Status made = daemon_.host.membership().call(rank.group, rank.rank, std::move(call), now);

@@ -442,6 +442,26 @@ TEST_F(Votes, AGuessInTheSecondTryLeavesTheEvidenceOfTheFirst) {
   EXPECT_THAT(lost(30, 5, 9 * kTimeout), IsEmpty());
 }
 
+TEST_F(Votes, OldEvidenceLapsesOnceACallHasSucceededUnlessItWasPartOfTheSameStep) {
+  const auto lost = [this](GroupId id, Sequence last_success, bool counts_steps) {
+    Ranks ranks(fabric, id, {0, 1, 2, 3});
+    ranks.form();
+    ranks.blame(2);
+    ranks.call_all({0, 1, 2, 3}, {.counts_steps = counts_steps});
+    fabric.run_for(kAtOnce);
+    Ranks next = ranks.successor({0, 1, 2, 3});
+    for (const int rank : {0, 1, 2, 3})
+      next.host_of(rank).restore_successes(id + 1, 1, 0, last_success, kOperator);
+    next.blame(3, /*is_guess=*/true);
+    next.call_all({0, 1, 2, 3}, {.counts_steps = counts_steps});
+    fabric.run_for(kAtOnce);
+    return next.decision(0).lost;
+  };
+  EXPECT_THAT(lost(10, 0, false), ElementsAre(2));
+  EXPECT_THAT(lost(20, 1, false), IsEmpty());
+  EXPECT_THAT(lost(30, 1, true), ElementsAre(2));
+}
+
 // Each host waits for a message from the next, so none has anything against another.
 TEST_F(Votes, NoHostIsLeftOutOrHurriedOnAGuess) {
   const auto time_out = [this](Ranks& ranks, GroupId group) {

@@ -124,6 +124,24 @@ INSTANTIATE_TEST_SUITE_P(Survive, SurviveAnOutage,
                                          "kind = 'pause', node = 'host3'",
                                          "kind = 'down', link = 'host3-leaf3'"));
 
+// Each try sees one outage, which by itself could be passing.
+TEST(Survive, AStuckHostWhoseCableAlsoFlapsSlowlyIsLeftOutInTwoTries) {
+  for (const auto& [stuck, flapping, period, at] :
+       {std::tuple("leaf3>host3", "host3>leaf3", 4000, 50),
+        std::tuple("host3>leaf3", "leaf3>host3", 2400, 0)}) {
+    const ScenarioResult result = simulate(
+        fmt::format("fabric = {{leaves = 4, spines = 2, hosts_per_leaf = 1, buffer = '32KiB', "
+                    "link_rate = '20Mbps'}}\n"
+                    "job = [{{kind = 'allreduce', algorithm = 'auto', size = '512KiB', steps = 2, "
+                    "survive = true, timeout = '8s'}}]\n"
+                    "fault = [{{kind = 'flap', link = '{1}', period = '{2}ms', at = '{3}ms'}}, "
+                    "{{kind = 'blackhole', link = '{0}', data_only = true, at = '{3}ms'}}]",
+                    stuck, flapping, period, at));
+    EXPECT_THAT(who_left(result), ElementsAre(3)) << stuck;
+    EXPECT_LT(result["jobs"][0]["steps"][0]["seconds"].get<double>(), 24) << stuck;
+  }
+}
+
 // On such slow links the first query comes late in the timeout, yet the silence has lasted for all
 // of it.
 TEST(Survive, OneOfTwoHostsThatLoseEachOtherIsLeftOutUnderAShortTimeout) {
