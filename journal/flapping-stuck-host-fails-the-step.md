@@ -11,4 +11,5 @@ An abort has no room to tell the two kinds apart, so only a host that has made t
 
 **Cost.** No packet changes. A host that is briefly out as each of two tries in a row times out is left out, as one that is out twice in one try is.
 
-**Test.** `Survive.AStuckHostWhoseCableAlsoFlapsSlowlyIsLeftOutInTwoTries`.
+**Test.** `Survive.AStuckHostWhoseCableAlsoFlapsSlowlyIsLeftOutInTwoTries`. On real processes all 6 groups of the script now go on without that host.
+In 700 simulated cases with one faulty host, two with a cable at 1% of its rate still take about five timeouts to lose it, where they took two before the earlier mend. Their steps succeed.

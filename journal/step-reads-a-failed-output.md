@@ -10,6 +10,6 @@
 A call that has ended does not count once the application has released a failed one, or has been refused a new one, since it may then have filled the output anew.
 
 **Cost.** Such a step fails although a majority is left. A step beside unreleased calls looks through the client's requests once.
-A call that was released without a look at its outcome is not seen. Python does so in `done()`, and for ended calls once many have been dropped without a wait.
+A call that the application has released is its own to check, also by Python's `done()`.
 
 **Tests.** `test_no_step_reads_what_a_failed_call_was_to_write` fails without the mend. `test_a_step_goes_on_beside_a_failed_call_that_owes_it_nothing` bounds it.
