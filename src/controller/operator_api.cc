@@ -260,8 +260,9 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
   // Which paths remain depends on what has failed.
   if (request.drained && !request.force) {
     refresh();
-    if (auto waited = await_checks_of_silences(request.is_abandoned); !waited)
+    if (auto waited = await_checks_of_silences(request.is_abandoned); !waited) {
       return waited.error();
+    }
   }
 
   Order order{.frees_links = request.drained};
@@ -366,8 +367,9 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   const Instant limit = clock_now() + request.timeout;
   await_reports(asked);
   if (!request.force) {
-    if (auto waited = await_checks_of_silences(request.is_abandoned); !waited)
+    if (auto waited = await_checks_of_silences(request.is_abandoned); !waited) {
       return waited.error();
+    }
   }
   if (Status waited = await_hosts(request, cabling->topology, limit); !waited) {
     return waited.error();
