@@ -786,3 +786,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A backup that was updated by the guide brought back consumed files](updated-backup-keeps-consumed-files.md)
 - [A live `rsync -aAH` hangs while tenants replace their files](live-rsync-hangs.md)
 - [After a plain `tar`, the daemon is locked out of folders that a tenant made](tar-locks-the-daemon-out.md)
+- [The test of a returning client's place failed by chance](test-of-returning-clients-raced.md)

@@ -39,14 +39,15 @@ def admitted(fabric, user):
 
 def restart_host1(fabric):
     restart(fabric, 1)
-    wait_for(lambda: welcome_of_host1(fabric), "the new daemon to listen")
+    # A probe that was welcome would count as a client until another thread had unmapped its memory.
+    wait_for(lambda: welcome_of_host1(fabric, version=0), "the new daemon to listen")
 
 
-def welcome_of_host1(fabric):
+def welcome_of_host1(fabric, version=protocol.VERSION):
     """Empty if none comes. The last daemon's closer process may still hold its listener, which then accepts nobody."""
     try:
         with connection_of(0, fabric, 1) as connection, protocol.make_memory() as memory:
-            socket.send_fds(connection, [struct.pack("II", protocol.HELLO, protocol.VERSION)], [memory.fileno()])
+            socket.send_fds(connection, [struct.pack("II", protocol.HELLO, version)], [memory.fileno()])
             return connection.recv(1024)
     except OSError:
         return b""
