@@ -787,3 +787,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [A live `rsync -aAH` hangs while tenants replace their files](live-rsync-hangs.md)
 - [After a plain `tar`, the daemon is locked out of folders that a tenant made](tar-locks-the-daemon-out.md)
 - [The test of a returning client's place failed by chance](test-of-returning-clients-raced.md)
+- [A later step succeeds on the stale output of a call that had failed](second-step-reads-a-failed-output.md)
