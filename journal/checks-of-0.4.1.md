@@ -29,9 +29,14 @@ Seed 312 of `--lossy`, which is one of CI's, began to fail when longer records m
 
 At `0417f07f`, 996 of 1,000 kept every limit: 936 of 940 from number 910000, and all 60 with `--planes`. In 910099, 910312 and 910606 a step took 1.31, 1.33 and 1.42. In 910254 a link took 21 ms to be cleared, where 20 are allowed.
 
+## The last check of a record
+
+An outside test recorded clients' requests at `c78b6beb` while nodes were killed, paused and cut off. Of 14 runs, 13 kept every promise that they judge. In one episode a call beside an absent rank failed on time, but with `WEFT_PEER_LOST` and not `WEFT_TIMED_OUT`, against P31. That rank lived, and its daemon had restarted 0.6 s before.
+It did not repeat in about 900 groups aimed at it, and was not traced.
+
 ## Reproducers
 
-At `ceebb5f7`, beside a load of about 140, all 133 scripts of the bugs of 0.4.0 passed. So did 113 of the 118 of earlier releases, the ten of PyTorch and the two of upgrades from 0.1.
+At `ceebb5f7`, beside a load of about 140, all 133 scripts of the bugs of 0.4.0 passed, as they did again at `c78b6beb`. So did 113 of the 118 of earlier releases, the ten of PyTorch and the two of upgrades from 0.1.
 
 | reproducer | why it did not pass |
 |---|---|

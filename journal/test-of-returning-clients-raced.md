@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** That one, in `tests/system/test_returning_clients.py`.
+
+**Second reading.** The cause fits the code, and the tests are as strict as before.
