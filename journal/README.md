@@ -788,3 +788,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [After a plain `tar`, the daemon is locked out of folders that a tenant made](tar-locks-the-daemon-out.md)
 - [The test of a returning client's place failed by chance](test-of-returning-clients-raced.md)
 - [A later step succeeds on the stale output of a call that had failed](second-step-reads-a-failed-output.md)
+- [The test of descriptors that never close failed by chance](test-of-stuck-closes-let-go.md)

@@ -5,7 +5,8 @@ import resource
 import select
 import signal
 import socket
-import threading
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -17,26 +18,28 @@ from test_tenants import (ALICE, MALLORY, PING, acting_as, check_alice_is_served
                           pytestmark, raw_client)  # Fixtures and marks too.
 
 
-def sleeps_in_splice(thread, source, target):
+def sleeps_in_splice(process, source, target):
     """Its only sleep there that a signal could end is the wait for data, with the pipe's lock held."""
-    task = Path(f"/proc/self/task/{thread.native_id}")
+    task = Path(f"/proc/{process.pid}")
     arguments = (task / "syscall").read_text().split()[1:4]
     return arguments == [hex(source), hex(0), hex(target)] and ") S " in (task / "stat").read_text()
 
 
 @contextlib.contextmanager
 def locked_pipe():
-    """Yields a way to open it. A thread in splice() holds its lock, for which each last close waits."""
+    """Yields a way to open it. A process in splice() holds its lock, for which each last close waits.
+
+    A thread would let go whenever this process changes its user, since that sends each thread a signal."""
     (reader, writer), (silent, other) = os.pipe(), socket.socketpair()
     ends = [os.open(f"/proc/self/fd/{reader}", os.O_RDONLY) for _ in range(700)]
-    holder = threading.Thread(target=os.splice, args=(silent.fileno(), writer, 1))
-    holder.start()
+    holder = subprocess.Popen([sys.executable, "-c", f"import os; os.splice({silent.fileno()}, {writer}, 1)"],
+                              pass_fds=[silent.fileno(), writer])
     try:
         wait_for(lambda: sleeps_in_splice(holder, silent.fileno(), writer), "the pipe to be locked")
         yield ends
     finally:
         other.close()
-        holder.join()
+        holder.wait()
         for end in [reader, writer, *ends]:
             os.close(end)
 
