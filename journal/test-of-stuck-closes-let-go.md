@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** That one, in `tests/system/test_tenants_places.py`.
+
+**Second reading.** The three tests that use the lock are as strict as before.
