@@ -789,3 +789,4 @@ A bug's letter gives its kind: **W** a wrong answer or a loss, **H** a hang or a
 - [The test of a returning client's place failed by chance](test-of-returning-clients-raced.md)
 - [A later step succeeds on the stale output of a call that had failed](second-step-reads-a-failed-output.md)
 - [The test of descriptors that never close failed by chance](test-of-stuck-closes-let-go.md)
+- [Under AddressSanitizer, the end of a send could crash its application](side-process-shares-a-sanitizers-stack.md)

@@ -32,15 +32,20 @@ struct Child {
   alignas(std::max_align_t) std::array<std::byte, 256 << 10> stack;
 };
 
+// Not inlined: ASan takes room for its variables from thread-local storage as a function begins.
+[[gnu::noinline]] void run_job(const Child& child) {
+  if (child.descriptors == Descriptors::kNone) leave_applications_descriptors();
+  child.job();
+}
+
 int run_child(void* argument) {
   const Child& child = *static_cast<Child*>(argument);
-  if (child.descriptors == Descriptors::kNone) leave_applications_descriptors();
   if (child.dies_with_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "weft-source");
   while (!__atomic_load_n(&child.is_parent_idle, __ATOMIC_ACQUIRE) && getppid() == child.parent) {
     sched_yield();
   }
-  child.job();
+  run_job(child);
   return 0;
 }
 
