@@ -3,10 +3,10 @@
 install(FILES deploy/weft.service deploy/weft-controller.service deploy/weft-testbed.service
         deploy/weft-ports.service DESTINATION lib/systemd/system)
 install(FILES deploy/debian/sysusers.conf DESTINATION lib/sysusers.d RENAME weft.conf)
-install(FILES README.md CHANGELOG.md TYPE DOC)
-install(DIRECTORY docs TYPE DOC PATTERN data EXCLUDE)
-install(DIRECTORY deploy TYPE DOC USE_SOURCE_PERMISSIONS PATTERN debian EXCLUDE
-        PATTERN *.service EXCLUDE)
+install(CODE "
+  set(SOURCE \"${PROJECT_SOURCE_DIR}\")
+  cmake_path(APPEND CMAKE_INSTALL_PREFIX \"${CMAKE_INSTALL_DOCDIR}\" OUTPUT_VARIABLE DESTINATION)
+  include(\"${PROJECT_SOURCE_DIR}/cmake/documents.cmake\")")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -1,5 +1,7 @@
 # The PyTorch backend in C++
 
+> **Collectives and clients.** Replace the Python backend: when to compile, hooks, signals, and what it gained.
+
 **The problem.** PyTorch's calls took 2.6 times Gloo's time. An 8-byte all-reduce took 811 us through the Python backend and 98 through the C API, all of the difference under the GIL.
 The backend faked what the library lacked, had its own limits on admission, and patched `Work` and DistributedDataParallel. W38, W39, F25 and F27 came from there.
 
@@ -16,7 +18,7 @@ The GIL is still taken by the caller in three places: `getFuture`, `shutdown`, a
 | connections | one a group, up to 8; one a process; one for each timeout | one for each timeout was tried, to pool memory. But a client gives a frozen daemon up for all its groups, and `set_timeout` or one call's timeout can be short: a pause of 1 s ended a group that had 30 minutes. So one a group, as in 0.3 |
 | `irecv` | started when a send is seen, by polling; started at once, with its timeout held | at once was tried: one that was never matched delayed leaving by 10 s and then aborted the group. So it starts when a send is seen, the script asks, or a later call may share its memory. One that was asked for still aborts (F40); a way to withdraw a receive would mend that, and end the polling |
 
-**Hooks.** The rule of [w4](w4-the-order-of-callbacks.md) stays. Three ways round it were thought through, and fail: a second group for callbacks' collectives (a callback on a finished future runs inline, and nothing tells the backend),
+**Hooks.** The rule of [w4](bugs/w4-the-order-of-callbacks.md) stays. Three ways round it were thought through, and fail: a second group for callbacks' collectives (a callback on a finished future runs inline, and nothing tells the backend),
 completing futures only at fixed points (a hook may wait for its future, and nothing tells of that either), and learning that a hook starts nothing (PowerSGD starts to at a later step).
 So all buckets are in flight only when the Python stack shows nothing but `backward()` and PyTorch's `default_hooks`.
 

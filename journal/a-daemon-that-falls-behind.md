@@ -1,5 +1,7 @@
 # A daemon that falls behind must be able to catch up
 
+> **State and trust.** Holding a late packet cost more than serving it, so a slow receiver never caught up.
+
 **The problem.** A test in which a receiver has a thousand transfers failed now and then under ThreadSanitizer, which makes a daemon many times slower. It was tempting to
 blame the sanitizer and lengthen the timeout. But a loaded host is slow in the same way, so we repeated the test under load until it failed, and found three causes.
 

@@ -1,5 +1,7 @@
 # From a process group to a drop-in backend
 
+> **Collectives and clients.** Be a backend and not a group. Receiving from any rank, and exchanging with 16,384.
+
 Our own comparison with Gloo passed, but PyTorch's suite for backends passed 82 of the 90 that Gloo
 passes on the CPU. `torch.compile` of DistributedDataParallel, `async_save` and
 `"cpu:weft,cuda:nccl"` failed, and the profiler showed no collectives.

@@ -1,5 +1,7 @@
 # A test whose fault met no data
 
+> **Proof.** A test failed one run in a hundred, because two of its faults kept data from the third.
+
 **The problem.** `./dev test` failed once on two cores, in
 `test_faults_that_spare_some_packets_hit_data_and_cost_only_time`, which then passed six times. The test
 injects three faults and asks that each hit some data. One was a blackhole that ended after 50 ms.

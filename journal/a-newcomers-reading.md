@@ -1,5 +1,7 @@
 # What a newcomer made of the layout
 
+> **Proof.** What somebody who had seen only the listing and one page got wrong.
+
 **The test.** After the product was separated from the lab, an engineer who had never seen the code was
 given the folder listing and `docs/architecture.md` at `9364c79`, and nothing else. They were asked what
 ships, where a path policy and a kind of NIC would go, and how one packet travels.

@@ -1,5 +1,7 @@
 # A shorter manual
 
+> **Proof.** The manual lost two fifths of its words by dropping topics, not by compressing sentences.
+
 **The problem.** At `01ac75d3` the README, the changelog and `docs/` had 49,600 words on 30 pages. Earlier cuts had shortened sentences and kept every topic, so a
 newcomer met private terms and bare constants. The protocol's page alone had 6,500 words, most of which restated the code. Some had gone stale: the wire format said that hosts use only plane 0.
 

@@ -1,5 +1,7 @@
 # A smaller simulator
 
+> **The two drivers.** Sparse tables save an eighth of a large simulation's memory. Prefetching saves no time.
+
 **The problem.** `sim-planes-full-size.toml` needs [about 54 GB and over half an hour](sixteen-thousand-hosts.md#the-full-size-with-small-tensors), and its profile looked like cache misses.
 
 | commit | change |

@@ -1,5 +1,7 @@
 # Across machines: what limits it, and what only real ones showed
 
+> **The two drivers.** The whole topology on 96 VMs: no cost grows with the fabric, and the VMs' own network gives way first.
+
 The question was whether anything central limits the fabric. The figures are
 [at the end](#the-first-designs-figures). All are of the first design, whose switches stamped delays, on VMs of 4 cores.
 

@@ -1,5 +1,7 @@
 # TLS between the commands and the machine agents
 
+> **The two drivers.** TLS with a pre-shared key replaces a home-made authenticated channel.
+
 `weft run` and `weft fault` can kill any node, so an agent must know that its client holds the operator's token. We first
 wrote that ourselves: a random challenge from each end, and an HMAC on every message. It passed its tests, but nobody else
 had reviewed it, and it sent scenarios in clear.

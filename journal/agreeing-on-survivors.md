@@ -1,5 +1,7 @@
 # Agreeing on the survivors
 
+> **Collectives and clients.** One decree of Paxos, with waits counted in rounds and no refusals. What a walk of all states can and cannot see, how a host runs it, and its soak.
+
 **The problem.** A dead host ends a job. To go on, the others must agree on who is left, without the controller, and no
 partition, pause or second death may give two answers. `src/core/membership/` is that agreement: one decree of Paxos,
 passive. Its value is the list of lost hosts, the least step that a survivor holds, and any newcomers.

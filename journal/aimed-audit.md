@@ -1,5 +1,7 @@
 # An aimed audit of what was added after `8f8b5cc`
 
+> **Proof.** Where features that were written side by side meet: four defects mended, two limits stated, and the ideas that came to nothing.
+
 ## The problem
 
 One outcome for each operation, replay protection, key rotation, tenants, changes of cabling, relief for slow cables

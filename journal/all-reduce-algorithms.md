@@ -1,5 +1,7 @@
 # Which all-reduce, and how its rounds overlap
 
+> **Collectives and clients.** Which algorithm `auto` takes, and how rounds overlap.
+
 The ring is best for the 3 GB tensor, but over 2,048 hosts it has 4,094 steps of about 3 us, so it
 cannot end in less than 12 ms. Training frameworks send buckets of tens of megabytes, whose ideal is
 1 to 3 ms. And halving-doubling, the usual answer, needs a power of two and ignores the topology.

@@ -1,5 +1,7 @@
 # Attacks and defences
 
+> **State and trust.** Each attack that was considered, what stops it, and its test.
+
 ## Attacks, and what stops them
 
 | attack | defence | tested by |

@@ -1,5 +1,7 @@
 # One standard tag on every packet
 
+> **State and trust.** One standard tag on every packet, under a key that is new at each start, so that no nonce repeats.
+
 ## The problem
 
 Every packet is authenticated, by default. Until commit fcc8199 a switch could cut a payload off, so

@@ -1,5 +1,7 @@
 # The baseline
 
+> **The two drivers.** Commit `6773153`, the first that did the main job, and its figures.
+
 The baseline is commit `6773153`: the first that took `run-healthy` from start to finish on real processes with every
 byte right. Later versions are measured against it.
 

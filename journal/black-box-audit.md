@@ -1,5 +1,7 @@
 # The black-box audit
 
+> **Proof.** What real clients' records showed.
+
 The soak's checkers were written by those who knew the protocol, and run in simulated time. The
 [audit](../tests/audit/README.md) was written from the requirements and `docs/` alone, and runs on real
 processes: `./dev audit SEED SECONDS`.

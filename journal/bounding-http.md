@@ -1,5 +1,7 @@
 # Bounding the controller's HTTP port
 
+> **State and trust.** A library's limits each leave something out, so we count the bytes on the wire.
+
 ## The problem
 
 Anybody may read the controller's status, so anybody may send it bytes. We had set cpp-httplib's limit

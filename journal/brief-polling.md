@@ -1,5 +1,7 @@
 # Polling in small operations
 
+> **The two drivers.** A daemon polls just after a request, and only while that pays.
+
 **The problem.** On a VM of AMD cores, an all-reduce of 8 bytes took 0.36 to 0.44 ms, and Gloo's 0.24 to 0.31. Bare sockets that never sleep take 0.01.
 
 | option | verdict |

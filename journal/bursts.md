@@ -1,5 +1,7 @@
 # Bursts, batches and small operations
 
+> **The two drivers.** Bursts and batches as the unit of bookkeeping, and fewer messages in a small operation.
+
 **The problem.** Every packet passed the turns, gates, windows and pacer alone, and was saved and followed up alone. With cold caches that cost 600 to 900 ns, and no function stood out.
 
 `bench/micro/node_bench.cc` joins two hosts in memory over 32 paths, with warm caches. Figures are for one packet sent, received and acknowledged, and include the benchmark's own wire.

@@ -1,5 +1,7 @@
 # Real cabling, and changing it under a job
 
+> **State and trust.** Numbers with room keep tables still while the cabling changes, and no file can undo a change.
+
 ## The problem
 
 The controller could plan for any two-tier graph, but was only ever given a full grid made from three numbers. Those numbers also sized every

@@ -1,5 +1,7 @@
 # Cheaper packets: vector tags, and runs for one path
 
+> **The two drivers.** Vector tags, and runs of packets for one path while the processor is the limit.
+
 **The problem.** Through unshaped kernel switches an all-reduce took 2.5 times Gloo's time with 8 spines, and 4 to 5 times with 32.
 The kernel charges for each message and hardly for each byte. A message can hold 15 packets, but only if they share a path, and a
 batch of 60 that is spread over 32 paths makes messages of two. Tags were the largest cost outside the kernel.

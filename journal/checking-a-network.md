@@ -1,5 +1,7 @@
 # Checking a network before a job depends on it
 
+> **State and trust.** One-way probes between daemons, and blame only where every other step is proven.
+
 ## The problem
 
 The daemons' own probes look for faults in a network that was once right. Shown a network that was built wrongly, they mislead: two

@@ -1,5 +1,7 @@
 # Checking inexact sums
 
+> **Proof.** Whole numbers hid W30. What a wide reference costs each check, and what it found in the mend.
+
 **The problem.** 447,040 calls under faults showed no wrong byte at `13b49423`, while its average of bfloat16 ones on 320 hosts was 0.80 (W30).
 Nearly every check used small whole numbers, which add exactly in any order, and sends that followed one another (W31).
 

@@ -1,5 +1,7 @@
 # Checking a sum without its bytes
 
+> **The two drivers.** Three billion packets, each checked.
+
 **Problem.** The full-size step has 6 TB of tensors, so the simulator must leave payloads out. It must still show that
 every range arrived once and in order, and that every range of a sum holds every rank exactly once.
 

@@ -1,5 +1,7 @@
 # Long checks of 0.4.1
 
+> **Proof.**
+
 ## The audit, six times running
 
 `./dev audit` runs both audits. These runs were of `34377adb`, on 32 cores, beside builds and tests at normal priority. All five passed, and none was repeated. So did the sixth, within CI at `859b9f02`, in 13 minutes.
@@ -18,7 +20,7 @@ None gave a wrong answer or a hang. Each that failed is in `tests/open_bugs/fail
 
 | mode | commit | first seed | seeds | failed |
 |---|---|---|---|---|
-| `--elastic` | `0bce344e` | 73000000 | 10,000 | [2](f21-known-soak-seeds.md#two-seeds-of---elastic) |
+| `--elastic` | `0bce344e` | 73000000 | 10,000 | [2](bugs/f21-known-soak-seeds.md#two-seeds-of---elastic) |
 | `--planes` | `ceebb5f7` | 81000000 | 10,000 | 4 |
 | `--combined` | `ceebb5f7` | 82000000 | 10,000 | 6 |
 | plain | `ceebb5f7` | 83000000 | 80,000 | 6 |
@@ -41,5 +43,5 @@ At `ceebb5f7`, beside a load of about 140, all 133 scripts of the bugs of 0.4.0 
 | reproducer | why it did not pass |
 |---|---|
 | `known_soak_seeds`, `lossy_links_go_unfound`, `slow_link_hides_a_lossy_one` | Each is a known issue. |
-| `call_takes_anothers_timeout` | Its four checks hold. But it leaves a failed send unseen, which [now turns its exit status into 1](failed-send-leaves-exit-statuses.md). |
-| `questions_exhaust_descriptors` | It waits for one sweep to remove old records, which [now takes two](sweep-hides-receipts-from-a-backup.md). With a second restart it passes. |
+| `call_takes_anothers_timeout` | Its four checks hold. But it leaves a failed send unseen, which [now turns its exit status into 1](bugs/failed-send-leaves-exit-statuses.md). |
+| `questions_exhaust_descriptors` | It waits for one sweep to remove old records, which [now takes two](bugs/sweep-hides-receipts-from-a-backup.md). With a second restart it passes. |

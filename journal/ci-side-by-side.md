@@ -1,5 +1,7 @@
 # CI's tiers side by side
 
+> **Proof.** Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle.
+
 **The problem.** `.ci/run` took 5,046 s on 32 cores, of the 5,400 that it may. It ran one tier after another, and nobody had
 kept the tiers' times.
 

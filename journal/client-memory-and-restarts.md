@@ -1,5 +1,7 @@
 # One shared file per client, and a daemon that remembers nothing
 
+> **Collectives and clients.** Progress lives with the application, and the daemon remembers nothing.
+
 **Problem.** A daemon may be killed at any instruction and come back with an empty disk, and its
 collectives must go on, adding nothing twice. Up to eight ranks share each operation, any of them may
 die too, and none may be able to crash the daemon.

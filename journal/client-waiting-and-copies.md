@@ -1,5 +1,7 @@
 # How a rank waits, and how its bytes are copied
 
+> **Collectives and clients.** How a rank waits, and how its bytes are copied.
+
 **Problem.** 2,048 ranks may share one machine with their daemons, so waiting must cost nothing; yet a
 small operation should not be slow. And any pointer must work, or fail clearly.
 

@@ -1,5 +1,7 @@
 # Collectives in detail
 
+> **Proof.** Each collective's pattern and cost, how hosts agree on a plan for slow cables, and the vote.
+
 The rules, constants and reasons that [the manual](../docs/collectives.md) leaves out, as they stood at `01ac75d3`.
 They are not kept up: where the code differs, it is right.
 

@@ -1,5 +1,7 @@
 # Sensing congestion with the hosts' clocks alone
 
+> **Placing packets.** One-way delays against references in the priority class replace the switches' stamps, and win in a rough world.
+
 **The problem.** The first design's switches stamped three queueing delays into each packet, credited
 idle time, and trimmed what did not fit. No switch on sale does that. Without the stamps, the old code
 took 1.5 times the ideal with 8 paths, and collapsed in an incast. Its last commit with them is `09204ec`.

@@ -1,5 +1,7 @@
 # The control plane in detail
 
+> **Proof.** Catching up, merging drains and restoring backups, case by case.
+
 The rules, constants and reasons that [the manual](../docs/control.md) leaves out, as they stood at `01ac75d3`.
 They are not kept up: where the code differs, it is right.
 

@@ -1,5 +1,7 @@
 # The fabric remembers, and the controller asks
 
+> **State and trust.** The fabric remembers, and the controller asks.
+
 Switches have since left this protocol, and hosts no longer compute paths: see [paths-as-data](paths-as-data.md).
 
 ## The problem

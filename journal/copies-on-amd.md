@@ -1,5 +1,7 @@
 # Copies on AMD, and what bounds sockets
 
+> **The two drivers.** Pointers are checked by mapping and copies avoid 4K aliasing. What bounds two cores and run-fast.
+
 **The problem.** In place in ordinary memory, 25 MiB took 11 to 13 ms more than from shared memory. Two streaming copies should take 4.
 They had been [tuned on Intel](copies-and-memory.md). Figures are from quiet VMs of 32 AMD cores, unless they say otherwise.
 

@@ -1,5 +1,7 @@
 # Cores for lanes
 
+> **The two drivers.** Why four lanes sat half idle: the scheduler stacked them on a few cores. What still limits them.
+
 **The problem.** Four [lanes](lanes.md) were hardly faster than two, and each lane's thread ran for only about half of a step.
 
 ## What a lane waited for

@@ -1,5 +1,7 @@
 # CUDA tensors in the PyTorch backend
 
+> **Collectives and clients.** The library slices, the backend stages in pinned memory, and a lazy device stands in for a GPU.
+
 **The problem.** The backend refused GPU tensors. No GPU could be had, and the backend is compiled on the user's machine, which may lack CUDA's headers.
 
 | decision | options | why |

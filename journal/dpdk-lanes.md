@@ -1,5 +1,7 @@
 # Where DPDK's lanes spend their time
 
+> **The two drivers.** Where the time of eight lanes goes, what bounds them, and a receive queue for news.
+
 **The problem.** Eight lanes moved only 2.8 times what one did, and [memory was a guess](dpdk.md#speed). The commit "Time the parts of DPDK's lanes, with variants" has stopwatches in each lane and in the plane's process, and every variant below.
 Two hosts sum 256 MiB. Figures are ms, on a VM of AMD cores whose speed halved during the series: the roofline on eight cores took 16, 28 and 26. So compare within a column.
 

@@ -1,5 +1,7 @@
 # A NIC that bypasses the kernel
 
+> **The two drivers.** A NIC that bypasses the kernel, what stands in for its adapter, and what each change to it gained.
+
 **The problem.** A daemon on sockets moves 13 Gb/s on a core, and over half of its time is the kernel's. Its port takes 400. No adapter was to hand, so there were two things to design: the NIC, and what to test it on.
 
 ## What stands in for the adapter

@@ -1,5 +1,7 @@
 # Durable files: one exchange, one offset, and a power cut that really drops bytes
 
+> **State and trust.** One exchange, one offset, and a power cut that really drops bytes.
+
 ## The problem
 
 A file must arrive once, and be called saved only when no power cut can take it away, whichever end

@@ -1,5 +1,7 @@
 # Findings that later designs replaced
 
+> **Placing packets.** What plain switches cost, and the figures for drawn worlds and slow cables under earlier designs.
+
 Figures that name no commit are from `9d21989` or earlier, when `auto` took rings.
 
 ## Drawn worlds

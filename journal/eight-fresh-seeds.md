@@ -1,5 +1,7 @@
 # Eight fresh seeds
 
+> **The two drivers.** What broke those seeds, five mends, and what stays open.
+
 **The problem.** [Eight of 200,000 seeds](last-checks-of-0.4.md) failed, where five are allowed. Each was traced with `weft soak --replay SEED --packets`. Times are in round trips.
 
 ## Mended
@@ -37,7 +39,7 @@ But the checker looks twice in a round trip, so it counted from the stop before,
 
 | seed | cause |
 |---|---|
-| 810064474 | A cable keeps 0.6% of its rate, and three sends share it, [as in older seeds](f21-known-soak-seeds.md#still-open). The data of the one with the short timeout leaves third, and would arrive three round trips too late. |
+| 810064474 | A cable keeps 0.6% of its rate, and three sends share it, [as in older seeds](bugs/f21-known-soak-seeds.md#still-open). The data of the one with the short timeout leaves third, and would arrive three round trips too late. |
 | 810117588 | A peer loses power, and its new ranks make the group's second call without the first. It so seems only busy, which weighs an eighth. The host that gives up was itself away for nearly half the timeout, and names itself. To keep a busy suspect across restarts did not help. |
 | 810189202 | An all-to-all of 24 hosts crosses one spine with buffers of 4 KiB. No fault drops a probe, so control packets seem to overflow the priority queue. Why the rule for full queues does not apply was not traced. |
 | 700004999 | It breaks *patience* by under a round trip. News of progress passes about nine jittery hosts of a ring, and each dates it a little early. |

@@ -1,5 +1,7 @@
 # Finding failures from the hosts' evidence alone
 
+> **Placing packets.** The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host.
+
 **The problem.** [The first design](finding-silent-faults.md), last seen at `889f447`, leant on switches
 that reported lost light, sent keepalives, flooded notices and marked probes. No switch on sale does
 that. Its probes were also 80 bytes long, so bit errors and wrong MTUs spared them, and a test ended

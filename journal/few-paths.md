@@ -1,5 +1,7 @@
 # Balancing the fabric with only a few paths
 
+> **Placing packets.** Eager swapping to better paths is a herd in slow motion. A balanced plan and fair windows did the work.
+
 *This entry describes the design with stamping switches, up to `09204ec`.
 [congestion-from-host-clocks](congestion-from-host-clocks.md) says what has replaced the stamps.*
 

@@ -1,5 +1,7 @@
 # Fewer passes over the bytes
 
+> **The two drivers.** A fair benchmark, our own GMAC loop, sums in one pass, streaming stores and jumbo packets.
+
 **The problem.** On one core, 25 MiB took 30 ms between two hosts, where Gloo took 20. Most of a profile was waiting for memory. [The manual](../docs/performance.md) has the final figures.
 "AMD" below is a quiet VM without AVX-512, and "Intel" a crowded one with it.
 

@@ -1,5 +1,7 @@
 # File transfers in detail
 
+> **State and trust.** The exchange, turns, what counts as progress, and the rarest cases.
+
 ## What is promised
 
 - **Saved** means that the file is under its name, whole, checked against its digest, and synced.

@@ -1,5 +1,7 @@
 # No file call on the packet thread
 
+> **State and trust.** Blocking code travels to the disk as jobs, and a slow disk holds its stream back.
+
 **The problem.** Only syncs and digests had threads. Each packet of a file was a `pread` or a `pwrite`
 on the event loop, and so was every open, rename and journal entry. With a preloaded library that makes
 file calls hang, a bystander's barriers with a 1 s timeout failed in all six cases that we tried: the

@@ -1,5 +1,7 @@
 # Finding a silent fault, and blaming nothing else
 
+> **Placing packets.** Guilt is decided on the shortest loop; long ones would condemn 63 innocent links.
+
 This is the first design, which [failure-from-hosts-alone](failure-from-hosts-alone.md) replaced.
 
 **The problem.** A link that loses 2% must be named, with its direction, within a millisecond at

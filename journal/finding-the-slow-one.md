@@ -1,5 +1,7 @@
 # Finding the slow link and the slow host
 
+> **State and trust.** What `weft status` may conclude, and from what.
+
 ## The problem
 
 Failed links announce themselves through notices. Slow ones do not: hosts move weight away from a

@@ -1,5 +1,7 @@
 # Fuzzing a protocol whose packets are signed
 
+> **Proof.** Fuzzing a protocol whose packets are signed.
+
 ## The problem
 
 A fuzzer that feeds bytes to a host gets no further than the header's tag. With the tag switched off

@@ -1,5 +1,7 @@
 # A float32 ring that errs no more than a tree, and products that do not overflow
 
+> **Collectives and clients.** A float32 ring that errs no more than a tree, and premultiplied sums that do not overflow.
+
 **The problem.** [Two sums were still wrong](w30-sums-and-averages.md). A float32 sum by `ring` was rounded at every host. A premultiplied sum was NaN if one rank's product did not fit its type.
 
 ## The ring

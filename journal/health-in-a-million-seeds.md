@@ -1,5 +1,7 @@
 # Link health in a million seeds
 
+> **Proof.** Twenty-one seeds in which a sound link was blamed, a healed one stayed out or news came late: nine causes mended, and one left.
+
 **The problem.** Of a million fresh seeds of [the soak](../docs/soak.md), from 900,000,001, 20 broke a promise about links: 11 blamed
 a sound link, 7 left a healed one out, and 2 sent data over one that had failed. Seed 420029030 blamed a sound link too.
 [The protocol](../docs/protocol.md) explains the loops that probes take: the cable's own, the control, and the detours.

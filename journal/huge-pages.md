@@ -1,5 +1,7 @@
 # Huge pages for tensors, and two streams for copies
 
+> **The two drivers.** Shared memory that is used again moves into huge pages, and copying in two streams gains nothing. What bounds sockets.
+
 **The problem.** Sockets missed their limits at 256 MiB, as did DPDK, and [a trial](dpdk-lanes.md) had gained 7 to 13% from huge pages.
 **They gave less this time: copies and the check of pointers gained, and the transfer itself not measurably. Two streams gained nothing in whole calls, and were taken out. No missed limit is shown to be met.**
 

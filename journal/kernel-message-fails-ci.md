@@ -1,5 +1,7 @@
 # CI failed although all its tests had passed
 
+> **Proof.** A status that shares a console with the kernel is now and then cut in two.
+
 **Found by** a run of CI, in the `referee` tier.
 
 **How it showed.** The guest's console read `The guest's comm[  242.683002] sysrq: Power Off`, and then `and exited with status 0.`

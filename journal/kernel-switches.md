@@ -1,5 +1,7 @@
 # Kernel switches, and a referee that we did not write
 
+> **The two drivers.** Namespaces that no crash can leave behind, faults that read the clock, and Debian's SRv6 as referee.
+
 **The problem.** Weft had met only its own switch. That proves nothing about SRv6, and made every comparison with Gloo or MPI one between
 different networks. No one kernel served both ends. The build machines' is fast, but has no SRv6 and no netem. Debian's has both, but
 runs there only under emulation, at about 14,000 packets a second. So there are two fabrics, built from the same exported configuration.

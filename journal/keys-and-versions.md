@@ -1,5 +1,7 @@
 # Changing the key and the release under a running job
 
+> **State and trust.** Nodes follow the key file through three steps, the fabric speaks one version at a time, and a host that does not fit says so.
+
 ## The key
 
 The header had a key number and the codec could hold four keys, but nothing handed out a second. Three ways were weighed, and the last was built.

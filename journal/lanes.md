@@ -1,5 +1,7 @@
 # Lanes
 
+> **The two drivers.** Several whole transports in one daemon: slicing a plan, one timeout, and a lock in place of messages.
+
 **The problem.** One thread did all of a daemon's work, and through unshaped kernel switches an all-reduce took 2.5 times Gloo's time. A pipeline of
 three threads round one protocol thread reached 1.45 (commit 75b5caf), and could go no further. [Cheaper packets](cheap-packets.md) help, but only
 more cores multiply. [docs/clusters.md](../docs/clusters.md#lanes) describes the result.

@@ -1,5 +1,7 @@
 # The last checks of 0.4
 
+> **The two drivers.** Timings beside earlier releases, fresh seeds and worlds, and how far the scenario of 16,384 hosts got.
+
 ## Beside earlier releases
 
 Each pair took turns on an idle VM of 32 cores, three times. Where a cell has three figures, they are the three runs.

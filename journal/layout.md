@@ -1,5 +1,7 @@
 # Separating the product from the lab
 
+> **The two drivers.** What ships is in `src/`, what stands in for a datacenter is in `lab/`, and a test keeps them apart.
+
 ## The problem
 
 Weft is meant to run on switches that are not ours. At `fcc8199` it could not, because the daemon did not

@@ -1,5 +1,7 @@
 # Losses at the tail of a burst
 
+> **Placing packets.** A header behind the last packet on each path repairs it in one round trip, and not four.
+
 **The problem.** `sim-faint-loss` runs 40 steps of 0.3 ms while two spines lose 0.3% on every cable. Even with all
 probes switched off, its worst step took 1.39 to 2.06 times the ideal, against 1.12 on sound links.
 

@@ -1,5 +1,7 @@
 # Lost hosts in PyTorch
 
+> **Collectives and clients.** Shrinking, reconfiguring with no store, torchrun's rendezvous, and DDP that takes a host back.
+
 **The problem.** A job waited 30 minutes for a host that `weft status` had named in two seconds. One with a cut cable joined every restart of an elastic torchrun. `shrink_group` and `_reconfigure` were refused.
 
 | decision | options | why |
@@ -19,6 +21,6 @@ Starting one 4 s late showed that at once. The test at first set PyTorch's own v
 
 - **A new wrapper for new ranks.** `_update_process_group` keeps the rearranged buckets for one more step, where a newcomer has the first arrangement. A failure in the middle of the rearranging splits the old ranks likewise.
 - **A grace of 1 s,** and not the default: if a leaf dies, only one of its hosts is blamed, and the others would be given the whole 30 minutes. A host that is wrongly left out is admitted again.
-- **Rounds in the lobby.** A ticket of a process that has died costs the job a vote, and [at first cost 30 s](a-dead-newcomer-stalls-its-group.md). Rank 0 therefore takes only offers made since its last look.
+- **Rounds in the lobby.** A ticket of a process that has died costs the job a vote, and [at first cost 30 s](bugs/a-dead-newcomer-stalls-its-group.md). Rank 0 therefore takes only offers made since its last look.
 
 `bench/torch_recovery.py` times all this; [the figures](../docs/performance.md#pytorch) are with the others.

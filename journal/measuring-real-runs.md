@@ -1,5 +1,7 @@
 # Measuring real runs without flattering them
 
+> **The two drivers.** Measuring without flattering.
+
 `weft run` has to time steps to a fraction of a percent, check every byte, and strike faults on time, with 4,193 processes on
 one machine or across a hundred. These choices were made by reasoning unless a figure is given.
 

@@ -1,5 +1,7 @@
 # The 240 bytes for each file received
 
+> **The two drivers.** A receiver grew by 240 bytes a file because its garbage collector listed whole folders.
+
 **The problem.** A receiver's memory had grown by about 240 bytes for each file, at 40,000 files. Nobody knew whether it would stop.
 
 **The wrong guess** was a table in the transport, such as that of early opens, filling slowly towards its bound. A longer run

@@ -1,6 +1,8 @@
 # The control plane's limits, read for wrong results, losses and leaks
 
-Mended: [reused disks](w35-a-fabric-claims-its-disks.md), [rival cablings](w20-no-cabling-without-every-host.md), [plans read in part](w36-files-as-people-save-them.md) and [lost access lists](f35-a-restore-without-access-lists.md).
+> **State and trust.** Which limits could let a wrong result, a loss or a leak pass.
+
+Mended: [reused disks](w35-a-fabric-claims-its-disks.md), [rival cablings](w20-no-cabling-without-every-host.md), [plans read in part](w36-files-as-people-save-them.md) and [lost access lists](bugs/f35-a-restore-without-access-lists.md).
 The rest were judged by reading.
 
 | limit | why it is none of those by default |

@@ -1,5 +1,7 @@
 # Naming a late rank
 
+> **Collectives and clients.** Progress reports carry its number, so the error no longer depends on a race of timeouts.
+
 **The problem.** `test_a_rank_that_never_arrives` failed once under load. Only a late rank's own host knew its number, and other hosts waited a ninth longer so that it could speak first.
 After the transport's early giving up, that left about 200 ms of a timeout of 3 s. The system was wrong, not the test: with the rank's neighbour calling a second after the other host, the number was lost every time.
 

@@ -1,5 +1,7 @@
 # How a path reaches the kernel, and the UDP checksum
 
+> **The two drivers.** The daemon sends to the segment list itself, and a filter with no table corrects the UDP checksum.
+
 **The problem.** A packet's path is its destination address, which switches shift. The UDP checksum covers that address. The sender's
 kernel sums the whole list, the receiver's sums what is left, and so it drops every packet. A veth checks no checksum unless told to
 (`ethtool -K DEV tx off rx off`), so a design that is broken in this way passes any casual test.

@@ -1,5 +1,7 @@
 # Keeping a link busy from a process that wakes late
 
+> **The two drivers.** A short queue in the kernel keeps a real link busy, and where a daemon's time then goes.
+
 **The problem.** The protocol picks each path at the last moment, and stamps each packet with the time at which it leaves. The lab's links
 run in [virtual time](virtual-time.md), so a process that wakes late loses nothing. A real link does not wait.
 

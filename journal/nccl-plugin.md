@@ -1,5 +1,7 @@
 # Fitting NCCL's connections onto groups
 
+> **Collectives and clients.** Fitting PyTorch and NCCL onto the C API.
+
 NCCL's network interface differs from Weft's in three ways. Each could have changed the transport; none
 did.
 

@@ -1,5 +1,7 @@
 # News of a switch
 
+> **The two drivers.** A dead spine, a dead plane and a stalled leaf, each as one event.
+
 **The problem.** A dead spine was 18 million notices on 16,384 hosts. A plane that healed was a verdict from every host to every host, and an entry in every table for each. Full queues and long path checks were cut in silence.
 
 | event | chosen | not chosen, and why (reasoned, not measured) |

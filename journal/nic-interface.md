@@ -1,5 +1,7 @@
 # The daemon's NIC, and what stays in the lab
 
+> **The two drivers.** The daemon's NIC, and how the lab wraps the product from outside.
+
 **The problem.** The daemon did not start without the launcher's shared memory. Every wake looked for fault orders, every packet
 passed the fault injector, and every disk write passed the undo log of the power-cut emulator.
 

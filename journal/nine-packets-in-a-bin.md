@@ -1,5 +1,7 @@
 # Nine packets in a bin of eight
 
+> **Placing packets.** Five causes of overload on slow links, and how a trace told them apart.
+
 **The problem.** In `run-timing` (600 Mb/s, three hosts on a leaf, a round trip of 1.5 to 2 ms) the longest overload was 1.8 to
 5.9 ms against a limit of 2. The meter's bin is 0.45 ms and holds eight packets, and five bins in a row with more than nine miss the
 limit. So a queue that grows or drains by six packets in 2.3 ms is already too much, and feedback comes too late to prevent it.

@@ -1,5 +1,7 @@
 # Noise is not evidence
 
+> **Placing packets.** Weights added up the noise of late switches. Ignoring it took a ring of processes from 1.14 to 1.06.
+
 **The problem.** Over plain switches, a healthy ring of 64 processes at 250 Mb/s took 1.12 to 1.25 times the ideal. The first design took
 1.055. A switch process that wakes late re-dates its packets, so equal paths seem to differ by hundreds of microseconds. Each host's
 weights added up its own error. No queue can cancel errors that differ from host to host, so the weights drifted apart until the pacer's

@@ -1,5 +1,7 @@
 # A host's number is only an address
 
+> **State and trust.** What must last is kept under a host's first name, since its number can change and be reused.
+
 ## The problem
 
 Once [the cabling could change](cabling-versions.md), a host that moved got a new number, and its old one could go to another host. An audit found that a

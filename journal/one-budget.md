@@ -1,6 +1,8 @@
 # One budget for probes
 
-**The problem.** Full-size probes took a quarter of the prober's link, which alone [broke 1.3](t8-probes-and-the-slowest-host.md). A sixth had been tried, and made verdicts too slow.
+> **The two drivers.** Probes take a sixth and are no slower. What an ablation of health showed, and why few mechanisms went.
+
+**The problem.** Full-size probes took a quarter of the prober's link, which alone [broke 1.3](bugs/t8-probes-and-the-slowest-host.md). A sixth had been tried, and made verdicts too slow.
 Three more mechanisms kept probes from filling a crawling link.
 
 ## A sixth, and no slower

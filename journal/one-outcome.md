@@ -1,5 +1,7 @@
 # One word decides each operation
 
+> **Collectives and clients.** The library and a frozen daemon can both end an operation, so one compare-and-swap decides.
+
 ## The problem
 
 A daemon was frozen for longer than the timeout. The library failed its requests and gave the buffers

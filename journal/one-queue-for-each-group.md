@@ -1,5 +1,7 @@
 # One queue for each group
 
+> **Collectives and clients.** Calls wait in their client, and take effect as if in their order.
+
 **The problem.** A call was copied and sent to the daemon at once, and its output copied only in `weft_wait`. So a call that read an earlier one's output got stale data (W38), an asynchronous
 call of 128 MiB blocked for 39 ms, and the 1,025th was refused. The PyTorch backend kept a queue of its own in front of that, and twenty of its ranks still overran a tenant's 8,192 requests (F27).
 

@@ -1,5 +1,7 @@
 # One seam for ports and bursts
 
+> **The two drivers.** The calls that ports and bursts share, changed first and with the same results bit for bit.
+
 **The problem.** Several ports for each host, and bursts as the unit of bookkeeping, both rewrite `sender.cc`, `host.cc`, `nic.h`, the link driver and the simulated host.
 Done side by side, each change would have broken the other's calls, and neither could have been measured alone. So the calls changed first, and behaviour did not.
 

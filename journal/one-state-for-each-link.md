@@ -1,5 +1,7 @@
 # One state for each link
 
+> **Placing packets.** Failure detection written again round one table of phases: what was deleted, why lossy links were found late, and why one size of probe lost.
+
 **The problem.** At `8f8b5cc` failure detection had about 30 mechanisms, each added for a seed of the soak, and a link's state was
 spread over a dozen fields. It was also slow where no fixed scenario had looked. A plain 5% loss was never found among hosts with 50 us
 of jitter, and the second direction of a cable that lost both ways was found 5 to 18 ms after the first.

@@ -1,5 +1,7 @@
 # One table outlives the daemon
 
+> **Collectives and clients.** One format of checksummed rows replaces five, and what could not go with them.
+
 **The problem.** Successes, ranks, failures, clients and filled pages each had a file with its own layout, checksum, growth and way to survive a death in mid-store. Failures were also noted in each client's memory.
 Who had left was known to three structures with three bounds. The soak of the real client ran without the ranks and the failures.
 

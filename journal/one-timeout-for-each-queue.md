@@ -1,6 +1,8 @@
 # One timeout for each queue
 
-**The problem.** Twelve predicates, a list of warnings and a list of lost peers chose whom a timeout named, each added for a seed ([F21](f21-known-soak-seeds.md)). Each of a queue's 16 operations had its own timer and
+> **Collectives and clients.** Every query is answered, and the culprit is whoever has held the queue up for longest.
+
+**The problem.** Twelve predicates, a list of warnings and a list of lost peers chose whom a timeout named, each added for a seed ([F21](bugs/f21-known-soak-seeds.md)). Each of a queue's 16 operations had its own timer and
 sent its own queries, those behind them had timers of a second kind, and calls in the client a third. A peer whose ranks were late ignored queries, so it looked like a dead one. Nothing could say that a host had been unreachable for 30 s.
 
 **The rule** is in [the protocol](../docs/protocol.md#streams). Every query is answered, with one of four standings. `LiveHosts` holds who answers, this host included. The first operation of a queue looks at

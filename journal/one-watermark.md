@@ -1,5 +1,7 @@
 # One watermark against late processes
 
+> **The two drivers.** One rule keeps late processes from making bursts. On slow links it costs more than it gives.
+
 **The problem.** The testbed had four measures against processes that wake late: switches waited for neighbours that were
 streaming, control packets were dated 8 ms back, a switch's keepalives were dated at the point that it waited for, and a host's
 catching up was limited. Each asked `LoadMeter::is_meaningful` whether to act, so changing the meter would have changed the fabric.

@@ -1,5 +1,7 @@
 # Overload: three causes
 
+> **The two drivers.** No sender can learn of a crowded link in time, so the first tell the rest. Unused windows made last hops creep.
+
 We printed each bin of every long overload: foreign traffic, data, probes, acknowledgements and the number of senders. We had hoped for one law, and found three causes.
 
 ## A window that is not in use
@@ -56,4 +58,4 @@ Two flows of 2,048 had held alone, while the others took the room. In `SlowCable
 
 `sim-crawling-links` has gone from 1.09 to between 1.17 and 1.22. That is not traced. The eight detours before both directions are too slow are the first suspect.
 
-[The margin of a tenth](t9-overload-on-processes.md) at 0.55 to 2 Gb/s stays, with its price of 0.07. A receiver could instead lower the share in its acknowledgements while it probes. To judge that takes dozens of runs on a quiet machine.
+[The margin of a tenth](bugs/t9-overload-on-processes.md) at 0.55 to 2 Gb/s stays, with its price of 0.07. A receiver could instead lower the share in its acknowledgements while it probes. To judge that takes dozens of runs on a quiet machine.

@@ -1,5 +1,7 @@
 # The 2 ms promise on real processes: a pacer, and switches that wait
 
+> **Placing packets.** Holding 2 ms when a round trip takes 4.
+
 No link may be offered more than it can carry for longer than 2 ms. At 400 Gb/s a round trip is 10 us, and windows end any overload
 long before that. In run-timing, on processes at 600 Mb/s, a round trip is 2 to 4 ms. **With only what this page describes, its longest overload over
 plain switches was 1.8 to 5.9 ms.** Without the pacer it was 22 ms on a busy machine. [The last causes](nine-packets-in-a-bin.md) were found later.

@@ -1,5 +1,7 @@
 # Paths are data, and switches remember nothing
 
+> **State and trust.** Paths are data, and switches remember nothing.
+
 ## The problem
 
 Until `fcc8199` every switch held a copy of the members and drains, and a host that restarted with an empty disk asked

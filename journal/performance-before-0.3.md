@@ -1,5 +1,7 @@
 # Performance before 0.3
 
+> **The two drivers.** The real runs of the first two releases.
+
 What 0.1 and 0.2 did on real processes. Each section names the code that it measured. [The manual](../docs/performance.md) has today's figures.
 
 **The conclusion below that Gloo is up to twice as fast core for core was wrong.** Nothing was pinned, so each Gloo used two cores where a lane used one, and the two were timed by different loops.
@@ -32,7 +34,7 @@ The slowdown is a step's time divided by the ideal. With so few steps, its 99th 
 | run-restarts | hosts, a spine and the controller are killed | 1.559, 1.552, 1.534 (no limit) | | 1.28 to 1.33 |
 
 - **Wherever a figure here misses its aim, the worst step is the first.** From `794c509` on, each group began with [a barrier that closes a way to a wrong sum](who-took-part.md#the-opening-barrier).
-  It added about 0.07 to the first step of run-half-down and of run-crowd. [A roll call](w17-roll-call.md) has since replaced it, and has not been timed.
+  It added about 0.07 to the first step of run-half-down and of run-crowd. [A roll call](bugs/w17-roll-call.md) has since replaced it, and has not been timed.
 - **run-kernel-four-faults missed its limit in two runs of three.** In the two rounds of scenarios that held those runs, the VM's cores waited for its host's for 139 and 142 s in all, against 28 s in the first round.
   To tell that from a regression, we ran the same seeds on another VM, which waited under 9 s a round, in turn with `794c509`. `e3ef784` took 1.198, 1.176 and 1.162, and the older 1.145, 1.138 and 1.155.
   So the busy host is the likely cause of the misses, though we have not proved it, and `e3ef784` was slower in each pair, by 0.01 to 0.05.

@@ -1,5 +1,7 @@
 # A receiver's places are lent, not given
 
+> **State and trust.** A dead sender kept every place, and "busy" counted as progress.
+
 **The problem.** A host receives 1,024 files at once, and answers "busy" to the rest. A dead sender's transfers
 kept their places for their own timeout, which was an hour, and the next sender counted "busy" as progress.
 Its send, with a timeout of 2 s, was still pending after 30.

@@ -1,5 +1,7 @@
 # Planes on real hosts, and for operators
 
+> **The two drivers.** How a daemon finds its ports, and how plans, drains and the diagnosis treat planes.
+
 **The problem.** Everything outside the protocol took a host to have one cable: the plan of paths, drains, cabling plans, the daemon's socket, `weft setup` and the diagnosis.
 
 | question | chosen | not chosen, and why |

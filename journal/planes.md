@@ -1,5 +1,7 @@
 # Spraying over planes
 
+> **The two drivers.** How data, control packets and verdicts choose among a host's planes.
+
 **The problem.** A host with P ports should lose 1/P of its rate, and no step, when a port, a leaf or a plane dies. A verdict on a silent host cable takes over 1 ms, so data cannot wait for one.
 
 | question | chosen | not chosen, and why (reasoned, not measured) |

@@ -1,5 +1,7 @@
 # Prior work: what Weft takes and what it leaves
 
+> **Placing packets.** What Weft takes from MRC, Ultra Ethernet, REPS and the rest, and how well we know each.
+
 None of the papers could be had in full, so the table says how each source is
 known. No figure from them is used as a result of ours.
 

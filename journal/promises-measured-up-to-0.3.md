@@ -1,6 +1,8 @@
 # The promises, as measured up to 0.3
 
-Figures that name no commit are from `9d21989` or earlier. They were not measured again after [that commit's bugs](README.md#the-bugs-of-9d21989) were mended.
+> **The two drivers.** How each promise is kept, and the runs that kept or broke it.
+
+Figures that name no commit are from `9d21989` or earlier. They were not measured again after [that commit's bugs](bugs/README.md) were mended.
 
 ## 1. Exactly once and in order, or an explicit failure
 
@@ -26,8 +28,8 @@ order. Any other call by an application is a new send, whatever its identity. Se
 `tests/unit/node/file_{order,ending,admission,tampering,timeout,unawaited}_test.cc`;
 `tests/system/test_one_outcome.py`, which stops daemons and applications 6,000 times at random.
 
-**Measured.** At `9d21989` the soak and the audit had missed [several ways](README.md#the-bugs-of-9d21989) to a wrong result or a second delivery, and one seed
-[gave a wrong sum](w17-roll-call.md) because the soak's groups had no opening barrier. At `daa34f9`, [the outside check](the-outside-check.md) found no wrong byte, lost file or second delivery
+**Measured.** At `9d21989` the soak and the audit had missed [several ways](bugs/README.md) to a wrong result or a second delivery, and one seed
+[gave a wrong sum](bugs/w17-roll-call.md) because the soak's groups had no opening barrier. At `daa34f9`, [the outside check](the-outside-check.md) found no wrong byte, lost file or second delivery
 in its storms' 126,977 calls and 1,678 files.
 
 **Where it stops.**
@@ -73,7 +75,7 @@ handle packets late lengthen the round trip, and these times with it.
 - A link that loses just 1%, and only of full packets, takes longer than 5 ms from onset to verdict unless it is fast and busy.
   [The journal](what-probes-cost.md) has the figures. At 100 Gb/s, or behind lasting drops, 2% has taken up to 7 ms.
 - On 25 Gb/s links, a 2% loss that spares small packets takes about 5 ms to find, and in hard cases over 20. If a cable loses so
-  in both directions, the second may be found over 5 ms after the first, but [data nearly always avoids it meanwhile](t4-the-second-direction.md). [The journal](one-state-for-each-link.md) has the figures.
+  in both directions, the second may be found over 5 ms after the first, but [data nearly always avoids it meanwhile](bugs/t4-the-second-direction.md). [The journal](one-state-for-each-link.md) has the figures.
 - A loss of 2% is not found while the prober's own cable repeats nine packets in ten.
 - Loss under about 0.6% is borne. It is named if it is frequent enough for probes to meet it: 0.01% was,
   on two seeds of three, in 95 ms of traffic to many leaves. A cable that loses 0.5% **both ways** takes longer, since 5,600 probes must show
@@ -120,10 +122,10 @@ Each row on one machine is three runs at `e3ef784`, and bold figures break the p
 - Of 3,000 [drawn worlds](../docs/findings.md#drawn-worlds) at `794c509`, 54 overloaded a link for more than 2 ms, at worst 6.9, and 10 had a step over 1.3, at worst 1.6. Of 1,000 with 0.3.2, one and six did.
 - With 2,048 hosts on one machine, 1.3 was missed in [the first run on a fresh VM](the-crowd-over-plain-switches.md): with 1.358 at `74fcd49` and 1.380 at `e3ef784`,
   1.305 at `dbbde14`, 1.335 and 1.332 at `8ea4dcc`, and 1.308 at `794c509`. From `794c509` on, [each group's opening barrier](who-took-part.md#the-opening-barrier) added about 0.07 to that first step.
-  [The roll call](w17-roll-call.md) that has replaced it takes twice the rounds at this size, and has not been timed.
+  [The roll call](bugs/w17-roll-call.md) that has replaced it takes twice the rounds at this size, and has not been timed.
 - 64 hosts on 32 cores hold 1.3 at 250 Mb/s, and [not at 500](performance-before-0.3.md#faster-links). Over Linux's own forwarding they missed it at 250 in
   [two runs of six](performance-before-0.3.md#the-scenarios) at `e3ef784` and one of three at `74fcd49`, all in rounds in which the VM often waited for its host's processors.
-- On real processes the 2 ms held in [24 runs of 24](t9-overload-on-processes.md) on an idle VM at `757047a`, at the price of steps of 1.16. A daemon with several lanes, or with a long round trip, lacks that margin.
+- On real processes the 2 ms held in [24 runs of 24](bugs/t9-overload-on-processes.md) on an idle VM at `757047a`, at the price of steps of 1.16. A daemon with several lanes, or with a long round trip, lacks that margin.
   Before, it was missed in two runs of three at `74fcd49` (2.26 ms), one of three at `e3ef784` (3.6 ms), one of three at `8ea4dcc` (2.26 ms)
   and one of six at `794c509` (2.7 ms). Earlier code also missed it
   on a busy machine. [Across 7 VMs](performance-before-0.3.md#the-5-ms-and-the-2-ms) at 600 Mb/s, which their network could not carry, it was missed in every run, and 1.3 in eight of nine.

@@ -1,5 +1,7 @@
 # Version 4 of the wire
 
+> **Placing packets.** Room for ports, runs and a million ranks, though no packet changes size; and replay windows that are never forgotten.
+
 **The problem.** Ports, runs, 2^20 ranks, 16 lanes and survivors all need fields. But any change of a packet's size moves every simulated
 event after it, and so draws CI's 80,000 soak seeds anew, of which about one in 10,000 fails for old reasons. So we looked for a layout in which nothing that is sent today changes size.
 

@@ -1,5 +1,7 @@
 # The protocol in detail
 
+> **Proof.** The transport's and the probers' exact rules, with their reasons.
+
 The rules, constants and reasons that [the manual](../docs/protocol.md) leaves out, as they stood at `01ac75d3`.
 They are not kept up: where the code differs, it is right.
 
@@ -181,7 +183,7 @@ a little more than was just delivered for it: 2% where a round trip takes 500 us
 is short. Where feedback is slow, this holds for its busiest path too, so
 that traffic which leaves one path comes to the others gradually. While a queue stands for longer than 250 us
 (less where feedback is slow, but no less than a packet from each neighbour), it sends up to 4% under its share.
-From about 0.55 to 2 Gb/s, a daemon with one lane also keeps data between leaves to [nine tenths of a link](t9-overload-on-processes.md), since the receiver's probes return on top of it.
+From about 0.55 to 2 Gb/s, a daemon with one lane also keeps data between leaves to [nine tenths of a link](bugs/t9-overload-on-processes.md), since the receiver's probes return on top of it.
 
 **Pauses.** A link that is offered 1% too much takes milliseconds to fill the queue that a window waits for. So 800 us after a
 queue appears on all its paths, and every 800 us while it stands, a sender pauses for 1.2 times that queue. Its senders all saw it

@@ -1,5 +1,7 @@
 # Python through ctypes, and a torch backend with nothing compiled
 
+> **Collectives and clients.** Fitting PyTorch and NCCL onto the C API.
+
 The backend must not be tied to one version of PyTorch. A C++ backend links against libtorch, whose
 interface changes with each release, so it was never a candidate. A subclass of
 `torch.distributed.ProcessGroup` in Python is; and with the C API already small and stable, ctypes

@@ -1,5 +1,7 @@
 # Queues that creep
 
+> **Placing packets.** An excess of 1% is the longest overload of all. Senders pause together, timed by the queue that they share.
+
 **The problem.** At `8f8b5cc`, 50 of the first 384 drawn worlds (`tools/worlds.py`) had a link that was offered more than it can
 carry for longer than 2 ms, and 7 had a step over 1.3. We printed the load, the probes' part of it and the queue for each bin of
 every long overload. None was a herd. The excess was 0.1 to 3%, and had three shapes:

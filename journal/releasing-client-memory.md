@@ -1,5 +1,7 @@
 # Letting go of a client's memory
 
+> **State and trust.** Another thread is not enough: `munmap` holds a lock that the packet thread needs.
+
 ## The problem
 
 A daemon maps each client's shared memory. When the client has gone the daemon holds the last

@@ -1,5 +1,7 @@
 # Were the replaced fault tests as strict?
 
+> **Proof.** A second reader compared each changed fault test with the old one, and tightened those that had weakened.
+
 **The problem.** The new layout and the move to plain switches changed many fault tests together with the
 code that they judge. Somebody who had written none of it compared each with its form at `fcc8199`.
 "Tightened" means that it had become weaker without cause, and no longer is.
@@ -357,7 +359,7 @@ and the second sets the keys as a real daemon's files do.
 
 ## The log of successes holds runs
 
-[An entry is now a run of operations](n-a-busy-job-pushes-out-a-success.md), and two tests in `success_log_test.cc` knew the old entry.
+[An entry is now a run of operations](bugs/n-a-busy-job-pushes-out-a-success.md), and two tests in `success_log_test.cc` knew the old entry.
 
 | change | why |
 |---|---|
@@ -373,7 +375,7 @@ The first is wider than the search needs: it excuses any failed link, and from t
 
 | change | why |
 |---|---|
-| An unlabelled path is no way round a failed link if a blackhole on it has begun and never ends. | No full data packet can cross it, so *completion* demands the very thing that *reaction* forbade ([F17](f17-a-clean-path-unused.md)). A passing blackhole, and any other fault, excuses nothing. |
+| An unlabelled path is no way round a failed link if a blackhole on it has begun and never ends. | No full data packet can cross it, so *completion* demands the very thing that *reaction* forbade ([F17](bugs/f17-a-clean-path-unused.md)). A passing blackhole, and any other fault, excuses nothing. |
 | With `--survivor` only: nor is a path with any lasting fault, if the labelled link has none and all passing faults are over. | The label is then stale, and the link is the one sound way. |
 
 ## Named types, departures and withdrawal, read by a second tester
@@ -397,9 +399,9 @@ or `asks_for_exact_verdicts` turned off, and in the soak only `draw_survivors.cc
 | *reaction*: a lasting blackhole is no way round, in every mode | **Looser without cause, and undone** outside `--survivor`. The old checker passes seeds 1 to 16,000, 2,000 with three lanes, and 800 of each other mode. |
 | the same, with `--survivor` | Due. The old checker fails 14 of 1,000 seeds. In 13 every unlabelled path is blackholed for good, so it forbade what "any surviving path is enough" demands. The reader tried allowing only the survivor's links instead, which was wrong: in seed 489 the survivor is labelled blackholed, and a link that is labelled too slow rightly carries the data. It is still a little wide, since a wrong MTU also excuses packets that would fit. |
 | *reaction*: any lasting fault, against a stale label | Due, for the fourteenth: in seed 296 the unlabelled paths flap, lose 99% or crawl at 0.1%. **Tightened:** any delay, however short, made a path no way round. It must now exceed ten round trips. |
-| `--survivor` skipped *healing* | **Turned on.** All 87 of its objections in 1,000 seeds were to cables that still delay packets. A delay of over ten round trips, which [the promises](../docs/promises.md) allow to be blamed, now counts as a fault in this mode alone. Seed 1296 then shows [a bug](t18-verdicts-among-many-faults.md). |
-| `--survivor` skipped *just blame* | **Turned on,** with the same rule for delays, but only for the cable. The direction is sometimes wrong, which is [a bug](t18-verdicts-among-many-faults.md), and no mistake of the checker's. |
-| `--survivor` skipped *detection* | Still off, because it shows the same open bug in 3% of the seeds. The checker is right, but for a stuck data queue, whose path is named [instead](f18-a-stuck-data-queue.md) and which no other mode draws. `--exact-verdicts` asks for both in full. |
+| `--survivor` skipped *healing* | **Turned on.** All 87 of its objections in 1,000 seeds were to cables that still delay packets. A delay of over ten round trips, which [the promises](../docs/promises.md) allow to be blamed, now counts as a fault in this mode alone. Seed 1296 then shows [a bug](bugs/t18-verdicts-among-many-faults.md). |
+| `--survivor` skipped *just blame* | **Turned on,** with the same rule for delays, but only for the cable. The direction is sometimes wrong, which is [a bug](bugs/t18-verdicts-among-many-faults.md), and no mistake of the checker's. |
+| `--survivor` skipped *detection* | Still off, because it shows the same open bug in 3% of the seeds. The checker is right, but for a stuck data queue, whose path is named [instead](bugs/f18-a-stuck-data-queue.md) and which no other mode draws. `--exact-verdicts` asks for both in full. |
 
 ## A page that cannot be withdrawn safely
 
@@ -412,11 +414,11 @@ Its second case always ends in the abort, so only the first compares counts.
 
 | change | why |
 |---|---|
-| In `test_so_they_do_if_the_limit_comes_after_them[below its heap]` the operations use the whole of a small buffer, and not parts of a large one. The other case, and what is asserted, are the same. | The old case demanded the copy that lost other threads' writes ([H17](h17-resource-limits.md)). It is an open bug again, `late_data_limit_aborts.py`, so this test is narrower. |
+| In `test_so_they_do_if_the_limit_comes_after_them[below its heap]` the operations use the whole of a small buffer, and not parts of a large one. The other case, and what is asserted, are the same. | The old case demanded the copy that lost other threads' writes ([H17](bugs/h17-resource-limits.md)). It is an open bug again, `late_data_limit_aborts.py`, so this test is narrower. |
 
 ## An operation within one host
 
-Both changes are in `test_tenants.py`, for [F3](f3-waiting-for-room.md#operations-within-one-host).
+Both changes are in `test_tenants.py`, for [F3](bugs/f3-waiting-for-room.md#operations-within-one-host).
 
 | change | why |
 |---|---|
@@ -429,7 +431,7 @@ But the addition to the second was wrong: it gave the library a timeout of 1 s, 
 must be told that it timed out. With a daemon whose held sends never give way, that call had not started after 12 s. But on starved cores the test passed with that daemon too:
 as before, it does not wait for the share to be full.
 
-A second reader found the raw client's call due: it has the same timeout, demands the same outcome, and goes round only the library's watchdog. But a call that waits for room [now times out](n-a-short-timeout-behind-a-long-one.md#a-call-that-waits-for-room-or-for-a-plan)
+A second reader found the raw client's call due: it has the same timeout, demands the same outcome, and goes round only the library's watchdog. But a call that waits for room [now times out](bugs/n-a-short-timeout-behind-a-long-one.md#a-call-that-waits-for-room-or-for-a-plan)
 by itself, so in either form the test passes with a daemon whose held sends never give way. It stays, and `test_held_sends_give_way_to_a_call_that_waits_for_room` is added, which waits until the share is full and fails with that daemon.
 
 ## A late limit on data
@@ -446,15 +448,15 @@ A second tester read [these changes](the-soaks-excuses.md), and found them due. 
 
 | change | why |
 |---|---|
-| In `Performance.ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong`, the control with the full leak must now repeat twice as many packets, with caps off in both runs. It had to overload the link. The scenario, the promise and the other control are the same. | With [caps](t7-a-link-that-foreign-traffic-fills.md), the full leak no longer overloads the link (1.4 ms). Without them it still quadruples the drops. A second reader found it due and as strict: the test still fails if the bound on the leak is lost. It no longer reaches the cut of the weight that slow fabrics keep. |
+| In `Performance.ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong`, the control with the full leak must now repeat twice as many packets, with caps off in both runs. It had to overload the link. The scenario, the promise and the other control are the same. | With [caps](bugs/t7-a-link-that-foreign-traffic-fills.md), the full leak no longer overloads the link (1.4 ms). Without them it still quadruples the drops. A second reader found it due and as strict: the test still fails if the bound on the leak is lost. It no longer reaches the cut of the weight that slow fabrics keep. |
 
 ## A test that waited out a send
 
 | change | why |
 |---|---|
-| `test_a_daemon_stops_cleanly_while_a_send_waits_for_its_turn` starts a daemon again after its last check. | Its client [waited 100 s for one](h50-sends-left-to-a-frozen-daemon.md) as it disconnected. A second tester found it due and as strict: the workload and every check come before the new line and are the same. |
+| `test_a_daemon_stops_cleanly_while_a_send_waits_for_its_turn` starts a daemon again after its last check. | Its client [waited 100 s for one](bugs/h50-sends-left-to-a-frozen-daemon.md) as it disconnected. A second tester found it due and as strict: the workload and every check come before the new line and are the same. |
 
-**`bare_hosts.h`, in 0.3.3.** A limited link now tells its host when each packet starts, as every driver does. Before, all of a tick's packets started at once, so that the pacer, which [now acts at 1 Gb/s](t9-overload-on-processes.md), passed one a tick and three tests of `TenantsLink` failed. No test's limit or workload has changed.
+**`bare_hosts.h`, in 0.3.3.** A limited link now tells its host when each packet starts, as every driver does. Before, all of a tick's packets started at once, so that the pacer, which [now acts at 1 Gb/s](bugs/t9-overload-on-processes.md), passed one a tick and three tests of `TenantsLink` failed. No test's limit or workload has changed.
 A second tester read it, and found it due and as strict: links without a limit are as before, a limited one passes as many bytes in a tick, and a tenant must still get as large a part of them.
 
 **Scripts of open bugs, in 0.3.3.** `crowded_link_overflows.py` and `steps_miss_their_ideal.py` had stopped showing their bugs, though these were not mended. They now have seeds that do, and `slow_reverse_hides_a_slower_link.py` a rate that does.
@@ -674,7 +676,7 @@ Each was read by a model that had not written it. None of these tests was run ag
 | `eca3e2f2`: a lost root | It keeps the old cases. The mend itself had [a wrong answer](the-outside-check.md#release-04). |
 ## Progress that a restarted sender hears first
 
-The soak's *nothing hangs* demanded a timeout that *patience* [forbids](f21-known-soak-seeds.md#after-one-budget-for-probes). It now also counts as progress an offset that is acknowledged after a restart,
+The soak's *nothing hangs* demanded a timeout that *patience* [forbids](bugs/f21-known-soak-seeds.md#after-one-budget-for-probes). It now also counts as progress an offset that is acknowledged after a restart,
 if no daemon of that host had been told of so high a one. An offset counts once, so restarts still cannot put a timeout off. Files are judged as before.
 
 ## A daemon that runs between two looks
@@ -720,7 +722,7 @@ Both are caught in that history. A judge that ignores P95 in chains misses one, 
 
 ## Changed for 0.4.1 after the second reading
 
-A model that had written none of them [has since read these](second-reading-for-0.4.1.md#later-changes).
+A model that had written none of them [has since read these](bugs/second-reading-for-0.4.1.md#later-changes).
 
 | change | why |
 |---|---|
@@ -761,10 +763,10 @@ A model that had written none of them [has since read these](second-reading-for-
 
 | test | why it changed | now |
 |---|---|---|
-| `test_a_rank_that_gave_up_on_a_frozen_daemon_is_named_by_the_next` | It made the client give up by a barrier in another group, [which was a bug](frozen-daemon-fails-an-idle-group.md). | A join that times out does that. The check is unchanged. |
-| `crash` in `test_api_identity.py` | It plays a killed rank by disconnecting, which [now saves an abort](power-cut-forgets-outcomes.md). The peers then rightly got `WEFT_ABORTED`. | It removes that record too. The checks are unchanged. |
+| `test_a_rank_that_gave_up_on_a_frozen_daemon_is_named_by_the_next` | It made the client give up by a barrier in another group, [which was a bug](bugs/frozen-daemon-fails-an-idle-group.md). | A join that times out does that. The check is unchanged. |
+| `crash` in `test_api_identity.py` | It plays a killed rank by disconnecting, which [now saves an abort](bugs/power-cut-forgets-outcomes.md). The peers then rightly got `WEFT_ABORTED`. | It removes that record too. The checks are unchanged. |
 | `CallCounts.DoNotGrowWithTagsThatCountSteps` | It counted four nodes for two runs. | It counts the two runs. |
-| `freed_address_returns_early.py`, `two_builds_in_one_job.py` | [One](freed-address-returns-early.md) demanded rising addresses, and [the other](a-collective-succeeds-on-some-ranks.md#two-builds-in-one-job) success where an error is right. | The tests that those entries name. |
+| `freed_address_returns_early.py`, `two_builds_in_one_job.py` | [One](bugs/freed-address-returns-early.md) demanded rising addresses, and [the other](bugs/a-collective-succeeds-on-some-ranks.md#two-builds-in-one-job) success where an error is right. | The tests that those entries name. |
 
 ## Changes with the mends of restarts and salts
 

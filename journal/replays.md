@@ -1,5 +1,7 @@
 # Replays
 
+> **State and trust.** A window over each counter, and a date in each control packet, so that strangers need no handshake unless a clock is wrong.
+
 ## The problem
 
 An audit of `8f8b5cc` repeated single recorded packets, with a cable and no key. One open stalled a transfer, since each copy made the

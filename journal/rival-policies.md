@@ -1,5 +1,7 @@
 # Making the rivals as good as we could
 
+> **Placing packets.** Rotation was losing to our windows, not to our weights. Tuning it cut a claimed gain from 23% to 5%.
+
 **The problem.** What feedback is worth is the gap between Weft and its best rival. The rivals first ran with windows that
 had been tuned for Weft, so that gap was partly our own making. Figures are simulated slowdowns on one seed, at 128 hosts
 (16 leaves, 8 spines) unless stated. The cases are those of `bench/findings/cases.py`.

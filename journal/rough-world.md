@@ -1,5 +1,7 @@
 # A rough world for the simulator
 
+> **The two drivers.** Unequal cables, jitter, drifting clocks, background traffic, and faults that small packets hardly feel.
+
 **The problem.** Every cable had one length, every host was punctual and shared one clock, and every fault harmed all
 packets alike. A protocol that senses congestion by delay and finds faults by probing was thus spared what it is most
 sensitive to. The design of `fcc8199` kept its promises in that world. In the rough one it never blames a link that loses

@@ -1,5 +1,7 @@
 # "Saved" needs proof, and a failed send must keep its place
 
+> **State and trust.** A missing file proves nothing, and a send takes its turn while its application still waits.
+
 ## The problem
 
 An audit showed two wrong answers. After a failed rename, a partial file that was then damaged or

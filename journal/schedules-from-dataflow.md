@@ -1,5 +1,7 @@
 # Algorithms name extents; one class places the bytes
 
+> **Collectives and clients.** Algorithms name extents; one class places the bytes so that every step can be redone.
+
 After a restart a daemon does again whatever it had not saved. So no range may reduce in place, and a
 buffer may be overwritten only when nobody can need it again, though a schedule has no gate for "my
 peer has saved this". Getting that right by hand in five patterns, and in their compositions, was

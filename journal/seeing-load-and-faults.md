@@ -1,5 +1,7 @@
 # Seeing load, history and jobs
 
+> **State and trust.** Load without switches' counters, a cable's history, and why a job's name is not in its description.
+
 On kernel and external switches the page's maps were all question marks, since load came only from the
 counters of our own switch processes. The page also had no host cables, which are half of all cables, and
 no past; and it painted a drained link purple whether or not it had failed.

@@ -1,5 +1,7 @@
 # The settings that ship
 
+> **Placing packets.** A real network got the lab's delays, and took 100 ms over a blackhole. Now an operator sets none.
+
 **The problem.** For a real network, `weft init` took a `hop_delay` of 50 us and a `stall_allowance` of 100 ms from the lab's
 code, which had chosen them for switches that are processes. With those a blackhole's verdict took 105 to 141 ms, where the
 simulator, with settings of its own, said 0.1 to 0.3. Nothing could run the one with the other, so no test saw it.

@@ -1,5 +1,7 @@
 # Shallow buffers behind foreign traffic
 
+> **Placing packets.** A buffer shorter than a round trip cannot say how much too much is sent, and weights that leak came to rest in overload.
+
 **The problem.** Behind foreign traffic that all but filled a link with a shallow buffer, an overload lasted 16 ms. Drawn worlds never
 show this, because their buffers hold a round trip. So we made 18 of our own: a ring of 64 hosts at 100 or 400 Gb/s, buffers of 64,
 128 or 256 KiB, and foreign traffic of 90, 95 or 97% on two links. Nine had an overload over 2 ms, and the longest lasted 28 ms.
@@ -36,7 +38,7 @@ Two more things went wrong on the way.
 
 The price is that a weight recovers more slowly after the foreign traffic ends, in proportion to the buffer, and that the worst of these
 steps went from 1.10 to 1.11. `--set drop_weight=0` and `--set resting_queue=1000` turn the two halves off, and the test
-`ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong` showed each to be needed. [Caps](t7-a-link-that-foreign-traffic-fills.md) have since replaced the first, except on slow fabrics.
+`ForeignTrafficBeforeAShallowBufferOverloadsNoLinkForLong` showed each to be needed. [Caps](bugs/t7-a-link-that-foreign-traffic-fills.md) have since replaced the first, except on slow fabrics.
 
 ## An attempt at T7 that was not kept
 

@@ -1,5 +1,7 @@
 # Shares that fit each host's rate, and a change of plan in mid-step
 
+> **Collectives and clients.** Shares of an all-reduce that fit each host and rack, and a change of plan that keeps finished slices.
+
 **The problem.** A relieved host owned nothing, which suits a cable at half rate. But a host that has lost one port of four can carry 1.5 tensors, and when a leaf dies its rack's uplinks cannot carry one tensor for each
 host. And a new plan started the step again: 1.41 in `sim-slow-cables`, and with lanes no change at all.
 

@@ -1,5 +1,7 @@
 # A simulator that can do three billion packets
 
+> **The two drivers.** Three billion packets, each checked.
+
 **Problem.** The full-size step is 3 billion data packets, each crossing four links. The aims were a million a second on
 one core, and the whole step in 10 minutes and 16 GiB on 32 cores, with one result for any number of threads.
 

@@ -1,5 +1,7 @@
 # Collectives and the simulator on 16,384 hosts
 
+> **Collectives and clients.** Limits on ranks and lanes, gathers and scatters by racks, and the memory of the largest simulation.
+
 **The problem.** A group stopped at 65,536 ranks, and four lanes became one from 8,256 hosts. All-gather and reduce-scatter ignored racks, and every call was planned afresh.
 `sim-planes-full-size.toml` had never been run. Its first run took 130 GB before the first step had got anywhere.
 
@@ -15,7 +17,7 @@ Times are simulated, on one seed. Processor times come from a VM with three runn
 | a plan of 1 MiB | 12 MiB, and more is an error. |
 | 512 paths in a check | An answer takes several packets. |
 | 4,096 queued notices | News has so many places of its own. Questions and answers are shed when so many packets wait, and [counted](#what-a-full-queue-sheds). |
-| 3,072 links and 256 states in a report | [Shares and differences](control-at-size.md#reports). |
+| 3,072 links and 256 states in a report | [Shares and differences](bugs/control-at-size.md#reports). |
 
 ## What a full queue sheds
 

@@ -1,5 +1,7 @@
 # Not waiting for the slowest host's cable
 
+> **Collectives and clients.** Sparing a host whose cable is slow: finding it, the plan, and how hosts agree on one without a vote.
+
 At `8f8b5cc`, two slow cables among 512 hosts took `sim-slow-cables` from 1.05 to 2.08, and no host named them. With a
 fraction f of a cable's rate left, a ring pays 1/f, and the bound for any algorithm is max(1, 1/(2f)).
 [docs/collectives.md](../docs/collectives.md#slow-hosts) says what was built. All figures here are slowdowns in simulated time, at

@@ -1,5 +1,7 @@
 # Receivers that are slower than their links
 
+> **The two drivers.** Flow control for a host that is slower than its link.
+
 **The problem.** Delays are measured on arrival, so no window sees the queue in a socket or ring. Round trips do include it, and windows grow with those.
 Seven real daemons that each sent one 32 MiB, over unshaped links of a nominal 400 Gb/s, overflowed its socket 11,924 times. They now do so never (`tests/system/test_slow_receiver.py`).
 

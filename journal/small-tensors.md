@@ -1,5 +1,7 @@
 # Small tensors: a charge for packets, and a measured round trip
 
+> **The two drivers.** The cost model charges for packets, and a group's id carries a measured round trip.
+
 **The problem.** `auto` chose by rounds and bytes, with a round trip taken from the cluster file. Where processors are the limit, packets matter more than
 either, and on a real network the file's round trip is only a guess. [Collectives](../docs/collectives.md#what-auto-chooses) describes the result.
 

@@ -1,5 +1,7 @@
 # Misbehaving with files in the soak
 
+> **Proof.** Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code.
+
 ## The problem
 
 An audit made a receiver say "saved" of a file that was absent or corrupt, and made a send that had

@@ -1,5 +1,7 @@
 # The soak on plain switches
 
+> **Proof.** Why one seed in 700 failed once hosts did everything: replays taken for delay, probes that starved probes, and single lost queries.
+
 **The problem.** With switches that only forward, 55 of the first 40,000 seeds failed. None gave a wrong answer.
 Most were timeouts without a cause. We had put them down to slow host cables, since nearly every such seed has one.
 That was a wrong guess: a slow cable is only how the soak makes a group with a short timeout, of 60 to 100 round trips.

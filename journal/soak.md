@@ -1,5 +1,7 @@
 # The soak: what it found, and where the checkers were wrong
 
+> **Proof.** What random faults in simulated time found, and what it took to make groups misbehave.
+
 [docs/soak.md](../docs/soak.md) says what it draws and checks.
 
 ## Small and many, not large and few

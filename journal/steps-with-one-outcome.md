@@ -1,5 +1,7 @@
 # Steps with one outcome
 
+> **Collectives and clients.** The library's half of going on without a host: daemons vote for busy ranks, and newcomers carry tickets.
+
 **The problem.** `src/core/membership/` gives a failed group one successor. Applications still need a way to ask for it, a step that ends alike on all survivors, and a way back in.
 All rules of the vote stay in the core. The daemon's `VoteRequests` only carries requests, and the library's `Lineage` and `make_step` only follow decisions.
 

@@ -1,5 +1,7 @@
 # Streams, tickets and gates: one mechanism for loss, restart and replay
 
+> **Placing packets.** No connections and no retransmission timer. One packet is handshake, tail probe and recovery.
+
 **The problem.** Three promises pull on the transport at once: exactly once and in order, resuming
 after a restart with nothing added twice, and no late or replayed packet accepted even by a host that
 comes back with an old disk. They cannot be added afterwards, so this was settled on paper first. The

@@ -1,5 +1,7 @@
 # Survivors, checked from outside
 
+> **Proof.** Real clients of a job that loses hosts recorded every call: no wrong answer, but votes that wait too long.
+
 The vote's own tests strike with one fault at a time. `tests/promises/survivor_episodes.py` runs nine processes on six hosts with two planes, on the programs that ship and
 with the default timeout. While a host is lost, some daemon restarts or pauses, or a plane fails, about once a second. No run gave two successors, two outcomes, a wrong sum or a needless exclusion.
 

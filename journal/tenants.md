@@ -1,5 +1,7 @@
 # Several users on one daemon
 
+> **The two drivers.** Users share a daemon without the key: their names are hashed apart, files go by descriptor and access list, and each may hold no more than it leaves.
+
 **The problem.** Applications had to run as the fabric's user, so any job could read the key and forge any host's packets.
 Opening the socket to all would have been one line. Reading the daemon as an attacker found what would then have been open:
 

@@ -1,5 +1,7 @@
 # Testing the package under systemd and Slurm
 
+> **The two drivers.** The package runs under the real systemd and Slurm in containers made of plain namespaces.
+
 **The problem.** The units and the Slurm script in `deploy/` had never run. A test of them must boot the real systemd, and
 must leave the machine that runs it as it was.
 

@@ -1,5 +1,7 @@
 # The crowd over plain switches
 
+> **Placing packets.** 2,048 processes keep their limit on a warm machine, and still miss it on a fresh one.
+
 **The problem.** `run-crowd` (2,048 daemons at 4 Mb/s on 32 cores) took 1.34 to 1.44 of the ideal against a limit of 1.3, always in the
 first step. We blamed the 4.7 s that a dark link takes to find. **It now keeps the limit on a machine that has run it before, and still
 misses it in the first run on a fresh virtual machine.**

@@ -1,5 +1,7 @@
 # The outside check, after the first mends
 
+> **Proof.** All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak.
+
 `./dev promises` ran whole twice, as root, each time on a fresh seed: 65 parts on 12 cores of a machine that was busy with other tests. Every part
 could run, and each of [the 84 promises](../tests/promises/list.md) was tried. At `daa34f9` the five storms had 462 faults, 126,977 calls and 1,678 files,
 with no wrong byte, lost file or second delivery.
@@ -16,7 +18,7 @@ with no wrong byte, lost file or second delivery.
 | P68 | broken | **broken** | `first_plan`: a first cabling plan cut the controller off from every host. New, and mended by `1eb4e3c` |
 | the other 75 | held | held | |
 
-**Held means only that this run did not break it.** Several of those have [open bugs](../tests/open_bugs/bugs.toml) that need more hosts, faster links or
+**Held means only that this run did not break it.** Several of those have [open bugs](../tests/open_bugs/issues) that need more hosts, faster links or
 a greedier tenant than the check has: P3, P5, P6, P12 and P82 among them. P5, P6, P9, P11, P44, P51, P61 and P83 each had at most two checks.
 [The check's page](../tests/promises/README.md#what-it-does-not-try) lists what it never tries.
 
@@ -41,8 +43,8 @@ Without that load those two parts gave 1.20 and 33 to 38%, so starved cores are 
 **A sixth,** on seed 70701 with 0.3.1, broke the same two. **A seventh,** on seed 70702 at `833e6ae`, came after all but one of the mends of 0.3.2. 83 held, those two among them.
 P5 broke, by one step of ten that took 1.76. The machine had two other loads meanwhile, so starved cores are the likely cause. It was not run again.
 
-**An eighth,** on seed 80801 with 0.3.2, ran under a load of 70 to 170 on 32 cores. 82 held. P6 broke, with 2.26 ms, which is [T9](t9-overload-on-processes.md).
-So did P11, with a share of 42%. Under that load `herding` was over its 40% in 7 runs of 18, and with 0.3.1 in 2 of 10. The cause was not traced; [T2's entry](t2-stamps-before-the-sort.md) has a lead.
+**An eighth,** on seed 80801 with 0.3.2, ran under a load of 70 to 170 on 32 cores. 82 held. P6 broke, with 2.26 ms, which is [T9](bugs/t9-overload-on-processes.md).
+So did P11, with a share of 42%. Under that load `herding` was over its 40% in 7 runs of 18, and with 0.3.1 in 2 of 10. The cause was not traced; [T2's entry](bugs/t2-stamps-before-the-sort.md) has a lead.
 
 **A ninth,** on seed 80802 with the code of 0.3.3, had the machine nearly to itself. All 84 held, and the busiest spine's share was 28%. The check does not draw the cases that the README lists as open.
 

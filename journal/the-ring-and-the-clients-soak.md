@@ -1,5 +1,7 @@
 # The ring of requests, and a soak of the real client
 
+> **Collectives and clients.** Requests go through shared memory, the soak runs the library, and why the side files stay.
+
 **The problem.** Requests went through a socket that holds a few hundred messages, so a client that left under a frozen daemon waited for 2 s and then copied its unsent aborts to a place of their own.
 Each call cost three system calls. And no simulation ran `src/client/` or `src/daemon/clients/`.
 

@@ -1,5 +1,7 @@
 # Four things that the soak did not check
 
+> **Proof.** Three excuses were taken from the soak's checkers, and a loss of 2% is now checked.
+
 **How it showed.** The review of 9d21989 read the checkers, and listed these among the reasons why the tests had missed its bugs.
 
 | checker | before | now |
@@ -13,7 +15,7 @@ Small probes then lose 0.4%, which passes for the whole fault, and the link is c
 Late verdicts on bit errors in full-size packets are still open: `tests/open_bugs/bit_errors_are_found_late.py`.
 Raising the loss that small probes must show, in proportion to their size, mended two of the seeds or one, by the factor chosen. That was taken for chance, and not kept.
 
-With `--survivor`, the stricter *healing* fails 2 seeds of 320, as [T18](t18-verdicts-among-many-faults.md) describes. So there it applies only with `--exact-verdicts`, and otherwise stays as it was.
+With `--survivor`, the stricter *healing* fails 2 seeds of 320, as [T18](bugs/t18-verdicts-among-many-faults.md) describes. So there it applies only with `--exact-verdicts`, and otherwise stays as it was.
 
 **A wrong guess.** *Detection* first counted every loss, and failed 9 seeds of 400. In most, a host's own cable was still held out after a fault.
 A host reports no loss on a path that it knows to be faulty, so those losses are not counted. The price is that a second fault on such a path is found later, or by other hosts.

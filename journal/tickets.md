@@ -1,5 +1,7 @@
 # Tickets: a repeated small operation skips its handshake
 
+> **The two drivers.** A repeated exchange of one packet skips its handshake.
+
 **The problem.** In an all-reduce of 4 KiB over 64 hosts, each host sent 34 packets, of which 6 were data. Each of its six streams had an open, an
 answer, a reference, the data and its acknowledgement, and often the answer "not submitted" too. [The protocol](../docs/protocol.md#streams) describes the result.
 

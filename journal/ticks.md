@@ -1,5 +1,7 @@
 # How often a process wakes
 
+> **The two drivers.** Shaping links exactly with processes that wake late, and seldom.
+
 **The problem.** The baseline passed run-healthy, but kept 18 of 32 cores busy, spent twice Gloo's CPU on each byte, and could not
 run the 2,048-host crowd at all. A profile showed no hot function of ours. The top entries were the scheduler's, and the rest was
 spread thin over code that ran with cold caches. On a VM, a host's wake-up cost about 100 us when the machine was crowded, and

@@ -1,5 +1,7 @@
 # A timeout means that nothing advances
 
+> **Collectives and clients.** Idle hosts subscribe to their peers' progress, and files yield to training in both directions.
+
 **The problem.** An all-to-all timed out on a healthy fabric. One host was also sending twelve files,
 so its group had a thirteenth of its link; its peers finished with everybody else, heard nothing from it
 for ten seconds, and blamed it. Operations queued behind others failed in the same way. Each operation

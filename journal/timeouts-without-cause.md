@@ -1,5 +1,7 @@
 # Three timeouts without cause, and two hangs that were none
 
+> **Placing packets.** Fair turns at the link can starve a group of a window; and two hangs that were the checker's.
+
 **The problem.** Of 200,000 soak seeds from 420,000,001, at `8f8b5cc`, three failed an operation that should have gone on, and
 two were reported as hangs. Each was traced with `weft soak --replay SEED --packets`.
 

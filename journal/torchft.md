@@ -1,5 +1,7 @@
 # Going on when a host is lost: torchft
 
+> **Collectives and clients.** A host that has lost only the fabric still sends heartbeats, so it must take itself out.
+
 A job of 2,048 hosts loses about eight a day, and a Weft group fails as a whole. torchft forms a new
 group from the replicas that remain, so it seemed enough to subclass its wrapper and make a Weft group
 in `_create_pg`. That passed with a killed process and a frozen host, and both passes were luck: the

@@ -1,5 +1,7 @@
 # Why training steps were slower than their calls
 
+> **Collectives and clients.** Page faults, short runs, needless wakeups and copies, all hidden by a loop of one call.
+
 **The problem.** Single calls took 0.62 of Gloo's time, but a DDP step 1.15 to 1.46, a step of experts 1.12 to 1.33, and DDP 1.07 to 1.19 of its memory.
 We read each thread's CPU time, run-queue time and page faults round every step, and traced the system calls of ranks and daemons together. A loop of one call hides all of the following.
 

@@ -1,5 +1,7 @@
 # Two planes across machines
 
+> **The two drivers.** Whether a slow or dead leaf's machine still sets the pace.
+
 **The question.** With one plane, 2,048 hosts on 225 VMs took 1.5 to 2.0 of their ideal, probably because one leaf's VM was starved. With two planes, does a slow or dead leaf's machine still set the pace?
 One machine cannot tell: there all nodes starve together, and none loses power alone.
 

@@ -1,5 +1,7 @@
 # Uneven calls and tags
 
+> **Collectives and clients.** The two ends of a stream compare its counts, and a tag is part of the sequence.
+
 The PyTorch backend built uneven collectives from roll calls, votes and messages, a reduce from an all-reduce, and each tag from a group.
 An all-to-all took 1,679 us that way, against 94 in C. The options below were weighed by reasoning; only the chosen ones were built.
 

@@ -1,5 +1,7 @@
 # Verdicts when labels, clocks and luck are against the prober
 
+> **Placing packets.** Path checks that believed lossy paths, verdicts that waited twice or for ever, probes that cost more than the loss, and seven seeds of the soak.
+
 After [the rewrite](one-state-for-each-link.md), three kinds of miss were left in failure detection. Each row below adds one
 mechanism to the row above, so the row above is its measurement switched off. All figures are simulated.
 

@@ -1,5 +1,7 @@
 # Links in virtual time
 
+> **The two drivers.** Shaping links exactly with processes that wake late, and seldom.
+
 **The problem.** A packet takes 135 us on a 250 Mb/s link, and a process wakes 40 us late as a rule and milliseconds late
 now and then. A shaper that sends one packet per timer would lose link time at every late wake-up. Worse, a node that wakes
 late sends a burst, the next switch sees a queue that the hardware would never have had, stamps it, and the hosts slow down

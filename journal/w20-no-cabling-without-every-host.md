@@ -1,12 +1,14 @@
 # W20: no cabling without every host
 
+> **State and trust.** No majority can show which cabling is the latest, so `apply` hears the whole plan first, and hosts outside it announce theirs.
+
 **The problem.** `apply` went ahead once most members had shown a copy. After a restore of the controller and most hosts, it so replaced a confirmed cabling, and exited with 1 although it was in force.
 
 | who must have answered in this term | |
 |---|---|
 | most members | A majority can come from one backup |
 | all members | A host that joined after the backup is no member there |
-| every host of the plan | Chosen. [It was rejected before](n-a-backup-erased-a-drain.md#still-open) for the sake of halls that are half built. They now say `--ignore-silent`, which keeps the other checks that `--force` drops |
+| every host of the plan | Chosen. [It was rejected before](bugs/n-a-backup-erased-a-drain.md#still-open) for the sake of halls that are half built. They now say `--ignore-silent`, which keeps the other checks that `--force` drops |
 
 A new fabric's first term is no exception, since `new-fabric` can be restored too. Hosts that the term itself added after hearing everyone are one: without that, two applies in a row failed `RecablingTest`.
 

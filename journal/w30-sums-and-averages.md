@@ -1,5 +1,7 @@
 # Sums and averages that are accurate on any number of hosts (W30)
 
+> **Collectives and clients.** Why owners take their inputs directly, and which partial sums are wide.
+
 **The problem.** At `13b49423` the average of bfloat16 ones on 320 hosts was 0.80, that of float16 40,000s was infinite, and two bytes of 200 averaged 72.
 Partial sums had the element's type and were divided at the end, and `auto` took a ring, whose partial stops growing at 256 times its addend. Every test used sums that are exact in their type.
 
@@ -44,7 +46,7 @@ Announcing the incast took 1.114 to 1.067 with 8 slots, and nothing with 4. Twic
 ## What broke on the way
 
 - A slow cable towards a jittery host was never named. The host now sends its input at full rate, and the meter wanted the *busier* direction to match its trains. Either may now.
-- Two hosts by the new plan failed two fault tests: a timeout on a path at 2% (the kind of F16), and a wrong MTU that was named too late. The first was [a real weakness](f16-probes-fill-the-last-path.md#the-fourth-mend-urgent-copies).
+- Two hosts by the new plan failed two fault tests: a timeout on a path at 2% (the kind of F16), and a wrong MTU that was named too late. The first was [a real weakness](bugs/f16-probes-fill-the-last-path.md#the-fourth-mend-urgent-copies).
   The second was chance: of 200 seeds it fails 1 by the new plan, and 2 by the ring or at `13b49423`.
   A ring of two is direct already and needs no copy, so two hosts keep it unless their partials would be wide.
 - An infinite float64 mean became NaN when it was weighted, and a reduce-scatter outgrew its workspace if one host had most of the ranks.

@@ -1,5 +1,7 @@
 # Sends to one name took effect in any order (W31)
 
+> **State and trust.** Five things reordered one client's sends to a name, so its daemon now takes their turns in order.
+
 **How it showed.** One thread sent step 1 and then step 2 under one name. Both said OK, and the name held step 1, for one pair in ten with no fault.
 The soak missed it, because its scripts waited for each send before the next, and its checker knew no order of calls.
 

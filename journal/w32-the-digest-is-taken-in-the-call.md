@@ -1,6 +1,8 @@
 # The digest is taken in the call, by a child process (W32, H51)
 
-**The problem.** 0.3.3 took a source's inode, size and time of change for its content, and patched [each known exception](n-a-source-rewritten-early.md): a wait for the clock's tick,
+> **State and trust.** No stamp shows every change, so the library reads each source; in a process, since a stuck thread keeps its own from exiting.
+
+**The problem.** 0.3.3 took a source's inode, size and time of change for its content, and patched [each known exception](bugs/n-a-source-rewritten-early.md): a wait for the clock's tick,
 a lease, two syncs, a digest on tmpfs, `FIEMAP` under an overlay. Stamps of whole seconds and writes into pinned pages still got other bytes saved, with success. And each patch was a call with no timeout.
 
 ## What stands for the content

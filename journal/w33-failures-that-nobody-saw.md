@@ -1,5 +1,7 @@
 # Failed sends that nobody saw (W33)
 
+> **State and trust.** Six ways in which a failed send went unreported.
+
 **The problem.** A script started sends, worked, and closed. They had failed, the errors lay in its own memory, and it exited 0 in silence. Reading for more of the kind gave six ways:
 
 | lost by | now |
@@ -11,7 +13,7 @@
 | the destructor of a C++ `Request` | `weft_discard` leaves it with the client |
 | `exit()` without `weft_disconnect` | the library prints it |
 
-**Not chosen.** Closing could wait until every file is saved, but programs rely on sends that go on without them. The exit status was left alone [at first](failed-send-leaves-exit-statuses.md).
+**Not chosen.** Closing could wait until every file is saved, but programs rely on sends that go on without them. The exit status was left alone [at first](bugs/failed-send-leaves-exit-statuses.md).
 
 **The cost.** One pass over a client's requests for each send, and the text of each unseen failure until it is reported.
 The tests are in `tests/system/test_api_parting.py` and `tests/python/test_closing.py`.

@@ -1,5 +1,7 @@
 # A send that nobody waited for was dropped unseen (W34)
 
+> **State and trust.** They go on for a day, and a failure is kept on disk. Which other caveats on files were bugs.
+
 **How it showed.** `weft send` was stopped, as its message invites, and the receiver was away for 13 s. The file never came, and nothing said so.
 
 **Fix.** A timeout says how long an application will wait, so a send without one goes on for a day without progress: as long as the receiver keeps its bytes.
@@ -34,7 +36,7 @@ as a rule, and half a second if the receiver is away. Syncing the log would not 
 **A frozen daemon** writes no journal, and a tenant has no durable place that the next one reads. So the application is told after all: the flush returns `WEFT_UNAVAILABLE`, and disconnecting prints it.
 Taking the send back would be simpler to explain, but would lose a checkpoint at every freeze, and not only at a power cut.
 
-Since then, [the call records its send](unflushed-send-vanishes-in-a-power-cut.md), and [a full list says what it has lost](full-list-of-failures-drops-in-silence.md).
+Since then, [the call records its send](bugs/unflushed-send-vanishes-in-a-power-cut.md), and [a full list says what it has lost](bugs/full-list-of-failures-drops-in-silence.md).
 
 ## The other caveats on files
 

@@ -1,5 +1,7 @@
 # W35: a fabric claims its disks
 
+> **State and trust.** A mark in each folder, and not an id in each record. Records that name no fabric wait for `weft adopt`.
+
 **The problem.** On reused disks a new fabric answered "saved" from the earlier one's receipts, and with no `salt` also obeyed its drains. Only configs and senders' journals named their fabric.
 Reading found three more of the kind: the notes of successes and failures beside the socket, a `cabling.toml` that is left in the directory, and etcd's record if the key is reused.
 

@@ -1,5 +1,7 @@
 # W36: files as people save them
 
+> **State and trust.** What Graphviz and `getaddrinfo` misread in silence.
+
 **The problem.** Graphviz reads one graph and ignores the rest, and merges cables under `strict` or an equal `key`. `getaddrinfo` reads `010` as 8. Reading found more that passed in silence: a zero byte or a failed read
 ended the file, a second `mgmt_ip` replaced the first, and one that was spelt `Mgmt_IP`, followed a no-break space or stood on a cable was ignored.
 

@@ -1,5 +1,7 @@
 # What health still needs
 
+> **The two drivers.** Of 34 mechanisms that were switched off, two could go. What shows the others, and what slowed `sim-crawling-links`.
+
 **The problem.** Health, the transport and the daemon's service to clients had 19,000 lines, against a goal of 17,000. [A small sample](one-budget.md#what-was-not-deleted) had suggested that 300 of health's do nothing.
 
 **The method.** A scratch build had a switch for each of 34 mechanisms. Most were turned off together for 646 unit tests, and each quick test that failed was run again with one switch at a time.
@@ -25,7 +27,7 @@ So few seeds cannot rule out a cost of one failure in 10,000. Neither rule was m
 | broken detours, the prober's own outage, resumed probations, clearing by the own loop, bunched trains, eight detours, padded checks | a unit test or two each |
 
 Nothing showed these, but the samples lack the cases that they were made for: `only_way_to` and `start_run`, which have [measurements of their own](verdicts-under-adverse-timing.md);
-reports of stalls, which only [real processes](f21-known-soak-seeds.md#four-wrong-culprits) need; and the stagger of routine trains.
+reports of stalls, which only [real processes](bugs/f21-known-soak-seeds.md#four-wrong-culprits) need; and the stagger of routine trains.
 `outdate_losses`, `is_clearing_by_detours`, `set_aside_among`, `choose_spare` and `note_lost_open` are the next to try, some 70 lines. They were never off for `--survivor`, `--mixed` or the drawn worlds.
 
 Both "one estimator" and "one search" here only switch the second one off. No new estimator was written, and `RateMeter` was not merged with the others.
@@ -50,6 +52,6 @@ From 7,000,000, before the two deletions, 149 of 150 kept every limit, and 58 of
 
 | world | miss |
 |---|---|
-| 7000147 | Data stays for 10 ms on a cable that loses in bursts both ways, as in [T4](t4-the-second-direction.md). |
+| 7000147 | Data stays for 10 ms on a cable that loses in bursts both ways, as in [T4](bugs/t4-the-second-direction.md). |
 | 7000040, with planes | The step in which a host loses one of two ports, while the other plane loses links, takes 1.47. Every verdict comes within 0.5 ms. |
 | 7000047, with planes | Bit errors towards one of eight ports take 23.8 ms to find, with 50 us of jitter. |

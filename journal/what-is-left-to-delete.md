@@ -1,5 +1,7 @@
 # What is left to delete
 
+> **Collectives and clients.** The transport and the service to clients held 175 lines of duplicates, and what the real client's soak draws.
+
 **The problem.** `daemon/clients`, `core/health` and `core/transport` had 18,987 lines, against a limit of 17,000. The guess was that 1,400 outside health were mechanisms that do one job twice. It was wrong: 175 have gone.
 
 | now one | lines fewer |

@@ -1,5 +1,7 @@
 # What probes cost, and letting lost data do half of their work
 
+> **Placing packets.** One host's probes hold up every host. Lost data now says how much a link loses, and probes only where.
+
 **The problem.** At `7cae459`, probes alone decided how much a link lost, and that was both slow and dear.
 A 2% loss of full packets took 8 ms to blame at 100 Gb/s, against a promise of 5. And a collective waits for its
 slowest host, so whatever one prober spends, every host pays. We knew because we ran each case with the reports of

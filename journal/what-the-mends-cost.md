@@ -1,5 +1,7 @@
 # What the mends cost the main job
 
+> **Proof.** The main job is as fast as it was, within the spread of three runs. Hooks of PyTorch lose their overlap.
+
 `9d21989` and `ca61f29` were run in turn on a quiet VM of 32 cores, three times each. The figures are each run's worst step, as a multiple of its ideal.
 
 | scenario, on real processes | `9d21989` | `ca61f29` |
@@ -37,15 +39,15 @@ And for `8df2bd8`, which is release 0.3.3 but for one mend:
 | `sim-controller-lost`, simulated | 1.051 | 1.060 |
 | processor time of all but the ten, in s | 855, 967, 844 | 905, 926, 909 |
 
-So `run-timing` [pays 0.07 for keeping the 2 ms](t9-overload-on-processes.md). The first three runs of `run-four-faults` suggested a cost, which the next ten did not bear out.
+So `run-timing` [pays 0.07 for keeping the 2 ms](bugs/t9-overload-on-processes.md). The first three runs of `run-four-faults` suggested a cost, which the next ten did not bear out.
 
 Each bug's entry has its own costs. Those that a user is likeliest to notice:
 
-- `weft_send_file` [syncs a source that may be open for writing](n-a-source-rewritten-early.md), and reads through one on tmpfs: 0.1 s for 256 MiB.
-- Under a communication hook of PyTorch, and under torchft, [one bucket is in flight at a time](w4-the-order-of-callbacks.md). That was not timed.
-- [Only 16 operations of a queue run at once](h4-many-operations-swamp-a-daemon.md), which may slow a stream of tiny messages. That was not timed either.
-- A tenant's job [allocates all that it lends](s9-memory-charged-to-the-daemon.md): 193 MB in place of 64 for an all-reduce of 32 MB.
-- [A file](f1-slow-and-busy-disks.md) of 1 GB took 3.2 s in place of 2.9. With half a second added to each sync, one of 200 MB took 1.7 times as long.
-- [Windows into a leaf that has lost links start smaller](t1-contenders-of-a-leaf.md). In one drawn world that takes the mean worst step from 1.17 to 1.23, and two seeds of twelve over 1.3.
+- `weft_send_file` [syncs a source that may be open for writing](bugs/n-a-source-rewritten-early.md), and reads through one on tmpfs: 0.1 s for 256 MiB.
+- Under a communication hook of PyTorch, and under torchft, [one bucket is in flight at a time](bugs/w4-the-order-of-callbacks.md). That was not timed.
+- [Only 16 operations of a queue run at once](bugs/h4-many-operations-swamp-a-daemon.md), which may slow a stream of tiny messages. That was not timed either.
+- A tenant's job [allocates all that it lends](bugs/s9-memory-charged-to-the-daemon.md): 193 MB in place of 64 for an all-reduce of 32 MB.
+- [A file](bugs/f1-slow-and-busy-disks.md) of 1 GB took 3.2 s in place of 2.9. With half a second added to each sync, one of 200 MB took 1.7 times as long.
+- [Windows into a leaf that has lost links start smaller](bugs/t1-contenders-of-a-leaf.md). In one drawn world that takes the mean worst step from 1.17 to 1.23, and two seeds of twelve over 1.3.
 
     bench/real_runs.py build/weft scenarios/run-four-faults.toml

@@ -1,5 +1,7 @@
 # What the soak draws
 
+> **Proof.** Each family of seeds, and the exact rule of each checker.
+
 ## What a seed draws
 
 - **A fabric** of 1 to 7 leaves and spines and 2 to 28 hosts; 4 Mb/s to 400 Gb/s; payloads of 256 to
@@ -33,7 +35,7 @@ lost packets and slow links are aimed at them, on top of the faults above.
 
 - **Ranks crash and come back** with the group's old id, and start again from the first operation:
   on one host or several, with the same input or another, with or without a power cut, on any disk.
-  Such a group begins with [the roll call](w17-roll-call.md), by the code that the library and the daemon use.
+  Such a group begins with [the roll call](bugs/w17-roll-call.md), by the code that the library and the daemon use.
   Those of `--disputes` do not, so that such ranks get as far as disputing.
 - **Ranks disagree** about a root, a count, a kind, an algorithm or the order of two operations. They
   may be late, and have missed the packets that would show it.
@@ -76,7 +78,7 @@ while daemons are killed, frozen and cut off, and applications abort, disconnect
 
 `weft soak --survivor` leaves one spine sound, though it may be drained or have had a passing fault. The links of the others, of which there are up to 129, get lasting faults that mislead probes:
 blackholes, wrong MTUs, stuck data queues, crawls, long delays, heavy loss and flaps. A link that delays packets for over ten round trips then counts as faulty.
-Nearly every detour of a probe may be broken, and [verdicts are then not exact](t18-verdicts-among-many-faults.md). So *just blame* asks only for the right cable, and *detection* is left out, unless `--exact-verdicts` is given.
+Nearly every detour of a probe may be broken, and [verdicts are then not exact](bugs/t18-verdicts-among-many-faults.md). So *just blame* asks only for the right cable, and *detection* is left out, unless `--exact-verdicts` is given.
 `./dev soak` runs one such seed for every two hundred.
 
 ### Inexact sums
@@ -178,7 +180,7 @@ It first tries the seed in `tests/planted/seeds.json`, which `./dev planted --re
 
 ## Where the system falls short
 
-Seeds 1 to 64,000 were used for mending, and pass. With 0.3, **22 of [200,000](f21-known-soak-seeds.md#200000-fresh-seeds)** that had never been run failed.
+Seeds 1 to 64,000 were used for mending, and pass. With 0.3, **22 of [200,000](bugs/f21-known-soak-seeds.md#200000-fresh-seeds)** that had never been run failed.
 The aim is under one in 100,000. None gave wrong bytes or a false "saved".
 No such count has been made with 0.4. `tests/open_bugs/known_soak_seeds.py` runs the seeds that are known to have failed.
 

@@ -1,5 +1,7 @@
 # What waiting threads gain
 
+> **The two drivers.** A thread that waits makes its own copies and matches its own receives: quicker rings, and the same training steps.
+
 **The problem.** Under PyTorch, a step of experts took 1.13 to 1.14 of Gloo's time, with a limit of 1.05. A ring of small messages took 1.86, and once 2.46, with a limit of 2.
 A blocking call woke the progress thread in vain, and woke its daemon before any input was copied. In a ring, a send ended only when the peer's polling thread had found it.
 

@@ -1,5 +1,7 @@
 # An answer holds only for the ranks that took part
 
+> **Collectives and clients.** Ranks have incarnations, and a sender believes "completed" only of a stream that was accepted from it.
+
 **The problem.** An outside review aimed at the edges of a group, and got wrong answers that 200,000
 soak seeds had not. A host crashed, its rank came back with the old group id, and an all-reduce
 returned success with a quarter of the sum wrong; sends returned success and never arrived. Ranks that

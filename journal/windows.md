@@ -1,5 +1,7 @@
 # Windows: three of them, a steep target, and no receiver credit
 
+> **Placing packets.** One window for each hop. Receiver credit was faster, and we kept only the reason why.
+
 *This entry describes the design with stamping switches, up to `09204ec`.
 [congestion-from-host-clocks](congestion-from-host-clocks.md) says what has replaced the stamps.*
 

@@ -1,5 +1,7 @@
 # Drawn worlds with planes
 
+> **The two drivers.** Why 3.4% of drawn worlds with planes missed a limit: bursts on a port, bit errors on slow ones, and equal shares for unequal hosts.
+
 **The problem.** 97% of fresh worlds of `worlds.py --planes` must keep every limit, and 99% is the aim. At `3fae6979`, 30 of about 875 worlds from 5,500,000 missed one, so 96.6% kept them all.
 Most had data on a failed link for over 20 ms, and the others a step of 1.35 to 1.46. We ran about 180 of those worlds again, picked by their kind of fault, and found three causes.
 

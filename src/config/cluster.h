@@ -81,7 +81,7 @@ struct ClusterPlan {
   // Endpoints. With them a standby can take over once a lease of 2 s ends; what that gains was not
   // measured. Off, since etcd is one more service to run, jobs go on without a controller, and one
   // controller can use SQLite. Name them if drains and the metrics must outlive its machine. See
-  // journal/h19-a-useless-leader.md and journal/w16-a-late-save-in-etcd.md.
+  // journal/bugs/h19-a-useless-leader.md and journal/bugs/w16-a-late-save-in-etcd.md.
   std::vector<std::string> etcd;
 
   Duration telemetry_period = 1s;

@@ -13,7 +13,7 @@ COMMAND = re.compile(r"(\$ |sudo |[A-Z_]+=\S* )*(weft [a-z-]|weftd -|weft-contro
 
 # Every other command is run as it is written. Of these, the options and files are still checked.
 NOT_RUN = {
-    r"^\./dev |^pip install": "CI runs it, or what it runs, or a smaller case of that",
+    r"^\./dev |^pip install|^python3 -m venv": "CI runs it, or what it runs, or a smaller case of that",
     r"^(apt|install|systemctl|sbatch) |/etc/weft|/run/weft": "./dev service runs it, on systems of its own",
     r"^sudo |^weft (setup|export|check)\b": "it needs root or a real network: see tests/system and ./dev referee",
     r"\.\.\.|^weft start|^weftd|^weft-controller|--fabric (DIR|F)\b": "it needs other machines",

@@ -1,7 +1,7 @@
 """A sum times out over a last path at 2% of its rate, if the other path drops only large packets.
 
 Broken: "Any transfer with a surviving path completes". At the link's rate the sum needs 1.3 s. The control's other path drops everything.
-See journal/f16-probes-fill-the-last-path.md."""
+See journal/bugs/f16-probes-fill-the-last-path.md."""
 import os, sys
 import numpy as np
 import scenario

@@ -1,6 +1,6 @@
 """With 256 leaves, 64 spines and four planes, a drain holds the packet thread of a host with four lanes for over 5 ms.
 
-Promise: P123. Cause: PathTable::install reviews every leaf's paths in every lane. See journal/control-at-size.md.
+Promise: P123. Cause: PathTable::install reviews every leaf's paths in every lane. See journal/bugs/control-at-size.md.
 The cost goes by the paths, so two hosts on each leaf often show it. It needs the target `stand_in_hosts`.
 """
 import re, subprocess, sys

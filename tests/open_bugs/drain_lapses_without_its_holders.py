@@ -1,6 +1,6 @@
 """A drain is confirmed. The controller and two hosts then lose their disks while the other two are off, and use the drained spine.
 
-Promise: P65. No mend is possible: see journal/backups-erase-a-cabling.md.
+Promise: P65. No mend is possible: see journal/bugs/backups-erase-a-cabling.md.
 The control leaves one of the other two running.
 """
 import json, shutil

@@ -2,7 +2,7 @@
 
 Simulated: a cable loses both ways in bursts. If its second direction has lost little data by the first verdict, it is not put in doubt
 and waits for its own. One seed in 60 shows that, so seeds are tried until one does. In the control the cable loses steadily.
-See journal/t4-the-second-direction.md."""
+See journal/bugs/t4-the-second-direction.md."""
 import sys
 
 from scenario import require, result_of

@@ -1,7 +1,7 @@
 """Promised: hosts find a link that runs at under a tenth of its rate, and leave it.
 
 Simulated: leaf1>spine1 runs at 9%, and no detour can measure it alone. The control has a sound reverse, and the case one at 13%.
-See journal/n-a-bunched-detour.md."""
+See journal/bugs/n-a-bunched-detour.md."""
 import sys
 
 from scenario import require, result_of

@@ -1,7 +1,7 @@
 """Promised: "Under steady load with up to 4 failed links, p99 all-reduce completion stays within 1.3x of the ideal."
 
 Simulated: drawn world 11, in which halving-doubling crosses a leaf that has lost links, on its own seed and two others.
-See journal/t1-contenders-of-a-leaf.md."""
+See journal/bugs/t1-contenders-of-a-leaf.md."""
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor

@@ -1,6 +1,6 @@
 """A tenant binds a host's port before anything holds it, as it can while the machine starts. That host then cannot start.
 
-See journal/tenant-takes-a-port.md. In the control the tenant binds nothing.
+See journal/bugs/tenant-takes-a-port.md. In the control the tenant binds nothing.
 """
 import re, socket, sys
 from pathlib import Path

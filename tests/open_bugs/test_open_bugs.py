@@ -1,11 +1,10 @@
-"""Runs each script of bugs.toml as an expected failure. Only one that crashes fails the tier: see README.md."""
+"""Runs each script of issues/ as an expected failure. Only one that crashes fails the tier: see README.md."""
 import os
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-import tomllib
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -14,9 +13,10 @@ from pathlib import Path
 import pytest
 
 import supervise
+from known_issues import read_scripts
 
 HERE = Path(__file__).resolve().parent
-SCRIPTS = tomllib.loads((HERE / "bugs.toml").read_text())
+SCRIPTS = read_scripts()
 SECONDS = 230  # For each script, or on a small machine for all together.
 USUAL_CORES = 4
 

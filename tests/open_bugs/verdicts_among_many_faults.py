@@ -1,7 +1,7 @@
 """Promised: hosts find a link that blackholes, and name it with its direction; a healed link comes back.
 
 Simulated: soak seeds with lasting faults on all spines but one. The control asks only that the cables which are blamed are faulty.
-See journal/t18-verdicts-among-many-faults.md."""
+See journal/bugs/t18-verdicts-among-many-faults.md."""
 import subprocess
 import sys
 

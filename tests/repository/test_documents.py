@@ -1,13 +1,16 @@
 """Documents go stale when files move. These tests say so at once."""
+import os
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
-INDEX = ROOT / "journal/README.md"
+JOURNAL = ROOT / "journal"
+ENTRIES = sorted(JOURNAL.rglob("*.md"))
 # The journal's entries are left out, because they describe the code as it was at the time.
-DOCUMENTS = [ROOT / "README.md", INDEX, *sorted(ROOT.glob("tests/*/*.md")),
+DOCUMENTS = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(JOURNAL.rglob("README.md")), *sorted(ROOT.glob("tests/*/*.md")),
              *sorted((ROOT / "docs").rglob("*.md"))]
 SOURCE_FOLDERS = "bench|deploy|docs|examples|include|journal|lab|plugins|python|scenarios|src|tests|tools|web"
 
@@ -32,19 +35,32 @@ def cited_paths(document):
         yield from (before + choice + after for choice in choices.split(","))
 
 
-def test_the_journal_lists_each_entry_once():
-    entries = [path.name for path in INDEX.parent.glob("*.md") if path != INDEX]
-    assert sorted(path for path, _ in relative_links(INDEX) if "/" not in path) == sorted(entries)
+def dead_links(document: Path) -> list[str]:
+    dead = []
+    for path, anchor in relative_links(document):
+        target = document.parent / path if path else document
+        if not target.exists() or (anchor and anchor not in anchors(target)):
+            dead.append(f"{document.name}: {path}#{anchor}")
+    return dead
 
 
 @each_document
 def test_links_lead_somewhere(document):
-    broken = []
-    for path, anchor in relative_links(document):
-        target = document.parent / path if path else document
-        if not target.exists() or (anchor and anchor not in anchors(target)):
-            broken.append(f"{path}#{anchor}")
-    assert not broken
+    assert not dead_links(document)
+
+
+def test_links_between_the_journals_entries_lead_somewhere() -> None:
+    links = [(entry.name, (entry.parent / path).resolve()) for entry in ENTRIES for path, _ in relative_links(entry)]
+    assert not [(name, target) for name, target in links if JOURNAL in target.parents and not target.exists()]
+
+
+def test_links_in_the_packages_documents_lead_somewhere(tmp_path: Path) -> None:
+    subprocess.run(["cmake", "-D", f"SOURCE={ROOT}", "-D", "DESTINATION=/doc", "-P", ROOT / "cmake/documents.cmake"],
+                   env=os.environ | {"DESTDIR": str(tmp_path)}, check=True)
+    assert not [link for page in tmp_path.rglob("*.md") for link in dead_links(page)]
+    readme = (tmp_path / "doc/README.md").read_text()
+    assert "[Limits](docs/limits.md)" in readme
+    assert "the journal (`journal/README.md` in the source)" in readme
 
 
 @each_document
@@ -55,6 +71,6 @@ def test_cited_paths_exist(document):
 
 
 def test_all_data_is_cited():
-    cited = {(document.parent / path).resolve() for document in DOCUMENTS + list(INDEX.parent.glob("*.md"))
+    cited = {(document.parent / path).resolve() for document in DOCUMENTS + ENTRIES
              for path, _ in relative_links(document)}
     assert not [path for path in (ROOT / "docs/data").rglob("*.*") if not {path, path.parent} & cited]

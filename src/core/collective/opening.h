@@ -9,7 +9,7 @@
 
 // How a group begins its collectives. Each rank adds a roll call before its first one, and its host
 // starts no other until that has succeeded. A rank that comes back under an old group id is so kept
-// out in three ways (journal/w17-roll-call.md):
+// out in three ways (journal/bugs/w17-roll-call.md):
 //
 // - It can pass the roll call only if no host is left that might hold its predecessor's bytes.
 // - A rank that has exchanged messages with its predecessor reads the roll, and fails the group.

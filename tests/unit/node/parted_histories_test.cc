@@ -387,7 +387,7 @@ TEST(PartedCablingsTest, ARivalIsReportedAfterManyAppliesAndWithoutTheController
   }
 }
 
-// No rule can treat the two cases differently: see journal/backups-erase-a-cabling.md.
+// No rule can treat the two cases differently: see journal/bugs/backups-erase-a-cabling.md.
 TEST(PartedCablingsTest, RestoredNodesHearTheSameWhetherOrNotAnOrderWasLost) {
   std::vector<std::pair<Instant, std::vector<std::byte>>> heard[2];
   for (const bool has_lost_orders : {false, true}) {

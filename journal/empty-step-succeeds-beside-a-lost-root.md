@@ -1,18 +1,0 @@
-# An empty step succeeds where the others are told that their root is lost
-
-**Found by** an outside check of clients' records. It breaks P244 and P129, takes a caller's mistake, and is **open**.
-
-**How it showed.** One rank made a step that broadcast from a lost rank, and another a step of no calls. The first got `WEFT_PEER_LOST`, and the second `WEFT_OK`. Neither has a wrong result, and both can go on.
-
-**Cause.** What is left of a step whose root is lost has no calls, so the two agree.
-
-**What was tried.** Both mends made the two steps disagree, and both were undone.
-
-| mend | why it failed |
-|---|---|
-| The step whose root is lost passes a barrier of its own, in place of its calls. | It no longer holds its results at once, and `test_a_repeated_step_whose_root_is_lost_costs_no_rank` lost a rank. There the ranks call in turns, each for less time than the others take to come. A step with calls loses that rank too. |
-| The empty step passes such a barrier. | It then waits where it did not. In `test_the_last_step_stands_although_most_have_left`, two hosts cannot reach each other, and the other two no longer ended their step. |
-
-Another label on the closing barrier would not do, by reading: both ranks hold their results by then, so the vote finds that the step stands. The vote would have to carry which kind of step each rank holds.
-
-**Test.** `tests/open_bugs/empty_step_succeeds_beside_a_lost_root.py`, expected to fail.

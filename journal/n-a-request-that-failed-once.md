@@ -1,11 +1,0 @@
-# A request that failed only once
-
-**How it showed.** A tester of the clients saw it by reading `weft.hpp`. After `test()` or `wait()` had thrown, the next `wait()` returned as it does after a success.
-
-**The cause.** The handle was released, and a request without one counted as ended.
-
-**The fix.** The request keeps its failure, and throws it again.
-
-**The test** is `test_a_cpp_request_that_has_failed_never_succeeds`.
-
-**The cost.** A larger `Request`. The C API is unchanged.

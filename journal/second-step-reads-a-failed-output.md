@@ -1,9 +1,0 @@
-# A later step succeeds on the stale output of a call that had failed
-
-**Found by** an outside test of [the mend for the next step](step-reads-a-failed-output.md). It breaks P111, and is **open**.
-
-**How it showed.** Ranks started a plain all-reduce into `y`, which failed since one had left. Without waiting for it, they made a step on `x` and then one on `y`. The second gave the sum of what `y` had held before. Only the plain call's own wait gives an error.
-
-**Cause.** A step watches the calls of the group in which it begins. The first step has replaced that group, and the failed call belongs to the one before. No mend was tried: it needs the calls of all a group's predecessors, and a check before the first try.
-
-**Test.** `tests/open_bugs/second_step_reads_a_failed_output.py`, expected to fail.
