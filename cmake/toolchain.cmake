@@ -13,6 +13,19 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off
                     -fno-semantic-interposition)
 
+# Most of a file's time goes to its headers, so files are compiled in batches. Names that are local
+# to a file must therefore differ within its layer. The linker drops what a batch brings along unused.
+set(CMAKE_UNITY_BUILD ON CACHE BOOL "Compile several files as one")
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 10 CACHE STRING "How many")
+add_compile_options(-ffunction-sections -fdata-sections -ffile-prefix-map=${PROJECT_SOURCE_DIR}=.)
+add_link_options(LINKER:--gc-sections)
+
+include(CheckLinkerFlag)
+check_linker_flag(CXX -fuse-ld=lld HAS_LLD)
+if(HAS_LLD)
+  add_link_options(-fuse-ld=lld)
+endif()
+
 # Sanitizers find bad accesses and races that pass unseen otherwise. Off, since they slow the programs,
 # by how much was not measured. `./dev sanitize` turns them on; do so after changing threads or
 # lifetimes. See journal/a-daemon-that-falls-behind.md for what one found.

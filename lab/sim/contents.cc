@@ -14,7 +14,7 @@ namespace weft {
 namespace {
 
 constexpr uint64_t kStride = 0x9e3779b97f4a7c15;
-constexpr uint64_t kChunkBytes = 16 << 10;
+constexpr uint64_t kPatternChunkBytes = 16 << 10;
 
 void fill_pattern(uint64_t seed, uint64_t offset, std::span<std::byte> bytes) {
   uint64_t word = seed + offset / 8 * kStride;
@@ -104,9 +104,9 @@ Digest Contents::digest() const {
   XXH3_state_t state;
   XXH3_INITSTATE(&state);
   XXH3_128bits_reset(&state);
-  std::array<std::byte, kChunkBytes> chunk;
-  for (uint64_t offset = 0; offset < size_; offset += kChunkBytes) {
-    const size_t length = std::min(kChunkBytes, size_ - offset);
+  std::array<std::byte, kPatternChunkBytes> chunk;
+  for (uint64_t offset = 0; offset < size_; offset += kPatternChunkBytes) {
+    const size_t length = std::min(kPatternChunkBytes, size_ - offset);
     read(offset, std::span(chunk).first(length));
     XXH3_128bits_update(&state, chunk.data(), length);
   }
@@ -116,10 +116,10 @@ Digest Contents::digest() const {
 
 bool Contents::operator==(const Contents& other) const {
   if (size_ != other.size_) return false;
-  std::array<std::byte, kChunkBytes> ours;
-  std::array<std::byte, kChunkBytes> theirs;
-  for (uint64_t offset = 0; offset < size_; offset += kChunkBytes) {
-    const size_t length = std::min(kChunkBytes, size_ - offset);
+  std::array<std::byte, kPatternChunkBytes> ours;
+  std::array<std::byte, kPatternChunkBytes> theirs;
+  for (uint64_t offset = 0; offset < size_; offset += kPatternChunkBytes) {
+    const size_t length = std::min(kPatternChunkBytes, size_ - offset);
     read(offset, std::span(ours).first(length));
     other.read(offset, std::span(theirs).first(length));
     if (std::memcmp(ours.data(), theirs.data(), length) != 0) return false;

@@ -5,7 +5,7 @@
 namespace weft::soak {
 namespace {
 
-constexpr uint64_t kRandomStream = 30;
+constexpr uint64_t kInexactStream = 30;
 
 // Calls that were alike stay alike, and each keeps its size in bytes.
 void retype(Collective& call, uint64_t seed) {
@@ -64,7 +64,7 @@ Plan draw_reducing_plan(uint64_t seed, int lanes, Random& random) {
 }  // namespace
 
 Plan draw_inexact_plan(uint64_t seed) {
-  Random random(mix(seed, kRandomStream));
+  Random random(mix(seed, kInexactStream));
   const int lanes = one_of(random, {1, 1, 2, 3});
   Plan plan = seed % 4 == 0   ? draw_disputed_plan(seed, lanes)
               : seed % 4 == 1 ? draw_plan_with_small_costs(seed)

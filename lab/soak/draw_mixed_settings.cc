@@ -5,7 +5,7 @@
 namespace weft::soak {
 namespace {
 
-constexpr int kFewestHosts = 4;  // With fewer, most patterns are the same.
+constexpr int kFewestMixedHosts = 4;  // With fewer, most patterns are the same.
 
 Settings draw_other_settings(const Plan& plan, Random& random) {
   Settings settings = sim::settings_in_simulation(plan.scenario);
@@ -43,7 +43,7 @@ Collective draw_call(const Plan& plan, Random& random, const Roster& roster) {
 }
 
 Session draw_mixed_group(const Plan& plan, Random& random) {
-  const int hosts = between(random, kFewestHosts, std::min(plan.shape().hosts(), 9));
+  const int hosts = between(random, kFewestMixedHosts, std::min(plan.shape().hosts(), 9));
   Session session = draw_group(plan, random, hosts, between(random, 1, 3), 0);
   session.start = up_to(random, plan.fault_phase_ends * 3 / 4);
   std::map<HostId, Settings> other_settings;
@@ -65,7 +65,7 @@ Session draw_mixed_group(const Plan& plan, Random& random) {
 Plan draw_plan_with_mixed_settings(uint64_t seed, int lanes) {
   Plan plan;
   Random random(mix(seed, 0x5e771265));
-  while (plan.shape().hosts() < kFewestHosts) {
+  while (plan.shape().hosts() < kFewestMixedHosts) {
     plan = {};
     plan.scenario.seed = seed;
     set_lanes(plan, lanes);

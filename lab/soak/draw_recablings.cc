@@ -6,7 +6,7 @@
 namespace weft::soak {
 namespace {
 
-constexpr uint64_t kStream = 24;
+constexpr uint64_t kRecablingStream = 24;
 
 // Any of the spare leaf's hosts may go, and any cable to a spine but the spared one.
 Topology draw_topology(const Plan& plan, Random& random) {
@@ -40,7 +40,7 @@ void replace_spare_host(Plan& plan, Random& random) {
 }  // namespace
 
 void draw_recablings(Plan& plan) {
-  Random random(mix(plan.scenario.seed, kStream));
+  Random random(mix(plan.scenario.seed, kRecablingStream));
   const bool loses_controller = std::ranges::any_of(plan.scenario.faults, [](const Fault& fault) {
     return fault.node.is_controller() && fault.until == kForever;
   });

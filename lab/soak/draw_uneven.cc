@@ -5,7 +5,7 @@
 namespace weft::soak {
 namespace {
 
-constexpr uint64_t kRandomStream = 47;
+constexpr uint64_t kUnevenStream = 47;
 
 // Calls that were alike stay alike.
 void make_uneven(Collective& call, const Roster& roster, uint64_t seed) {
@@ -69,7 +69,7 @@ void make_uneven(Session& session, Random& random) {
 }  // namespace
 
 Plan draw_uneven_plan(uint64_t seed) {
-  Random random(mix(seed, kRandomStream));
+  Random random(mix(seed, kUnevenStream));
   const int lanes = one_of(random, {1, 1, 2, 3});
   Plan plan = random.chance(0.2) ? draw_inexact_plan(seed) : draw_plan(seed, lanes);
   for (Session& session : plan.fault_phase) make_uneven(session, random);

@@ -13,7 +13,7 @@
 namespace weft::soak {
 namespace {
 
-using Kind = sim::InexactData::Kind;
+using DataKind = sim::InexactData::Kind;
 
 // With fewer, the ratio of two RMS errors is too much a matter of chance.
 constexpr uint64_t kLeastElementsForRms = 4096;
@@ -63,19 +63,19 @@ class Reference {
     }
     exact /= divisor_;
     magnitude /= divisor_;
-    const Kind kind = data_.kind_at(index);
-    if (kind == Kind::kNormal) note_error(got, exact);
+    const DataKind kind = data_.kind_at(index);
+    if (kind == DataKind::kNormal) note_error(got, exact);
     if (is_close(kind, got, exact, magnitude)) return std::nullopt;
     return fmt::format("element {} is {}, not {}", index, got, exact);
   }
 
-  bool is_close(Kind kind, double got, long double exact, long double magnitude) const {
+  bool is_close(DataKind kind, double got, long double exact, long double magnitude) const {
     if (!std::isfinite(exact)) return got == exact || (std::isnan(got) && std::isnan(exact));
     const int allowed = roundings_at(magnitude);
     long double tolerance = allowed * (magnitude * unit_roundoff_ + limits_.least / 2.0L);
     if (call_.reduction != Reduction::kAverage) {
       if (std::isinf(got)) return (got > 0 ? exact : -exact) + tolerance > limits_.greatest;
-    } else if (kind == Kind::kEqual && exact != 0) {
+    } else if (kind == DataKind::kEqual && exact != 0) {
       tolerance = std::max(std::ldexp(2 * unit_roundoff_, std::ilogb(exact)), limits_.least);
     }
     return std::abs(got - exact) <= tolerance;

@@ -7,3 +7,4 @@ target_link_options(nccl-net-weft PRIVATE LINKER:-z,nodelete)
 set_target_properties(nccl-net-weft PROPERTIES
   CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON
   BUILD_RPATH_USE_ORIGIN ON INSTALL_RPATH $ORIGIN LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set_target_properties(nccl-net-weft PROPERTIES UNITY_BUILD OFF)  # NCCL names both APIs' calls alike.

@@ -8,7 +8,7 @@
 #include "controller/sqlite_store.h"
 #include "daemon/sharing.h"
 
-namespace weft::cli {
+namespace weft::cli::adopt_command {
 namespace {
 
 std::optional<uint64_t> read_owner_in(NodeId node, const std::filesystem::path& state) {
@@ -45,4 +45,4 @@ const Command command("adopt", "Say that an earlier release's records here are t
                       declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::adopt_command

@@ -15,7 +15,7 @@
 #include "core/topology/names.h"
 #include "io/descriptor.h"
 
-namespace weft::cli {
+namespace weft::cli::bench_command {
 namespace {
 
 struct Options {
@@ -200,4 +200,4 @@ Action declare(CLI::App& bench) {
 const Command command("bench", "Measure a running fabric", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::bench_command

@@ -7,7 +7,7 @@
 #include "config/units.h"
 #include "controller/operator_client.h"
 
-namespace weft::cli {
+namespace weft::cli::cabling_command {
 namespace {
 
 using nlohmann::json;
@@ -164,4 +164,4 @@ const Command command("cabling", "Show or change which hosts, switches and cable
                       declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::cabling_command

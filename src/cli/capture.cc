@@ -11,7 +11,7 @@
 #include "core/topology/names.h"
 #include "io/descriptor.h"
 
-namespace weft::cli {
+namespace weft::cli::capture_command {
 namespace {
 
 struct Options {
@@ -123,4 +123,4 @@ Action declare(CLI::App& command) {
 const Command kCapture("capture", "Record the packets on links, for tshark or Wireshark", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::capture_command

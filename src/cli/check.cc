@@ -7,7 +7,7 @@
 #include "check/daemon_network.h"
 #include "cli/operator_options.h"
 
-namespace weft::cli {
+namespace weft::cli::check_command {
 namespace {
 
 using nlohmann::json;
@@ -89,4 +89,4 @@ const Command command("check", "Prove a network's cables and switches before a j
                       declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::check_command

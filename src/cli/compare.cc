@@ -5,7 +5,7 @@
 #include "cli/sim_options.h"
 #include "lab/scenario/comparison.h"
 
-namespace weft::cli {
+namespace weft::cli::compare_command {
 namespace {
 
 struct CompareOptions {
@@ -72,4 +72,4 @@ const Command kCompare("compare", "Simulate a scenario under every policy, and t
                        declare, Heap::kLarge);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::compare_command

@@ -10,7 +10,7 @@
 #include "lab/testbed/nodes/planning.h"
 #include "lab/testbed/run.h"
 
-namespace weft::cli {
+namespace weft::cli::demo_command {
 namespace {
 
 constexpr int kSteps = 8;
@@ -131,4 +131,4 @@ Action declare(CLI::App& command) {
 const Command kDemo("demo", "Show ECMP beside Weft on a real fabric, and break a link", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::demo_command

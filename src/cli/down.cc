@@ -8,7 +8,7 @@
 #include "io/clock.h"
 #include "lab/testbed/nodes/launcher.h"
 
-namespace weft::cli {
+namespace weft::cli::down_command {
 namespace {
 
 constexpr Duration kTimeout = 20s;
@@ -54,4 +54,4 @@ Action declare(CLI::App& command) {
 const Command command("down", "Stop what runs of a fabric on this machine", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::down_command

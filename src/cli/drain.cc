@@ -6,7 +6,7 @@
 #include "config/units.h"
 #include "controller/operator_client.h"
 
-namespace weft::cli {
+namespace weft::cli::drain_command {
 namespace {
 
 using nlohmann::json;
@@ -84,4 +84,4 @@ const Command kUndrain("undrain", "Put a drained link, switch or plane back in u
                        declare<false>);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::drain_command

@@ -11,7 +11,7 @@
 #include "core/topology/names.h"
 #include "srv6/switch_config.h"
 
-namespace weft::cli {
+namespace weft::cli::export_command {
 namespace {
 
 struct Format {
@@ -126,4 +126,4 @@ Action declare(CLI::App& command) {
 const Command command("export", "Print the static configuration of a fabric's switches", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::export_command

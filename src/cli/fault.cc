@@ -11,7 +11,7 @@
 #include "lab/testbed/agent/machine_agent.h"
 #include "lab/testbed/agent_client.h"
 
-namespace weft::cli {
+namespace weft::cli::fault_command {
 namespace {
 
 using testbed::AgentClient;
@@ -211,4 +211,4 @@ Action declare(CLI::App& command) {
 const Command kFault("fault", "Inject, list and heal faults on a running fabric", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::fault_command

@@ -8,7 +8,7 @@
 #include "config/port_holder.h"
 #include "core/base/invalid.h"
 
-namespace weft::cli {
+namespace weft::cli::hold_ports_command {
 namespace {
 
 Status hold_ports(const std::string& directory) {
@@ -45,4 +45,4 @@ const Command command("hold-ports", "Keep other users from the ports of this mac
                       declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::hold_ports_command

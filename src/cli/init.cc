@@ -7,7 +7,7 @@
 #include "cli/plan_options.h"
 #include "config/units.h"
 
-namespace weft::cli {
+namespace weft::cli::init_command {
 namespace {
 
 struct Options {
@@ -75,4 +75,4 @@ const Command command("init", "Write the cluster file and keys of a fabric on ma
                       declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::init_command

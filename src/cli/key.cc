@@ -13,7 +13,7 @@
 #include "io/descriptor.h"
 #include "io/shell.h"
 
-namespace weft::cli {
+namespace weft::cli::key_command {
 namespace {
 
 using nlohmann::json;
@@ -210,4 +210,4 @@ const Command kKey("key", "Show which keys the nodes hold, or rotate the key und
                    declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::key_command

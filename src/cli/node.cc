@@ -5,7 +5,7 @@
 #include "lab/testbed/nodes/launcher.h"
 #include "lab/testbed/nodes/node_process.h"
 
-namespace weft::cli {
+namespace weft::cli::node_command {
 namespace {
 
 struct Options {
@@ -38,4 +38,4 @@ Action declare(CLI::App& command) {
 const Command command("node", "Be one host, switch or controller", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::node_command

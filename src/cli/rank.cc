@@ -4,7 +4,7 @@
 #include "lab/testbed/nodes/child_process.h"
 #include "lab/testbed/rank/rank_process.h"
 
-namespace weft::cli {
+namespace weft::cli::rank_command {
 namespace {
 
 ExitStatus execute() {
@@ -24,4 +24,4 @@ Action declare(CLI::App& command) {
 const Command kRank("rank", "One application process of `weft run`", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::rank_command

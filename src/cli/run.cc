@@ -5,7 +5,7 @@
 #include "cli/scenario_options.h"
 #include "config/units.h"
 
-namespace weft::cli {
+namespace weft::cli::run_command {
 namespace {
 
 struct Options {
@@ -58,4 +58,4 @@ Action declare(CLI::App& command) {
 const Command kRun("run", "Run a scenario on real processes", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::run_command

@@ -18,7 +18,7 @@
 #include "core/topology/names.h"
 #include "io/clock.h"
 
-namespace weft::cli {
+namespace weft::cli::send_command {
 namespace {
 
 using clients::status_of;
@@ -285,4 +285,4 @@ Action declare(CLI::App& command) {
 const Command kSend("send", "Move a file between two hosts, durably", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::send_command

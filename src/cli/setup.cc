@@ -15,7 +15,7 @@
 #include "srv6/addresses.h"
 #include "srv6/host_setup.h"
 
-namespace weft::cli {
+namespace weft::cli::setup_command {
 namespace {
 
 struct Options {
@@ -125,4 +125,4 @@ Action declare(CLI::App& command) {
 const Command command("setup", "Prepare this host's interfaces for a real SRv6 network", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::setup_command

@@ -1,6 +1,6 @@
 #include "cli/sim_options.h"
 
-namespace weft::cli {
+namespace weft::cli::sim_command {
 namespace {
 
 ExitStatus simulate(const SimOptions& given) {
@@ -20,4 +20,4 @@ Action declare(CLI::App& command) {
 const Command kSim("sim", "Run a scenario in simulated time", declare, Heap::kLarge);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::sim_command

@@ -17,7 +17,7 @@
 #include "lab/soak/elastic/elastic_run.h"
 #include "lab/soak/plan_runner.h"
 
-namespace weft::cli {
+namespace weft::cli::soak_command {
 namespace {
 
 constexpr Duration kReportPeriod = 10s;
@@ -241,4 +241,4 @@ const Command kSoak("soak", "Check every promise on random fabrics, jobs and fau
                     Heap::kLarge);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::soak_command

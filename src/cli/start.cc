@@ -8,7 +8,7 @@
 #include "lab/testbed/nodes/child_process.h"
 #include "lab/testbed/nodes/supervisor.h"
 
-namespace weft::cli {
+namespace weft::cli::start_command {
 namespace {
 
 struct Options {
@@ -72,4 +72,4 @@ const Command command("start", "Run this machine's nodes of a fabric, until it i
                       declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::start_command

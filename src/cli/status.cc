@@ -9,7 +9,7 @@
 #include "controller/operator_client.h"
 #include "core/base/text.h"
 
-namespace weft::cli {
+namespace weft::cli::status_command {
 namespace {
 
 using nlohmann::json;
@@ -187,4 +187,4 @@ const Command kStatus("status", "Show which link or host is slowing a job, with 
                       declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::status_command

@@ -7,7 +7,7 @@
 #include "config/units.h"
 #include "controller/operator_client.h"
 
-namespace weft::cli {
+namespace weft::cli::trace_command {
 namespace {
 
 using nlohmann::json;
@@ -68,4 +68,4 @@ const Command kTrace("trace",
                      declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::trace_command

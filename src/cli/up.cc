@@ -15,7 +15,7 @@
 #include "lab/testbed/nodes/launcher.h"
 #include "lab/testbed/nodes/supervisor.h"
 
-namespace weft::cli {
+namespace weft::cli::up_command {
 namespace {
 
 constexpr Duration kTimeout = 60s;  // Restarts whenever another node comes up.
@@ -142,4 +142,4 @@ Action declare(CLI::App& command) {
 const Command command("up", "Start a whole fabric on this machine", declare);
 
 }  // namespace
-}  // namespace weft::cli
+}  // namespace weft::cli::up_command

@@ -3,6 +3,8 @@ target_include_directories(weft_client PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 # libweft.so. It takes only what it calls from the layers below, and exports only the C API.
 file(GLOB api_sources CONFIGURE_DEPENDS api/*.cc)
+# The layer holds them too, where they must share no object with what the library takes from it.
+set_source_files_properties(${api_sources} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 add_library(weft_shared SHARED ${api_sources})
 target_link_libraries(weft_shared PRIVATE weft_client)
 target_include_directories(weft_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>

@@ -21,7 +21,7 @@ namespace weft::clients {
 namespace {
 
 constexpr off_t kChunkBytes = 128 << 10;
-constexpr Duration kLongestStart = 500ms;
+constexpr Duration kLongestReaderStart = 500ms;
 
 // The application's descriptors, as another process sees them. Empty for any other path.
 std::string path_from_outside(std::string_view path) {
@@ -157,7 +157,7 @@ bool SourceReader::wait(Duration at_most) {
   } else {
     // One that does not begin is stuck on another file, which must not fail this one.
     waited_ += at_most;
-    if (waited_ < kLongestStart || reading_->is_claimed.exchange(true)) return false;
+    if (waited_ < kLongestReaderStart || reading_->is_claimed.exchange(true)) return false;
   }
   stop_listening();
   read_among_shared_descriptors();

@@ -13,7 +13,7 @@ namespace weft::clients {
 namespace {
 
 // A thread that takes longer is stuck on one of the application's files: see Descriptors.
-constexpr Duration kLongestStart = 2s;
+constexpr Duration kLongestTableStart = 2s;
 
 struct Tables {
   std::mutex mutex;
@@ -102,7 +102,7 @@ bool SourceTable::start() {
   } catch (const std::system_error&) {
     return false;
   }
-  if (has_begun(kLongestStart)) link_ = accept_from(getpid(), listener);
+  if (has_begun(kLongestTableStart)) link_ = accept_from(getpid(), listener);
   return link_.is_open();
 }
 

@@ -14,7 +14,7 @@ namespace weft {
 namespace {
 
 namespace fs = std::filesystem;
-using Suspects = std::multimap<uint64_t, DatedReceipt>;  // By the hashes of their names.
+using SuspectsByName = std::multimap<uint64_t, DatedReceipt>;  // By the hashes of their names.
 
 // The folder's time is moved past each receipt that enters the archive, and tools read that time
 // before anything inside. A copy that keeps no times has a later one, which accuses nothing.
@@ -26,7 +26,7 @@ CalendarTime whole_until(const fs::path& folder, CalendarTime begun_after) {
 }
 
 void clear_if_delivered(Disk& disk, const std::string& full_name, uint64_t size,
-                        Suspects& suspects) {
+                        SuspectsByName& suspects) {
   auto [suspect, end] = suspects.equal_range(hash_of_name(full_name));
   // A tenant can make a sparse file of any size, which would take hours to hash.
   if (std::none_of(suspect, end, [size](const auto& each) { return each.second.size == size; })) {
@@ -64,7 +64,7 @@ Status check_restored_archive(Disk& disk, const fs::path& state, CalendarTime be
   if (!late) return late.error();
   if (late->empty()) return {};
 
-  Suspects suspects;
+  SuspectsByName suspects;
   for (const DatedReceipt& receipt : *late) suspects.emplace(receipt.name_hash, receipt);
   for (const auto& [top, prefix] : {std::pair(kReceivedFolder, ""), {kTenantsFolder, "/"}}) {
     const fs::path folder = state / top;

@@ -13,7 +13,7 @@ namespace {
 
 constexpr uint16_t kDiscardPort = 9;
 constexpr Duration kFirstRetry = 1ms;
-constexpr Duration kBetweenLooks = 1s;
+constexpr Duration kBetweenGatewayLooks = 1s;
 
 struct NeighbourRequest {
   nlmsghdr header{.nlmsg_len = sizeof(NeighbourRequest),
@@ -57,11 +57,11 @@ Gateway::Gateway(EventLoop& loop, Sockets sockets)
 void Gateway::look_up() {
   if ((read_neighbour() & (NUD_REACHABLE | NUD_PERMANENT)) != 0) {
     retry_ = kFirstRetry;
-    return timer_.set(loop_.now() + kBetweenLooks);
+    return timer_.set(loop_.now() + kBetweenGatewayLooks);
   }
   sockets_.prompt();
   timer_.set(loop_.now() + retry_);
-  retry_ = std::min(4 * retry_, kBetweenLooks);
+  retry_ = std::min(4 * retry_, kBetweenGatewayLooks);
 }
 
 // Returns the state of the kernel's entry. The kernel has answered by the time that send() returns.

@@ -26,7 +26,7 @@ struct Version {
   bool is_cancelled = false;
 };
 
-struct History {
+struct NameHistory {
   std::vector<Version> versions;
   std::optional<int> durable;  // The version that a power cut would leave under the name.
   int calls = 0;
@@ -57,7 +57,7 @@ class SharedNames final : public Checker {
   }
 
   void file_step(const SharedName& name, const FileStep& step, Instant now) override {
-    History& history = history_of(name);
+    NameHistory& history = history_of(name);
     if (step.is_request()) {
       const Instant from = std::max(now, state_.origin + state_.plan.faults_end);
       waiting_[&step] = {&name, from + step.timeout + kLongestTransfer * state_.plan.round_trip,
@@ -143,7 +143,7 @@ class SharedNames final : public Checker {
   };
 
   void note_appearance(const SharedName& name, int index, std::optional<int> replaced) {
-    History& history = history_of(name);
+    NameHistory& history = history_of(name);
     Version& version = history.versions[index];
     version.has_appeared = true;
     if (version.is_cancelled && !version.has_lost_record) {
@@ -158,7 +158,7 @@ class SharedNames final : public Checker {
   }
 
   void check_none_was_later(const SharedName& name, int index) {
-    const History& history = history_of(name);
+    const NameHistory& history = history_of(name);
     const Instant failed_at = history.versions[index].failed_at;
     for (const Version& other : history.versions) {
       if (other.deliveries == 0 || other.first_sent < failed_at) continue;
@@ -168,7 +168,7 @@ class SharedNames final : public Checker {
   }
 
   void check_order_of_calls(const SharedName& name, int index, std::optional<int> replaced) {
-    const History& history = history_of(name);
+    const NameHistory& history = history_of(name);
     for (int other = 0; other < std::ssize(name.versions); ++other) {
       const bool was_moved_away =
           !replaced && !history.has_lost_notes && history.versions[other].deliveries > 0;
@@ -190,7 +190,7 @@ class SharedNames final : public Checker {
            std::ranges::none_of(state_.plan.scenario.faults, cuts_power);
   }
 
-  static bool was_overtaken(const History& history, int index) {
+  static bool was_overtaken(const NameHistory& history, int index) {
     const Version& version = history.versions[index];
     return version.deliveries == 0 &&
            std::ranges::any_of(history.versions, [&](const Version& each) {
@@ -200,7 +200,7 @@ class SharedNames final : public Checker {
 
   // Whether no receiver has a reason to say that a newer file has the name.
   bool is_surely_newest(const SharedName& name, int index) {
-    const History& history = history_of(name);
+    const NameHistory& history = history_of(name);
     if (history.was_disturbed || history.disks_replaced > 0) return false;
     for (int other = 0; other < std::ssize(name.versions); ++other) {
       if (other == index || history.versions[other].first_call == 0) continue;
@@ -212,7 +212,7 @@ class SharedNames final : public Checker {
   }
 
   void note_delivery(const SharedName& name, int index) {
-    History& history = history_of(name);
+    NameHistory& history = history_of(name);
     history.durable = index;
     ++history.versions[index].deliveries;
     int deliveries = 0;
@@ -232,7 +232,7 @@ class SharedNames final : public Checker {
   }
 
   void check_saved(const SharedName& name, const FileStep& step) {
-    const History& history = history_of(name);
+    const NameHistory& history = history_of(name);
     // The answer may have come from a disk that is gone, or from an old one with its record.
     const auto is_saved = [&](const Version& version) {
       return version.deliveries > 0 || (history.disks_replaced > 0 && version.has_appeared);
@@ -273,7 +273,7 @@ class SharedNames final : public Checker {
   // it may be impossible to tell whether the file was delivered.
   bool must_succeed(const SharedName& name, const FileStep& step) {
     if (&step == &name.recovery_phase.back()) return true;
-    const History& history = history_of(name);
+    const NameHistory& history = history_of(name);
     if (history.versions[step.version].may_be_cancelled) return false;
     if (history.was_receiver_killed && history.was_disturbed) return false;
     const auto was_sent = [](const Version& version) { return version.first_sent != kNever; };
@@ -299,8 +299,8 @@ class SharedNames final : public Checker {
   }
 
   // A receiver that has had its disk replaced starts with a clean slate.
-  History& history_of(const SharedName& name) {
-    History& history = histories_.at(&name);
+  NameHistory& history_of(const SharedName& name) {
+    NameHistory& history = histories_.at(&name);
     const uint64_t disks = state_.fabric.host(name.receiver).disks_replaced();
     if (std::exchange(history.disks_replaced, disks) == disks) return history;
     history.durable.reset();
@@ -329,7 +329,7 @@ class SharedNames final : public Checker {
     return fmt::format("version {} of {}", version, name.name);
   }
 
-  std::map<const SharedName*, History> histories_;
+  std::map<const SharedName*, NameHistory> histories_;
   std::map<const FileStep*, Wait> waiting_;
 };
 

@@ -15,17 +15,17 @@
 namespace weft::soak {
 namespace {
 
-constexpr Duration kTimeout = 1s;
-constexpr Duration kLongestTurn = 5ms;
+constexpr Duration kElasticTimeout = 1s;
+constexpr Duration kLongestElasticTurn = 5ms;
 constexpr Duration kBetweenLooks = 20ms;
 constexpr Duration kBetweenEarlyLooks = 100us;
 
 // A stall and a vote in each of three groups, of which the last leaves out a host that answers.
-constexpr Duration kLongestCall = 8 * kTimeout;
+constexpr Duration kLongestCall = 8 * kElasticTimeout;
 
 // Slow cables and lost ports make hosts change their plans in mid-step.
 Fault draw_mild_fault(const Shape& shape, Random& random) {
-  Fault fault{.at = spread_up_to(random, 3 * kTimeout)};
+  Fault fault{.at = spread_up_to(random, 3 * kElasticTimeout)};
   if (random.chance(0.25)) {
     fault.kind = FaultKind::kKill;
     fault.node = NodeId::controller();
@@ -121,9 +121,9 @@ class ElasticRun final : private sim::Watcher {
     }
     ElasticJob& job = jobs_.emplace_back(ElasticJob{{random_.next(), 1}, hosts});
     job.count = 2 + random_.below(one_of(random_, {100, 100, 2000, 20'000}));
-    job.timeout = kTimeout;
-    job.longest_pause = kTimeout / one_of(random_, {4, 10});
-    if (random_.chance(0.3)) job.grace = kTimeout / one_of(random_, {1, 5, 5});
+    job.timeout = kElasticTimeout;
+    job.longest_pause = kElasticTimeout / one_of(random_, {4, 10});
+    if (random_.chance(0.3)) job.grace = kElasticTimeout / one_of(random_, {1, 5, 5});
     job.begins_with_barrier = !strikes_early_;
     job.has_broadcasts = job.key[0] % 2 == 0;
     job.has_plain_calls = job.key[0] % 3 == 0;
@@ -147,7 +147,7 @@ class ElasticRun final : private sim::Watcher {
     }
     daemons_[host].serve();
     sim::SimulatedHost& node = fabric_.host(host);
-    node.at(node.now() + up_to(random_, kLongestTurn), [this, host] { take_turn(host); });
+    node.at(node.now() + up_to(random_, kLongestElasticTurn), [this, host] { take_turn(host); });
   }
 
   std::vector<ElasticRank*> living_on(HostId host, const ElasticJob* job = nullptr) {
@@ -174,9 +174,9 @@ class ElasticRun final : private sim::Watcher {
   // A host is slow for a while after it is back: it catches up, and its links are on probation.
   void note_outage(HostId host, bool is_long, Instant until) {
     for (const ElasticJob& job : jobs_) {
-      if (!is_long && job.grace.value_or(kTimeout) >= kTimeout) continue;
+      if (!is_long && job.grace.value_or(kElasticTimeout) >= kElasticTimeout) continue;
       Instant& end = excused_until_[{&job, host}];
-      end = std::max(end, until + kTimeout / 4);
+      end = std::max(end, until + kElasticTimeout / 4);
       for (ElasticRank* rank : living_on(host, &job)) rank->excuse();
     }
   }
@@ -196,8 +196,8 @@ class ElasticRun final : private sim::Watcher {
     const Duration waited = std::min(rank.time_in_call(), fabric_.now() - faults_.last_strike());
     const std::string what = fmt::format("a rank on host{} still waits", rank.host());
     if (waited > kLongestCall) history_.report("nothing hangs", what);
-    if (faults_.kills_only_ranks() && waited > kTimeout && !rank.may_fail() &&
-        fabric_.now() - rank.last_beside_absentee() > kTimeout) {
+    if (faults_.kills_only_ranks() && waited > kElasticTimeout && !rank.may_fail() &&
+        fabric_.now() - rank.last_beside_absentee() > kElasticTimeout) {
       history_.report("a death costs no timeout", what);
     }
   }
@@ -243,7 +243,7 @@ class ElasticRun final : private sim::Watcher {
 
 Plan draw_elastic_plan(uint64_t seed) {
   Random random(seed);
-  Plan plan{.timeout = kTimeout};
+  Plan plan{.timeout = kElasticTimeout};
   plan.scenario.seed = seed;
   Settings& settings = plan.scenario.settings;
   settings.shape =

@@ -8,8 +8,6 @@
 namespace weft::soak {
 namespace {
 
-using enum FileStep::Kind;
-
 // Shorter files of different seeds might be equal, and the checker tells versions by their bytes.
 constexpr uint64_t kFewestBytes = 8;
 
@@ -30,8 +28,9 @@ class SharedNameDrawer {
     const int older = add_version();
     FileStep send = first_send(older);
     send.timeout = short_timeout();
-    const FileStep newer = request(kSend, add_version(/*may_reuse_identity=*/false));
-    const FileStep loss{.kind = one_of(random_, {kMoveAway, kMoveAway, kRemoveFolder}),
+    const FileStep newer = request(FileStep::kSend, add_version(/*may_reuse_identity=*/false));
+    const FileStep loss{.kind = one_of(random_, {FileStep::kMoveAway, FileStep::kMoveAway,
+                                                 FileStep::kRemoveFolder}),
                         .target = FileStep::kTurnNotes};
     name_.fault_phase.push_back({send, newer, loss});
     const Duration absence = send.timeout + 6 * transfer_time_;
@@ -64,7 +63,8 @@ class SharedNameDrawer {
     only_sender_ = any_sender();
     Duration called_at = start_;
     for (int count = between(random_, 2, 6); count > 0; --count) {
-      name_.fault_phase.push_back({request(kSend, add_version(/*may_reuse_identity=*/false))});
+      name_.fault_phase.push_back(
+          {request(FileStep::kSend, add_version(/*may_reuse_identity=*/false))});
       name_.fault_phase.back().front().pause = called_at;
       if (random_.chance(0.5)) called_at += pause() / 2;
     }
@@ -79,7 +79,7 @@ class SharedNameDrawer {
     }
     if (random_.chance(0.3)) {
       name_.fault_phase.push_back(
-          {{.kind = kMoveAway, .pause = start_ + up_to(random_, 2 * transfer_time_)}});
+          {{.kind = FileStep::kMoveAway, .pause = start_ + up_to(random_, 2 * transfer_time_)}});
     }
     add_recovery_phase();
     return std::move(name_);
@@ -109,19 +109,20 @@ class SharedNameDrawer {
   // The last step of a transfer fails, and its files are changed before it is tried again.
   void add_blocked_rename() {
     const int version = add_version();
-    FileScript script = {{.kind = kBlock, .pause = start_}, request(kSend, version)};
+    FileScript script = {{.kind = FileStep::kBlock, .pause = start_},
+                         request(FileStep::kSend, version)};
     if (random_.chance(0.7)) script.push_back(tampering(version));
-    script.push_back({.kind = kUnblock, .pause = pause()});
-    if (random_.chance(0.3)) script.push_back(request(kSend, add_version()));
-    if (random_.chance(0.4)) script.push_back(request(kAsk, version));
-    if (random_.chance(0.7)) script.push_back(request(kSend, version));
+    script.push_back({.kind = FileStep::kUnblock, .pause = pause()});
+    if (random_.chance(0.3)) script.push_back(request(FileStep::kSend, add_version()));
+    if (random_.chance(0.4)) script.push_back(request(FileStep::kAsk, version));
+    if (random_.chance(0.7)) script.push_back(request(FileStep::kSend, version));
     name_.fault_phase.push_back(std::move(script));
   }
 
   // The receiver stops near the end of a transfer, and loses the partial file meanwhile. An
   // earlier file has the name, and may be mistaken for the new one.
   void add_interrupted_rename() {
-    FileStep earlier = request(kSend, add_version());
+    FileStep earlier = request(FileStep::kSend, add_version());
     earlier.pause = {};
     name_.fault_phase.push_back({earlier});
     const int version = add_version();
@@ -137,7 +138,7 @@ class SharedNameDrawer {
   void add_tampering() {
     const int version = add_version();
     name_.fault_phase.push_back({first_send(version)});
-    if (random_.chance(0.5)) name_.fault_phase.back().push_back(request(kSend, version));
+    if (random_.chance(0.5)) name_.fault_phase.back().push_back(request(FileStep::kSend, version));
     FileScript script = {tampering(version)};
     script.front().pause = start_ + up_to(random_, transfer_time_);
     while (random_.chance(0.3)) script.push_back(tampering(version));
@@ -149,7 +150,7 @@ class SharedNameDrawer {
     const int older = add_version();
     FileStep send = first_send(older);
     send.timeout = short_timeout();
-    name_.fault_phase.push_back({send, request(kSend, add_version())});
+    name_.fault_phase.push_back({send, request(FileStep::kSend, add_version())});
     const HostId host = random_.chance(0.8) ? name_.sender_of(older) : name_.receiver;
     const Duration length = send.timeout + up_to(random_, 3 * transfer_time_);
     add_stop(host, {.length = length, .at = start_ + up_to(random_, transfer_time_)});
@@ -158,10 +159,10 @@ class SharedNameDrawer {
   // A reader takes the file as soon as it is there, and its sender tries again regardless.
   void add_consumer() {
     const int version = add_version();
-    name_.fault_phase.push_back({first_send(version), request(kSend, version)});
-    FileScript script = {{.kind = kMoveAway, .pause = start_}};
+    name_.fault_phase.push_back({first_send(version), request(FileStep::kSend, version)});
+    FileScript script = {{.kind = FileStep::kMoveAway, .pause = start_}};
     for (int count = 0; count < 4; ++count) {
-      script.push_back({.kind = kMoveAway, .pause = up_to(random_, transfer_time_ / 2)});
+      script.push_back({.kind = FileStep::kMoveAway, .pause = up_to(random_, transfer_time_ / 2)});
     }
     name_.fault_phase.push_back(std::move(script));
   }
@@ -170,11 +171,11 @@ class SharedNameDrawer {
   void add_cancellation() {
     const int version = add_version();
     name_.fault_phase.push_back({first_send(version)});
-    FileScript script = {request(kCancel, version)};
+    FileScript script = {request(FileStep::kCancel, version)};
     const Duration earliest = random_.chance(0.1) ? Duration{} : start_;
     script.front().pause = earliest + up_to(random_, transfer_time_);
-    if (random_.chance(0.5)) script.push_back(request(kSend, add_version()));
-    if (random_.chance(0.5)) script.push_back(request(kSend, version));
+    if (random_.chance(0.5)) script.push_back(request(FileStep::kSend, add_version()));
+    if (random_.chance(0.5)) script.push_back(request(FileStep::kSend, version));
     name_.fault_phase.push_back(std::move(script));
   }
 
@@ -182,9 +183,9 @@ class SharedNameDrawer {
   // it has heard of lately, but a restart makes it forget those.
   void add_collection() {
     plan_.scenario.settings.sweep_period = transfer_time_ / 2;
-    FileScript script = {{.kind = kAge, .pause = start_}};
+    FileScript script = {{.kind = FileStep::kAge, .pause = start_}};
     for (int count = 0; count < 4; ++count) {
-      script.push_back({.kind = kAge, .pause = up_to(random_, transfer_time_)});
+      script.push_back({.kind = FileStep::kAge, .pause = up_to(random_, transfer_time_)});
     }
     name_.fault_phase.push_back(std::move(script));
     add_stop(name_.receiver,
@@ -194,10 +195,13 @@ class SharedNameDrawer {
   void add_random_script() {
     FileScript script;
     for (int count = between(random_, 1, 4); count > 0; --count) {
-      const FileStep::Kind kind = one_of(
-          random_, {kSend, kSend, kSend, kAsk, kCancel, kBlock, kUnblock, kMoveAway, kRemove});
-      const int version = kind == kSend && random_.chance(0.5) ? add_version() : any_version();
-      script.push_back(kind == kRemove ? tampering(version) : request(kind, version));
+      const FileStep::Kind kind =
+          one_of(random_, {FileStep::kSend, FileStep::kSend, FileStep::kSend, FileStep::kAsk,
+                           FileStep::kCancel, FileStep::kBlock, FileStep::kUnblock,
+                           FileStep::kMoveAway, FileStep::kRemove});
+      const int version =
+          kind == FileStep::kSend && random_.chance(0.5) ? add_version() : any_version();
+      script.push_back(kind == FileStep::kRemove ? tampering(version) : request(kind, version));
     }
     script.front().pause = start_ + up_to(random_, 2 * transfer_time_);
     name_.fault_phase.push_back(std::move(script));
@@ -206,14 +210,14 @@ class SharedNameDrawer {
   // It begins with a wait, in which daemons that have come back may finish what they had begun.
   void add_recovery_phase() {
     FileScript& script = name_.recovery_phase;
-    script.push_back({.kind = kUnblock});
-    script.push_back(request(kAsk, any_version()));
+    script.push_back({.kind = FileStep::kUnblock});
+    script.push_back(request(FileStep::kAsk, any_version()));
     script.back().pause = up_to(random_, 2 * transfer_time_);
     for (int version = 0; version < std::ssize(name_.versions); ++version) {
-      if (random_.chance(0.2)) script.push_back({.kind = kMoveAway});
-      if (random_.chance(0.6)) script.push_back(request(kSend, version));
+      if (random_.chance(0.2)) script.push_back({.kind = FileStep::kMoveAway});
+      if (random_.chance(0.6)) script.push_back(request(FileStep::kSend, version));
     }
-    script.push_back(request(kSend, add_version(/*may_reuse_identity=*/false)));
+    script.push_back(request(FileStep::kSend, add_version(/*may_reuse_identity=*/false)));
     for (FileStep& step : script) step.timeout = 2000 * plan_.round_trip;
   }
 
@@ -267,7 +271,7 @@ class SharedNameDrawer {
   }
 
   FileStep first_send(int version) {
-    FileStep step = request(kSend, version);
+    FileStep step = request(FileStep::kSend, version);
     step.pause = start_;
     return step;
   }
@@ -281,8 +285,9 @@ class SharedNameDrawer {
 
   FileStep tampering(int version) {
     using enum FileStep::Target;
-    return {.kind = one_of(random_,
-                           {kRemove, kRemove, kRemoveFolder, kTruncate, kDamage, kReplace, kCopy}),
+    return {.kind = one_of(random_, {FileStep::kRemove, FileStep::kRemove, FileStep::kRemoveFolder,
+                                     FileStep::kTruncate, FileStep::kDamage, FileStep::kReplace,
+                                     FileStep::kCopy}),
             .version = version,
             .pause = pause(),
             .target = one_of(random_,

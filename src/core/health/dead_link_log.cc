@@ -4,7 +4,7 @@ namespace weft {
 namespace {
 
 // Several times what an idle host takes to find a dead port.
-constexpr Duration kMemory = 10s;
+constexpr Duration kRememberedFor = 10s;
 
 // A dead switch brings many verdicts, and one pass over the table serves for all.
 constexpr Duration kBeforeSaving = 100ms;
@@ -15,7 +15,7 @@ constexpr size_t kMostLinks = 1024;
 }  // namespace
 
 DeadLinkLog::DeadLinkLog(RecordTable& table, Instant now)
-    : table_(table), forget_at_(now + kMemory) {
+    : table_(table), forget_at_(now + kRememberedFor) {
   for (const auto& [row, record] : table.read<Record>()) {
     rows_.emplace(record.link, row);
     recalled_.insert(record.link);

@@ -34,8 +34,8 @@ constexpr int kTrainsPerProbation = 16;
 constexpr int kRarerWhileSlow = 4;
 
 // A cable that has been sound for this many probations starts afresh.
-constexpr int kProbationsRemembered = 16;
-constexpr int kMostRelapses = 16;
+constexpr int kRateProbationsRemembered = 16;
+constexpr int kMostRateRelapses = 16;
 
 bool are_alike(double share, double other) {
   return std::max(share, other) < kSameRateWithin * std::min(share, other);
@@ -245,8 +245,8 @@ double HostCableMeter::convict(double share, Instant now) {
   sound_since_ = kNever;
   if (known_share_ == 1) {
     const Duration probation = timing_.probation({.relapses = relapses_});
-    const bool is_relapse = healed_at_ > now - kProbationsRemembered * probation;
-    relapses_ = is_relapse ? std::min(relapses_ + 1, kMostRelapses) : 0;
+    const bool is_relapse = healed_at_ > now - kRateProbationsRemembered * probation;
+    relapses_ = is_relapse ? std::min(relapses_ + 1, kMostRateRelapses) : 0;
   }
   return share;
 }

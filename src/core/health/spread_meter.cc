@@ -17,8 +17,8 @@ constexpr int kScoreForSoundPair = -3;
 constexpr int kScoreToConfirm = 8;
 constexpr int kScoreForVerdict = 27;
 
-constexpr double kSlowBelow = 0.88;
-constexpr double kSameRateWithin = 1.25;
+constexpr double kSlowSpreadBelow = 0.88;
+constexpr double kSameSpreadWithin = 1.25;
 
 // A processor that sends, receives and sums moves data at under half of the rate of a train.
 constexpr double kLeastLoad = 0.65;
@@ -52,7 +52,7 @@ bool SpreadMeter::data_agrees(double share, Instant now) const {
   const auto agree = [&](int data_packets) {
     const int64_t packets = data_packets + std::ssize(shares_) * in_middle_;
     const double load = ratio(packets * packet_time_, now - began_) / share;
-    return load > kLeastLoad && load < kSameRateWithin;
+    return load > kLeastLoad && load < kSameSpreadWithin;
   };
   const auto [sent, received] = packets_;
   return agree(received) || agree(std::max(sent, received));
@@ -73,13 +73,13 @@ std::optional<double> SpreadMeter::end_train(Instant now) {
   const Duration taken = in_middle_ * packet_time_ + growth - *std::exchange(control_, {});
   shares_.push_back(ratio(nominal, std::max(taken, nominal)));
   // Another packet of the priority class may have slipped into the train.
-  score_ += scaled(taken - packet_time_, kSlowBelow) > nominal ? 1 : kScoreForSoundPair;
+  score_ += scaled(taken - packet_time_, kSlowSpreadBelow) > nominal ? 1 : kScoreForSoundPair;
   if (score_ <= 0) return 1;
   if (score_ < kScoreToConfirm) return std::nullopt;
 
   const double share = std::max(median_share(), 0.01);
   if (known_share_ < 1 &&
-      std::max(share, known_share_) < kSameRateWithin * std::min(share, known_share_)) {
+      std::max(share, known_share_) < kSameSpreadWithin * std::min(share, known_share_)) {
     return known_share_;
   }
   if (score_ < kScoreForVerdict) return std::nullopt;

@@ -11,7 +11,7 @@ namespace weft::membership {
 namespace {
 
 // Each is two words: its subject above its milliseconds, and its date.
-constexpr size_t kMostWaits = 15;
+constexpr size_t kMostRecordedWaits = 15;
 constexpr int kSubjectShift = 32;
 constexpr uint64_t kMillisecondsMask = (uint64_t{1} << kSubjectShift) - 1;
 
@@ -33,7 +33,7 @@ enum Word : size_t {
   kHasJoinedSuccessor,
   kGeneration,
   kFirstWait,
-  kFirstSlot = kFirstWait + 2 * kMostWaits
+  kFirstSlot = kFirstWait + 2 * kMostRecordedWaits
 };
 constexpr uint64_t kParentsSlot = 2;
 

@@ -7,7 +7,7 @@ namespace {
 
 // A single unanswered packet is usually answered when it is sent again.
 constexpr int kSignsPerPathCheck = 4;
-constexpr int kMostDoublings = 3;
+constexpr int kMostCheckDoublings = 3;
 
 constexpr size_t kMostSteps = 1024;
 
@@ -22,8 +22,8 @@ void PathChecker::report_trouble(HostId peer, Instant now) {
   Trouble& trouble = troubles_[peer];
   if (++trouble.signs < kSignsPerPathCheck || now < trouble.next_check_at) return;
   const Duration pause = kSignsPerPathCheck * timing_.probe_return;
-  const bool goes_on = now < trouble.next_check_at + pause * (1 << kMostDoublings);
-  const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostDoublings) : 0;
+  const bool goes_on = now < trouble.next_check_at + pause * (1 << kMostCheckDoublings);
+  const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostCheckDoublings) : 0;
   trouble = {0, doublings, now + pause * (1 << doublings)};
 
   send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count()))}, peer);

@@ -14,7 +14,7 @@ constexpr int kAnswersInAStall = 2;
 
 // A search for paths begins after this part of the timeout, and has at most so many rounds in one.
 constexpr int kPatiencesPerTimeout = 8;
-constexpr int kRoundsPerTimeout = 32;
+constexpr int kStallRoundsPerTimeout = 32;
 
 constexpr int kUrgentCopiesPerTimeout = 4;
 
@@ -117,7 +117,7 @@ Instant Sender::search_due_at() const {
   }
   const Duration least = PathSearch::least_patience(context_.timing);
   return std::max(stall_.since + std::max(part_of_timeout(kPatiencesPerTimeout), least),
-                  open_sent_at_ + std::max(part_of_timeout(kRoundsPerTimeout), least));
+                  open_sent_at_ + std::max(part_of_timeout(kStallRoundsPerTimeout), least));
 }
 
 std::vector<Packet> Sender::take_round_of_search(Instant now) {
@@ -127,7 +127,7 @@ std::vector<Packet> Sender::take_round_of_search(Instant now) {
     return {};
   }
   // Of the streams to one host, the one that has begun to search goes on alone.
-  const Duration pause = ways_.is_searching() ? part_of_timeout(kRoundsPerTimeout) : patience;
+  const Duration pause = ways_.is_searching() ? part_of_timeout(kStallRoundsPerTimeout) : patience;
   std::vector<Packet> scouts = ways_.take_round_of_search(pause, now);
   for (Packet& scout : scouts) scout.stream_id = receiver_id_;
   // A receiver that has gone silent is for path checks.

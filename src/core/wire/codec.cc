@@ -34,7 +34,7 @@ static_assert(sizeof(Fields) + sizeof(Tag) == sizeof(OwnHeaderBytes));
 
 // The tag is computed with zeros in its own place, so that the payload begins a block.
 static_assert(sizeof(OwnHeaderBytes) % sizeof(AesBlock) == 0);
-OwnHeaderBytes without_tag(const Fields& fields) {
+OwnHeaderBytes header_without_tag(const Fields& fields) {
   OwnHeaderBytes header{};
   store(fields, header.data());
   return header;
@@ -74,8 +74,8 @@ TagParameters read_fields(const Fields& fields, Packet& packet) {
 OwnHeaderBytes Codec::encode_own_header(const Packet& packet, std::byte* copy_of_body) {
   WEFT_CHECK(packet.source == self_);
   const TagParameters parameters = authenticator_.next_parameters(packet.destination);
-  OwnHeaderBytes header =
-      without_tag(fields_of(packet, std::max(packet.protocol, protocols_.oldest), parameters));
+  OwnHeaderBytes header = header_without_tag(
+      fields_of(packet, std::max(packet.protocol, protocols_.oldest), parameters));
   // Borrowed data is followed by its stream's next slot.
   const bool has_sequel = packet.carries_application_bytes() && packet.payload.is_borrowed();
   const std::byte* upcoming = has_sequel ? packet.payload.data() + packet.length : nullptr;
@@ -150,8 +150,9 @@ Decoded Codec::decode_own_header(NodeId source, std::span<const std::byte> heade
   if (!protocols_.contains(packet.protocol) || static_cast<int>(packet.kind) >= kPacketKinds) {
     return malformed();
   }
-  const Authenticator::Finding finding = authenticator_.verify(
-      load<Tag>(&header[sizeof(Fields)]), parameters, source, without_tag(fields), body, upcoming);
+  const Authenticator::Finding finding =
+      authenticator_.verify(load<Tag>(&header[sizeof(Fields)]), parameters, source,
+                            header_without_tag(fields), body, upcoming);
   if (finding == Authenticator::Finding::kBadTag) {
     ++discards_.bad_tags;
     return Decoded::kBadTag;

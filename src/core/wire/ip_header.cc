@@ -8,7 +8,7 @@ namespace weft {
 namespace {
 
 constexpr uint32_t kIpVersion = 6;
-constexpr int kVersionShift = 28;
+constexpr int kIpVersionShift = 28;
 constexpr int kTrafficClassShift = 20;
 constexpr uint8_t kUdp = 17;
 
@@ -21,7 +21,7 @@ struct Ipv6Address {
 };
 
 struct Ipv6Header {
-  BigEndian<uint32_t> first_word = kIpVersion << kVersionShift;  // The flow label is 0.
+  BigEndian<uint32_t> first_word = kIpVersion << kIpVersionShift;  // The flow label is 0.
   BigEndian<uint16_t> payload_length;
   uint8_t next_header = kUdp;
   uint8_t hop_limit = 0;
@@ -104,7 +104,7 @@ bool read_network_fields(std::span<const std::byte, kIpv6Bytes> header, size_t s
   packet.traffic_class = static_cast<uint8_t>(ip.first_word >> kTrafficClassShift);
   packet.hop_limit = ip.hop_limit;
   std::ranges::transform(ip.destination.segments, packet.segments.nodes.begin(), NodeId::from_bits);
-  return ip.first_word >> kVersionShift == kIpVersion &&
+  return ip.first_word >> kIpVersionShift == kIpVersion &&
          size_t{kIpv6Bytes} + ip.payload_length == size && ip.destination.block == kAddressBlock;
 }
 

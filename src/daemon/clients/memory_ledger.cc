@@ -21,7 +21,7 @@
 namespace weft::clients {
 namespace {
 
-using File = MemoryLedger::File;
+using MemoryFile = MemoryLedger::File;
 
 // Holes are filled and counted in pieces of this size, which take about 0.1 ms.
 constexpr uint64_t kPieceBytes = 256 << 10;
@@ -109,14 +109,14 @@ Descriptor open_faults() {
   return {};
 }
 
-std::shared_ptr<File> make_file(uint64_t identity, UserId share) {
-  auto file = std::make_shared<File>();
+std::shared_ptr<MemoryFile> make_file(uint64_t identity, UserId share) {
+  auto file = std::make_shared<MemoryFile>();
   file->identity = identity;
   file->share = share;
   return file;
 }
 
-uint64_t cost_of(const File& file, uint64_t more_bytes) {
+uint64_t cost_of(const MemoryFile& file, uint64_t more_bytes) {
   return more_bytes + (file.bytes == 0 && more_bytes > 0 ? kBytesBesidePieces : 0);
 }
 
@@ -133,7 +133,7 @@ void MemoryLedger::keep_count_in(RecordTable records) {
   const std::lock_guard lock(mutex_);
   records_ = std::move(records);
   for (const auto& [row, piece] : records_.read<FilledPiece>()) {
-    std::shared_ptr<File>& file = inherited_[piece.memory];
+    std::shared_ptr<MemoryFile>& file = inherited_[piece.memory];
     if (file == nullptr) file = make_file(piece.memory, piece.share);
     if (file->pieces.emplace(piece.offset, row).second) {
       count(*file, cost_of(*file, kPieceBytes));
@@ -153,7 +153,7 @@ void MemoryLedger::keep_loans_in(RecordTable records) {
       loans_.erase(row);
       continue;
     }
-    std::shared_ptr<File>& file = watched_[loan.watch];
+    std::shared_ptr<MemoryFile>& file = watched_[loan.watch];
     if (file == nullptr) file = make_file(0, loan.share);
     file->watch = loan.watch;
     file->presumed_filled.set(loan.region);
@@ -187,8 +187,8 @@ bool MemoryLedger::watch_for_holes(uint64_t address, uint64_t bytes) const {
   return ioctl(faults(), UFFDIO_REGISTER, &request) == 0;
 }
 
-Result<std::shared_ptr<File>> MemoryLedger::add_mapping(uint64_t base, int descriptor,
-                                                        UserId share) {
+Result<std::shared_ptr<MemoryFile>> MemoryLedger::add_mapping(uint64_t base, int descriptor,
+                                                              UserId share) {
   if (faults_.is_open() && !watch_for_holes(base, kClientMemoryBytes)) {
     return system_error("cannot watch for holes in the client's memory");
   }
@@ -204,9 +204,9 @@ Result<std::shared_ptr<File>> MemoryLedger::add_mapping(uint64_t base, int descr
     return overdraft(share);
   }
   const int watch = unwatched_.contains(identity) ? -1 : watch_for_end(descriptor);
-  std::shared_ptr<File> file = watched_.contains(watch)        ? watched_[watch]
-                               : unwatched_.contains(identity) ? unwatched_[identity]
-                                                               : nullptr;
+  std::shared_ptr<MemoryFile> file = watched_.contains(watch)        ? watched_[watch]
+                                     : unwatched_.contains(identity) ? unwatched_[identity]
+                                                                     : nullptr;
   if (file != nullptr && file->is_overdrawn) return overdraft(share);
   if (file == nullptr) {
     file = take_inherited(identity);
@@ -232,7 +232,7 @@ int MemoryLedger::watch_for_end(int descriptor) const {
 // The daemon's user may have run out of watches, for a while.
 void MemoryLedger::watch_the_unwatched() {
   for (auto next = unwatched_.begin(); next != unwatched_.end(); next = unwatched_.erase(next)) {
-    File& file = *next->second;
+    MemoryFile& file = *next->second;
     file.watch = watch_for_end(file.unwatched->get());
     if (file.watch < 0 && errno == ENOSPC) return;
     file.unwatched = nullptr;
@@ -245,7 +245,7 @@ void MemoryLedger::remove_mapping(uint64_t base) {
   const Mapping gone = std::move(mappings_.extract(base).mapped());
   shares_[gone.share].page_tables -= gone.page_tables;
   page_tables_ -= gone.page_tables;
-  File& file = *gone.file;
+  MemoryFile& file = *gone.file;
   std::erase_if(recent_, [base](const RecentPiece& each) { return each.base == base; });
   if (--file.mappings > 0 || file.bytes > 0) return;
   if (watched_.erase(file.watch) > 0) inotify_rm_watch(inotify_.get(), file.watch);
@@ -276,7 +276,8 @@ void MemoryLedger::lend(uint64_t base, std::span<const uint32_t> regions) {
   enter(mappings_.at(base), regions);
 }
 
-uint64_t MemoryLedger::cost_of_lending(const File& file, std::span<const uint32_t> regions) const {
+uint64_t MemoryLedger::cost_of_lending(const MemoryFile& file,
+                                       std::span<const uint32_t> regions) const {
   if (faults_.is_open()) return 0;
   const auto is_new = [&](uint32_t region) { return !file.presumed_filled[region]; };
   return cost_of(file, std::ranges::count_if(regions, is_new) * kRegionBytes);
@@ -288,7 +289,7 @@ void MemoryLedger::enter(Mapping& mapping, std::span<const uint32_t> regions) {
   shares_[mapping.share].page_tables += tables;
   page_tables_ += tables;
   if (faults_.is_open()) return;
-  File& file = *mapping.file;
+  MemoryFile& file = *mapping.file;
   take(file, cost_of_lending(file, regions));
   for (const uint32_t region : regions) {
     if (file.presumed_filled[region]) continue;
@@ -307,7 +308,7 @@ uint64_t MemoryLedger::charge(uint64_t address) {
   if (next == mappings_.begin()) return 0;
   const uint64_t base = std::prev(next)->first;
   if (address - base >= kClientMemoryBytes) return 0;
-  File& file = *std::prev(next)->second.file;
+  MemoryFile& file = *std::prev(next)->second.file;
   const uint64_t piece = (address - base) / kPieceBytes * kPieceBytes;
   const uint64_t end = base + piece + kPieceBytes;
   const auto recent = std::ranges::find(recent_, base + piece, &RecentPiece::address);
@@ -328,7 +329,7 @@ void MemoryLedger::note_ends() {
   forget_ended_files();
 }
 
-std::shared_ptr<File> MemoryLedger::take_inherited(uint64_t identity) {
+std::shared_ptr<MemoryFile> MemoryLedger::take_inherited(uint64_t identity) {
   const auto entry = inherited_.extract(identity);
   if (!entry) return nullptr;
   shares_[entry.mapped()->share].inherited -= entry.mapped()->bytes;
@@ -344,12 +345,12 @@ void MemoryLedger::note_recent(const RecentPiece& piece) {
   }
 }
 
-bool MemoryLedger::fits(const File& file, uint64_t bytes) {
+bool MemoryLedger::fits(const MemoryFile& file, uint64_t bytes) {
   return bytes == 0 || is_within_share(file.share, shares_[file.share].bytes,
                                        most_bytes_ - std::min(most_bytes_, bytes_), bytes);
 }
 
-void MemoryLedger::take(File& file, uint64_t bytes) {
+void MemoryLedger::take(MemoryFile& file, uint64_t bytes) {
   const bool is_within = fits(file, bytes);
   count(file, bytes);
   if (is_within || file.is_overdrawn.exchange(true)) return;
@@ -357,7 +358,7 @@ void MemoryLedger::take(File& file, uint64_t bytes) {
   eventfd_write(overdrafts(), 1);
 }
 
-void MemoryLedger::count(File& file, uint64_t bytes) {
+void MemoryLedger::count(MemoryFile& file, uint64_t bytes) {
   file.bytes += bytes;
   shares_[file.share].bytes += bytes;
   bytes_ += bytes;
@@ -368,7 +369,7 @@ void MemoryLedger::forget_ended_files() {
   for (inotify_event event{}; read(inotify_.get(), &event, sizeof event) > 0;) {
     const auto ended = watched_.extract(event.wd);
     if (!ended) continue;
-    File& file = *ended.mapped();
+    MemoryFile& file = *ended.mapped();
     for (const auto& [offset, row] : std::exchange(file.pieces, {})) records_.erase(row);
     for (const RecordTable::Row row : std::exchange(file.loans, {})) loans_.erase(row);
     shares_[file.share].bytes -= file.bytes;

@@ -17,7 +17,7 @@ namespace {
 // A fast sender can keep the socket from ever running dry, and acknowledgements must still leave.
 constexpr size_t kMostPacketsAtOnce = 128;
 
-constexpr Duration kRetryFullSocket = 100us;
+constexpr Duration kRetryFullSendQueue = 100us;
 
 constexpr Duration kComplaintPeriod = 10s;
 
@@ -185,7 +185,7 @@ Instant NativeNic::flush() {
   // must be lost meanwhile, not kept waiting, or the port would not be found dead.
   is_dark_ = !outgoing_.empty() && !binding_.has_carrier(socket_);
   if (is_dark_) outgoing_.drop_all();
-  if (!outgoing_.empty()) return pacer_.block(loop_.refresh_now(), kRetryFullSocket);
+  if (!outgoing_.empty()) return pacer_.block(loop_.refresh_now(), kRetryFullSendQueue);
   pacer_.unblock();
   return binding_.deadline();
 }

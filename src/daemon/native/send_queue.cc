@@ -13,7 +13,7 @@ namespace weft {
 namespace {
 
 // The kernel's limits for one message.
-constexpr size_t kMostSegments = 64;
+constexpr size_t kMostSegmentsInSend = 64;
 constexpr size_t kMostBytes = 65535 - kIpv6Bytes - kUdpBytes - kEthernetBytes;
 
 template <typename Value>
@@ -96,7 +96,7 @@ void SendQueue::stop_grouping() {
 }
 
 size_t SendQueue::most_in_message(size_t each) const {
-  return groups_ ? std::min(kMostSegments, kMostBytes / each) : 1;
+  return groups_ ? std::min(kMostSegmentsInSend, kMostBytes / each) : 1;
 }
 
 void SendQueue::add_message(const Run& run) {

@@ -30,15 +30,15 @@ constexpr std::chrono::nanoseconds kLongestRename = 20ms;
 
 // Of the source's folder, which hears of a write only while the file is in it. The order of the
 // file's own events would prove nothing: a consumer can write before the move is reported.
-class Watch {
+class RenameWatch {
  public:
-  Watch(const Descriptor& events, const FolderEntry& file)
+  RenameWatch(const Descriptor& events, const FolderEntry& file)
       : events_(events.get()),
         name_(file.name),
         watch_(inotify_add_watch(events_, fmt::format("/proc/self/fd/{}/.", file.folder).c_str(),
                                  IN_MODIFY | IN_CREATE | IN_MOVED_TO | IN_MOVED_FROM)) {}
-  Watch(const Watch&) = delete;
-  ~Watch() { inotify_rm_watch(events_, watch_); }
+  RenameWatch(const RenameWatch&) = delete;
+  ~RenameWatch() { inotify_rm_watch(events_, watch_); }
 
   enum class Change { kNone, kWritten, kReplaced, kUnknown };
 
@@ -127,10 +127,10 @@ void clear(int notes) {
 
 Result<Directory::Renamed> GuardedRename::run(const FolderEntry& from, uint64_t version,
                                               const FolderEntry& to, int notes) {
-  using enum Watch::Change;
+  using enum RenameWatch::Change;
   using Renamed = Directory::Renamed;
   if (!events_.is_open()) events_ = Descriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-  const Watch watch(events_, from);
+  const RenameWatch watch(events_, from);
   const std::optional<struct stat> checked = examine(from.folder, from.name);
   if (!checked && errno != ENOENT) return disk_error("examine", from.path);
   if (!checked || version_of(*checked) != version) return Renamed::kNo;
@@ -147,7 +147,7 @@ Result<Directory::Renamed> GuardedRename::run(const FolderEntry& from, uint64_t 
   Result<Renamed> outcome = Renamed::kNo;
   if (::renameat(from.folder, from.name, to.folder, to.name) != 0) {
     outcome = disk_error("put a file at", to.path);
-  } else if (const Watch::Change change = watch.change_before_move(); change == kNone) {
+  } else if (const RenameWatch::Change change = watch.change_before_move(); change == kNone) {
     outcome = Renamed::kUnchanged;
   } else if (change == kUnknown && !was_changed_before(rename, from, to, notes)) {
     outcome = Renamed::kUnwatched;

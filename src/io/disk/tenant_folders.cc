@@ -23,7 +23,7 @@ constexpr uint64_t kLargestReserve = uint64_t{1} << 30;
 
 // A tenant decides how many files it has, and others wait for the disk while they are counted.
 constexpr int kRestAfterCounting = 20;  // Times as long as the count took.
-constexpr std::chrono::seconds kMostRestSaved(5);
+constexpr std::chrono::seconds kMostFolderRestSaved(5);
 constexpr std::chrono::milliseconds kLongestWaitForWalk(50);
 
 // The ledger is counted again at this length, to forget the files that have arrived.
@@ -234,7 +234,7 @@ void TenantFolders::count(Ledger& ledger, const std::string& folder_to_walk) {
     ledger.record_bytes += records_.bytes_of(tenant);
   }
   if (!folder_to_walk.empty()) walk_folders(ledger, (state_ / folder_to_walk).parent_path());
-  ledger.next_count = std::max(ledger.next_count, start - kMostRestSaved) +
+  ledger.next_count = std::max(ledger.next_count, start - kMostFolderRestSaved) +
                       kRestAfterCounting * (Clock::now() - start);
 }
 

@@ -4,7 +4,7 @@
 
 #include "lab/sim/memory_disk.h"
 
-namespace weft {
+namespace weft::durable_value_test {
 namespace {
 
 std::string value_number(int number) {
@@ -58,4 +58,4 @@ TEST(DurableValue, ReportsAFullDiskAndRecovers) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::durable_value_test

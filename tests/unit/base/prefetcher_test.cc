@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::prefetcher_test {
 namespace {
 
 // A binary tree in an array, as in a heap.
@@ -32,4 +32,4 @@ TEST(Prefetcher, GoesBreadthFirstAndThenForgets) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::prefetcher_test

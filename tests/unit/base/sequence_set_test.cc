@@ -6,7 +6,7 @@
 
 #include "core/base/random.h"
 
-namespace weft {
+namespace weft::sequence_set_test {
 namespace {
 
 TEST(SequenceSet, HoldsWhatWasAddedInTheFewestRuns) {
@@ -31,4 +31,4 @@ TEST(SequenceSet, HoldsWhatWasAddedInTheFewestRuns) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::sequence_set_test

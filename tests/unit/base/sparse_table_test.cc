@@ -6,7 +6,7 @@
 
 #include "core/base/random.h"
 
-namespace weft {
+namespace weft::sparse_table_test {
 namespace {
 
 TEST(SparseTable, AgreesWithAMapWhileItGrows) {
@@ -29,4 +29,4 @@ TEST(SparseTable, HoldsEveryKey) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::sparse_table_test

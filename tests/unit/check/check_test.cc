@@ -6,7 +6,7 @@
 #include "check/evidence.h"
 #include "core/base/random.h"
 
-namespace weft::check {
+namespace weft::check::check_test {
 namespace {
 
 using testing::ElementsAre;
@@ -160,4 +160,4 @@ TEST(Check, TakesAFewProbesForEachCableAtFullSize) {
 }
 
 }  // namespace
-}  // namespace weft::check
+}  // namespace weft::check::check_test

@@ -4,7 +4,7 @@
 
 #include "core/base/random.h"
 
-namespace weft::clients {
+namespace weft::clients::address_space_test {
 namespace {
 
 TEST(AddressSpaceTest, StretchesNeverOverlapAndNoGapIsLost) {
@@ -39,4 +39,4 @@ TEST(AddressSpaceTest, StretchesNeverOverlapAndNoGapIsLost) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::address_space_test

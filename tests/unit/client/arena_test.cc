@@ -5,7 +5,7 @@
 
 #include "io/clock.h"
 
-namespace weft::clients {
+namespace weft::clients::arena_test {
 namespace {
 
 using testing::HasSubstr;
@@ -198,4 +198,4 @@ TEST_F(ArenaTest, SmallerCallsDoNotKeepALargeBlock) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::arena_test

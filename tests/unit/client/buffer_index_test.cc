@@ -6,7 +6,7 @@
 #include <map>
 #include <random>
 
-namespace weft::clients {
+namespace weft::clients::buffer_index_test {
 namespace {
 
 TEST(BufferIndexTest, AgreesWithALookAtEveryBuffer) {
@@ -69,4 +69,4 @@ TEST(BufferIndexTest, AColumnIsFoundAmongThousandsAboutAsQuicklyAsARow) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::buffer_index_test

@@ -11,7 +11,7 @@
 
 #include "core/base/random.h"
 
-namespace weft::clients {
+namespace weft::clients::buffers_test {
 namespace {
 
 using Bytes = std::vector<std::byte>;
@@ -216,4 +216,4 @@ TEST(BuffersTest, BlocksOfATransposedArrayAreComparedWithoutListingThem) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::buffers_test

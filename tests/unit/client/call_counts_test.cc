@@ -5,7 +5,7 @@
 
 #include "core/base/random.h"
 
-namespace weft::clients {
+namespace weft::clients::call_counts_test {
 namespace {
 
 TEST(CallCounts, AreThoseOfAPlainMap) {
@@ -49,4 +49,4 @@ TEST(CallCounts, GoBeyondThirtyTwoBits) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::call_counts_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft::clients {
+namespace weft::clients::group_key_test {
 namespace {
 
 constexpr GroupKey kKey = {0x0123456789abcdef, 0xfedcba9876543210};
@@ -24,4 +24,4 @@ TEST(GroupKey, CarriesARoundTripThatSubsetsInheritExactly) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::group_key_test

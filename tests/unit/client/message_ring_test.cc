@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-namespace weft::clients {
+namespace weft::clients::message_ring_test {
 namespace {
 
 TEST(MessageRing, KeepsOrderUntilItIsFullAndHasAllItsRoomOnceEmpty) {
@@ -42,4 +42,4 @@ TEST(MessageRing, ADamagedPositionOrLengthGivesAnEmptyMessage) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::message_ring_test

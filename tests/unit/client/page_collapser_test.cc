@@ -9,7 +9,7 @@
 #include "io/clock.h"
 #include "io/huge_pages.h"
 
-namespace weft::clients {
+namespace weft::clients::page_collapser_test {
 namespace {
 
 constexpr uint64_t kMebibyte = 1 << 20;
@@ -178,4 +178,4 @@ TEST_F(PageCollapserTest, WritesMeanwhileAreKeptAndFreedBuffersLeaveNoPages) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::page_collapser_test

@@ -11,7 +11,7 @@
 #include <cerrno>
 #include <thread>
 
-namespace weft::clients {
+namespace weft::clients::usable_memory_test {
 namespace {
 
 // As for secret memory or a driver's, and for any before Linux 5.14.
@@ -54,4 +54,4 @@ TEST(UsableMemoryTest, SecretMemoryIs) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::usable_memory_test

@@ -7,7 +7,7 @@
 #include "lab/sim/uneven_counts.h"
 #include "unit/collective/trial.h"
 
-namespace weft::clients {
+namespace weft::clients::workspace_test {
 namespace {
 
 // The library lends memory without planning, so its bound must hold for whatever the daemon plans.
@@ -68,4 +68,4 @@ TEST(Workspace, HoldsTheTokensThatARootGathers) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::workspace_test

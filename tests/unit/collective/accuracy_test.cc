@@ -10,7 +10,7 @@
 #include "core/collective/short_floats.h"
 #include "unit/collective/trial.h"
 
-namespace weft {
+namespace weft::accuracy_test {
 namespace {
 
 using enum CollectiveKind;
@@ -652,4 +652,4 @@ TEST(Auto, KeepsItsScheduleAndScratchSmallOn16384Hosts) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::accuracy_test

@@ -9,7 +9,7 @@
 #include "core/collective/relief_choice.h"
 #include "unit/collective/trial.h"
 
-namespace weft {
+namespace weft::auto_test {
 namespace {
 
 using enum CollectiveKind;
@@ -373,4 +373,4 @@ TEST(AutoAllReduce, KeepsItsPlansWhenRoomIsMadeForAnotherPlane) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::auto_test

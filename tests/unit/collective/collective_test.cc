@@ -7,7 +7,7 @@
 #include "core/transport/side_lanes.h"
 #include "unit/collective/trial.h"
 
-namespace weft {
+namespace weft::collective_test {
 namespace {
 
 using testing::HasSubstr;
@@ -265,4 +265,4 @@ TEST(MemoryStorage, RefusesTooLittleMemoryAndSpoiltProgress) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::collective_test

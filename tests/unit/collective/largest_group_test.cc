@@ -7,7 +7,7 @@
 #include "core/transport/success_log.h"
 #include "unit/collective/trial.h"
 
-namespace weft {
+namespace weft::largest_group_test {
 namespace {
 
 class LargestGroup : public testing::Test {
@@ -85,4 +85,4 @@ TEST_F(LargestGroup, IsToldIfATensorIsTooLargeForItsAlgorithm) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::largest_group_test

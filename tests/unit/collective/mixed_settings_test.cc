@@ -6,7 +6,7 @@
 #include "core/collective/relief_choice.h"
 #include "unit/collective/trial.h"
 
-namespace weft {
+namespace weft::mixed_settings_test {
 namespace {
 
 // All that other hosts can see of a schedule.
@@ -86,4 +86,4 @@ TEST(MixedSettings, HostsHaveTheSameDigestOfChoicesOnlyIfAllWouldPlanTheSameStre
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::mixed_settings_test

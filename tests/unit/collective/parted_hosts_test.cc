@@ -11,7 +11,7 @@
 #include "core/topology/planner.h"
 #include "unit/collective/trial.h"
 
-namespace weft {
+namespace weft::parted_hosts_test {
 namespace {
 
 class PartedHosts : public testing::Test {
@@ -162,4 +162,4 @@ TEST_F(PartedHosts, APeersReliefForALargerGroupIsNotAmended) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::parted_hosts_test

@@ -8,7 +8,7 @@
 #include "core/base/random.h"
 #include "core/collective/headroom.h"
 
-namespace weft {
+namespace weft::quick_sum_test {
 namespace {
 
 using Bytes = std::vector<std::byte>;
@@ -147,4 +147,4 @@ TEST(CopySlot, CopiesExactlyItsBytesAtEveryLengthAndAlignment) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::quick_sum_test

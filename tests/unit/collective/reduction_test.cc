@@ -9,7 +9,7 @@
 
 #include "core/collective/short_floats.h"
 
-namespace weft {
+namespace weft::reduction_test {
 namespace {
 
 // At odd addresses, and long enough for both the vectors and the remainder.
@@ -95,4 +95,4 @@ TEST(ShortFloats, RoundEveryValueToTheNearest) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::reduction_test

@@ -5,7 +5,7 @@
 #include "core/collective/counts.h"
 #include "unit/collective/trial.h"
 
-namespace weft {
+namespace weft::relays_test {
 namespace {
 
 using enum CollectiveKind;
@@ -75,4 +75,4 @@ TEST(ByRacks, GivesTheRightBytesOnAnyShape) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::relays_test

@@ -6,7 +6,7 @@
 #include "lab/sim/uneven_counts.h"
 #include "unit/collective/trial.h"
 
-namespace weft {
+namespace weft::uneven_test {
 namespace {
 
 using testing::HasSubstr;
@@ -134,4 +134,4 @@ TEST(Reduce, PutsOneTensorOnEachLink) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::uneven_test

@@ -6,7 +6,7 @@
 
 #include <set>
 
-namespace weft::clients {
+namespace weft::clients::abort_log_test {
 namespace {
 
 std::set<uint64_t> keys_in(const Descriptor& log) {
@@ -39,4 +39,4 @@ TEST(AbortLog, ARecordThatIsTornHidesNoOther) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::abort_log_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft::bypass {
+namespace weft::bypass::adapter_clock_test {
 namespace {
 
 class AdapterClockTest : public testing::TestWithParam<double> {
@@ -45,4 +45,4 @@ TEST_P(AdapterClockTest, RecoversWhenTheAdaptersClockIsSet) {
 INSTANTIATE_TEST_SUITE_P(TicksPerSecond, AdapterClockTest, testing::Values(78.125e6, 1.00005e9));
 
 }  // namespace
-}  // namespace weft::bypass
+}  // namespace weft::bypass::adapter_clock_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft::clients {
+namespace weft::clients::group_timers_test {
 namespace {
 
 TEST(GroupTimers, ATenantsCrowdIsLookedAtLessOftenAndDelaysNobodyElse) {
@@ -27,4 +27,4 @@ TEST(GroupTimers, ATenantsCrowdIsLookedAtLessOftenAndDelaysNobodyElse) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::group_timers_test

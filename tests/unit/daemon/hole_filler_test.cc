@@ -9,7 +9,7 @@
 #include "daemon/udp/link_socket.h"
 #include "io/udp_socket.h"
 
-namespace weft::clients {
+namespace weft::clients::hole_filler_test {
 namespace {
 
 Descriptor make_memory() {
@@ -72,4 +72,4 @@ TEST(HoleFiller, AHoleThatIsPunchedAgainIsLeftToTheKernelForAWhile) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::hole_filler_test

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-namespace weft {
+namespace weft::link_driver_test {
 namespace {
 
 // Hands over one packet at a time, and lets go of one at each flush.
@@ -131,4 +131,4 @@ TEST_F(LinkDriverTurn, IsDueAgainWhenTheNicAsksToBePolled) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::link_driver_test

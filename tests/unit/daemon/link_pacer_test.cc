@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::link_pacer_test {
 namespace {
 
 // A byte takes a microsecond, and a lane may be 100 ms ahead of the link.
@@ -40,4 +40,4 @@ TEST(PolledLink, QueuesOnePacketIfFourWouldKeepDataOnAFailedLinkForLong) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::link_pacer_test

@@ -10,7 +10,7 @@
 #include "daemon/clients/group_failures.h"
 #include "unit/node/bare_hosts.h"
 
-namespace weft::clients {
+namespace weft::clients::membership_table_test {
 namespace {
 
 class NextDaemon : public testing::Test {
@@ -196,4 +196,4 @@ TEST_F(NextDaemon, ATenantsLargeGroupsAreForgottenSooner) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::membership_table_test

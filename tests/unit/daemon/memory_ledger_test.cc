@@ -22,7 +22,7 @@ extern "C" int inotify_add_watch(int instance, const char* path, uint32_t events
   return -1;
 }
 
-namespace weft::clients {
+namespace weft::clients::memory_ledger_test {
 namespace {
 
 constexpr UserId kTenant = 2002;
@@ -66,4 +66,4 @@ TEST(MemoryLedger, AShareComesBackThoughItsMemoryCouldNotBeWatchedAtFirst) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::memory_ledger_test

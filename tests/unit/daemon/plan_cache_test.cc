@@ -5,7 +5,7 @@
 #include "daemon/clients/planner.h"
 #include "unit/collective/trial.h"
 
-namespace weft::clients {
+namespace weft::clients::plan_cache_test {
 namespace {
 
 uint64_t fingerprint_of(const std::shared_ptr<PendingPlan>& plan) {
@@ -49,4 +49,4 @@ TEST(PlanCache, ForgetsTheLongestUnused) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::plan_cache_test

@@ -6,7 +6,7 @@
 #include "io/clock.h"
 #include "io/udp_socket.h"
 
-namespace weft {
+namespace weft::receive_batch_test {
 namespace {
 
 // A socket on loopback that sends to itself.
@@ -63,4 +63,4 @@ TEST_F(ReceiveBatchTest, TellsTheHopLimitAndWhereToCutABatch) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::receive_batch_test

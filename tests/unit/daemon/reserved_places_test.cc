@@ -4,7 +4,7 @@
 
 #include <array>
 
-namespace weft::clients {
+namespace weft::clients::reserved_places_test {
 namespace {
 
 constexpr ReservedPlaces::Holder kTenant{2001, 100};
@@ -97,4 +97,4 @@ TEST(ReservedPlacesTest, APlaceThatNamesNoProcessGoesToAnyOfItsUser) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::reserved_places_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::run_governor_test {
 namespace {
 
 // A hundred turns of a millisecond, of which this part is work.
@@ -79,4 +79,4 @@ TEST(RunGovernor, HasWhileItWaitsForTheLinkOrSeldomSends) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::run_governor_test

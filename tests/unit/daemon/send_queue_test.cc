@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace weft {
+namespace weft::send_queue_test {
 namespace {
 
 using testing::ElementsAre;
@@ -130,4 +130,4 @@ TEST(SendQueue, DropsDataAndKeepsThePriorityClass) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::send_queue_test

@@ -7,7 +7,7 @@
 
 #include "fuzz/tiny_fabric.h"
 
-namespace weft::clients {
+namespace weft::clients::session_test {
 namespace {
 
 constexpr UserId kTenant = 2001;
@@ -60,4 +60,4 @@ TEST_F(SessionTest, APastSuccessIsKeptHoweverManyCameBeforeIt) {
 }
 
 }  // namespace
-}  // namespace weft::clients
+}  // namespace weft::clients::session_test

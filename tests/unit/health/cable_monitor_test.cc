@@ -8,7 +8,7 @@
 
 #include "unit/health/gossip_network.h"
 
-namespace weft {
+namespace weft::cable_monitor_test {
 namespace {
 
 using testing::ElementsAre;
@@ -370,4 +370,4 @@ TEST_F(CableMonitorTest, DetoursThatLoseElsewhereDoNotTakeAProbationsProbes) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::cable_monitor_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::dead_link_log_test {
 namespace {
 
 TEST(DeadLinkLog, RecallsALinkAcrossRestartsUntilThereIsNewsOrItIsOld) {
@@ -25,4 +25,4 @@ TEST(DeadLinkLog, RecallsALinkAcrossRestartsUntilThereIsNewsOrItIsOld) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::dead_link_log_test

@@ -6,7 +6,7 @@
 
 #include "unit/health/gossip_network.h"
 
-namespace weft {
+namespace weft::gossip_test {
 namespace {
 
 using Purpose = Notice::Purpose;
@@ -321,4 +321,4 @@ TEST_P(GossipTest, AHostThatStartsDoesNotCatchUpFromOneThatWasCutOff) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::gossip_test

@@ -4,7 +4,7 @@
 
 #include "core/topology/planner.h"
 
-namespace weft {
+namespace weft::host_cable_meter_test {
 namespace {
 
 // In full packets' time at the nominal rate.
@@ -88,4 +88,4 @@ TEST(HostCableMeter, LeavesRoomForDataBetweenTheTrainsOfATestBySpread) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::host_cable_meter_test

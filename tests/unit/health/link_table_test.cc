@@ -4,7 +4,7 @@
 
 #include "core/topology/planner.h"
 
-namespace weft {
+namespace weft::link_table_test {
 namespace {
 
 // Or the two would send each other their tables for ever.
@@ -27,4 +27,4 @@ TEST(LinkTable, AfterACableIsRemovedItAgreesWithOneThatNeverHeardOfIt) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::link_table_test

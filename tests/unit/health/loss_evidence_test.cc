@@ -4,7 +4,7 @@
 
 #include "core/base/random.h"
 
-namespace weft {
+namespace weft::loss_evidence_test {
 namespace {
 
 // Of 1,000 routes that lose this share, how many come to `verdict` within so many probes.
@@ -36,4 +36,4 @@ TEST(LossEvidence, ClearsACleanRouteAndNeverOneThatLosesOnePercent) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::loss_evidence_test

@@ -4,7 +4,7 @@
 
 #include "unit/health/gossip_network.h"
 
-namespace weft {
+namespace weft::probe_budget_test {
 namespace {
 
 class ProbeBudgetTest : public testing::Test {
@@ -72,4 +72,4 @@ TEST_F(ProbeBudgetTest, GivesFastProbesAThirdOfAPortWhileAnotherWorks) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::probe_budget_test

@@ -4,7 +4,7 @@
 
 #include <array>
 
-namespace weft {
+namespace weft::rate_meter_test {
 namespace {
 
 const Settings kSettings{.link_rate = Rate::from_bits_per_second(400e9)};
@@ -113,4 +113,4 @@ TEST(RateMeter, ADirectionThatCannotBeMeasuredIsBlamedOnlyIfTheOtherIsQuick) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::rate_meter_test

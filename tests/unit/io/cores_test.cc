@@ -6,7 +6,7 @@
 
 #include "io/thread.h"
 
-namespace weft {
+namespace weft::cores_test {
 namespace {
 
 std::vector<int> numbers_in(const cpu_set_t& cores) {
@@ -44,4 +44,4 @@ TEST(Cores, AConfinedThreadStartsThreadsThatAreNot) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::cores_test

@@ -2,7 +2,7 @@
 
 #include "unit/io/directory_disk_fixture.h"
 
-namespace weft {
+namespace weft::descriptors_test {
 namespace {
 
 class DiskDescriptors : public DirectoryDiskTest {
@@ -31,4 +31,4 @@ TEST_F(DiskDescriptors, FewAreKeptForASyncThatNobodyAsksFor) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::descriptors_test

@@ -10,7 +10,7 @@
 #include "lab/sim/contents.h"
 #include "unit/io/directory_disk_fixture.h"
 
-namespace weft {
+namespace weft::directory_disk_test {
 namespace {
 
 TEST_F(DirectoryDiskTest, FollowsNoLinkOutOfTheDirectory) {
@@ -108,4 +108,4 @@ TEST_F(DirectoryDiskTest, OnlyAReadableDescriptorProvesASource) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::directory_disk_test

@@ -5,7 +5,7 @@
 
 #include "unit/io/directory_disk_fixture.h"
 
-namespace weft {
+namespace weft::disk_progress_test {
 namespace {
 
 class DiskProgress : public DirectoryDiskTest {
@@ -67,4 +67,4 @@ TEST_F(DiskProgress, OnlyEarlierReadsCountForOneThatHangs) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::disk_progress_test

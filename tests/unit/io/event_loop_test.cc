@@ -6,7 +6,7 @@
 #include <optional>
 #include <thread>
 
-namespace weft {
+namespace weft::event_loop_test {
 namespace {
 
 TEST(EventLoopTest, TimersFireInOrderAndNeverEarly) {
@@ -52,4 +52,4 @@ TEST(EventLoopTest, AnotherThreadCanWakeIt) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::event_loop_test

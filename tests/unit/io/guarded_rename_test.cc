@@ -2,7 +2,7 @@
 
 #include "unit/io/directory_disk_fixture.h"
 
-namespace weft {
+namespace weft::guarded_rename_test {
 namespace {
 
 using Renamed = Directory::Renamed;
@@ -72,4 +72,4 @@ TEST_F(GuardedRenameTest, UndoesNothingForANoteThatCameWithACopy) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::guarded_rename_test

@@ -7,7 +7,7 @@
 
 #include "io/udp_socket.h"
 
-namespace weft {
+namespace weft::held_port_test {
 namespace {
 
 // The parameter is the type of the sockets.
@@ -66,4 +66,4 @@ TEST_P(HeldPort, IsGivenToAHostOnceOnEachOfItsInterfaces) {
 INSTANTIATE_TEST_SUITE_P(OfEitherType, HeldPort, testing::Values(SOCK_DGRAM, SOCK_STREAM));
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::held_port_test

@@ -7,7 +7,7 @@
 #include "io/http/codec.h"
 #include "io/http/server.h"
 
-namespace weft::http {
+namespace weft::http::http_test {
 namespace {
 
 constexpr size_t kLargeReply = 4 << 20;
@@ -125,4 +125,4 @@ TEST_F(HttpServerTest, AClientTakesNoMoreBytesOrTimeThanItAllows) {
 }
 
 }  // namespace
-}  // namespace weft::http
+}  // namespace weft::http::http_test

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <thread>
 
-namespace weft {
+namespace weft::huge_pages_test {
 namespace {
 
 TEST(HugePages, MappingsAreAlignedWhileAnotherThreadMapsToo) {
@@ -29,4 +29,4 @@ TEST(HugePages, MappingsAreAlignedWhileAnotherThreadMapsToo) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::huge_pages_test

@@ -8,7 +8,7 @@
 #include "io/descriptor.h"
 #include "unit/io/directory_disk_fixture.h"
 
-namespace weft {
+namespace weft::locked_fifo_test {
 namespace {
 
 // A tenant can put one in a file's place between the moment of looking and that of opening.
@@ -37,4 +37,4 @@ TEST_F(DirectoryDiskTest, DoesNotWaitForTheLockOfAFifo) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::locked_fifo_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::poll_budget_test {
 namespace {
 
 // A thread that would poll once every `period`.
@@ -41,4 +41,4 @@ TEST(PollBudget, ResumesOnceItPaysAgain) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::poll_budget_test

@@ -5,7 +5,7 @@
 
 #include "unit/io/directory_disk_fixture.h"
 
-namespace weft {
+namespace weft::syncer_test {
 namespace {
 
 // Only TSan sees it if the close is not ordered after the read.
@@ -27,4 +27,4 @@ TEST_F(DirectoryDiskTest, AFileMayBeReadAndDroppedDuringItsSync) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::syncer_test

@@ -5,7 +5,7 @@
 
 #include <future>
 
-namespace weft {
+namespace weft::worker_test {
 namespace {
 
 // While this lives, no thread can start, since none can have its stack.
@@ -48,4 +48,4 @@ TEST(Worker, RunsJobsItselfOnlyWhileTheSystemHasNoThreadToGive) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::worker_test

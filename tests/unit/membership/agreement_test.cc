@@ -12,7 +12,7 @@
 
 #include "core/base/random.h"
 
-namespace weft::membership {
+namespace weft::membership::agreement_test {
 namespace {
 
 using testing::ElementsAre;
@@ -436,4 +436,4 @@ TEST(Agreement, ADeadRackAtTheHeadOfTheGroupCausesNoStorm) {
 }
 
 }  // namespace
-}  // namespace weft::membership
+}  // namespace weft::membership::agreement_test

@@ -8,7 +8,7 @@
 #include "core/membership/succession.h"
 #include "core/membership/vote_record.h"
 
-namespace weft::membership {
+namespace weft::membership::encoding_test {
 namespace {
 
 constexpr int kMembers = 16'384;
@@ -95,4 +95,4 @@ TEST(VoteRecord, HoldsTheLargestVoteAndSurvivesADeathInMidWrite) {
 }
 
 }  // namespace
-}  // namespace weft::membership
+}  // namespace weft::membership::encoding_test

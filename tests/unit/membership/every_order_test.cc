@@ -14,7 +14,7 @@
 #include "core/base/random.h"
 #include "core/membership/agreement.h"
 
-namespace weft::membership {
+namespace weft::membership::every_order_test {
 namespace {
 
 // How often each thing may happen in one history, on any members.
@@ -220,4 +220,4 @@ TEST(EveryOrder, TheWalkFindsWhatAForgottenVoteDoes) {
 }
 
 }  // namespace
-}  // namespace weft::membership
+}  // namespace weft::membership::every_order_test

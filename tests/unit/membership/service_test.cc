@@ -6,7 +6,7 @@
 #include "core/membership/succession.h"
 #include "unit/node/bare_hosts.h"
 
-namespace weft::membership {
+namespace weft::membership::service_test {
 namespace {
 
 using testing::ElementsAre;
@@ -558,4 +558,4 @@ TEST_F(Votes, BadNewcomersAreRefusedAndHarmNothing) {
 }
 
 }  // namespace
-}  // namespace weft::membership
+}  // namespace weft::membership::service_test

@@ -6,7 +6,7 @@
 
 #include "lab/scenario/scenario.h"
 
-namespace weft {
+namespace weft::node_links_test {
 namespace {
 
 const Settings kSettings{.shape = {.leaves = 2, .spines = 2, .hosts_per_leaf = 2},
@@ -267,4 +267,4 @@ TEST(HostLinks, BackgroundTrafficTakesItsShareOfWhatOtherFaultsLeave) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::node_links_test

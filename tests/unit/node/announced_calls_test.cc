@@ -1,6 +1,6 @@
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::announced_calls_test {
 namespace {
 
 // Two hosts with sockets, which have exchanged a packet and so hold tickets.
@@ -59,4 +59,4 @@ TEST_F(AnnouncedCalls, AnotherCallTakesOneRoundTrip) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::announced_calls_test

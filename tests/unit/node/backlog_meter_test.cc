@@ -5,7 +5,7 @@
 #include "core/control/encoding.h"
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::backlog_meter_test {
 namespace {
 
 // The time for each packet, as measured over 1,000 of which every hundredth also meets `stall`.
@@ -68,4 +68,4 @@ TEST(BacklogMeter, AHostTimesALinkThatBacksUpUntilItNoLongerDoes) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::backlog_meter_test

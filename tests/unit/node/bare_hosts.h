@@ -19,7 +19,7 @@
 namespace weft {
 
 // What a rank keeps of one operation across its daemon's restart. The bytes do not matter.
-class RankMemory final : public Storage, public Participants {
+class BareRankMemory final : public Storage, public Participants {
  public:
   Payload read(const Range&, uint64_t, int) override { return Payload::borrow(kZeros); }
   void write(const Range&, uint64_t, int, const Payload&) override {}
@@ -114,7 +114,7 @@ class BareHosts : private Observer {
 
   // With memory of its own, and no streams yet.
   Request request(OperationId id, std::vector<HostId> hosts, Duration timeout) {
-    RankMemory& memory = memories_.emplace_back();
+    BareRankMemory& memory = memories_.emplace_back();
     return {.id = id,
             .description = "a message",
             .hosts = std::move(hosts),
@@ -233,7 +233,7 @@ class BareHosts : private Observer {
   Instant now_;
   uint64_t starts_ = 0;
   std::deque<CountingLock> locks_;
-  std::deque<RankMemory> memories_;
+  std::deque<BareRankMemory> memories_;
   std::deque<Machine> machines_;
   std::vector<Packet> in_flight_;
   std::map<PacketKind, int> packets_sent_;

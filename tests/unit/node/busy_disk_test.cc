@@ -4,7 +4,7 @@
 
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::busy_disk_test {
 namespace {
 
 using testing::HasSubstr;
@@ -107,4 +107,4 @@ TEST_F(BusyDisk, WorkThatRestartsKeepUndoingIsNoProgress) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::busy_disk_test

@@ -7,7 +7,7 @@
 #include "core/control/diagnosis.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::cabling_search_test {
 namespace {
 
 using testing::IsEmpty;
@@ -261,4 +261,4 @@ TEST_F(CablingSearchTest, TheLargestFabricAnnouncesEvenlyAndOneHostIsAsked) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::cabling_search_test

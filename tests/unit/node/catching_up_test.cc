@@ -5,7 +5,7 @@
 
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::catching_up_test {
 namespace {
 
 using testing::ElementsAre;
@@ -189,4 +189,4 @@ TEST_F(CatchingUpTest, AHostThatDiesAfterItsFirstAnswerDoesNotKeepTheCablingFrom
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::catching_up_test

@@ -6,7 +6,7 @@
 #include "unit/health/gossip_network.h"
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::choked_link_test {
 namespace {
 
 constexpr Duration kTimeout = 1s;
@@ -161,4 +161,4 @@ TEST(ChokedLink, MakesNoProgressByAcknowledgingToASenderThatHasFallenSilent) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::choked_link_test

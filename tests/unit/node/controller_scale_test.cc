@@ -8,7 +8,7 @@
 #include "core/topology/planner.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::controller_scale_test {
 namespace {
 
 constexpr NodeId kController = NodeId::controller();
@@ -76,4 +76,4 @@ TEST(ControllerScaleTest, EightThousandHostsFitOrdinaryPackets) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::controller_scale_test

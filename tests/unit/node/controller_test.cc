@@ -7,7 +7,7 @@
 #include "core/topology/planner.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::controller_test {
 namespace {
 
 using testing::ElementsAre;
@@ -527,4 +527,4 @@ TEST(ControllerChaosTest, ConfirmedOrdersOutliveAnyRestarts) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::controller_test

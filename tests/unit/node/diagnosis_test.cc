@@ -4,7 +4,7 @@
 
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::diagnosis_test {
 namespace {
 
 using testing::ElementsAre;
@@ -313,4 +313,4 @@ TEST_F(DiagnosisTest, AHostThatFinishesEarlyBesideASlowCableIsNotCalledLate) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::diagnosis_test

@@ -2,7 +2,7 @@
 
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::failed_sync_test {
 namespace {
 
 class FailedSync : public FileTransfer {
@@ -67,4 +67,4 @@ TEST_F(FailedSync, AnArchivedOutcomeIsWrittenAgainBeforeItIsConfirmed) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::failed_sync_test

@@ -4,7 +4,7 @@
 
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::file_admission_test {
 namespace {
 
 using testing::HasSubstr;
@@ -127,4 +127,4 @@ TEST_F(FileAdmission, ATenantsDeadSenderGivesUpItsShare) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_admission_test

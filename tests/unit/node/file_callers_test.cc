@@ -2,7 +2,7 @@
 
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::file_callers_test {
 namespace {
 
 class FileCallers : public FileTransfer {
@@ -103,4 +103,4 @@ TEST_F(FileCallers, ANewOneIsNotGivenAnOldFailure) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_callers_test

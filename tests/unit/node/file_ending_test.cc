@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-namespace weft {
+namespace weft::file_ending_test {
 namespace {
 
 using testing::HasSubstr;
@@ -253,4 +253,4 @@ TEST_F(FileEnding, CollectedRecordsStillPreventASecondDeliveryWhereverThePowerIs
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_ending_test

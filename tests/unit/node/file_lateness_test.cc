@@ -4,7 +4,7 @@
 
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::file_lateness_test {
 namespace {
 
 constexpr HostId kSuccessor = 2;  // The job goes on from here.
@@ -167,4 +167,4 @@ TEST(TurnDeadline, MovesWithProgressUntilItHasPassed) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_lateness_test

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-namespace weft {
+namespace weft::file_order_test {
 namespace {
 
 using testing::HasSubstr;
@@ -455,4 +455,4 @@ TEST_F(FileOrder, AResumedSendStillReplacesAnOlderFile) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_order_test

@@ -2,7 +2,7 @@
 
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::file_payload_test {
 namespace {
 
 class FilePayloads : public FileTransfer, public testing::WithParamInterface<uint64_t> {
@@ -32,4 +32,4 @@ TEST_P(FilePayloads, ASendGoesOnIfTheyAreMadeAlikeInTime) {
 INSTANTIATE_TEST_SUITE_P(, FilePayloads, testing::Values(40'000, kMegabyte));
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_payload_test

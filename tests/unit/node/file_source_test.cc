@@ -3,7 +3,7 @@
 
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::file_source_test {
 namespace {
 
 class FileSource : public FileTransfer {
@@ -146,4 +146,4 @@ TEST_F(DigestedSource, DoesNotJoinATransferOfOtherBytesWithTheSameVersion) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_source_test

@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-namespace weft {
+namespace weft::file_tampering_test {
 namespace {
 
 using testing::HasSubstr;
@@ -148,4 +148,4 @@ TEST_F(FileTampering, AReceiverThatHasRunThroughoutIsNotInDoubtAfterItsDiskWasFu
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_tampering_test

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-namespace weft {
+namespace weft::file_timeout_test {
 namespace {
 
 using testing::HasSubstr;
@@ -86,4 +86,4 @@ TEST_F(FileTimeout, ASenderThatWasStoppedLongAgoBlamesItsSilentReceiver) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_timeout_test

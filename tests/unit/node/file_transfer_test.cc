@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace weft {
+namespace weft::file_transfer_test {
 namespace {
 
 using testing::HasSubstr;
@@ -157,4 +157,4 @@ TEST_F(FileTransfer, RefusesWhatMakesNoSense) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_transfer_test

@@ -6,7 +6,7 @@
 
 #include <ctime>
 
-namespace weft {
+namespace weft::file_unawaited_test {
 namespace {
 
 using testing::HasSubstr;
@@ -307,4 +307,4 @@ TEST_F(UnawaitedFile, NoUserPushesOutAnothersRecordOrStallsTheHost) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::file_unawaited_test

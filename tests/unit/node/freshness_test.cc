@@ -4,7 +4,7 @@
 
 #include <memory>
 
-namespace weft {
+namespace weft::freshness_test {
 namespace {
 
 constexpr Date kNoon = Date(1'900'000'000s);
@@ -212,4 +212,4 @@ TEST_F(FreshnessTest, ChallengesThatCouldNotLeaveHoldBackNoOther) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::freshness_test

@@ -2,7 +2,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::lane_locks_test {
 namespace {
 
 constexpr int kLanes = 3;
@@ -23,4 +23,4 @@ TEST(LaneLocks, AreNeverTakenTwiceForAPeerThatWasLate) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::lane_locks_test

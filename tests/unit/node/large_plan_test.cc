@@ -6,7 +6,7 @@
 #include "core/topology/planner.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::large_plan_test {
 namespace {
 
 constexpr NodeId kController = NodeId::controller();
@@ -166,4 +166,4 @@ TEST(HeldPlan, TheCablesOfTheLargestFabricFitOnePage) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::large_plan_test

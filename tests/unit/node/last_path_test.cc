@@ -4,7 +4,7 @@
 
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::last_path_test {
 namespace {
 
 class LastPathTest : public testing::Test {
@@ -56,4 +56,4 @@ TEST_F(LastPathTest, AmongSilentPathsTheLastStays) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::last_path_test

@@ -5,7 +5,7 @@
 #include "core/control/diagnosis.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::last_paths_test {
 namespace {
 
 using testing::ElementsAre;
@@ -231,4 +231,4 @@ TEST_F(LastPathsTest, ADrainGoesWithItsPlane) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::last_paths_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::link_arbiter_test {
 namespace {
 
 const Settings kSettings{.link_rate = Rate::from_bits_per_second(400e9)};
@@ -36,4 +36,4 @@ TEST(LinkArbiter, ATrainOfProbesIsNotBrokenUp) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::link_arbiter_test

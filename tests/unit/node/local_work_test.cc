@@ -2,7 +2,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::local_work_test {
 namespace {
 
 TEST(LocalWork, IsBoundedForEachTurnOfTheLoopAndSharedAmongOperations) {
@@ -36,4 +36,4 @@ TEST(LocalWork, IsBoundedForEachTurnOfTheLoopAndSharedAmongOperations) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::local_work_test

@@ -4,7 +4,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::long_waits_test {
 namespace {
 
 constexpr OperationId message(uint64_t number, uint64_t queue = 0) {
@@ -20,7 +20,7 @@ TEST(ALongJob, SurvivesALostLastAcknowledgementOnASideLane) {
   // A rank that has sent to many others: each leaves a run of its own.
   for (uint64_t queue = 0; queue < 65'000; ++queue) {
     const uint64_t sequence = message(0, kQueues + 1 + queue).sequence;
-    hosts.host(1).restore_successes(1, RankMemory().own_incarnation(), sequence, sequence);
+    hosts.host(1).restore_successes(1, BareRankMemory().own_incarnation(), sequence, sequence);
   }
   for (uint64_t number = 0; number < 2 * kAtOnce; ++number) {
     for (uint64_t queue = 1; queue <= kQueues; ++queue) {
@@ -58,7 +58,8 @@ TEST(ALongJob, KeepsNoWordOfASenderThatHasBeenServed) {
 
   const OperationId past = message(0, 1);
   EXPECT_TRUE(early.is_awaited(past));
-  hosts.host(1).restore_successes(1, RankMemory().own_incarnation(), past.sequence, past.sequence);
+  hosts.host(1).restore_successes(1, BareRankMemory().own_incarnation(), past.sequence,
+                                  past.sequence);
   EXPECT_FALSE(early.is_awaited(past));
 }
 
@@ -130,4 +131,4 @@ TEST(ALargeGroup, HearsOfProgressOnItsLastHosts) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::long_waits_test

@@ -5,7 +5,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::lost_peer_test {
 namespace {
 
 constexpr OperationId kCollective{1, 0};
@@ -85,4 +85,4 @@ TEST_F(LostPeer, IsNotNamedIfItsRankSoonComesBack) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::lost_peer_test

@@ -6,7 +6,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::many_operations_test {
 namespace {
 
 constexpr uint64_t kRanks = 8;
@@ -235,4 +235,4 @@ TEST_F(ACrowd, DoesNotDelayTheRepairOfAnotherJobsOpen) {
 INSTANTIATE_TEST_SUITE_P(OnAnyNumberOfLanes, ManyOperations, testing::Values(1, 4, 8));
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::many_operations_test

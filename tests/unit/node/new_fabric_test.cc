@@ -4,7 +4,7 @@
 #include "core/files/receiver_layout.h"
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::new_fabric_test {
 namespace {
 
 class NewFabricTest : public FileTransfer {
@@ -49,4 +49,4 @@ TEST_F(NewFabricTest, TheSameFabricDoes) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::new_fabric_test

@@ -2,7 +2,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::others_crowd_test {
 namespace {
 
 constexpr uint64_t kCrowd = 6000;
@@ -105,4 +105,4 @@ INSTANTIATE_TEST_SUITE_P(HoweverItIsSpread, OthersCrowd,
                          testing::Values(Spread::kOverTags, Spread::kOverGroups));
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::others_crowd_test

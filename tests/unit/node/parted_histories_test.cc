@@ -6,7 +6,7 @@
 #include "core/control/diagnosis.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::parted_histories_test {
 namespace {
 
 using testing::IsEmpty;
@@ -492,4 +492,4 @@ TEST(DrainHistoryTest, NoOldCopyUndoesAnOrder) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::parted_histories_test

@@ -3,7 +3,7 @@
 #include "core/control/diagnosis.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::planes_control_test {
 namespace {
 
 using testing::ElementsAre;
@@ -132,4 +132,4 @@ TEST_F(ControlOfPlanes, AHostWithAnotherNumberOfPlanesJoinsAndKeepsEveryDrain) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::planes_control_test

@@ -2,7 +2,7 @@
 
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::recabling_test {
 namespace {
 
 using testing::HasSubstr;
@@ -198,4 +198,4 @@ TEST_F(RecablingTest, RefusesAnOldVersionARunningHostsRemovalAndALastPath) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::recabling_test

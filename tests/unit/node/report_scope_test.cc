@@ -6,7 +6,7 @@
 #include "core/control/scoped_reports.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::report_scope_test {
 namespace {
 
 constexpr Shape kShape{.leaves = 32, .spines = 32, .hosts_per_leaf = 16};
@@ -121,4 +121,4 @@ TEST(PollWindow, PollsGoAsFastAsTheyAreAnsweredButNoFaster) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::report_scope_test

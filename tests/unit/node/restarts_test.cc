@@ -5,7 +5,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::restarts_test {
 namespace {
 
 using testing::HasSubstr;
@@ -142,4 +142,4 @@ TEST_P(Restarts, DoNotKeepAPeerLostThatHasComeBack) {
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutSideLanes, Restarts, testing::Values(1, 3));
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::restarts_test

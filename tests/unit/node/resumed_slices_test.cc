@@ -8,7 +8,7 @@
 #include "lab/sim/memory_disk.h"
 #include "single_packets.h"
 
-namespace weft {
+namespace weft::resumed_slices_test {
 namespace {
 
 constexpr int kLanes = 3;
@@ -137,4 +137,4 @@ TEST_P(ResumedSlices, AreClaimedBeforeTheLastIsConfirmed) {
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutItsBytes, ResumedSlices, testing::Bool());
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::resumed_slices_test

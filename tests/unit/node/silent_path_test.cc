@@ -4,7 +4,7 @@
 #include "core/control/encoding.h"
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::silent_path_test {
 namespace {
 
 // With so many lanes.
@@ -102,4 +102,4 @@ TEST_P(SilentPath, APeerThatIsGoneProvesNothingAndIsLeftAlone) {
 INSTANTIATE_TEST_SUITE_P(Lanes, SilentPath, testing::Values(1, 2));
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::silent_path_test

@@ -4,7 +4,7 @@
 
 #include "unit/node/file_transfer.h"
 
-namespace weft {
+namespace weft::slow_disk_test {
 namespace {
 
 using testing::AllOf;
@@ -94,4 +94,4 @@ TEST(BufferBudget, KeepsToItsPoolAndStarvesNobody) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::slow_disk_test

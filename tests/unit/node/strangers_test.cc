@@ -5,7 +5,7 @@
 #include "core/control/mismatches.h"
 #include "unit/node/management_network.h"
 
-namespace weft {
+namespace weft::strangers_test {
 namespace {
 
 constexpr Shape kShape{.leaves = 3, .spines = 2, .hosts_per_leaf = 1};
@@ -95,4 +95,4 @@ TEST_F(StrangersTest, AHostThatWasReplacedWhileDeadUsesNoPathsUntilItIsPutBack) 
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::strangers_test

@@ -2,7 +2,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::tenants_link_test {
 namespace {
 
 constexpr UserId kAlice = 2001;
@@ -110,4 +110,4 @@ TEST_F(TenantsLink, ATenantsAbortIsHeardWhileOthersFillTheLink) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::tenants_link_test

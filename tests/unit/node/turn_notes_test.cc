@@ -9,7 +9,7 @@
 #include "core/files/turns.h"
 #include "lab/sim/memory_disk.h"
 
-namespace weft {
+namespace weft::turn_notes_test {
 namespace {
 
 // The fifth turn of an incarnation of release 0.1.0 took a name, and its file has been moved away.
@@ -84,4 +84,4 @@ TEST(TurnNotes, KeepAnEarlierSendOutThoughTheFileLooksUnchanged) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::turn_notes_test

@@ -7,7 +7,7 @@
 
 #include "unit/node/bare_hosts.h"
 
-namespace weft {
+namespace weft::unreachable_test {
 namespace {
 
 constexpr OperationId kCollective{1, 0};
@@ -123,4 +123,4 @@ TEST(Warnings, GrowNeitherWithTheQueuesNorWithTheWitnesses) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::unreachable_test

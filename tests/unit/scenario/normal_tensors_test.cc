@@ -8,7 +8,7 @@
 
 #include "core/collective/short_floats.h"
 
-namespace weft {
+namespace weft::normal_tensors_test {
 namespace {
 
 constexpr int kRanks = 64;
@@ -54,4 +54,4 @@ TEST(NormalTensors, ShowSingleElementsThatAreFarOut) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::normal_tensors_test

@@ -10,7 +10,7 @@
 #include "lab/scenario/resend_meter.h"
 #include "unit/scenario/examples.h"
 
-namespace weft {
+namespace weft::result_test {
 namespace {
 
 using testing::ElementsAre;
@@ -162,4 +162,4 @@ TEST(ResendMeter, CountsOnlyWhatLayBelowTheAcknowledgedOffset) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::result_test

@@ -8,7 +8,7 @@
 #include "core/topology/names.h"
 #include "unit/scenario/examples.h"
 
-namespace weft {
+namespace weft::scenario_test {
 namespace {
 
 using testing::AllOf;
@@ -115,4 +115,4 @@ TEST(Scenario, RefusesARoughWorldThatCannotBe) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::scenario_test

@@ -2,7 +2,7 @@
 
 #include "unit/scenario/examples.h"
 
-namespace weft {
+namespace weft::step_sequencer_test {
 namespace {
 
 TEST(StepSequencer, AStepIsDueOneGapAfterTheLastAndAFailureEndsTheJob) {
@@ -49,4 +49,4 @@ TEST(StepSequencer, AGroupThatSurvivesHasEndedAStepIfAnyOfItsHostsHas) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::step_sequencer_test

@@ -4,7 +4,7 @@
 
 #include "unit/scenario/examples.h"
 
-namespace weft {
+namespace weft::workload_test {
 namespace {
 
 using testing::ElementsAre;
@@ -46,4 +46,4 @@ TEST(Workload, LatenessIsDrawnAfreshEachStepWithinTheSkew) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::workload_test

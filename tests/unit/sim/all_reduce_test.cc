@@ -1,6 +1,6 @@
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::all_reduce_test {
 namespace {
 
 double slowdown_over(int hosts, int spines, const char* algorithm, const char* size) {
@@ -48,4 +48,4 @@ TEST(AutoAllReduce, NeedsFewSpines) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::all_reduce_test

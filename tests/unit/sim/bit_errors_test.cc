@@ -4,7 +4,7 @@
 
 #include "lab/network/transit.h"
 
-namespace weft::sim {
+namespace weft::sim::bit_errors_test {
 namespace {
 
 TEST(BitErrors, TheModelTakesEveryBitAsTheRealCodecDoes) {
@@ -36,4 +36,4 @@ TEST(BitErrors, TheModelTakesEveryBitAsTheRealCodecDoes) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::bit_errors_test

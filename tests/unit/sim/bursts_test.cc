@@ -3,7 +3,7 @@
 
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::bursts_test {
 namespace {
 
 // What leaves the hosts.
@@ -73,4 +73,4 @@ TEST(Bursts, ADeadLinkIsStillFoundBetweenSlowReceivers) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::bursts_test

@@ -6,7 +6,7 @@
 
 #include "core/base/random.h"
 
-namespace weft::sim {
+namespace weft::sim::checking_storage_test {
 namespace {
 
 using testing::HasSubstr;
@@ -168,4 +168,4 @@ TEST(Roundings, OfShortFloatsAreLimitedToFourOrToABalancedTree) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::checking_storage_test

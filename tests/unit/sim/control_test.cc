@@ -3,7 +3,7 @@
 #include "core/control/diagnosis.h"
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::control_test {
 namespace {
 
 using testing::ElementsAre;
@@ -226,4 +226,4 @@ TEST(ControlPlane, LeavesWithNoSpineInCommonFailTheirTransferAndSendNothing) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::control_test

@@ -1,6 +1,6 @@
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::fault_test {
 namespace {
 
 using testing::Contains;
@@ -205,4 +205,4 @@ TEST(Faults, FilesResumeAfterPowerCutsAtBothEnds) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::fault_test

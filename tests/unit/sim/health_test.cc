@@ -2,7 +2,7 @@
 
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::health_test {
 namespace {
 
 using testing::ElementsAre;
@@ -212,4 +212,4 @@ TEST(Health, ADeadLinkIsFoundSoonAfterTheAllowanceThoughTheGuessedRoundTripIsFar
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::health_test

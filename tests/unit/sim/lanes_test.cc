@@ -1,6 +1,6 @@
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::lanes_test {
 namespace {
 
 ScenarioResult on_lanes(int lanes, const std::string& rest) {
@@ -39,4 +39,4 @@ TEST(Lanes, AllLeaveALinkThatHasFailed) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::lanes_test

@@ -2,7 +2,7 @@
 
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::link_trouble_test {
 namespace {
 
 // The last path still carries 1 Gb/s, at which a step needs 9 ms.
@@ -226,4 +226,4 @@ TEST(LinkTrouble, AnAllToAllDoesNotOverloadTheLinksThatALeafHasLeft) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::link_trouble_test

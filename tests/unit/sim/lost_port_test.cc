@@ -1,6 +1,6 @@
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::lost_port_test {
 namespace {
 
 // At the slow hosts' pace, each step would take about 1.3.
@@ -234,4 +234,4 @@ TEST(HostsWithNoCommonPlane, AreKnownBeyondARelayThatLacksThePlane) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::lost_port_test

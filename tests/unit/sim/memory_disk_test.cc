@@ -4,7 +4,7 @@
 
 #include <set>
 
-namespace weft {
+namespace weft::memory_disk_test {
 namespace {
 
 TEST(Contents, BehavesLikeAnArrayOfBytes) {
@@ -62,4 +62,4 @@ TEST(Names, MustKeepToTheirDirectory) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::memory_disk_test

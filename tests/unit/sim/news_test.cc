@@ -2,7 +2,7 @@
 #include "unit/sim/simulate.h"
 
 // What it costs to tell every host of a switch or a plane that is out, and whom they blame.
-namespace weft::sim {
+namespace weft::sim::news_test {
 namespace {
 
 using testing::ElementsAre;
@@ -88,4 +88,4 @@ TEST(News, OfALeafThatStallsNamesNoCableAndEndsWithTheStall) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::news_test

@@ -3,7 +3,7 @@
 #include <future>
 
 // The promises about speed, on fabrics small enough to run in a second.
-namespace weft::sim {
+namespace weft::sim::performance_test {
 namespace {
 
 constexpr double kPromisedSlowdown = 1.3;
@@ -197,4 +197,4 @@ TEST(Performance, AnIncastFillsItsReceiversLinkAndBlamesNothing) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::performance_test

@@ -3,7 +3,7 @@
 
 #include "tests/unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::planes_test {
 namespace {
 
 using testing::ElementsAre;
@@ -147,4 +147,4 @@ TEST(Planes, ASendWithNoPlaneInCommonSaysSo) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::planes_test

@@ -1,7 +1,7 @@
 #include "core/wire/health_messages.h"
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::replay_test {
 namespace {
 
 // Hands hosts a second copy of their packets of one kind, many round trips after the first.
@@ -212,4 +212,4 @@ TEST(Freshness, CostsNoPacketUnlessAClockIsWrongAndThenOnlyTime) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::replay_test

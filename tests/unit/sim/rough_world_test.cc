@@ -6,7 +6,7 @@
 #include "lab/sim/node_clock.h"
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::rough_world_test {
 namespace {
 
 constexpr char kRoughFabric[] =
@@ -119,4 +119,4 @@ TEST(RoughWorld, BackgroundTrafficQueuesAndOverflowsAndCountsAsOffered) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::rough_world_test

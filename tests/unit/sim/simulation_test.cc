@@ -1,6 +1,6 @@
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::simulation_test {
 namespace {
 
 const std::string kEverythingAtOnce = R"(
@@ -131,4 +131,4 @@ TEST(Simulation, WaitsOutTheStallsThatAFabricIsToldToAllowAsItComesUp) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::simulation_test

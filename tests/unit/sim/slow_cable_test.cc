@@ -3,7 +3,7 @@
 #include "core/collective/relief_choice.h"
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::slow_cable_test {
 namespace {
 
 using testing::ElementsAre;
@@ -221,4 +221,4 @@ TEST(SoundCables, AreNotNamedForHostsThatAreLateOrShareTheirLinks) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::slow_cable_test

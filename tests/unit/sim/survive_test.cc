@@ -3,7 +3,7 @@
 
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::survive_test {
 namespace {
 
 using testing::ElementsAre;
@@ -258,4 +258,4 @@ TEST(Survive, DISABLED_TheLargestFabricAgreesWithinAMillisecond) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::survive_test

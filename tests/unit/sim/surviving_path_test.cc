@@ -3,7 +3,7 @@
 
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::surviving_path_test {
 namespace {
 
 void expect_completion(int seeds, const std::string& scenario) {
@@ -151,4 +151,4 @@ TEST(SurvivingPath, CarriesNewDataPastThatOfASenderThatRestarted) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::surviving_path_test

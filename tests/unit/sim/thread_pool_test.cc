@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace weft::sim {
+namespace weft::sim::thread_pool_test {
 namespace {
 
 TEST(ThreadPool, DoesEachItemOnceInEachRound) {
@@ -15,4 +15,4 @@ TEST(ThreadPool, DoesEachItemOnceInEachRound) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::thread_pool_test

@@ -1,6 +1,6 @@
 #include "unit/sim/simulate.h"
 
-namespace weft::sim {
+namespace weft::sim::tickets_test {
 namespace {
 
 ScenarioResult repeat_small_sums(int steps, const std::string& rest = "") {
@@ -69,4 +69,4 @@ TEST(Tickets, LeaveLossesToBeFound) {
 }
 
 }  // namespace
-}  // namespace weft::sim
+}  // namespace weft::sim::tickets_test

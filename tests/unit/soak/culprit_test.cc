@@ -4,7 +4,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::culprit_test {
 namespace {
 
 void expect_promises_kept(uint64_t seed) {
@@ -30,4 +30,4 @@ TEST(Culprit, IsThisHostIfItsChokedCableHasDied) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::culprit_test

@@ -2,7 +2,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::lossy_link_test {
 namespace {
 
 TEST(Soak, FindsALinkThatLosesOnePacketInFifty) {
@@ -23,4 +23,4 @@ TEST(Soak, SendsNoUrgentCopyByAFailedPathThatDoesNotCrawl) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::lossy_link_test

@@ -4,7 +4,7 @@
 
 #include <set>
 
-namespace weft::soak {
+namespace weft::soak::plan_runner_test {
 namespace {
 
 // The tiers `soak` and `planted-bugs` run many more, and show that the checkers can fail.
@@ -345,4 +345,4 @@ TEST(Soak, DrawsEveryKindOfFaultAndOfCollective) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::plan_runner_test

@@ -5,7 +5,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::ports_test {
 namespace {
 
 void expect_every_promise_kept(const Plan& plan) {
@@ -118,4 +118,4 @@ TEST(BusyHost, CallsNoSoundLinkTooSlow) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::ports_test

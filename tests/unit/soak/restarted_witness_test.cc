@@ -2,7 +2,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::restarted_witness_test {
 namespace {
 
 // A host loses its ranks with its power, and the daemon of one that waits for it restarts twice.
@@ -14,4 +14,4 @@ TEST(Soak, ADaemonThatHasRestartedTwiceStillNamesAPeerThatLostItsRanks) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::restarted_witness_test

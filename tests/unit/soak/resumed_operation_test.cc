@@ -2,7 +2,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::resumed_operation_test {
 namespace {
 
 // The timeout runs out while the daemon of a host that only sends is away.
@@ -23,4 +23,4 @@ TEST(Soak, CountsFromTheLastStopOfADaemonHoweverBrieflyItRan) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::resumed_operation_test

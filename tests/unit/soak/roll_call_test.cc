@@ -2,7 +2,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::roll_call_test {
 namespace {
 
 // A ring's sum passes through three hosts. The first two come back with new input while the third
@@ -28,4 +28,4 @@ TEST(Soak, KeepsEveryPromiseInADisputeThatFollowsARollCall) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::roll_call_test

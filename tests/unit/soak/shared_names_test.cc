@@ -4,7 +4,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::shared_names_test {
 namespace {
 
 TEST(SharedNames, KeepEveryPromiseOnSeedsThatOnceBrokeOne) {
@@ -42,4 +42,4 @@ TEST(SharedNames, EveryKindOfStepIsDrawn) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::shared_names_test

@@ -2,7 +2,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::slow_detour_test {
 namespace {
 
 // A cable loses packets one way and crawls the other. Of the lossy direction's detours, the only
@@ -26,4 +26,4 @@ TEST(Soak, BringsBackAHostsCableBesideUplinksThatWantEveryProbe) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::slow_detour_test

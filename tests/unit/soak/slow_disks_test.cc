@@ -2,7 +2,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::slow_disks_test {
 namespace {
 
 void expect_no_violation(const Plan& plan) {
@@ -37,4 +37,4 @@ TEST(Soak, ARetryIsNotGivenAFailureFromBeforeTheDiskWasMended) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::slow_disks_test

@@ -2,7 +2,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::survivor_test {
 namespace {
 
 // The one sound spine is drained, and the others crawl.
@@ -12,4 +12,4 @@ TEST(Soak, SearchesForAPathInTimeThoughMeasuredDelaysAreLong) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::survivor_test

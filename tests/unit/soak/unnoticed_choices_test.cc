@@ -2,7 +2,7 @@
 
 #include "lab/soak/plan_runner.h"
 
-namespace weft::soak {
+namespace weft::soak::unnoticed_choices_test {
 namespace {
 
 TEST(Soak, GivesNoWrongAnswerWhileHostsPlanByDifferentSettings) {
@@ -31,4 +31,4 @@ TEST(Soak, RefusesHostsThatChoseDifferentlyThoughTheirStreamsAgree) {
 }
 
 }  // namespace
-}  // namespace weft::soak
+}  // namespace weft::soak::unnoticed_choices_test

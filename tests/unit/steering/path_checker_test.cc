@@ -4,7 +4,7 @@
 
 #include "core/topology/planner.h"
 
-namespace weft {
+namespace weft::path_checker_test {
 namespace {
 
 // Host 0, which is asked by host 1 on the other leaf.
@@ -106,4 +106,4 @@ TEST_F(CheckedHost, TellsItsOtherLanesOfAnAnswerOnceByHoweverManyPathsItComes) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::path_checker_test

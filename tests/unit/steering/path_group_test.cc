@@ -9,7 +9,7 @@
 #include "core/transport/path_search.h"
 #include "example_fabric.h"
 
-namespace weft {
+namespace weft::path_group_test {
 namespace {
 
 using testing::ElementsAre;
@@ -225,4 +225,4 @@ TEST_F(Paths, SettleOnTheSharesThatTheLinksCanCarry) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::path_group_test

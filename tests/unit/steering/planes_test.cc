@@ -5,7 +5,7 @@
 #include "core/steering/steering.h"
 #include "core/topology/planner.h"
 
-namespace weft {
+namespace weft::planes_test {
 namespace {
 
 // Where two hosts repeat requests to each other, each one's next packet is its answer to the other.
@@ -35,4 +35,4 @@ TEST(ChoiceOfPlane, ThePacketAfterARepeatMayTakeTheLastSoundPlaneOrAFailedOne) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::planes_test

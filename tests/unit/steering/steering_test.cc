@@ -6,7 +6,7 @@
 
 #include "core/topology/planner.h"
 
-namespace weft {
+namespace weft::steering_test {
 namespace {
 
 // The number of paths by which a repeated response leaves, if a packet of this kind is waiting.
@@ -37,4 +37,4 @@ TEST(RepeatedResponse, TakesEveryPathUnlessItWouldWait) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::steering_test

@@ -6,7 +6,7 @@
 
 #include "lab/testbed/messages.h"
 
-namespace weft::testbed {
+namespace weft::testbed::channel_test {
 namespace {
 
 using Side = TlsSession::Side;
@@ -177,4 +177,4 @@ TEST(Channel, CarriesMoreThanItsSocketHolds) {
 }
 
 }  // namespace
-}  // namespace weft::testbed
+}  // namespace weft::testbed::channel_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft::testbed {
+namespace weft::testbed::clocks_test {
 namespace {
 
 TEST(ScenarioClock, StandsStillBetweenAStopAndTheNextStart) {
@@ -34,4 +34,4 @@ TEST(RemoteClock, TrustsTheQuickestRoundTripAndFollowsDrift) {
 }
 
 }  // namespace
-}  // namespace weft::testbed
+}  // namespace weft::testbed::clocks_test

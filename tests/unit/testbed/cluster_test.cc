@@ -7,7 +7,7 @@
 #include "io/clock.h"
 #include "lab/testbed/nodes/planning.h"
 
-namespace weft {
+namespace weft::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -89,4 +89,4 @@ TEST_F(ClusterTest, AnOrdinaryNetworkGetsASmallerPayload) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::cluster_test

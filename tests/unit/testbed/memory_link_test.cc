@@ -8,7 +8,7 @@
 #include "lab/testbed/scratch_directory.h"
 #include "srv6/addresses.h"
 
-namespace weft {
+namespace weft::memory_link_test {
 namespace {
 
 using bypass::kDataClass;
@@ -177,4 +177,4 @@ TEST_F(MemoryLinkTest, ASlowLinkFillsTheSendQueueAndThePriorityClassOvertakesIt)
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::memory_link_test

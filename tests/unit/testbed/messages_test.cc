@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft::testbed {
+namespace weft::testbed::messages_test {
 namespace {
 
 Prepared share(int group, uint64_t digest, double squares) {
@@ -33,4 +33,4 @@ TEST(Checks, JudgeTheErrorOfAllSharesTogether) {
 }
 
 }  // namespace
-}  // namespace weft::testbed
+}  // namespace weft::testbed::messages_test

@@ -7,7 +7,7 @@
 #include "lab/network/transit.h"
 #include "lab/testbed/nodes/planning.h"
 
-namespace weft {
+namespace weft::ports_test {
 namespace {
 
 constexpr NodeId kHost = NodeId::host(0);
@@ -167,4 +167,4 @@ TEST(FarClockTest, FollowsAClockThatJumpsEitherWay) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::ports_test

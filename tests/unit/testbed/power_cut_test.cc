@@ -2,7 +2,7 @@
 
 #include "unit/io/directory_disk_fixture.h"
 
-namespace weft {
+namespace weft::power_cut_test {
 namespace {
 
 class PowerCutTest : public DirectoryDiskTest {
@@ -50,4 +50,4 @@ TEST_F(PowerCutTest, ASyncCoversWhatAnAbandonedOneWouldHave) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::power_cut_test

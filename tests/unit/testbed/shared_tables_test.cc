@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::shared_tables_test {
 namespace {
 
 TEST(FaultEntry, CarriesEveryKeyOfALinksFaultToTheNodes) {
@@ -20,4 +20,4 @@ TEST(FaultEntry, CarriesEveryKeyOfALinksFaultToTheNodes) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::shared_tables_test

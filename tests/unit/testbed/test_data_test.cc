@@ -7,7 +7,7 @@
 
 #include "core/base/random.h"
 
-namespace weft::testbed {
+namespace weft::testbed::test_data_test {
 namespace {
 
 std::vector<float> sum_of(const Tensors& tensors, const std::vector<int>& ranks, size_t length) {
@@ -52,4 +52,4 @@ TEST(Bytes, ShowOneFlippedBitOrAShift) {
 }
 
 }  // namespace
-}  // namespace weft::testbed
+}  // namespace weft::testbed::test_data_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::watermark_test {
 namespace {
 
 constexpr Duration kPacket = 50us;
@@ -26,4 +26,4 @@ TEST(Watermark, NeverWaitsForLonePackets) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::watermark_test

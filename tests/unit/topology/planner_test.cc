@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace weft {
+namespace weft::planner_test {
 namespace {
 
 TEST(Planner, LoadsALeafsUplinksEvenlyHoweverFewPathsAreInUse) {
@@ -72,4 +72,4 @@ TEST(Planner, GivesEachPlaneItsOwnPaths) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::planner_test

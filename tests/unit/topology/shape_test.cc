@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::shape_test {
 namespace {
 
 constexpr Shape kShape{.leaves = 3, .spines = 2, .hosts_per_leaf = 5};
@@ -72,4 +72,4 @@ TEST(NodeId, ReadsTheNamesThatItWrites) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::shape_test

@@ -6,7 +6,7 @@
 #include "core/transport/round_trip_meter.h"
 #include "example_fabric.h"
 
-namespace weft {
+namespace weft::delay_meter_test {
 namespace {
 
 // A receiver whose clock is far off and drifts, and which is 3 to 4 us late with every packet.
@@ -90,4 +90,4 @@ TEST(RoundTrip, IsMeasuredWhateverWasConfigured) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::delay_meter_test

@@ -4,7 +4,7 @@
 
 #include "core/wire/messages.h"
 
-namespace weft {
+namespace weft::early_opens_test {
 namespace {
 
 Packet open_from(int host) {
@@ -44,4 +44,4 @@ TEST(EarlyOpens, AStreamMayComeEarlyTwice) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::early_opens_test

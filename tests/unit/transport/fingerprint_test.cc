@@ -2,7 +2,7 @@
 
 #include "core/transport/sender.h"
 
-namespace weft {
+namespace weft::fingerprint_test {
 namespace {
 
 constexpr int kSlot = 256;
@@ -29,4 +29,4 @@ TEST(Fingerprint, IsTheSameHoweverAStretchIsCut) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::fingerprint_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::outcomes_test {
 namespace {
 
 TEST(Outcomes, ForgetsNoGroupWhileItIsKept) {
@@ -147,4 +147,4 @@ TEST(Outcomes, ATenantsShareBoundsItsIncarnationsToo) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::outcomes_test

@@ -7,7 +7,7 @@
 
 #include "example_fabric.h"
 
-namespace weft {
+namespace weft::pacer_test {
 namespace {
 
 // A host that always has data, on a fabric that delivers no more than a part of its link's rate.
@@ -115,4 +115,4 @@ TEST_F(PacerTest, DoesNotHandOnePathsLoadToTheOthersAtOnce) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::pacer_test

@@ -4,7 +4,7 @@
 
 #include <climits>
 
-namespace weft {
+namespace weft::port_queue_test {
 namespace {
 
 TEST(PortQueue, KeepsTheWaitShortOnAPortThatTakesHalfOfWhatComes) {
@@ -32,4 +32,4 @@ TEST(PortQueue, ReportsEveryPacketThatItSheds) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::port_queue_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::round_trip_meter_test {
 namespace {
 
 TEST(RoundTripMeter, ComesBackDownWithinOneLeaf) {
@@ -19,4 +19,4 @@ TEST(RoundTripMeter, ComesBackDownWithinOneLeaf) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::round_trip_meter_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace weft {
+namespace weft::scoreboard_test {
 namespace {
 
 using testing::ElementsAre;
@@ -126,4 +126,4 @@ TEST(Scoreboard, ALostRunIsOneLoss) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::scoreboard_test

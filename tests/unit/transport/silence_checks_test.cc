@@ -7,7 +7,7 @@
 #include "core/steering/steering.h"
 #include "core/topology/planner.h"
 
-namespace weft {
+namespace weft::silence_checks_test {
 namespace {
 
 // Host 0 has missed one scout to host 1, on the path by spine 0.
@@ -93,4 +93,4 @@ TEST_F(MissingScout, IsNotHeldAgainstItsPathIfTheWholePlaneToThatPeerIsSilent) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::silence_checks_test

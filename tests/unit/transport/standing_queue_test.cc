@@ -6,7 +6,7 @@
 
 #include "example_fabric.h"
 
-namespace weft {
+namespace weft::standing_queue_test {
 namespace {
 
 // When a sender that starts at `start` pauses, if a queue of 20 us stands from `onset` on.
@@ -38,4 +38,4 @@ TEST(StandingQueue, SendersThatBeganAtDifferentTimesPauseTogetherAndWithinThePro
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::standing_queue_test

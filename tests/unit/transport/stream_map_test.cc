@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace weft {
+namespace weft::stream_map_test {
 namespace {
 
 constexpr int kSlot = 100;
@@ -42,4 +42,4 @@ TEST(StreamMap, OpensASlotOnlyWhenBothGatesHavePassedItsLastByte) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::stream_map_test

@@ -8,7 +8,7 @@
 
 #include "core/base/random.h"
 
-namespace weft {
+namespace weft::success_log_test {
 namespace {
 
 using testing::ElementsAre;
@@ -125,4 +125,4 @@ TEST(SuccessLog, AHostThatHasMovedDoesNotAnswerForItsNewNumbersLastOwner) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::success_log_test

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-namespace weft {
+namespace weft::turns_test {
 namespace {
 
 // The parameter is the number of groups that the operations belong to.
@@ -40,4 +40,4 @@ TEST_P(TurnsOfACrowd, CostLittleWhileAllDeclineAndThenReachEveryone) {
 INSTANTIATE_TEST_SUITE_P(InOneGroupOrInMany, TurnsOfACrowd, testing::Values(1, 4000));
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::turns_test

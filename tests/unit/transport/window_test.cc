@@ -7,7 +7,7 @@
 
 #include "example_fabric.h"
 
-namespace weft {
+namespace weft::window_test {
 namespace {
 
 const Settings kSettings = example_fabric();
@@ -108,4 +108,4 @@ TEST(Window, LowersItsFloorWhenTheRoundTripShrinks) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::window_test

@@ -4,7 +4,7 @@
 
 #include "core/wire/arrival.h"
 
-namespace weft {
+namespace weft::burst_test {
 namespace {
 
 using testing::ElementsAre;
@@ -81,4 +81,4 @@ TEST(Arrivals, ABatchEndsAtTheFirstPacketThatIsUnlike) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::burst_test

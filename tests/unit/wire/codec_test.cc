@@ -9,7 +9,7 @@
 #include "core/wire/control_codec.h"
 #include "core/wire/ip_header.h"
 
-namespace weft {
+namespace weft::codec_test {
 namespace {
 
 using Bytes = std::vector<std::byte>;
@@ -461,4 +461,4 @@ TEST(FabricKeyTest, ReadsWhatItWritesAndNothingElse) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::codec_test

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-namespace weft {
+namespace weft::forwarding_test {
 namespace {
 
 Packet packet_of(PacketKind kind) {
@@ -55,4 +55,4 @@ TEST(Forwarded, IsRefusedIfCutShortOrNestedOrUndated) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::forwarding_test

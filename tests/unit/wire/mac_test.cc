@@ -5,7 +5,7 @@
 #include <random>
 #include <vector>
 
-namespace weft {
+namespace weft::mac_test {
 namespace {
 
 using GmacTest = testing::TestWithParam<Gmac::Method>;
@@ -43,4 +43,4 @@ INSTANTIATE_TEST_SUITE_P(Methods, GmacTest, testing::ValuesIn(Gmac::methods()),
                          [](const auto& each) { return std::to_string(each.index); });
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::mac_test

@@ -6,7 +6,7 @@
 #include "core/base/lap.h"
 #include "core/wire/health_messages.h"
 
-namespace weft {
+namespace weft::messages_test {
 namespace {
 
 TEST(Timestamp, GivesTheDifferenceOfTwoDelaysWhateverTheClocksRead) {
@@ -200,4 +200,4 @@ TEST(Messages, FitAnOrdinaryNetworkAtTheirLargest) {
 }
 
 }  // namespace
-}  // namespace weft
+}  // namespace weft::messages_test

@@ -18,12 +18,12 @@ namespace weft {
 namespace {
 
 // A stretch of this host's block, where its result goes, and the gate that opens as it does.
-struct Target {
+struct ScatterTarget {
   Extent extent;
   Place to;
   Gate gate;
 };
-using Targets = std::vector<Target>;
+using Targets = std::vector<ScatterTarget>;
 
 struct Ownership {
   const Team& team;
@@ -43,7 +43,7 @@ Targets reduce_in_rounds(const Planning& planning, const Ownership& ownership) {
 
   Inlet local = planning.builder.local_work();
   Targets targets = ownership.own;
-  for (Target& target : targets) target.gate = flow.deliver(local, target.extent, target.to);
+  for (ScatterTarget& target : targets) target.gate = flow.deliver(local, target.extent, target.to);
   return targets;
 }
 
@@ -66,7 +66,7 @@ Targets collect_own_block(const Planning& planning, const Ownership& ownership) 
   Targets pieces;
   uint64_t own_bytes = 0;
   std::vector<uint64_t> bytes_in_lane(builder.lanes());
-  for (const Target& target : ownership.own) {
+  for (const ScatterTarget& target : ownership.own) {
     own_bytes += round_up(target.extent.length, builder.slot_bytes());
     for (uint64_t at = 0; at < target.extent.length; at += pieces.back().extent.length) {
       const uint64_t origin = target.extent.offset + at;

@@ -21,9 +21,9 @@ struct Traffic {
   uint64_t digest = 0;
 };
 
-class Transfers {
+class UnevenTransfers {
  public:
-  explicit Transfers(const Planning& planning)
+  explicit UnevenTransfers(const Planning& planning)
       : collective_(planning.collective),
         roster_(planning.roster),
         builder_(planning.builder),
@@ -129,7 +129,7 @@ class Transfers {
 
 void plan_by_pair_counts(const Planning& planning) {
   const Team team = Team::in_rank_order(planning.roster, planning.self);
-  Transfers transfers(planning);
+  UnevenTransfers transfers(planning);
   for (int shift = 1; shift < team.size(); ++shift) {
     transfers.send_to(team.member(team.own_position() + shift));
     transfers.receive_from(team.member(team.own_position() - shift));
