@@ -9,7 +9,7 @@ include(cmake/messages.cmake)
 
 # The architecture, from the bottom up. A layer may use only those named before it.
 # The protocol, which does no I/O:
-set(core base topology wire settings health steering transport collective membership files control node)
+set(core base topology wire settings account health steering transport collective membership files control node)
 # What makes programs and a library of it:
 set(product io config cabling srv6 check client_protocol daemon controller client)
 # What stands in for a datacenter, or measures one. Nothing above knows of it:

@@ -1,1 +1,1 @@
-weft_layer(transport weft_steering)
+weft_layer(transport weft_steering weft_account)

@@ -1,0 +1,58 @@
+#include "core/account/call_account.h"
+
+#include <algorithm>
+
+namespace weft {
+
+std::string_view name_of(Activity activity) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"sending", "other_calls", "other_jobs", "control", "host", "inputs", "window", "grant",
+       "pacer", "peer", "nothing_left", "computing", "core", "stolen", "disk"});
+  static_assert(kNames.size() == kActivities);
+  return kNames[static_cast<size_t>(activity)];
+}
+
+std::string_view name_of(PacketKind kind) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"data", "open", "ack", "abort", "message", "probe", "loss_report", "notice", "warning",
+       "progress_query", "progress_report", "scout", "reference", "path_check", "challenge",
+       "response", "membership", "forwarded_control", "forwarded_data"});
+  static_assert(kNames.size() == kPacketKinds);
+  return kNames[static_cast<size_t>(kind)];
+}
+
+PacketCounts& PacketCounts::operator+=(const PacketCounts& other) {
+  for (size_t kind = 0; kind < size(); ++kind) {
+    (*this)[kind].packets += other[kind].packets;
+    (*this)[kind].bytes += other[kind].bytes;
+  }
+  return *this;
+}
+
+PacketCounts& PacketCounts::operator-=(const PacketCounts& other) {
+  for (size_t kind = 0; kind < size(); ++kind) {
+    (*this)[kind].packets -= other[kind].packets;
+    (*this)[kind].bytes -= other[kind].bytes;
+  }
+  return *this;
+}
+
+PacketCount PacketCounts::total() const {
+  PacketCount all;
+  for (const auto& [packets, bytes] : *this) all = {all.packets + packets, all.bytes + bytes};
+  return all;
+}
+
+Times CallAccount::times_until(Duration end) const {
+  Times times{};
+  Duration start{};
+  for (const Times& each : intervals) {
+    const Duration length = std::min(interval, took - start);
+    if (start >= end || length <= 0s) break;
+    times.add(each, static_cast<float>(ratio(std::min(length, end - start), length)));
+    start += interval;
+  }
+  return times;
+}
+
+}  // namespace weft
