@@ -1,4 +1,5 @@
 find_package(Protobuf REQUIRED)
+add_custom_target(messages)  # All of them, which is what the linter needs.
 
 # Makes this folder's messages.proto the library weft_LAYER_messages. Generated code is kept in a
 # target of its own, out of reach of our warnings and linters.
@@ -14,6 +15,7 @@ function(weft_messages layer)
     COMMAND protobuf::protoc --cpp_out=${generated} -I${root} ${folder}/messages.proto
     DEPENDS messages.proto)
   add_library(weft_${layer}_messages STATIC ${generated}/${folder}/messages.pb.cc)
+  add_dependencies(messages weft_${layer}_messages)
   target_include_directories(weft_${layer}_messages SYSTEM PUBLIC ${generated})
   target_link_libraries(weft_${layer}_messages PUBLIC protobuf::libprotobuf-lite)
 endfunction()
