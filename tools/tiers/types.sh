@@ -6,6 +6,7 @@ sources '*.py' ':!tests' | xargs mypy tests/planted/plant.py
 
 # As one translation unit, and with the options with which users compile it.
 backend() { PYTHONPATH=python python -c "from weft.torch_backend.extension import *; print($1, sep='\n')"; }
+mkdir -p build
 backend 'translation_unit()' >build/torch_backend.cc
 backend '*compiler_options()' | xargs --delimiter='\n' \
-  clang-tidy --quiet --config-file=.clang-tidy --header-filter=torch_backend/csrc/ build/torch_backend.cc --
+  tools/tidy.py build/torch_backend.cc --header-filter=torch_backend/csrc/ --
