@@ -2,7 +2,7 @@
 # What ./dev and its tiers share. The working directory is the root of the checkout.
 
 CACHE=${XDG_CACHE_HOME:-$HOME/.cache}/weft
-CORES=$(env --unset=OMP_NUM_THREADS --unset=OMP_THREAD_LIMIT nproc)
+CORES=${WEFT_CORES:-$(env --unset=OMP_NUM_THREADS --unset=OMP_THREAD_LIMIT nproc)}
 
 # CORES decides how much runs at once. How much a tier does goes by the whole machine, so that
 # confining it to a few cores makes it slower, but no weaker.
@@ -98,12 +98,36 @@ build_jobs() {
   echo $((jobs < 1 ? 1 : jobs > CORES ? CORES : jobs))
 }
 
+configure() {
+  local stamp=$1/arguments
+  # Ninja configures again by itself when a file has changed.
+  [[ -e $1/build.ninja && -e $stamp && $(<"$stamp") == "$PWD ${*:2}" ]] && return
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING "${@:2}" >/dev/null && echo "$PWD ${*:2}" >"$stamp"
+}
+
 # Builds TARGET in FOLDER. The other arguments go to CMake.
 build_in() {
   local folder=$1 target=$2
   need build
-  locked "$folder/lock" cmake -S . -B "$folder" -G Ninja --log-level=WARNING "${@:3}" >/dev/null
+  locked "$folder/lock" configure "$folder" "${@:3}"
   locked "$folder/lock" cmake --build "$folder" --parallel "$(build_jobs)" --target "$target" >&2
+}
+
+# Builds the simulators, and sets WEFT_SIMULATOR to what runs them through the cache of results.
+use_cached_simulations() {
+  need python
+  build_in build weft
+  WEFT_CACHE_LOG=build/cache-use/$(basename "${BASH_SOURCE[1]}" .sh)
+  mkdir -p build/cache-use
+  : >"$WEFT_CACHE_LOG"
+  export WEFT_SIMULATOR=$PWD/tools/cached_weft.py WEFT_CACHE_LOG=$PWD/$WEFT_CACHE_LOG
+  trap end_cached_simulations EXIT
+}
+
+end_cached_simulations() {
+  python3 tools/result_cache.py
+  say "Simulations: $(cut --delimiter=' ' --fields=1 "$WEFT_CACHE_LOG" | sort | uniq --count | xargs)"
+  ! grep '^DIFFERED' "$WEFT_CACHE_LOG" || fail "one program and one input gave two results."
 }
 
 # Calls the function MAKE, unless the files that match PATTERN were made from the present sources.

@@ -46,7 +46,8 @@ class Cluster:
         self.library_path = program.with_name("libweft.so")
         self.library = c_api.Library(self.library_path)
         self.fabric = Fabric(program, directory / "fabric")
-        self.cores = len(os.sched_getaffinity(0))
+        # The fabric's size, rate and tick go by the whole machine, so that confining the audit makes it no weaker.
+        self.cores = int(os.environ.get("WEFT_MACHINE_CORES") or os.cpu_count())
         self.leaves = self.rng.choice([3, 4]) if self.cores >= 8 else 3
         self.spines = self.rng.choice([3, 4])
         self.hosts_per_leaf = 3

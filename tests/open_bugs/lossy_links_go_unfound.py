@@ -2,13 +2,14 @@
 operator, and one of 1% or more is failed. Two admitted misses, simulated at 400 Gb/s on five seeds each, beside their controls.
 Exit 1 if any link is neither named nor failed (first case), or not failed (the second), by the end of the run, about 15 ms later."""
 import json, subprocess, sys, tempfile
+from scenario import WEFT
 def found(faults, seed, keys):
     with tempfile.TemporaryDirectory() as tmp:
         open(tmp + "/s.toml", "w").write(f'''seed = {seed}
 fabric = {{leaves = 4, spines = 4, hosts_per_leaf = 4, link_rate = "400Gbps"}}
 job = [{{kind = "alltoall", size = "64MiB", steps = 10}}]
 fault = [{", ".join(faults)}]''')
-        if subprocess.run([sys.argv[1] + "/build/weft", "sim", tmp + "/s.toml", "--threads", "1", "--json", tmp + "/r.json"], capture_output=True).returncode not in (0, 1): sys.exit(2)
+        if subprocess.run([WEFT, "sim", tmp + "/s.toml", "--threads", "1", "--json", tmp + "/r.json"], capture_output=True).returncode not in (0, 1): sys.exit(2)
         result = json.load(open(tmp + "/r.json")); return any("spine2" in name for key in keys for name in result[key])
 def loss(link, share): return f'{{kind = "loss", link = "{link}", share = {share}, at = "500us"}}'
 def repeats(share): return [f'{{kind = "duplicate", link = "host{h}>leaf1", share = {share}}}' for h in range(4, 8)]

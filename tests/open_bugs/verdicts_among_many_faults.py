@@ -5,11 +5,11 @@ See journal/bugs/t18-verdicts-among-many-faults.md."""
 import subprocess
 import sys
 
-from scenario import CHECKOUT, require
+from scenario import WEFT, require
 
 
 def is_kept(seed, *options):
-    done = subprocess.run([CHECKOUT / "build/weft", "soak", "--survivor", "--first", str(seed), "--seeds", "1", *options],
+    done = subprocess.run([WEFT, "soak", "--threads", "1", "--survivor", "--first", str(seed), "--seeds", "1", *options],
                           capture_output=True, text=True)
     require(done.returncode in (0, 3), done.stderr)
     if done.returncode:

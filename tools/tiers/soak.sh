@@ -1,18 +1,25 @@
 # shellcheck shell=bash
 # Checks every promise on random fabrics, jobs and faults. Give a count: ./dev soak 100000
-build_in build weft
+use_cached_simulations
 seeds=${1:-$(is_large_machine && echo 64000 || echo $((2000 * MACHINE_CORES)))}
 
-# Runs one part in so many of those seeds, with the given options. `./dev open-bugs` runs those that are known to fail.
+batches=()
+
+# Asks for one part in so many of those seeds, with the given options. `./dev open-bugs` runs those that are known to fail.
+# Seeds go in small batches, which keep every core busy to the end, and are cached one by one.
 soak() {
-  local known
-  known=$(awk -F '|' -v options="${*:2}" '/^[0-9]/ && $2 == options { print "--except=" $1 }' tests/open_bugs/failing_seeds.txt)
-  say "weft soak ${*:2}"
-  # shellcheck disable=SC2086
-  build/weft soak "${@:2}" --seeds "$((seeds / $1))" $known || status=1
+  local known first last=$((seeds / $1)) size=100
+  known=$(awk -F '|' -v options="${*:2}" '/^[0-9]/ && $2 == options { print $1 }' tests/open_bugs/failing_seeds.txt)
+  (($1 > 8)) || size=500
+  for ((first = 1; first <= last; first += size)); do
+    local count=$((first + size > last ? last + 1 - first : size)) seed except=()
+    for seed in $known; do
+      ((seed < first || seed >= first + count)) || except+=("--except=$seed")
+    done
+    batches+=("--first $first --seeds $count${2:+ ${*:2}}${except[*]:+ ${except[*]}}")
+  done
 }
 
-status=0
 soak 1
 soak 8 --lanes 3
 soak 20 --disputes
@@ -29,8 +36,19 @@ soak 40 --planes
 soak 100 --clients
 soak 100 --clients --combined
 soak 100 --elastic
-build/weft soak --elastic --first 7101202 --seeds 1 # Proposers take turns beside late ranks.
+batches+=('--first 7101202 --seeds 1 --elastic') # Proposers take turns beside late ranks.
 soak 200 --survivor
 soak 20 --combined
 soak 200 --lossy
-exit "$status"
+
+run_batch() {
+  local output
+  output=$("$WEFT_SIMULATOR" soak --threads 1 "$@" 2>&1) && return
+  printf 'weft soak %s\n%s\n' "$*" "$(grep --invert-match --extended-regexp '^ *[0-9]+ ( |of|tasks)' <<<"$output")"
+  return 1
+}
+export -f run_batch
+
+# The dearest are named last, and start first.
+printf '%s\n' "${batches[@]}" | tac | xargs --max-lines=1 --max-procs="$CORES" bash -c 'run_batch "$@"' run_batch
+echo "Every promise was kept in all ${#batches[@]} batches, from $seeds plain seeds on."

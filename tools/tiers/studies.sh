@@ -1,3 +1,4 @@
 # shellcheck shell=bash
 # Runs every study of docs/findings.md at a tiny size, and makes its tables and pictures.
-./dev findings --quick
+use_cached_simulations
+./dev findings --quick --weft "$WEFT_SIMULATOR"
