@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/membership/service.h"
+#include "core/transport/transport.h"
 
 namespace weft::membership {
 namespace {

@@ -6,6 +6,7 @@
 #include "core/collective/opening.h"
 #include "core/membership/credentials.h"
 #include "core/membership/succession.h"
+#include "core/transport/transport.h"
 
 namespace weft::membership {
 namespace {

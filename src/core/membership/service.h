@@ -8,7 +8,12 @@
 #include <vector>
 
 #include "core/membership/group_vote.h"
-#include "core/transport/transport.h"
+#include "core/settings/timing.h"
+#include "core/transport/request.h"
+
+namespace weft {
+class Transport;
+}  // namespace weft
 
 namespace weft::membership {
 

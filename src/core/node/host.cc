@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/control/load_relay.h"
+#include "core/transport/transport.h"
 
 namespace weft {
 namespace {
@@ -25,11 +26,14 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
       observer_(observer),
       freshness_(timing_, calendar, mix(seed, 9), now),
       planes_(settings_.shape, self, make_steering(mix(seed, 1), calendar)),
-      transport_(settings_, lane_timing_, self, mix(seed, 2), planes_, observer),
-      lanes_(settings_, self, mix(seed, 7), transport_, steering_, freshness_, observer),
-      files_(settings_, self, mix(seed, 4), transport_, disk, now),
+      transport_(std::make_unique<Transport>(settings_, lane_timing_, self, mix(seed, 2), planes_,
+                                             observer)),
+      lanes_(settings_, self, mix(seed, 7), *transport_, steering_, freshness_, observer),
+      files_(settings_, self, mix(seed, 4), *transport_, disk, now),
       control_(settings_, self, mix(seed, 3), disk, now),
       log_(settings_) {}
+
+Host::~Host() = default;
 
 std::deque<Steering>& Host::make_steering(uint64_t seed, Calendar calendar) {
   for (int plane = 0; plane < settings_.shape.planes; ++plane, seed = mix(seed)) {
@@ -102,7 +106,7 @@ void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
       for (const auto& [time, packet] : arrivals) membership_.receive(packet, now);
       return;
     default:
-      return transport_.receive(port, arrivals, now);
+      return transport_->receive(port, arrivals, now);
   }
 }
 
@@ -165,9 +169,10 @@ std::optional<ControlMessage> Host::take_control() {
 
 void Host::prefetch(Prefetcher& prefetcher, size_t most_streams) const {
   fetch_ahead(this, sizeof(Host));
+  fetch_ahead(transport_.get(), sizeof(Transport));
   for (const Steering& plane : steering_) fetch_ahead(&plane, sizeof(Steering));
   for (int plane = 0; plane < planes_.size(); ++plane) planes_.paths(plane).prefetch();
-  transport_.prefetch(prefetcher, most_streams);
+  transport_->prefetch(prefetcher, most_streams);
 }
 
 Instant Host::deadline() const {
@@ -188,12 +193,12 @@ void Host::expire(Instant now) {
     plane.expire(now);
     has_news |= plane.take_news_of_host_cables();
   }
-  if (has_news) transport_.note_news_of_host_cables(now);
+  if (has_news) transport_->note_news_of_host_cables(now);
   if (dead_links_) {
     if (has_news) dead_links_->note_change(now);
     if (now >= dead_links_->deadline()) dead_links_->expire(link_states(), now);
   }
-  transport_.start_waiting_operations(now);
+  transport_->start_waiting_operations(now);
   lanes_.expire(now);
   if (now >= files_.deadline()) files_.advance(now);
   membership_.expire(now);
@@ -203,19 +208,19 @@ void Host::submit(Request request, Instant now) {
   last_event_ = now;
   for (const Stream& stream : request.schedule.outgoing) control_.suggest_peer(stream.peer);
   log_.begin(request, self_, now);
-  transport_.submit(std::move(request), now);
+  transport_->submit(std::move(request), now);
 }
 
 bool Host::withdraw(const OperationId& id, const Error& why, Instant now) {
-  if (!transport_.withdraw(id)) return false;
+  if (!transport_->withdraw(id)) return false;
   log_.end({id, why}, now);
   return true;
 }
 
 std::optional<Completion> Host::take_completion() {
-  std::optional<Completion> completion = transport_.take_completion();
+  std::optional<Completion> completion = transport_->take_completion();
   while (completion && files_.claim(*completion, last_event_)) {
-    completion = transport_.take_completion();
+    completion = transport_->take_completion();
   }
   if (completion) explain_refusal(completion->status);
   if (completion && !completion->superseded_by) log_.end(*completion, last_event_);
@@ -240,12 +245,12 @@ void Host::explain_refusal(Status& outcome) const {
 
 void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error, Instant now,
                  UserId user) {
-  transport_.abort(group, hosts, error, now, user);
+  transport_->abort(group, hosts, error, now, user);
 }
 
 void Host::restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
                              Sequence last_sequence, UserId user) {
-  transport_.restore_successes(group, incarnation, first_sequence, last_sequence, user);
+  transport_->restore_successes(group, incarnation, first_sequence, last_sequence, user);
 }
 
 std::vector<PathReport> Host::paths_to(LeafId leaf) const {
@@ -303,7 +308,7 @@ void Host::install(std::vector<PathSet> by_plane, Instant now) {
   for (size_t plane = 0; plane < by_plane.size(); ++plane) {
     steering_[plane].install(std::move(by_plane[plane]), now);
   }
-  transport_.start_waiting_operations(now);
+  transport_->start_waiting_operations(now);
 }
 
 }  // namespace weft

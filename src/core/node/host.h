@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "core/base/record_table.h"
 #include "core/control/durable_control_client.h"
 #include "core/control/operation_log.h"
 #include "core/control/rank_directory.h"
@@ -23,12 +25,20 @@
 #include "core/steering/steering.h"
 #include "core/topology/path_set.h"
 #include "core/topology/plane_view.h"
-#include "core/transport/transport.h"
+#include "core/transport/early_opens.h"
+#include "core/transport/live_hosts.h"
+#include "core/transport/outcomes.h"
+#include "core/transport/rank_service.h"
+#include "core/wire/arrival.h"
+#include "core/wire/burst.h"
 #include "core/wire/control_message.h"
 #include "core/wire/discards.h"
+#include "core/wire/messages.h"
 #include "core/wire/packet.h"
 
 namespace weft {
+
+class Transport;
 
 // A host daemon, as a passive state machine.
 //
@@ -39,6 +49,7 @@ class Host : private Reporter {
   // `seed` must differ between the incarnations of one host: its incarnation is drawn from it.
   Host(const Settings& settings, HostId self, uint64_t seed, Observer& observer, Disk& disk,
        Instant now, Calendar calendar = {});
+  ~Host() override;
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
@@ -72,7 +83,7 @@ class Host : private Reporter {
   // For a driver that gives lanes threads of their own. See LaneSet.
   SideLane& lend_lane(int number, LaneLock& lock) { return lanes_.lend(number, lock, traffic_); }
   void hear_from_lane(int number, const LaneNews& news, Instant now);
-  LanePass begin_pass() const { return transport_.begin_pass(); }
+  LanePass begin_pass() const;
 
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);
@@ -95,31 +106,18 @@ class Host : private Reporter {
 
   // Applications. Every request leads to exactly one completion.
   void submit(Request request, Instant now);
-  void on_failure(std::function<void(GroupId)> listener) {
-    transport_.on_failure(std::move(listener));
-  }
-  void send_echo(Instant now) { transport_.send_echo(now); }
-  const LiveHosts& liveness() const { return transport_.liveness(); }
-  void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now) {
-    transport_.watch_for_calls(in_queue, calls, now);
-  }
-  void look_at_queue_by(const OperationId& id, Instant at) { transport_.look_at_queue_by(id, at); }
-  void answer_again_after_departure(GroupId group) {
-    transport_.answer_again_after_departure(group);
-  }
+  void on_failure(std::function<void(GroupId)> listener);
+  void send_echo(Instant now);
+  const LiveHosts& liveness() const;
+  void watch_for_calls(const OperationId& in_queue, const QueueDeadline& calls, Instant now);
+  void look_at_queue_by(const OperationId& id, Instant at);
+  void answer_again_after_departure(GroupId group);
   // Here or where it waits. Nothing if it is not under way.
-  std::optional<Instant> last_progress_of(const OperationId& id) const {
-    Operation* const operation = transport_.find(id);
-    return operation != nullptr ? std::optional(operation->progress().anywhere()) : std::nullopt;
-  }
-  Error with_first_cause(GroupId group, Error timeout) const {
-    return transport_.with_first_cause(group, std::move(timeout));
-  }
+  std::optional<Instant> last_progress_of(const OperationId& id) const;
+  Error with_first_cause(GroupId group, Error timeout) const;
   std::optional<Completion> take_completion();
   bool withdraw(const OperationId& id, const Error& why, Instant now);  // See Transport.
-  void storage_advanced(const OperationId& id, Instant now) {
-    transport_.storage_advanced(id, now);
-  }
+  void storage_advanced(const OperationId& id, Instant now);
 
   // Durable transfers, which have completions of their own.
   FileService& files() { return files_; }
@@ -132,9 +130,7 @@ class Host : private Reporter {
              UserId user = kOperator);
 
   // For repeating a failure until every host has heard of it. See Transport.
-  void remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now, UserId user) {
-    transport_.remind_of_failure(group, error, peer, now, user);
-  }
+  void remind_of_failure(GroupId group, const Error& error, HostId peer, Instant now, UserId user);
 
   // Tells a restarted daemon that these operations of a group had succeeded here, so that it can
   // answer a peer who missed the last acknowledgement.
@@ -142,7 +138,7 @@ class Host : private Reporter {
                          Sequence last_sequence, UserId user = kOperator);
 
   // The same for ranks that have exited: reads the last daemon's log, and goes on with it.
-  void keep_successes_in(RecordTable& table) { transport_.keep_successes_in(table); }
+  void keep_successes_in(RecordTable& table);
 
   // See DeadLinkLog.
   void keep_dead_links_in(RecordTable& table, Instant now);
@@ -150,21 +146,19 @@ class Host : private Reporter {
   std::vector<LinkState> links_dead_before_restart() const;
 
   // For a group that has ranks here, which must not be forgotten however many others there are.
-  void keep_outcomes(GroupId group, bool is_kept) { transport_.keep_outcomes(group, is_kept); }
-  const Outcomes& outcomes() const { return transport_.outcomes(); }
+  void keep_outcomes(GroupId group, bool is_kept);
+  const Outcomes& outcomes() const;
 
   // Ranks that have gone, and the question whether one has. See Transport.
-  void set_rank_service(RankService* ranks) { transport_.set_rank_service(ranks); }
+  void set_rank_service(RankService* ranks);
   void ask_whether_departed(const OperationId& id, HostId peer, Instant now,
-                            UserId user = kOperator) {
-    transport_.ask_whether_departed(id, peer, now, user);
-  }
+                            UserId user = kOperator);
 
   // The operations that other hosts wait for this one to submit.
-  EarlyOpens& early_opens() { return transport_.early_opens(); }
+  EarlyOpens& early_opens();
 
   // Whether it has a path set and has caught up on the state of links. Requests wait until then.
-  bool is_ready() const { return transport_.is_ready(); }
+  bool is_ready() const;
 
   // An error while the fabric speaks a version of the protocol that this host does not.
   const Status& admissibility() const { return control_.admissibility(); }
@@ -179,9 +173,7 @@ class Host : private Reporter {
   const PathSet& path_set(int plane = 0) const { return steering_[plane].paths().path_set(); }
 
   // For Roster::round_trip(), when a group forms.
-  Duration round_trip_for_new_group() const {
-    return settings_.round_trip_to_plan_by(transport_.shortest_round_trip());
-  }
+  Duration round_trip_for_new_group() const;
 
   // How many hosts its path set names.
   int members() const { return members_; }
@@ -196,7 +188,7 @@ class Host : private Reporter {
   uint64_t stale_packets() const { return freshness_.stale_packets(); }
 
   TransportCounters counters() const;
-  std::vector<OperationReport> operations(Instant now) const { return transport_.operations(now); }
+  std::vector<OperationReport> operations(Instant now) const;
   std::vector<PathReport> paths_to(LeafId leaf) const;
   std::vector<LinkState> link_states() const;  // Of all planes.
   std::vector<PlaneView> plane_views() const;  // They last until the next path set.
@@ -217,10 +209,12 @@ class Host : private Reporter {
   Freshness freshness_;
   std::deque<Steering> steering_;  // By plane.
   Planes planes_;
-  Transport transport_;  // Of the first lane, which also has all files and small operations.
+  // Of the first lane, which also has all files and small operations. It is held by pointer so that
+  // a change to it does not rebuild all that uses a host.
+  std::unique_ptr<Transport> transport_;
   LaneSet lanes_;
   FileService files_;
-  membership::Service membership_{settings_, timing_, self_, transport_};
+  membership::Service membership_{settings_, timing_, self_, *transport_};
   DurableControlClient control_;
   int members_ = 0;
   std::optional<DeadLinkLog> dead_links_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/transport/transport.h"
+
 namespace weft {
 
 LaneSet::LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport& first,

@@ -7,6 +7,7 @@
 #include "core/control/messages.pb.h"
 #include "core/control/scoped_reports.h"
 #include "core/node/host.h"
+#include "core/transport/transport.h"
 
 namespace weft {
 namespace {
@@ -187,7 +188,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) {
   report_failed_sends(files_.failures(), now, telemetry);
   traffic_.report(telemetry);
 
-  for (OperationReport& operation : transport_.operations(now, kMostOperationsReported)) {
+  for (OperationReport& operation : transport_->operations(now, kMostOperationsReported)) {
     pb::Telemetry::Unfinished& out = add_unfinished(operation, telemetry);
     std::erase(operation.waiting_for, self_);
     operation.waiting_for.resize(std::min(operation.waiting_for.size(), kMostAwaitedHosts));

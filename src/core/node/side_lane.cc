@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/transport/transport.h"
+
 namespace weft {
 
 SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t seed,
@@ -14,7 +16,10 @@ SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t s
       timing_(Timing::for_lane(settings, link_timing_)),
       random_(mix(seed, 1)),
       planes_(make_planes(steering)),
-      transport_(settings, timing_, self, mix(seed, 2), steering_, *this) {}
+      transport_(std::make_unique<Transport>(settings, timing_, self, mix(seed, 2), steering_,
+                                             static_cast<Observer&>(*this))) {}
+
+SideLane::~SideLane() = default;
 
 std::deque<SideLane::Plane> SideLane::make_planes(const std::deque<Steering>& steering) {
   std::deque<Plane> planes;
@@ -34,7 +39,7 @@ void SideLane::receive(Port port, std::span<const Arrival> arrivals, Instant now
   while (!arrivals.empty()) {
     const Packet& packet = arrivals.front().packet;
     if (is_for_transport(packet)) {
-      transport_.receive(port, take_batch(arrivals, is_for_transport), advance_to(now));
+      transport_->receive(port, take_batch(arrivals, is_for_transport), advance_to(now));
     } else {
       if (is_ours(packet)) news_.dated_packets.push_back({port, packet.with_own_payload()});
       arrivals = arrivals.subspan(1);
@@ -43,23 +48,43 @@ void SideLane::receive(Port port, std::span<const Arrival> arrivals, Instant now
 }
 
 bool SideLane::transmit(Port port, Instant now, Instant start, Burst& burst) {
-  if (advance_to(now) > lease_ || !transport_.transmit(port, now_, start, burst)) return false;
+  if (advance_to(now) > lease_ || !transport_->transmit(port, now_, start, burst)) return false;
   burst.first().lane = static_cast<uint8_t>(number_);
   if (traffic_ != nullptr) traffic_->count(burst);
   if (Freshness::is_dated(burst.first().kind)) freshness_.stamp(burst.first(), now_);
   return true;
 }
 
+Instant SideLane::paced_until() const {
+  return now_ > lease_ ? kNever : transport_->paced_until();
+}
+
+void SideLane::set_driver_state(const DriverState& driver, Instant now) {
+  transport_->set_driver_state(driver, now);
+}
+
+Instant SideLane::deadline() const {
+  return transport_->deadline();
+}
+
+void SideLane::expire(Instant now) {
+  transport_->expire(advance_to(now));
+}
+
+bool SideLane::has_news() {
+  return has_urgent_news() || news_.was_busy() || transport_->has_advances();
+}
+
 bool SideLane::has_urgent_news() {
-  while (auto completion = transport_.take_completion()) {
+  while (auto completion = transport_->take_completion()) {
     news_.completions.push_back(std::move(*completion));
   }
   return !news_.dated_packets.empty() || !news_.troubles.empty() || !news_.completions.empty();
 }
 
 LaneNews SideLane::take_news() {
-  news_.advances = transport_.take_advances();
-  news_.counters = transport_.counters();
+  news_.advances = transport_->take_advances();
+  news_.counters = transport_->counters();
   return std::exchange(news_, {});
 }
 

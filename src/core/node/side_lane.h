@@ -2,13 +2,18 @@
 
 #include <array>
 #include <deque>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "core/control/traffic.h"
 #include "core/node/freshness.h"
+#include "core/settings/driver_state.h"
+#include "core/steering/planes.h"
 #include "core/steering/steering.h"
-#include "core/transport/transport.h"
+#include "core/transport/side_lanes.h"
+#include "core/wire/arrival.h"
+#include "core/wire/burst.h"
 
 namespace weft {
 
@@ -52,26 +57,25 @@ class SideLane final : private Observer {
   // nothing.
   SideLane(const Settings& settings, HostId self, int number, uint64_t seed,
            const std::deque<Steering>& steering, const Freshness& freshness);
+  ~SideLane() override;
 
   int number() const { return number_; }
 
   void receive(Port port, std::span<const Arrival> arrivals, Instant now);
   bool transmit(Port port, Instant now, Instant start, Burst& burst);
-  Instant paced_until() const { return now_ > lease_ ? kNever : transport_.paced_until(); }
-  void set_driver_state(const DriverState& driver, Instant now) {
-    transport_.set_driver_state(driver, now);
-  }
-  Instant deadline() const { return transport_.deadline(); }
-  void expire(Instant now) { transport_.expire(advance_to(now)); }
+  Instant paced_until() const;
+  void set_driver_state(const DriverState& driver, Instant now);
+  Instant deadline() const;
+  void expire(Instant now);
 
   // Whether any of the news should reach the host at once. The rest is for timeouts, counters and
   // meters.
   bool has_urgent_news();
-  bool has_news() { return has_urgent_news() || news_.was_busy() || transport_.has_advances(); }
+  bool has_news();
   LaneNews take_news();
 
   // For the host.
-  Transport& transport() { return transport_; }
+  Transport& transport() { return *transport_; }
   void count_packets_in(TrafficMeter& traffic) { traffic_ = &traffic; }
   void set_own_cable_share(int plane, double share) { planes_[plane].cable_share = share; }
   void set_lease(Instant lease) { lease_ = lease; }  // Steering::lease().
@@ -149,7 +153,7 @@ class SideLane final : private Observer {
   LaneNews news_;
   std::deque<Plane> planes_;
   Planes steering_{settings_.shape, self_, planes_};
-  Transport transport_;
+  std::unique_ptr<Transport> transport_;
   TrafficMeter* traffic_ = nullptr;  // Null while its packets pass through the host.
   double own_cable_share_ = 1;
   Instant lease_ = kNever;
