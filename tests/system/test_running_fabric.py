@@ -198,3 +198,19 @@ def test_a_disk_is_emptied_whole_while_a_consumer_removes_its_files(fabric: Fabr
         each.unlink(missing_ok=True)
     wait_for(lambda: fabric.pid("host0") not in (None, before), "a new daemon")
     assert not any(each.exists() for each in files)
+
+
+def test_an_old_disk_is_kept_while_a_consumer_removes_its_files(fabric: Fabric) -> None:
+    received, copies = (fabric.directory / "host0" / disk / "received" for disk in ("state", "old-state"))
+    received.mkdir(exist_ok=True)
+    for number in range(2_000):
+        (received / str(number)).touch()
+    names, before, deadline = os.listdir(received), fabric.pid("host0"), time.monotonic() + PATIENCE
+    fault = fabric.start("fault", "kill", "host0", "--disk", "old", "--after", "200ms", "--for", "20ms")
+    while not (copies / names[0]).exists():
+        assert time.monotonic() < deadline
+    for name in names[::-10]:
+        (received / name).unlink(missing_ok=True)
+    assert fault.wait(PATIENCE) == 0
+    wait_for(lambda: fabric.pid("host0") not in (None, before), "a new daemon")
+    assert set(os.listdir(received)) >= set(names) - set(names[::-10])

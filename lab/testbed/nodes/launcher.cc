@@ -32,6 +32,20 @@ Error disk_error(const fs::path& path, const std::error_code& error) {
   return system_error("cannot prepare " + path.string(), ErrorCode::kStorage, error.value());
 }
 
+// The node is paused, but a consumer may remove its files meanwhile.
+void copy_what_stays(const fs::path& from, const fs::path& to, std::error_code& error) {
+  if (!fs::is_directory(from, error)) {
+    fs::copy(from, to, error);
+  } else if (fs::create_directory(to, from, error); !error) {
+    for (fs::directory_iterator each(from, error), end; !error && each != end;) {
+      copy_what_stays(each->path(), to / each->path().filename(), error);
+      if (!error) each.increment(error);
+    }
+  }
+  std::error_code ignored;
+  if (error && !fs::exists(from, ignored)) error.clear();
+}
+
 // The kernel lets go of it however we die, and tells `weft down` who holds it.
 Result<Descriptor> take_lock(const Cluster& cluster, int machine) {
   if (const Status prepared = prepare_state_root(cluster); !prepared) return prepared.error();
@@ -301,7 +315,7 @@ Status Launcher::keep_disk(NodeId node) {
   std::error_code error;
   fs::remove_all(old, error);
   fs::create_directories(cluster_.state_directory(node), error);
-  fs::copy(cluster_.state_directory(node), old, fs::copy_options::recursive, error);
+  copy_what_stays(cluster_.state_directory(node), old, error);
   if (error) return disk_error(old, error);
   return {};
 }
