@@ -5,7 +5,7 @@ namespace weft {
 std::span<const std::string_view> fault_kind_names() {
   static constexpr std::string_view kNames[] = {
       "down",    "flap",       "blackhole", "loss",  "corrupt", "duplicate", "reorder",
-      "degrade", "background", "kill",      "pause", "absent",  "stale"};
+      "degrade", "background", "kill",      "pause", "absent",  "stale",     "starve"};
   return kNames;
 }
 
@@ -19,7 +19,7 @@ std::vector<Link> Fault::directions(const Shape& shape) const {
 
 std::string Fault::where() const {
   if (is_on_node()) return node.name();
-  if (links.empty()) return "";
+  if (links.empty()) return starved_as_written;
   return links[0].from.name() + (links.size() == 1 ? ">" : "-") + links[0].to.name();
 }
 

@@ -28,6 +28,8 @@ enum class FaultKind : uint8_t {
   kAbsent,
   // On the management network.
   kStale,
+  // On the processors of a list of nodes.
+  kStarve,
 };
 
 // In the order of FaultKind.
@@ -39,6 +41,9 @@ enum class DiskFate : uint8_t { kKept, kEmpty, kOld };
 
 inline constexpr Duration kForever = Duration::max();
 
+// Nodes that lose their processors at the same moments.
+using StarvedMachine = std::vector<NodeId>;
+
 // Something that goes wrong. Its times are on the scenario's clock.
 struct Fault {
   FaultKind kind = FaultKind::kDown;
@@ -46,7 +51,8 @@ struct Fault {
   NodeId node;              // For a fault on a node.
   Duration at{};
   Duration until = kForever;
-  // The fraction of packets affected; or of the rate, which kDegrade leaves and kBackground takes.
+  // The fraction of packets affected; or of the rate, which kDegrade leaves and kBackground takes;
+  // or of the processor time, which kStarve leaves.
   double share = 0;
   Duration period{};  // kFlap: down for this long, then up for this long.
   Duration delay{};   // kReorder, kStale.
@@ -56,11 +62,14 @@ struct Fault {
   bool data_only = false;    // kBlackhole: the priority class gets through.
   bool by_size = false;      // kLoss, kCorrupt: `share` is a full packet's chance.
   Duration burst{};          // kLoss: if not zero, drops everything for this long at a time.
+  Duration freeze{};         // kStarve: the longest.
+  std::vector<StarvedMachine> starved;
+  std::string starved_as_written;
 
   bool operator==(const Fault&) const = default;
 
   bool is_on_link() const { return kind <= FaultKind::kBackground; }
-  bool is_on_node() const { return !is_on_link() && kind != FaultKind::kStale; }
+  bool is_on_node() const { return !is_on_link() && kind < FaultKind::kStale; }
   bool is_active(Duration time) const { return at <= time && time < until; }
 
   // Loses or corrupts enough to count as a failure.
@@ -83,7 +92,7 @@ struct Fault {
   // Its links, or both directions of every cable of its switch or plane.
   std::vector<Link> directions(const Shape& shape) const;
 
-  // Its link or node as a scenario names it. Empty for kStale.
+  // Its link or nodes as a scenario names it. Empty for kStale.
   std::string where() const;
 };
 

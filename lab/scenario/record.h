@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -11,6 +12,7 @@
 #include "core/base/result.h"
 #include "core/base/time.h"
 #include "core/topology/link_state.h"
+#include "core/wire/packet.h"
 
 // What the simulator or the testbed measured during a run. All times are on the scenario's clock.
 namespace weft {
@@ -81,6 +83,11 @@ struct Record {
   uint64_t retransmitted_packets = 0;
   uint64_t dropped_packets = 0;
   uint64_t resent_acked_bytes = 0;
+
+  // Simulated only. All that hosts sent from their start, by PacketKind, and the most times that
+  // one host gave up a call's plan for another.
+  std::array<uint64_t, kPacketKinds> packets_sent{};
+  uint64_t replans = 0;
 
   double wall_seconds = 0;
   double cpu_seconds = 0;

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/units.h"
+#include "core/account/call_account.h"
 #include "lab/scenario/blame.h"
 #include "lab/scenario/ideal.h"
 
@@ -119,6 +120,7 @@ Json describe_fault(const Fault& fault, const FaultRecord& record,
   Json described = {{"kind", name_of(fault.kind)}};
   if (fault.is_on_link()) described["link"] = fault.where();
   if (fault.is_on_node()) described["node"] = fault.where();
+  if (fault.kind == FaultKind::kStarve) described["nodes"] = fault.where();
   described["at_s"] = to_seconds(fault.at);
   described["packets_hit"] = record.packets_hit;
   described["data_packets_hit"] = record.data_packets_hit;
@@ -176,6 +178,12 @@ ScenarioResult make_result(const Scenario& scenario, const Record& record) {
   result["retransmitted_packets"] = record.retransmitted_packets;
   result["dropped_packets"] = record.dropped_packets;
   result["resent_acked_bytes"] = record.resent_acked_bytes;
+  if (record.mode == "sim") {
+    for (int kind = 0; kind < kPacketKinds; ++kind) {
+      result["packets_sent"][name_of(static_cast<PacketKind>(kind))] = record.packets_sent[kind];
+    }
+    result["replans"] = record.replans;
+  }
   result["wall_s"] = record.wall_seconds;
   result["cpu_s"] = record.cpu_seconds;
   result["peak_rss_bytes"] = record.peak_rss_bytes;

@@ -10,6 +10,7 @@
 #include "config/units.h"
 #include "core/settings/driver_state.h"
 #include "core/topology/names.h"
+#include "lab/scenario/starvation.h"
 
 namespace weft {
 namespace {
@@ -54,6 +55,8 @@ void read_fabric(TableReader& table, Scenario& scenario) {
   table.integer("run_length", driver.run_length, 1, driver.burst_length);
   table.parsed("receive_cost", driver.receive_cost, parse_duration);
   table.integer("receive_ring", driver.receive_ring, 64, 1 << 16);
+  table.parsed("send_cost", driver.send_cost, parse_duration);
+  table.parsed("switch_cost", delays.switch_cost, parse_duration);
 }
 
 void read_groups(TableReader& table, Job& job) {
@@ -191,6 +194,21 @@ void read_node_fault(TableReader& table, const Shape& shape, Fault& fault) {
   }
 }
 
+void read_starvation(TableReader& table, const Shape& shape, Fault& fault) {
+  table.require("nodes", "\"rack0\"");
+  table.parsed("nodes", fault.starved, [&](auto& text) {
+    fault.starved_as_written = text;
+    return parse_starved(text, shape);
+  });
+  table.require("share", "0.2");
+  table.number("share", fault.share, 0.001, 0.999);
+  table.require("freeze", "\"200ms\"");
+  table.parsed("freeze", fault.freeze, parse_duration);
+  if (fault.freeze < 1us || fault.freeze > 1h) {
+    table.fail("freeze", "write a time from \"1us\" to \"3600s\"");
+  }
+}
+
 Fault read_fault(TableReader& table, const Shape& shape) {
   Fault fault;
   table.require("kind", "\"down\"");
@@ -204,6 +222,7 @@ Fault read_fault(TableReader& table, const Shape& shape) {
   }
   if (fault.is_on_link()) read_link_fault(table, shape, fault);
   if (fault.is_on_node()) read_node_fault(table, shape, fault);
+  if (fault.kind == FaultKind::kStarve) read_starvation(table, shape, fault);
   if (fault.kind == FaultKind::kReorder || fault.kind == FaultKind::kStale) {
     table.require("delay", "\"50ms\"");
     table.parsed("delay", fault.delay, parse_duration);
@@ -274,6 +293,7 @@ namespace {
 std::string option_for(std::string_view key) {
   if (key == "kind") return "the kind";
   if (key == "link" || key == "node") return fmt::format("a {}", key);
+  if (key == "nodes") return "the nodes";
   if (key == "at") return "--after";
   if (key == "until") return "--for";
   if (key == "by_size") return "--by-size";

@@ -48,12 +48,19 @@ struct Job {
   int hosts_per_group() const { return static_cast<int>(hosts.size()) / groups; }
 };
 
+// A packet's cost to a processor, as a part of a full one's.
+inline constexpr double kCostOfAHeader = 0.25;
+inline double share_of_full_cost(int payload_bytes, int slot_bytes) {
+  return kCostOfAHeader + (1 - kCostOfAHeader) * payload_bytes / slot_bytes;
+}
+
 // How a simulated host's processor and adapter treat packets. By default one at a time, at no cost.
 struct SimulatedDriver {
   int burst_length = 1;  // See DriverState.
   int run_length = 1;
   Duration receive_cost{};  // Of a full packet.
   int receive_ring = 2048;  // How many can wait meanwhile.
+  Duration send_cost{};     // Of a full packet, on the same processor.
 
   bool is_slow(const Settings& settings) const { return receive_cost > settings.packet_time(); }
 };
@@ -73,6 +80,7 @@ struct SimulatedDelays {
   Duration switch_jitter{};
 
   SimulatedDriver driver;
+  Duration switch_cost{};  // Of a full packet. If it is not 0, switches are software.
 
   Duration link_delay_max() const { return link_delay + link_delay_spread; }
 };

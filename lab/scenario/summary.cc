@@ -86,7 +86,8 @@ std::string summarize_faults(const Json& faults) {
   std::string lines = "\n" + fmt::format(kRow, "fault", "on", "at", "packets hit", "detected after",
                                          "avoided after");
   for (const Json& fault : faults) {
-    lines += fmt::format(kRow, text(fault["kind"]), fault.value("link", fault.value("node", "")),
+    lines += fmt::format(kRow, text(fault["kind"]),
+                         fault.value("link", fault.value("node", fault.value("nodes", ""))),
                          time_or_dash(fault["at_s"]), text(fault["packets_hit"]),
                          delay(fault["at_s"], fault["detected_s"]),
                          delay(fault["detected_s"], fault["last_packet_s"]));

@@ -13,13 +13,14 @@
 namespace weft::sim {
 
 // Packets that an adapter has stamped, and that wait for a processor which takes them in batches.
+// The same processor pays for what the host sends.
 class ReceiveRing {
  public:
   ReceiveRing(const SimulatedDriver& driver, int slot_bytes)
       : driver_(driver), slot_bytes_(slot_bytes) {}
 
   // Otherwise packets are handled as they arrive.
-  bool is_used() const { return driver_.receive_cost > 0s; }
+  bool is_used() const { return driver_.receive_cost > 0s || driver_.send_cost > 0s; }
 
   void push(Arrival&& arrival, Instant now) {
     if (waiting_ == 0) free_at_ = std::max(free_at_, now);
@@ -41,25 +42,42 @@ class ReceiveRing {
     for (Port port = 0; port < kMostPorts; ++port) {
       for (; !rings_[port].empty() && batch_.size() < kLongestBatch; --waiting_) {
         batch_.push_back(rings_[port].pop());
-        packets += kHeader + (1 - kHeader) * batch_.back().packet.length / slot_bytes_;
+        packets += share_of_full_cost(batch_.back().packet.length, slot_bytes_);
       }
       if (batch_.empty()) continue;
       packets += kPoll;
       receive(port, std::span<const weft::Arrival>(batch_));
       batch_.clear();
     }
-    spend(packets, now);
+    spend(scaled(driver_.receive_cost, packets), now);
+    polls_owed_ = std::max(polls_owed_ - 1, 0);
   }
 
-  // The same processor makes probes and other control packets. Were those free, a host could send
-  // itself more than any real one can.
-  void note_control_sent(Port port, Instant now) {
-    spend(kHeader, now);
+  // Probes and other control packets are never free, or a host could send itself more than any real
+  // one can.
+  void note_sent(Port port, const Packet& packet, Instant now) {
+    Duration cost = scaled(driver_.send_cost, share_of_full_cost(packet.length, slot_bytes_));
+    if (packet.kind != PacketKind::kData) {
+      cost = std::max(cost, scaled(driver_.receive_cost, kCostOfAHeader));
+    } else if (cost == 0s) {
+      return;
+    }
+    spend(cost, now);
     ++sent_;
     next_turn_ = port + 1;
   }
   int next_turn() const { return next_turn_; }  // Ports take turns at the processor.
   Instant next_send() const { return sent_ < kSentInPoll ? Instant::min() : free_at_; }
+
+  // After a long freeze it reads what has come before it heeds any timer, as LinkDriver does.
+  void withhold(Instant now, Duration length) {
+    free_at_ = std::max(free_at_, now) + length;
+    if (length > kStall) polls_owed_ = kPollsAfterAStall;
+  }
+  bool is_catching_up() {
+    if (waiting_ == 0) polls_owed_ = 0;
+    return polls_owed_ > 0;
+  }
 
   bool take_overflow() { return std::exchange(has_overflowed_, false); }
   void clear() {
@@ -72,13 +90,15 @@ class ReceiveRing {
   static constexpr size_t kSentInPoll =
       kLongestBatch / 2;  // As LinkDriver reads twice what it sends.
 
-  // Costs, as parts of a full packet's. That of a poll makes batches grow with the load.
-  static constexpr double kPoll = 2;
-  static constexpr double kHeader = 0.25;
+  static constexpr Duration kStall = 4ms;
+  static constexpr int kPollsAfterAStall = 64;
 
-  void spend(double packets, Instant now) {
+  // A poll's cost, in full packets. It makes batches grow with the load.
+  static constexpr double kPoll = 2;
+
+  void spend(Duration cost, Instant now) {
     if (free_at_ <= now) sent_ = 0;
-    free_at_ = std::max(free_at_, now) + scaled(driver_.receive_cost, packets);
+    free_at_ = std::max(free_at_, now) + cost;
   }
 
   const SimulatedDriver& driver_;
@@ -89,6 +109,7 @@ class ReceiveRing {
   std::vector<weft::Arrival> batch_;
   Instant free_at_;
   int next_turn_ = 0;
+  int polls_owed_ = 0;
   bool has_overflowed_ = false;
 };
 

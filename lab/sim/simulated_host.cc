@@ -60,7 +60,7 @@ void SimulatedHost::prefetch_for(size_t arrivals) {
 }
 
 void SimulatedHost::handle(Arrival& arrival) {
-  if (is_running()) {
+  if (takes_packets(ring_.is_used())) {
     receive(arrival);
   } else {
     hold(arrival);
@@ -89,10 +89,9 @@ void SimulatedHost::offer(Port port) {
   const Instant now = own_now();
   may_have_packet_[port] = host_->transmit(port, now, now, burst);
   if (may_have_packet_[port]) {
-    if (ring_.is_used() && burst.first().kind != PacketKind::kData) {
-      ring_.note_control_sent(port, now_);
-    }
+    packets_sent_[static_cast<size_t>(burst.first().kind)] += burst.size();
     burst.give_each_packet([&](Packet&& packet) {
+      if (ring_.is_used()) ring_.note_sent(port, packet, now_);
       send(port, std::move(packet), std::max(now_, links_.port(port).free_at()));
     });
   }
@@ -100,6 +99,11 @@ void SimulatedHost::offer(Port port) {
 
 void SimulatedHost::work() {
   if (ring_.next_poll() <= now_) poll_ring();
+  if (ring_.is_catching_up()) {
+    may_have_packet_.reset();
+    deadline_ = ring_.next_poll();
+    return;
+  }
   while (next_light_change() <= now_) {
     const auto change = links_.take_light_change(now_ - context_.delays.down_notice);
     if (!change || change->lit) continue;
@@ -117,6 +121,7 @@ void SimulatedHost::work() {
       if (resends_) {
         resends_->forget(self_.index(), completion->id.group, folded(completion->id.sequence));
       }
+      ++replans_;
       applications_.replan(completion->id, *completion->superseded_by, *host_, now_);
       may_have_packet_.set();
     } else {
@@ -243,6 +248,8 @@ void SimulatedHost::add_counters(Record& record) const {
     record.retransmitted_packets += counters.retransmitted_packets;
     record.dropped_packets += counters.dropped_packets;
   }
+  for (int kind = 0; kind < kPacketKinds; ++kind) record.packets_sent[kind] += packets_sent_[kind];
+  record.replans = std::max(record.replans, replans_);
   if (resends_) record.resent_acked_bytes += resends_->resent_bytes();
 }
 

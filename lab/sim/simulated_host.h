@@ -36,6 +36,7 @@ class SimulatedHost final : public SimulatedNode {
   void leave_completions_to_others(Action on_death) { tell_others_of_death_ = std::move(on_death); }
 
   void remember_disk() override { old_disk_ = disk_.snapshot(); }
+  const std::array<uint64_t, kPacketKinds>& packets_sent() const { return packets_sent_; }
   void add_counters(Record& record) const override;
 
   void packet_admitted(const Packet& packet) override;
@@ -56,6 +57,7 @@ class SimulatedHost final : public SimulatedNode {
   void receive(Arrival& arrival) override;
   void will_stop_running() override;
   void runs_again() override;
+  void withhold_processor(Duration length) override { ring_.withhold(now_, length); }
 
   void prefetch_for(size_t arrivals);
   void handle(Arrival& arrival);
@@ -85,6 +87,8 @@ class SimulatedHost final : public SimulatedNode {
   Instant away_since_{};
   std::optional<ResendMeter> resends_;
   TransportCounters earlier_counters_;
+  std::array<uint64_t, kPacketKinds> packets_sent_{};
+  uint64_t replans_ = 0;
 };
 
 }  // namespace weft::sim

@@ -1,6 +1,7 @@
 #include "lab/sim/simulated_node.h"
 
 #include "lab/network/transit.h"
+#include "lab/scenario/starvation.h"
 
 namespace weft::sim {
 namespace {
@@ -82,7 +83,34 @@ void SimulatedNode::inject(std::span<const Fault> faults, Instant origin) {
       at(origin + fault.at, [] {});  // Wakes it for loss of light, or for background traffic.
     }
     if (fault.strikes(self_, context_.settings.shape)) await(InjectedFault::of(0, fault, origin));
+    await_starvation(fault, origin);
   }
+}
+
+void SimulatedNode::await_starvation(const Fault& fault, Instant origin) {
+  for (const StarvedMachine& machine : fault.starved) {
+    if (std::ranges::count(machine, self_) == 0) continue;
+    const auto starvation = std::make_shared<const InjectedFault>(
+        InjectedFault::of(0, starvation_of(fault, machine), origin));
+    at(starvation->at, [this, starvation] { starve(starvation); });
+  }
+}
+
+// Begins the next spell.
+void SimulatedNode::starve(const std::shared_ptr<const InjectedFault>& starvation) {
+  if (now_ >= starvation->until) return;
+  const Spell spell = spell_at(starvation->fault, context_.seed, now_ - starvation->at);
+  const Instant end = std::min(starvation->at + spell.end, starvation->until);
+  if (spell.is_frozen) {
+    stop(freezes_);
+    // Freezes may overlap, and no time can be withheld twice.
+    const Instant from = std::max(now_, std::exchange(frozen_until_, std::max(frozen_until_, end)));
+    if (from < end) withhold_processor(end - from);
+  }
+  at(end, [this, starvation, spell] {
+    if (spell.is_frozen) resume(freezes_);
+    starve(starvation);
+  });
 }
 
 void SimulatedNode::await(const InjectedFault& injected) {
@@ -90,8 +118,8 @@ void SimulatedNode::await(const InjectedFault& injected) {
   const Instant from = injected.at;
   const Instant until = injected.until;
   if (fault.kind == FaultKind::kPause) {
-    at(from, [this] { pause(); });
-    if (until != kNever) at(until, [this] { resume(); });
+    at(from, [this] { stop(pauses_); });
+    if (until != kNever) at(until, [this] { resume(pauses_); });
     return;
   }
   at(from, [this, fault] { kill(fault); });
@@ -124,13 +152,13 @@ void SimulatedNode::kill(const Fault& fault) {
   held_control_.clear();
 }
 
-void SimulatedNode::pause() {
+void SimulatedNode::stop(int& reasons) {
   if (is_running()) will_stop_running();
-  ++pauses_;
+  ++reasons;
 }
 
-void SimulatedNode::resume() {
-  --pauses_;
+void SimulatedNode::resume(int& reasons) {
+  --reasons;
   if (!is_running()) return;
   runs_again();
   held_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "core/settings/observer.h"
@@ -13,8 +14,8 @@
 
 namespace weft::sim {
 
-// What surrounds a state machine in simulated time: a process that can be killed and paused, its
-// links, and a queue of timed actions.
+// What surrounds a state machine in simulated time: a process that can be killed, paused and
+// starved, its links, and a queue of timed actions.
 class SimulatedNode : public Observer {
  public:
   using Action = std::function<void()>;
@@ -28,7 +29,7 @@ class SimulatedNode : public Observer {
   const NodeClock& clock() const { return clock_; }
   Instant own_now() const { return clock_.read(now_); }
 
-  bool is_running() const { return alive_ && pauses_ == 0; }
+  bool is_running() const { return alive_ && pauses_ == 0 && freezes_ == 0; }
 
   // Between windows, or from one of this node's own actions.
   void at(Instant time, Action action);
@@ -70,6 +71,7 @@ class SimulatedNode : public Observer {
   virtual void receive(Arrival& /*arrival*/) {}
   virtual void will_stop_running() {}
   virtual void runs_again() {}
+  virtual void withhold_processor(Duration /*length*/) {}
 
   virtual void replace_disk(DiskFate /*fate*/) {}
 
@@ -78,6 +80,11 @@ class SimulatedNode : public Observer {
 
   // Decodes a packet that ends its journey here. Returns false if the codec rejects it.
   bool accept(Packet& packet) { return codec_ ? decode(packet) : would_be_accepted(packet, self_); }
+
+  // A queue ahead of the processor goes on filling while the node is starved.
+  bool takes_packets(bool has_queue) const {
+    return alive_ && pauses_ == 0 && (freezes_ == 0 || has_queue);
+  }
 
   // For a packet that finds the node paused or dead.
   void hold(Arrival& arrival);
@@ -136,9 +143,11 @@ class SimulatedNode : public Observer {
 
   void run(const Window& window);
   void await(const InjectedFault& injected);
+  void await_starvation(const Fault& fault, Instant origin);
   void kill(const Fault& fault);
-  void pause();
-  void resume();
+  void starve(const std::shared_ptr<const InjectedFault>& starvation);
+  void stop(int& reasons);
+  void resume(int& reasons);
   void send_on_slow_path(Port port, Packet&& packet, const Passage& passage, Instant start);
   bool decode(Packet& packet);
   void start_buffer(Wire& wire);
@@ -158,6 +167,8 @@ class SimulatedNode : public Observer {
   bool may_use_fast_path_;  // Nobody watches its packets, and they need no encoding.
   bool alive_ = false;
   int pauses_ = 0;
+  int freezes_ = 0;
+  Instant frozen_until_;
   std::vector<Wire> wires_;
   Inbox inbox_;
 

@@ -4,7 +4,9 @@ namespace weft::sim {
 
 SimulatedSwitch::SimulatedSwitch(const Context& context, NodeId self, NodeGroup& group)
     : SimulatedNode(context, self, group),
-      next_start_(context.settings.shape.ports(self), kNever) {}
+      next_start_(context.settings.shape.ports(self), kNever),
+      processor_(context.delays, context.settings.slot_bytes(),
+                 context.settings.shape.ports(self)) {}
 
 Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   find_next_timer();
@@ -13,7 +15,7 @@ Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
     if (links_.background().next_arrival() <= time) admit_background(time);
     if (next_timer_ <= time) run_timers(time);
     now_ = time;
-    if (is_running()) {
+    if (takes_packets(processor_.is_used())) {
       receive(*arrival);
     } else {
       hold(*arrival);
@@ -60,16 +62,22 @@ void SimulatedSwitch::admit_background(Instant until) {
 }
 
 void SimulatedSwitch::receive(Arrival& arrival) {
-  const Port egress = switch_->egress_of(arrival.packet);
+  if (!processor_.is_used()) return forward(std::move(arrival.packet));
+  processor_.push(std::move(arrival), now_);
+  if (is_running()) next_timer_ = std::min(next_timer_, processor_.next_turn());
+}
+
+void SimulatedSwitch::forward(Packet&& packet) {
+  const Port egress = switch_->egress_of(packet);
   if (egress != kNoPort) {
     if (next_start_[egress] <= now_) drain(egress, now_);
-    links_.offer(egress, arrival.packet, now_);
+    links_.offer(egress, packet, now_);
     if (context_.watcher != nullptr) {
       const Link link = context_.settings.shape.link_from(self_, egress);
-      context_.watcher->packet_offered(link, arrival.packet, now_);
+      context_.watcher->packet_offered(link, packet, now_);
     }
   }
-  switch_->receive(std::move(arrival.packet), now_);
+  switch_->receive(std::move(packet), now_);
   note_woken_ports();
 }
 
@@ -80,6 +88,7 @@ void SimulatedSwitch::receive_control(const ControlMessage& message) {
 void SimulatedSwitch::find_next_timer() {
   next_timer_ = next_action();
   if (!is_running()) return;
+  next_timer_ = std::min(next_timer_, processor_.next_turn());
   send_control_from(*switch_);
   if (const Instant change = links_.next_light_change(); change != kNever) {
     next_timer_ = std::min(next_timer_, change + context_.delays.down_notice);
@@ -92,6 +101,8 @@ void SimulatedSwitch::run_timers(Instant until) {
     if (is_running()) drain_all(now_);
     if (next_action() <= now_) {
       run_next_action();
+    } else if (processor_.next_turn() <= now_) {
+      forward(processor_.pop(now_));
     } else {
       while (const auto change = links_.take_light_change(now_ - context_.delays.down_notice)) {
         switch_->set_light(change->link, change->lit);
@@ -139,6 +150,7 @@ void SimulatedSwitch::create_machine(uint64_t /*seed*/) {
 
 void SimulatedSwitch::destroy_machine(const Fault& /*fault*/) {
   switch_.reset();
+  processor_.clear();
   std::ranges::fill(next_start_, kNever);
 }
 

@@ -4,6 +4,7 @@
 
 #include "lab/network/switch.h"
 #include "lab/sim/simulated_node.h"
+#include "lab/sim/switch_processor.h"
 
 namespace weft::sim {
 
@@ -25,7 +26,9 @@ class SimulatedSwitch final : public SimulatedNode {
   void receive(Arrival& arrival) override;
   void will_stop_running() override { drain_all(now_); }
   void runs_again() override;
+  void withhold_processor(Duration length) override { processor_.withhold(now_, length); }
 
+  void forward(Packet&& packet);
   void prefetch_ports(Arrivals arrivals) const;
   void admit_background(Instant until);
   void run_timers(Instant until);
@@ -37,6 +40,7 @@ class SimulatedSwitch final : public SimulatedNode {
   Instant next_timer_ = kNever;
   std::vector<Instant> next_start_;  // By port: kNever for one with nothing to send.
   std::optional<Switch> switch_;
+  SwitchProcessor processor_;
 };
 
 }  // namespace weft::sim

@@ -15,6 +15,9 @@ using RealClock = std::chrono::steady_clock;
 
 constexpr size_t kMostFlawsKept = 16;
 
+// What `weft init` allows them on a machine with cores to spare.
+constexpr Duration kStallOfSoftwareSwitches = 100ms;
+
 bool is_absent(const Scenario& scenario, NodeId node) {
   return std::ranges::any_of(scenario.faults, [node](const Fault& fault) {
     return fault.kind == FaultKind::kAbsent && fault.node == node;
@@ -41,6 +44,9 @@ Settings settings_in_simulation(const Scenario& scenario) {
       (delays.assumed_link_delay > 0s ? delays.assumed_link_delay : delays.link_delay) +
       delays.host_delay / 4;
   settings.auto_measures = true;
+  if (delays.switch_cost > 0s) {
+    settings.stall_allowance = std::max(settings.stall_allowance, kStallOfSoftwareSwitches);
+  }
   settings.control_delay = std::max(delays.control_delay, delays.link_delay);
   return settings;
 }

@@ -105,6 +105,7 @@ std::unique_ptr<Checker> check_choice_of_planes(RunState& state);
 std::unique_ptr<Checker> check_blame(RunState& state);
 std::unique_ptr<Checker> check_detection(RunState& state);
 std::unique_ptr<Checker> check_healing(RunState& state);
+std::unique_ptr<Checker> check_calm(RunState& state);
 std::unique_ptr<Checker> check_epochs(RunState& state);
 std::unique_ptr<Checker> check_freshness(RunState& state);
 

@@ -231,6 +231,11 @@ std::string describe(const Plan& plan) {
         driver.burst_length, driver.run_length, driver.receive_ring,
         ratio(driver.receive_cost, settings.packet_time()));
   }
+  if (const SimulatedDelays& delays = plan.scenario.delays; delays.driver.send_cost > 0s) {
+    text += fmt::format("A full packet costs a host {:.1f} packet times, and a switch {:.2f}\n",
+                        ratio(delays.driver.send_cost, settings.packet_time()),
+                        ratio(delays.switch_cost, settings.packet_time()));
+  }
   if (plan.shape().planes > 1) {
     text += fmt::format("{} such planes, and {} lanes\n", plan.shape().planes, settings.lanes);
   }
@@ -246,9 +251,10 @@ std::string describe(const Plan& plan) {
   for (const SharedName& name : plan.shared_names) text += describe(name, plan.round_trip);
   text += "Faults:\n";
   for (const Fault& fault : plan.scenario.faults) {
-    text += fmt::format("  {} {} from {} to {}, share {:g}, period, delay or burst {}\n",
-                        kind_of(fault), fault.where(), trips(fault.at), trips(fault.until),
-                        fault.share, trips(fault.period + fault.delay + fault.burst));
+    text +=
+        fmt::format("  {} {} from {} to {}, share {:g}, period, delay, burst or freeze {}\n",
+                    kind_of(fault), fault.where(), trips(fault.at), trips(fault.until), fault.share,
+                    trips(fault.period + fault.delay + fault.burst + fault.freeze));
   }
   for (const ExtraFault& extra_fault : plan.extra_faults) {
     text += fmt::format("  {} at {} from {} to {}\n", kind_of(extra_fault), extra_fault.node.name(),

@@ -96,10 +96,17 @@ struct Plan {
   // may stay out of use while its reverse is faulty.
   bool asks_for_exact_verdicts = true;
 
+  // Nothing is broken, and processors run short. The recovery phase then begins with a rest.
+  bool is_only_overloaded = false;
+
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
   bool has_lacked(Link link, Duration time) const;  // Whether any recabling up to then does.
 };
+
+// The two parts of that rest. In the second, the fabric must be as quiet as an idle one.
+inline constexpr int kRoundTripsToSettle = 200;
+inline constexpr int kRoundTripsOfQuiet = 100;
 
 Plan draw_plan(uint64_t seed, int lanes = 1);
 
@@ -146,6 +153,9 @@ Plan draw_plan_with_bursts(uint64_t seed, int lanes = 1);
 
 // Hosts with several ports, and with any lanes and bursts, that lose ports, leaves and planes.
 Plan draw_plan_with_planes(uint64_t seed);
+
+// Hosts and software switches that pay for each packet, and are starved of processor time.
+Plan draw_starved_plan(uint64_t seed);
 
 // Where the families meet: disputed, inexact, staged, uneven or repeated calls, with bursts, with
 // planes, or with both.

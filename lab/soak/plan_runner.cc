@@ -36,6 +36,7 @@ class PlanRunner final : private sim::Watcher {
       if (make == check_detection && !plan.asks_for_exact_verdicts) continue;
       checkers_.push_back(make(state_));
     }
+    if (plan.is_only_overloaded) checkers_.push_back(check_calm(state_));
     watchers_.add(*this);
     watchers_.add(injector_);
     watchers_.add(state_.partitions);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/account/call_account.h"
+
 namespace weft::soak {
 namespace {
 
@@ -78,32 +80,13 @@ class Tracer final : public Checker {
   bool packet_sent(Link link, const Packet& packet, const Passage& passage, Instant now) override {
     const bool is_harmed = passage.copies == 0 || passage.flipped_bit;
     if (detail_ != Detail::kPackets || (link.from != packet.source && !is_harmed)) return true;
-    constexpr const char* kKinds[kPacketKinds] = {"data",
-                                                  "open",
-                                                  "ack",
-                                                  "abort",
-                                                  "message",
-                                                  "probe",
-                                                  "loss report",
-                                                  "notice",
-                                                  "warning",
-                                                  "progress query",
-                                                  "progress report",
-                                                  "scout",
-                                                  "reference",
-                                                  "path check",
-                                                  "challenge",
-                                                  "response",
-                                                  "membership",
-                                                  "forwarded control",
-                                                  "forwarded data"};
     std::string route;
     for (const NodeId node : packet.segments.nodes) {
       if (!node.is_none()) route += " " + node.name();
     }
     say(now, fmt::format("{} {} from {} via{}, stream_id {:x}, offset {}{}", link.name(),
-                         kKinds[static_cast<int>(packet.kind)], packet.source.name(), route,
-                         packet.stream_id, packet.offset, is_harmed ? ", HARMED" : ""));
+                         name_of(packet.kind), packet.source.name(), route, packet.stream_id,
+                         packet.offset, is_harmed ? ", HARMED" : ""));
     return true;
   }
 

@@ -2,6 +2,7 @@
 #include <toml++/toml.h>
 
 #include <map>
+#include <ranges>
 #include <sstream>
 
 #include "cli/command.h"
@@ -39,7 +40,8 @@ Result<std::string> describe_fault(const Options& options) {
   std::map<std::string, std::string> words = options.words;
   words["kind"] = options.action;
   words["at"] = format_duration(*after);
-  words[names_a_link(options.target) ? "link" : "node"] = options.target;
+  const char* const target_key = names_a_link(options.target) ? "link" : "node";
+  words[options.action == name_of(FaultKind::kStarve) ? "nodes" : target_key] = options.target;
   if (!options.length.empty()) {
     const Result<Duration> length = parse_duration(options.length);
     if (!length) return length.error();
@@ -65,8 +67,13 @@ Result<std::string> check_fault(const Options& options, const Cluster& cluster) 
   if (Status suits = check_fault_suits(*fault, plan.switches, plan.network.shaped); !suits) {
     return suits.error();
   }
-  if (fault->is_on_node() && !fault->node.is_switch() && !fault->node.is_plane() &&
-      !cluster.contains(fault->node)) {
+  const auto is_missing = [&](NodeId node) {
+    return !node.is_switch() && !node.is_plane() && !cluster.contains(node);
+  };
+  if (fault->is_on_node()
+          ? is_missing(fault->node)
+          : fault->kind == FaultKind::kStarve &&
+                std::ranges::all_of(fault->starved | std::views::join, is_missing)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("this fabric has no {}; name another node", fault->where())};
   }
@@ -178,13 +185,15 @@ Action declare(CLI::App& command) {
                      fmt::format("list, heal, or one of {}", fmt::join(fault_kind_names(), ", ")));
   command.add_option(
       "target", options->target,
-      "A link (leaf0-spine1, or 'leaf0>spine1' for one direction), a node or a plane. heal "
-      "also takes a fault's id, or no target to heal all");
+      "A link (leaf0-spine1, or 'leaf0>spine1' for one direction), a node or a plane. starve "
+      "takes a list, such as rack3,spine0,16-31. heal also takes a fault's id, or no target to "
+      "heal all");
   command.add_option("--after", options->after, "Begins this long from now");
   command.add_option("--for", options->length, "Heals by itself after this long");
   command.add_option("--share", options->share,
                      "The fraction of packets affected (loss, corrupt, duplicate, reorder), or of "
-                     "the link's rate that remains (degrade) or is taken (background)");
+                     "the link's rate that remains (degrade) or is taken (background), or of the "
+                     "processor time that remains (starve)");
   command.add_flag("--by-size", options->by_size,
                    "loss, corrupt: the share is a full packet's, and a smaller one's is less");
   command
@@ -194,6 +203,8 @@ Action declare(CLI::App& command) {
   command.add_option("--over", options->words["over"],
                      "blackhole: drops only larger packets, as a wrong MTU does");
   command.add_option("--period", options->words["period"], "flap: down, then up, for this long");
+  command.add_option("--freeze", options->words["freeze"],
+                     "starve: the longest that a node is frozen");
   command.add_option("--delay", options->words["delay"], "reorder, stale: the added delay");
   command.add_option("--disk", options->words["disk"],
                      "kill: comes back with an `empty` disk, or the `old` one that it has now");

@@ -48,6 +48,7 @@ struct SoakOptions {
   bool bursts = false;
   bool planes = false;
   bool combined = false;
+  bool starved = false;
 
   auto runner() const {
     if (elastic) return soak::run_elastic;
@@ -63,6 +64,7 @@ struct SoakOptions {
     if (slow_disks) return soak::draw_plan_with_slow_disks(seed);
     if (overlaps) return soak::draw_plan_with_overlapping_sends(seed);
     if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
+    if (starved) return soak::draw_starved_plan(seed);
     if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
     if (bursts) return soak::draw_plan_with_bursts(seed, lanes);
     if (planes) return soak::draw_plan_with_planes(seed);
@@ -205,6 +207,7 @@ Action declare(CLI::App& command) {
                    "The same, with jobs that go on without lost hosts and take them back");
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
+  command.add_flag("--starved", options->starved, "Draw nodes that run short of processor time");
   command.add_flag("--planes", options->planes, "Draw several planes, their faults, and lanes");
   command.add_flag("--combined", options->combined,
                    "Draw bursts and planes with the work of any other mode, or of --clients");

@@ -139,6 +139,17 @@ def test_a_sum_outlives_any_node(run, fault):
         assert first["seconds"] > 0.8, "the fault did not strike"
 
 
+@pytest.mark.parametrize("nodes", ["1,2", "rack1,controller"])
+def test_a_sum_outlives_starvation(run, nodes, pytestconfig):
+    if pytestconfig.getoption("--dpdk") and "rack" in nodes:
+        pytest.skip("switches in memory are no processes")
+    fault = {"kind": "starve", "nodes": nodes, "share": 0.01, "freeze": "500ms", "until": "2s"}
+    result = run([TRAIN], [fault])
+    assert outcomes(result) == ["ok"] * 4
+    assert result["faults"][0]["nodes"] == nodes
+    assert result["jobs"][0]["steps"][-1]["start_s"] > 1.5, "the fault did not strike"
+
+
 def test_a_dead_switch_is_blamed_as_a_whole(run):
     result = run([TRAIN | {"steps": 6}], [{"kind": "kill", "node": "spine1", "at": "100ms"}])
     assert "spine1" in result["blamed"]

@@ -20,7 +20,8 @@ FaultScheduler::FaultScheduler(EventLoop& loop, const Cluster& cluster, Launcher
     : cluster_(cluster),
       launcher_(launcher),
       handlers_(std::move(handlers)),
-      timer_(loop, [this] { advance(); }) {}
+      timer_(loop, [this] { advance(); }),
+      freezer_(loop, [this](NodeId node) { note(update_node(node, clock_now())); }) {}
 
 Status FaultScheduler::prepare(const Fault& fault) {
   const NodeId node = fault.node;
@@ -56,6 +57,7 @@ void FaultScheduler::set(int id, const Fault& fault, Instant at, Instant until) 
 void FaultScheduler::heal(int id) {
   if (entries_.erase(id) == 0) return;
   launcher_.heal(id);
+  freezer_.stop(id);
   advance();
 }
 
@@ -63,11 +65,12 @@ void FaultScheduler::heal_all() {
   while (!entries_.empty()) heal(entries_.begin()->first);
 }
 
+void FaultScheduler::note(const Status& status) const {
+  if (!status) handlers_.failed(status.error());
+}
+
 void FaultScheduler::advance() {
   const Instant now = clock_now();
-  const auto note = [this](const Status& status) {
-    if (!status) handlers_.failed(status.error());
-  };
   std::set<NodeId> concerned = held_down_;
   concerned.insert(paused_.begin(), paused_.end());
   Instant next = kNever;
@@ -79,6 +82,9 @@ void FaultScheduler::advance() {
       concerned.insert(node);
       if (begins) note(kill_node(node, entry.fault));
     }
+    if (begins)
+      freezer_.start(id, entry.fault, entry.at, std::bind_front(&FaultScheduler::is_here, this));
+    if (entry.until <= now) freezer_.stop(id);
   }
   std::erase_if(entries_, [now](const auto& entry) { return entry.second.until <= now; });
   for (NodeId node : concerned) note(update_node(node, now));
@@ -110,7 +116,7 @@ Status FaultScheduler::kill_node(NodeId node, const Fault& fault) {
 // Faults on one node may overlap, so its state follows from all of them.
 Status FaultScheduler::update_node(NodeId node, Instant now) {
   bool stays_down = false;
-  bool stays_paused = false;
+  bool stays_paused = freezer_.is_frozen(node);
   for (const auto& [id, entry] : entries_) {
     if (entry.at > now || std::ranges::count(nodes_of(entry.fault), node) == 0) continue;
     (entry.fault.kind == FaultKind::kPause ? stays_paused : stays_down) = true;

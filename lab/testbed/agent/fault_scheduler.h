@@ -5,11 +5,12 @@
 #include <set>
 
 #include "io/event_loop.h"
+#include "lab/testbed/agent/freezer.h"
 #include "lab/testbed/nodes/launcher.h"
 
 namespace weft::testbed {
 
-// Starts and ends faults on one machine. It kills, pauses and restarts processes itself. Faults on
+// Starts and ends faults on one machine. It kills, freezes and restarts processes itself. Faults on
 // links are handed to the nodes in advance, which apply them to each packet by its time.
 class FaultScheduler {
  public:
@@ -42,6 +43,7 @@ class FaultScheduler {
 
  private:
   void advance();
+  void note(const Status& status) const;
   std::vector<NodeId> nodes_of(const Fault& fault) const;
   Status kill_node(NodeId node, const Fault& fault);
   Status update_node(NodeId node, Instant now);
@@ -51,6 +53,7 @@ class FaultScheduler {
   Launcher& launcher_;
   Handlers handlers_;
   Timer timer_;
+  Freezer freezer_;
   std::map<int, Entry> entries_;
   std::set<NodeId> held_down_;
   std::set<NodeId> paused_;

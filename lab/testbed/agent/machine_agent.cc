@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "lab/scenario/link_load.h"
 #include "lab/testbed/nodes/planning.h"
@@ -42,6 +43,7 @@ Result<Fault> parse_fault_by_present_names(const std::string& text, const Cluste
   if (!fault || !present->is_planned()) return fault;
   std::vector<NodeId> nodes = {fault->node};
   for (const Link link : fault->links) nodes.insert(nodes.end(), {link.from, link.to});
+  std::ranges::copy(fault->starved | std::views::join, std::back_inserter(nodes));
   for (const NodeId node : nodes) {
     if (node.is_host() && cluster.topology().contains(node) && present->topology.contains(node) &&
         !present->topology.has_same_node(cluster.topology(), node)) {

@@ -3,6 +3,8 @@
 #include <bpf/bpf.h>
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "daemon/native/native_nic.h"
 #include "io/shell.h"
 #include "lab/testbed/kernel/filters.h"
@@ -38,6 +40,10 @@ Status check_fault_suits(const Fault& fault, SwitchKind switches, bool is_shaped
   if (switches == SwitchKind::kExternal &&
       (fault.is_on_link() || fault.node.is_switch() || fault.node.is_plane())) {
     return refuse("Weft has no control over external switches and their links");
+  }
+  if (switches != SwitchKind::kProcess &&
+      std::ranges::any_of(fault.starved | std::views::join, &NodeId::is_switch)) {
+    return refuse("only switches that are processes can be starved");
   }
   if (switches != SwitchKind::kKernel) return {};
   if (!is_for_kernel(fault)) {
