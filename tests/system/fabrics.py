@@ -85,9 +85,9 @@ class Fabric:
     def received(self, host, name):
         return self.directory / f"host{host}" / "state/received" / name
 
-    def pid(self, node):
+    def pid(self, node, launcher=None):
         """The process of a node such as "host1", or None while it has none."""
-        for children in Path(f"/proc/{self.launcher.pid}/task").glob("*/children"):
+        for children in Path(f"/proc/{(launcher or self.launcher).pid}/task").glob("*/children"):
             for child in children.read_text().split():
                 try:
                     if node in Path(f"/proc/{child}/cmdline").read_text().split("\0"):

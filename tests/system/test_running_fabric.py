@@ -6,6 +6,7 @@ import shutil
 import socket
 import time
 import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -137,6 +138,31 @@ def test_faults_are_injected_listed_and_healed(running):
     running.run("fault", "pause", "spine0", "--for", "100ms")
     wait_for(lambda: "no faults" in running.run("fault", "list").stdout, "the pause to end")
     all_reduce()
+
+
+def test_a_rack_is_starved_on_every_machine_until_it_is_healed(planned):
+    placed = ["leaf0 host0 host1 host2", "leaf1 spine0 spine1", "host3 controller"]
+    machines = tomllib.loads((planned.directory / "cluster.toml").read_text())["machine"]
+    place_nodes(planned.directory, zip((machine["address"] for machine in machines), placed))
+    launchers = start_all(planned)[::-1]
+    for launcher in launchers:
+        assert any("are up" in line for line in launcher.stderr)
+    pids = {node: planned.pid(node, launcher) for nodes, launcher in zip(placed, launchers) for node in nodes.split()}
+
+    def frozen() -> set[str]:
+        return {node for node, pid in pids.items() if "(stopped)" in Path(f"/proc/{pid}/status").read_text()}
+
+    assert "rack0-1" in planned.run("fault", "starve", "rack2", "--share", 0.5, "--freeze", "1s", status=2).stderr
+    planned.run("fault", "starve", "rack1", "--share", 0.5, "--freeze", "1s")
+    for _ in range(2):
+        wait_for(lambda: frozen() == {"leaf1", "host2", "host3"}, "the rack to freeze")
+        wait_for(lambda: not frozen(), "the rack to run")
+    planned.run("fault", "starve", "host2,spine0", "--share", 0.001, "--freeze", "3600s")
+    planned.run("fault", "heal", "rack1")
+    wait_for(lambda: frozen() == {"host2", "spine0"}, "the other fault to remain")
+    planned.run("fault", "heal")
+    wait_for(lambda: not frozen(), "all to run")
+    planned.run("bench", "allreduce", "-b", "1MiB", "-e", "1MiB", "-n", 2)
 
 
 def test_faults_that_spare_some_packets_are_injected_by_hand(running):
