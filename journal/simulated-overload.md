@@ -37,3 +37,16 @@ About 250 settings were tried to find them:
 - **Starved hosts alone do no harm.** Freezes of 10 ms to 1 s on 8 or 64 hosts, with sound switches, had nothing blamed.
 - A wrong guess: that long freezes get links blamed. A rack that is frozen as a whole notices it, though the others drown in probes. Blame takes *short* freezes, of 0.1 to 1 ms, which slow a leaf without stopping anybody's clock.
 - One starved rack gives two replans at most. The storm takes racks that are starved in turn, as on a busy hypervisor.
+
+## In the soak
+
+`weft soak --starved --seeds 1000` takes 150 core-seconds. With the protocol of 0.4.1, 80 seeds fail, each counted by its first violation:
+
+| seeds | what |
+|---|---|
+| 40 | a host calls its own cable slow |
+| 12 | a host calls its own cable blackholed, or once lossy |
+| 28 | 200 round trips after all work and starvation, hosts send up to 9 times what the checker allows |
+
+No seed has a storm of plans, since the first wrong verdict ends it. The last row is mostly the close watch on links under suspicion, which dies away by itself: fabrics of 30 hosts are too small for the lasting collapse of `sim-idle`.
+The quiet is measured against a second simulation of the same fabric, which has no work, faults or costs, so the limit follows the protocol's own routine checks.
