@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/account/table.h"
 #include "core/base/result.h"
 #include "core/base/time.h"
 #include "core/topology/link_state.h"
@@ -26,6 +27,13 @@ struct StepRecord {
   std::vector<Duration> transfer_ends;
 
   std::vector<HostId> left;  // Those that a job with `survive` has lost in it, in rising order.
+
+  // One for each group or message, but none for files or in a `transfers` job.
+  std::vector<CallTable> calls;
+  void add_call(std::span<const CallAccount> accounts, const Shape& shape) {
+    calls.push_back(join(accounts, shape));
+    calls.back().starts = std::vector<Duration>();  // A long run could not keep them all.
+  }
 };
 
 struct JobRecord {

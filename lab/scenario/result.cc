@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/units.h"
-#include "core/account/call_account.h"
+#include "core/account/report.h"
 #include "lab/scenario/blame.h"
 #include "lab/scenario/ideal.h"
 
@@ -78,6 +78,16 @@ Json describe_step(const StepRecord& step, double ideal_seconds) {
   return described;
 }
 
+// No host knows what the others, or the faults, leave of the fabric.
+CallTable with_ideal(CallTable call, double ideal_seconds) {
+  constexpr double kAlike = 1.005;
+  if (std::isfinite(ideal_seconds) && ideal_seconds > kAlike * to_seconds(call.limit)) {
+    set_limit(call, from_seconds(ideal_seconds),
+              "the step's ideal: its bytes over what remains of the fabric's narrowest cut");
+  }
+  return call;
+}
+
 Json describe_job(const Workload& workload, const JobRecord& record, const Ideal& ideal) {
   const Job& job = workload.job();
   const bool is_drawn = job.kind == JobKind::kTransfers;
@@ -85,6 +95,8 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
   std::vector<double> slowdowns(job.steps, kInfinite);
   Ideal::Loads loads;
   std::set<HostId> left;
+  std::vector<CallTable> calls;
+  std::vector<int> step_of_call;
   for (int index = 0; index < job.steps; ++index) {
     if (index >= std::ssize(record.steps)) {
       steps.push_back({{"start_s", {}}, {"seconds", {}}, {"ideal_s", {}}, {"outcome", "skipped"}});
@@ -95,6 +107,14 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
     if (index == 0 || is_drawn || !step.left.empty()) loads = ideal.loads(workload, index, left);
     const double ideal_seconds = ideal.seconds(loads, step.start);
     steps.push_back(describe_step(step, ideal_seconds));
+    for (const CallTable& call : step.calls) {
+      calls.push_back(with_ideal(call, ideal_seconds));
+      step_of_call.push_back(index + 1);
+    }
+    if (!step.calls.empty()) {
+      const auto own = std::span(calls).last(step.calls.size());
+      steps.back()["causes"] = call_to_json(own[slowest_of(own)])["causes"];
+    }
     if (is_drawn) steps.back()["transfers"] = describe_transfers(workload.transfers(index), step);
     if (job.survive) steps.back()["left"] = step.left;
     if (step.status.ok()) slowdowns[index] = steps.back()["seconds"].get<double>() / ideal_seconds;
@@ -108,6 +128,10 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
                     {"p50_slowdown", or_null(by_nearest_rank(slowdowns, 50))},
                     {"p75_slowdown", or_null(by_nearest_rank(slowdowns, 75))},
                     {"p99_slowdown", or_null(by_nearest_rank(slowdowns, 99))}};
+  if (!calls.empty()) {
+    described["account"] = job_to_json(calls);
+    described["account"]["slowest"]["step"] = step_of_call[slowest_of(calls)];
+  }
   if (job.kind == JobKind::kAllReduce) {
     described["algorithm"] = name_of(job.algorithm);
     described["type"] = name_of(job.type);

@@ -37,6 +37,7 @@ class StepSequencer {
   // Some part of the step has ended. The step keeps the latest time and the first failure.
   void note_end(Duration time, const Status& status);
   void note_transfer_end(int transfer, Duration time);  // Ignored unless it is a `transfers` job.
+  StepRecord& current() { return current_; }
   void note_wrong_results(uint64_t count) { record_.wrong += count; }
 
   // In a job with `survive`, each host reports this in place of note_end(). A group has ended the

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/units.h"
+#include "core/account/report.h"
 #include "lab/scenario/result.h"
 
 namespace weft {
@@ -69,9 +70,10 @@ std::string summarize_job(const Json& job) {
     lines += fmt::format("  (the worst {} of {} steps; {} skipped)\n", shown.size(), steps.size(),
                          skipped);
   }
-  return lines + fmt::format("  slowdown p50 {}, p99 {}; wrong results: {}\n",
-                             ratio_or_dash(job["p50_slowdown"]), ratio_or_dash(job["p99_slowdown"]),
-                             text(job["wrong"]));
+  lines += fmt::format("  slowdown p50 {}, p99 {}; wrong results: {}\n",
+                       ratio_or_dash(job["p50_slowdown"]), ratio_or_dash(job["p99_slowdown"]),
+                       text(job["wrong"]));
+  return job.contains("account") ? lines + format_job(job["account"]) : lines;
 }
 
 // The time from `earlier` to `later`, or zero if that is negative.

@@ -22,11 +22,12 @@ int acting_rank(const Task& task, HostId host) {
 
 }  // namespace
 
-void Applications::add(std::shared_ptr<const Task> task) {
+void Applications::add(std::shared_ptr<const Task> task, Instant now) {
   const int slot_bytes = context_.settings.slot_bytes();
   Running& running = running_[task->id] = {};
   std::erase(unsubmitted_, task->id);  // A file may be sent again under its old identity.
   running.call = ++calls_;
+  running.entered = clock_.read(now);
   if (!task->durable) running.member = join(*task);
   if (task->durable) {
     const std::string path = source_path(*task);
@@ -85,6 +86,7 @@ void Applications::submit_to(Host& host, Instant now) {
     } else {
       Running& running = found->second;
       if (running.last_progress) {
+        running.entered = clock_.read(now);
         running.has_restarted_again = !running.last_progress->note_restart(clock_.read(now));
       } else {
         running.last_progress = {clock_.read(now)};
@@ -122,20 +124,22 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   carry_over_deliveries(*schedule, shared_epochs, running.deliveries);
   running.participants =
       std::move(*make_participants(task.collective, *task.roster, {&rank, 1}, running.deliveries));
-  Request request{.id = task.id,
-                  .description = describe(task.collective, *task.roster),
-                  .hosts = task.roster->hosts(),
-                  .schedule = std::move(*schedule),
-                  .timeout = task.timeout,
-                  .relief = running.relief,
-                  .advise_relief = advise_relief,
-                  .participants = running.participants.get(),
-                  .requesters = running.requesters,
-                  .last_progress = running.last_progress,
-                  .keep_progress = [&running](Instant at) { running.last_progress->follow({at}); },
-                  .has_restarted_again = running.has_restarted_again,
-                  .suspect = running.suspect,
-                  .keep_suspect = [&running](const auto& suspect) { running.suspect = suspect; }};
+  Request request{
+      .id = task.id,
+      .description = describe(task.collective, *task.roster),
+      .hosts = task.roster->hosts(),
+      .schedule = std::move(*schedule),
+      .timeout = task.timeout,
+      .relief = running.relief,
+      .advise_relief = advise_relief,
+      .participants = running.participants.get(),
+      .requesters = running.requesters,
+      .last_progress = running.last_progress,
+      .keep_progress = [&running](Instant at) { running.last_progress->follow({at}); },
+      .has_restarted_again = running.has_restarted_again,
+      .suspect = running.suspect,
+      .keep_suspect = [&running](const auto& suspect) { running.suspect = suspect; },
+      .entry = {.job = task.job_name, .first_at = running.entered, .last_at = running.entered}};
   request.storage = &running.memory->attach(request.schedule, shared_epochs);
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), clock_.read(now));

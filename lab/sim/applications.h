@@ -21,7 +21,7 @@ class Applications {
                std::vector<Ending>& endings)
       : context_(context), self_(self), clock_(clock), disk_(disk), endings_(endings) {}
 
-  void add(std::shared_ptr<const Task> task);
+  void add(std::shared_ptr<const Task> task, Instant now);
 
   // Hands in the tasks that the daemon has not been given since it last started, but for those that
   // wait for their group's roll call.
@@ -62,6 +62,7 @@ class Applications {
     std::unique_ptr<Participants> participants;
     std::optional<Relief> relief;  // Chosen once, and kept through restarts of the daemon.
     size_t shared_epochs = 0;      // Of that relief and the one that the memory last ran under.
+    Instant entered;
     std::optional<LastProgress> last_progress;  // On the daemon's clock, once it has had the task.
     uint64_t call = 0;                          // Counts this host's tasks.
     std::optional<HostKey> receiver_key;        // These two as in FileRequest.

@@ -57,6 +57,7 @@ JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instan
 
 Task JobRunner::task_of(int step, int group) const {
   return {.job = index_,
+          .job_name = workload_.job().name,
           .id = {groups_[group].id, static_cast<uint64_t>(step - first_step_of_group_)},
           .collective = collective_of(workload_),
           .roster = groups_[group].roster,
@@ -133,8 +134,24 @@ void JobRunner::note(const Ending& ending) {
   go_on_if_step_is_over();
 }
 
+void JobRunner::join_accounts() {
+  if (workload_.job().kind == JobKind::kTransfers || survivors_) return;
+  for (int group = 0; group < std::ssize(groups_); ++group) {
+    const OperationId id = task_of(steps_.step(), group).id;
+    std::vector<CallAccount> accounts;
+    for (const HostId each : groups_[group].roster->hosts()) {
+      const Host* host = fabric_.host(each).machine();
+      if (host == nullptr) continue;
+      const CallAccount* account = host->ledger().find(id.group, folded(id.sequence));
+      if (account != nullptr) accounts.push_back(*account);
+    }
+    if (!accounts.empty()) steps_.current().add_call(accounts, scenario_.settings.shape);
+  }
+}
+
 void JobRunner::go_on_if_step_is_over() {
   if (endings_left_ > 0 || steps_.awaits_hosts()) return;
+  join_accounts();
   steps_.end_step();
   if (!is_over()) release();
 }

@@ -32,6 +32,7 @@ class JobRunner {
 
   void regroup();
   void release();
+  void join_accounts();
   void go_on_if_step_is_over();
   std::vector<std::shared_ptr<const Task>> tasks_of(int step) const;
   Task task_of(int step, int group) const;

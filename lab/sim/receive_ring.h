@@ -79,6 +79,7 @@ class ReceiveRing {
     return polls_owed_ > 0;
   }
 
+  Duration take_time_spent() { return std::exchange(spent_, {}); }
   bool take_overflow() { return std::exchange(has_overflowed_, false); }
   void clear() {
     for (Ring<weft::Arrival>& ring : rings_) ring.clear();
@@ -98,6 +99,7 @@ class ReceiveRing {
 
   void spend(Duration cost, Instant now) {
     if (free_at_ <= now) sent_ = 0;
+    spent_ += cost;
     free_at_ = std::max(free_at_, now) + cost;
   }
 
@@ -108,6 +110,7 @@ class ReceiveRing {
   size_t waiting_ = 0;
   std::vector<weft::Arrival> batch_;
   Instant free_at_;
+  Duration spent_{};
   int next_turn_ = 0;
   int polls_owed_ = 0;
   bool has_overflowed_ = false;

@@ -143,6 +143,7 @@ void SimulatedHost::poll_ring() {
   ring_.poll(now_, [this](Port port, std::span<const weft::Arrival> batch) {
     host_->receive(port, batch, own_now());
   });
+  processor().computing += ring_.take_time_spent();
 }
 
 void SimulatedHost::tell_driver_state() {
@@ -168,7 +169,7 @@ void SimulatedHost::receive_control(const ControlMessage& message) {
 }
 
 void SimulatedHost::begin(std::shared_ptr<const Task> task) {
-  applications_.add(std::move(task));
+  applications_.add(std::move(task), now_);
   hand_in();
 }
 
@@ -191,10 +192,12 @@ void SimulatedHost::will_stop_running() {
   may_have_packet_.reset();
   deadline_ = kNever;
   away_since_ = now_;
+  was_stopped_ = true;
   at(now_, [this] { wait_for_daemon(); });
 }
 
 void SimulatedHost::runs_again() {
+  if (std::exchange(was_stopped_, false)) processor().without_core += now_ - away_since_;
   voters_.submit_to(*host_, now_);
   applications_.submit_to(*host_, now_);
 }
@@ -205,6 +208,8 @@ void SimulatedHost::create_machine(uint64_t seed) {
   const Calendar calendar(own_now(), Calendar({}, kFirstDate).date_of(now_ + wall_clock_error_));
   host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now(),
                                  calendar);
+  host_->lane_meter().processor.emplace();
+  was_stopped_ = false;
   links_.forget_light();
   host_->on_failure([this](GroupId group) { voters_.hear_of_failure(group, now_); });
   const auto grow = [this](size_t words) {

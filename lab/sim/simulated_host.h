@@ -69,6 +69,7 @@ class SimulatedHost final : public SimulatedNode {
   void poll_ring();
   void tell_driver_state();
   void wait_for_daemon();
+  ProcessorTimes& processor() { return *host_->lane_meter().processor; }
 
   JitterQueue unhandled_;
   ReceiveRing ring_{context_.delays.driver, context_.settings.slot_bytes()};
@@ -85,6 +86,7 @@ class SimulatedHost final : public SimulatedNode {
   Voters voters_{self_.index(), clock_, group_.endings};
   Action tell_others_of_death_;
   Instant away_since_{};
+  bool was_stopped_ = false;  // This daemon has been away since then.
   std::optional<ResendMeter> resends_;
   TransportCounters earlier_counters_;
   std::array<uint64_t, kPacketKinds> packets_sent_{};

@@ -15,6 +15,7 @@ namespace weft::sim {
 // One operation of a step, as the applications on all of its hosts ask for it.
 struct Task {
   int job = 0;
+  std::string job_name;
   int transfer = 0;  // Which of the step's, in a `transfers` job.
   OperationId id;
   Collective collective;

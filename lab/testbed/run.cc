@@ -8,6 +8,7 @@
 #include "config/units.h"
 #include "lab/scenario/link_load.h"
 #include "lab/testbed/agent/machine_agent.h"
+#include "lab/testbed/call_collector.h"
 #include "lab/testbed/nodes/planning.h"
 #include "lab/testbed/scratch_directory.h"
 
@@ -205,10 +206,14 @@ Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentCl
   if (!answers) return answers.error();
   Record record{.mode = "run", .jobs = std::move(*jobs)};
   record.faults.resize(scenario.faults.size());
+  CallCollector calls;
   for (int machine = 0; machine < agents.size(); ++machine) {
     const Measurements& measurements = (*answers)[machine].measurements();
     add_measurements(record, measurements, machine, coordinator);
     add_link_loads(record, pictured_links(scenario), measurements, machine, coordinator);
+    for (const Measurements::Account& account : measurements.accounts()) {
+      calls.add(account.encoded(), coordinator.reading_at(machine, account.ended()));
+    }
     record.machines.push_back({.address = cluster.launcher_address(machine).ip(),
                                .was_lost = !(*answers)[machine].has_measurements(),
                                .cores = measurements.cores(),
@@ -220,6 +225,7 @@ Result<Record> conduct(const Scenario& scenario, const Cluster& cluster, AgentCl
                                .clock_offset = agents.clock(machine).offset(),
                                .clock_error = agents.clock(machine).largest_error()});
   }
+  calls.add_tables(scenario, record);
   record.wall_seconds = to_seconds(clock_now() - began);
   return record;
 }

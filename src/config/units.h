@@ -6,6 +6,7 @@
 
 #include "core/base/rate.h"
 #include "core/base/result.h"
+#include "core/base/rounded.h"
 #include "core/base/time.h"
 
 // Quantities as people write them, in files and on the command line.
@@ -19,9 +20,5 @@ Result<Duration> parse_duration(std::string_view text);  // "1500ms"
 std::string format_size(int64_t bytes);
 std::string format_rate(Rate rate);
 std::string format_duration(Duration duration);
-
-// Three digits, for people: "1.07 s", "16.8 MB".
-std::string rounded_seconds(double seconds);
-std::string rounded_bytes(double bytes);
 
 }  // namespace weft

@@ -8,6 +8,7 @@
 #include "core/settings/driver_state.h"
 #include "core/topology/shape.h"
 #include "daemon/nic.h"
+#include "daemon/processor_meter.h"
 #include "daemon/run_governor.h"
 #include "io/event_loop.h"
 
@@ -30,6 +31,8 @@ class LinkDriver {
     const bool catches_up = began > polled_at_ + kStall && began >= may_catch_up_at_;
     const std::optional<Instant> arrived_at = receive(catches_up ? kReadsAfterAStall : 1);
     const Instant last_arrival = arrived_at.value_or(loop_.now());
+    const Duration overdue =
+        began - std::clamp(std::min(due_at_, first_arrival_), polled_at_, began);
     polled_at_ = began;
     // With nothing to read, the time that has passed was another stall, and no sign of a flood.
     if (catches_up && arrived_at) {
@@ -41,10 +44,13 @@ class LinkDriver {
     const int packets = transmit(std::max(last_arrival, last_served));
     flush();
     note_turn(began, packets);
+    processor_.update(machine_.lane_meter(), loop_.now(), overdue);
   }
 
   // When to poll again at the latest.
-  Instant deadline() const { return std::min({machine_.deadline(), next_start(), next_flush_}); }
+  Instant deadline() {
+    return due_at_ = std::min({machine_.deadline(), next_start(), next_flush_});
+  }
 
  private:
   // After this many for each port the NICs are read again, where news of a failed link may be
@@ -174,6 +180,7 @@ class LinkDriver {
   Port turn_ = 0;
   Burst burst_;  // Kept for the room that it has grown.
   RunGovernor governor_{kLongestBurst};
+  ProcessorMeter processor_;
   uint64_t overflows_ = 0;
 
   // By port: since when the machine has had a packet to send, or when it will.
@@ -182,6 +189,7 @@ class LinkDriver {
   Instant first_arrival_ = kNever;  // In this turn.
   Instant turn_ended_at_;
   Instant polled_at_;
+  Instant due_at_ = kNever;
   Instant may_catch_up_at_;
 };
 

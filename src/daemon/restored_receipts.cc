@@ -38,7 +38,7 @@ constexpr std::chrono::minutes kLongestSaving{10};
 
 constexpr size_t kRecordsInAPart = 1024;
 
-struct Times {
+struct InodeTimes {
   std::optional<CalendarTime> born;  // Not every file system keeps it.
   CalendarTime modified;             // Most copies keep this one.
   CalendarTime changed;
@@ -47,7 +47,7 @@ struct Times {
   CalendarTime made() const { return born.value_or(changed); }
 };
 
-std::optional<Times> times_of(const fs::path& path) {
+std::optional<InodeTimes> times_of(const fs::path& path) {
   struct statx facts {};
   if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &facts) !=
       0) {
@@ -56,7 +56,7 @@ std::optional<Times> times_of(const fs::path& path) {
   const auto read = [](statx_timestamp time) {
     return CalendarTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
   };
-  return Times{
+  return InodeTimes{
       (facts.stx_mask & STATX_BTIME) != 0 ? std::optional(read(facts.stx_btime)) : std::nullopt,
       read(facts.stx_mtime), read(facts.stx_ctime), S_ISDIR(facts.stx_mode)};
 }
@@ -79,7 +79,7 @@ struct Receipt {
   TransferKey key;
   DurableValue::Found record;
   Journal journal;
-  Times times;  // Of the record's file that was written last.
+  InodeTimes times;  // Of the record's file that was written last.
 
   bool is_dated() const { return journal.saved_at() != 0; }
   CalendarTime saved_at() const {
@@ -100,7 +100,7 @@ struct History {
 };
 
 bool is_stamped(const fs::path& path, CalendarTime stopped_at) {
-  const CalendarTime modified = times_of(path).value_or(Times()).modified;
+  const CalendarTime modified = times_of(path).value_or(InodeTimes()).modified;
   return modified == stopped_at ||
          modified == std::chrono::floor<std::chrono::seconds>(stopped_at);  // As by tar.
 }
@@ -133,7 +133,7 @@ std::optional<Receipt> read_copied_receipt(Directory& directory, const fs::path&
   // An original has one of its files from before the rename, whatever a copy does to their times.
   bool is_born_late = true;
   for (const int slot : {0, 1}) {
-    const std::optional<Times> times =
+    const std::optional<InodeTimes> times =
         times_of(state / DurableValue::file_name(record_path(key), slot));
     if (!times) continue;
     is_born_late &= times->born > receipt.saved_at();
@@ -158,7 +158,7 @@ bool was_listed_after(const fs::path& state, const Receipt& receipt, const Histo
   const bool has_stopped = receipt.saved_at() < history.stopped_at;
   for (const fs::path& part :
        fs::path(received_path(receipt.journal.manifest().name())).parent_path()) {
-    const std::optional<Times> folder = times_of(reached /= part);
+    const std::optional<InodeTimes> folder = times_of(reached /= part);
     if (!folder || !folder->is_folder) break;
     if (has_stopped && (history.was_copied_after_stop || is_stamped(reached, history.stopped_at))) {
       return true;
@@ -278,7 +278,7 @@ bool has_copied_partial_file(const fs::path& state) {
   std::error_code error;
   for (fs::directory_iterator entry(state / kPartialFolder, error);
        !error && entry != fs::end(entry); entry.increment(error)) {
-    const std::optional<Times> times = times_of(entry->path());
+    const std::optional<InodeTimes> times = times_of(entry->path());
     if (times && times->born > times->modified) return true;
   }
   return false;

@@ -1,5 +1,11 @@
 #include "io/cores.h"
 
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+#include <string>
+
 namespace weft {
 namespace {
 
@@ -36,6 +42,19 @@ void confine_thread(CoreShare share) {
     return;
   }
   if (const auto cores = share.of(all); cores && run_on(*cores)) confinement = {all, *cores};
+}
+
+MachineTimes read_machine_times() {
+  constexpr int kDiskColumn = 4;
+  constexpr int kStealColumn = 7;
+  std::ifstream times("/proc/stat");
+  std::string all_cores;
+  times >> all_cores;
+  std::array<double, kStealColumn + 1> ticks{};
+  for (double& column : ticks) times >> column;
+  if (!times) return {};
+  const auto ticks_per_second = static_cast<double>(sysconf(_SC_CLK_TCK));
+  return {ticks[kStealColumn] / ticks_per_second, ticks[kDiskColumn] / ticks_per_second};
 }
 
 Unconfined::Unconfined() {

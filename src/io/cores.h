@@ -21,6 +21,13 @@ struct CoreShare {
 // speed, so where the cores are too few or the system refuses, the thread stays as it is.
 void confine_thread(CoreShare share);
 
+// Since the machine started, summed over its cores. Zero if the kernel does not say.
+struct MachineTimes {
+  double stolen_seconds = 0;  // Wanted by the machine, and withheld by its hypervisor.
+  double disk_seconds = 0;    // Idle while a disk was awaited.
+};
+MachineTimes read_machine_times();
+
 // Lifts that confinement while it lives, since a new thread would inherit it.
 class Unconfined {
  public:

@@ -341,9 +341,14 @@ Measurements MachineAgent::measurements() const {
   measurements.set_node_cpu_seconds(readings.cpu_seconds);
   measurements.set_peak_rss_bytes(readings.peak_rss_bytes);
   measurements.set_largest_daemon_bytes(readings.largest_daemon_bytes);
-  measurements.set_stolen_cpu_seconds(stolen_cpu_seconds() - run_->stolen_before);
+  measurements.set_stolen_cpu_seconds(read_machine_times().stolen_seconds - run_->stolen_before);
   measurements.set_cores(usable_cores());
   add_link_loads(measurements);
+  for (auto& [ended, encoded] : launcher_.accounts()) {
+    Measurements::Account& account = *measurements.add_accounts();
+    account.set_ended(ticks_of(ended));
+    account.set_encoded(std::move(encoded));
+  }
   for (const auto& ranks : run_->jobs) {
     const Usage usage = ranks->usage();
     measurements.set_rank_cpu_seconds(measurements.rank_cpu_seconds() + usage.cpu_seconds);

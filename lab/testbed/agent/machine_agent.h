@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "config/port_holder.h"
+#include "io/cores.h"
 #include "lab/testbed/agent/fault_scheduler.h"
 #include "lab/testbed/agent/local_ranks.h"
 #include "lab/testbed/channel.h"
@@ -40,7 +41,7 @@ class MachineAgent {
     std::vector<std::unique_ptr<LocalRanks>> jobs;
     std::optional<Instant> origin;  // The real time at which the scenario's clock read zero.
     Duration reading{};             // What that clock read when it last stopped.
-    double stolen_before = stolen_cpu_seconds();
+    double stolen_before = read_machine_times().stolen_seconds;
   };
 
   void accept();

@@ -436,7 +436,21 @@ std::vector<LoadSpan> Launcher::load_of(Link link) {
   return port < std::ssize(histories) ? histories[port].spans(Instant{}) : std::vector<LoadSpan>();
 }
 
+std::vector<AccountLog::Entry> Launcher::accounts() {
+  std::vector<AccountLog::Entry> all;
+  for (const auto& [node, child] : children_) {
+    if (!node.is_host()) continue;
+    std::ranges::move(tables_->stats(child.slot).accounts.read(), std::back_inserter(all));
+  }
+  return all;
+}
+
 void Launcher::reset() {
+  constexpr size_t kRoomForAccounts = 32 << 20;  // They travel in one message.
+  for (const auto& [node, child] : children_) {
+    if (node.is_host())
+      tables_->stats(child.slot).accounts.start_again(kRoomForAccounts / children_.size());
+  }
   FaultTable& table = tables_->fault_table();
   amend(table, [&] {
     ++table.run;

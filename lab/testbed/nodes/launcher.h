@@ -11,6 +11,7 @@
 #include "lab/scenario/fault.h"
 #include "lab/scenario/record.h"
 #include "lab/testbed/kernel/kernel_faults.h"
+#include "lab/testbed/nodes/account_log.h"
 #include "lab/testbed/nodes/child_process.h"
 
 namespace weft {
@@ -98,6 +99,9 @@ class Launcher {
 
   // As of the last read(). Empty unless the link leaves a switch of this machine.
   std::vector<LoadSpan> load_of(Link link);
+
+  // Of the calls that this machine's hosts have ended since reset().
+  std::vector<AccountLog::Entry> accounts();
 
   // Forgets all faults and readings, for a new run on a fabric that stays up.
   void reset();

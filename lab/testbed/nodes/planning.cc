@@ -196,16 +196,6 @@ ClusterPlan plan_local_cluster(const Settings& settings, SwitchKind switches) {
   return plan_cluster(settings, {draw_loopback_address(kDefaultPort)}, usable_cores(), switches);
 }
 
-double stolen_cpu_seconds() {
-  constexpr int kStealColumn = 8;
-  std::ifstream times("/proc/stat");
-  std::string all_cores;
-  times >> all_cores;
-  double ticks = 0;
-  for (int column = 0; column < kStealColumn; ++column) times >> ticks;
-  return times ? ticks / static_cast<double>(sysconf(_SC_CLK_TCK)) : 0;
-}
-
 int usable_cores() {
   cpu_set_t cores;
   const int allowed =

@@ -30,9 +30,6 @@ ClusterPlan plan_local_cluster(const Settings& settings,
 // How many cores this process may use.
 int usable_cores();
 
-// For how long this machine's cores, added up, have waited for their hypervisor since it booted.
-double stolen_cpu_seconds();
-
 // As many lanes as the links' rate can use, and machines with this many cores can afford.
 int suitable_lanes(const ClusterPlan& plan, int cores);
 

@@ -11,6 +11,7 @@
 #include "io/descriptor.h"
 #include "lab/network/link_measures.h"
 #include "lab/network/load_history.h"
+#include "lab/testbed/nodes/account_log.h"
 #include "lab/testbed/nodes/launcher.h"
 
 namespace weft {
@@ -88,6 +89,7 @@ struct NodeStats {
   std::array<AckedOffset, 4096> acked_offsets;
   std::array<Verdict, 4096> verdicts;      // A ring.
   std::array<LoadHistory, 256> histories;  // Of a switch's first ports, as of version_applied.
+  AccountLog accounts;
 };
 
 // The memory that a launcher shares with its nodes: the fault table, and then each node's

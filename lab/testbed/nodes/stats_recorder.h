@@ -3,6 +3,7 @@
 #include <set>
 
 #include "daemon/verdict_logger.h"
+#include "io/clock.h"
 #include "lab/testbed/nodes/ports.h"
 #include "lab/testbed/nodes/shared_tables.h"
 
@@ -31,6 +32,9 @@ class StatsRecorder final : public VerdictLogger {
   void link_judged(const LinkState& state, Instant now) override;
   void link_changed(const LinkState& state, Instant now) override;
   void labels_changed(const Labels& labels) override { use_names(labels); }
+  void call_ended(const CallAccount& account) override {
+    stats_.accounts.append(account, clock_now());
+  }
   void stream_acknowledged(const OperationId& operation, int stream, uint64_t offset) override;
   void stream_started(const OperationId& operation, int stream, uint64_t offset) override;
 

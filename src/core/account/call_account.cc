@@ -12,6 +12,16 @@ std::string_view name_of(Activity activity) {
   return kNames[static_cast<size_t>(activity)];
 }
 
+std::string_view describe(Activity activity) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"sending", "on the job's other calls", "on other jobs", "on control packets",
+       "behind the processor or cable", "waiting for inputs", "waiting for a window",
+       "waiting for a grant", "waiting for the pacer", "waiting for a peer", "with nothing left",
+       "computing", "waiting for a core", "withheld by the hypervisor", "on disk"});
+  static_assert(kWords.size() == kActivities);
+  return kWords[static_cast<size_t>(activity)];
+}
+
 std::string_view name_of(PacketKind kind) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"data", "open", "ack", "abort", "message", "probe", "loss_report", "notice", "warning",

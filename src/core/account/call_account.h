@@ -48,6 +48,9 @@ constexpr bool is_of_the_ports(Activity activity) {
 std::string_view name_of(Activity activity);
 std::string_view name_of(PacketKind kind);
 
+// To follow a share of the time, such as "waiting for a grant".
+std::string_view describe(Activity activity);
+
 // Seconds, by activity.
 struct Times : std::array<float, kActivities> {
   using array::operator[];

@@ -60,20 +60,21 @@ void share_out_ports(Times& times, float length, float part_of_own_group) {
 
 }  // namespace
 
-void CallMeter::begin(Instant now, Duration first_interval, int ports, Rate rate) {
+void CallMeter::begin(Instant now, Activity at_first, Duration first_interval, int ports,
+                      Rate rate) {
   began_ = latest_ = now;
   interval_ = first_interval;
   interval_ends_at_ = now + interval_;
   intervals_.assign(1, {});
   port_count_ = ports;
-  std::fill_n(ports_.begin(), ports, PortState{.since = now});
+  std::fill_n(ports_.begin(), ports, PortState{.activity = at_first, .since = now});
   rate_ = rate;
   phases_.clear();
   waits_.clear();
   groups_.clear();
   lane_ = nullptr;
   has_processor_ = false;
-  unread_bytes_ = own_bytes_ = 0;
+  unread_bytes_ = own_bytes_ = repeated_packets_ = 0;
   sent_ = received_ = {};
 }
 
@@ -84,6 +85,7 @@ void CallMeter::attach(const LaneMeter& lane, Instant now) {
   latest_ = std::max(latest_, now);
   reading_ = {latest_, lane.sent[PacketKind::kData].bytes, lane.bytes_sent,
               lane.processor.value_or(ProcessorTimes())};
+  repeated_packets_ -= lane.repeated_packets;
   sent_ -= lane.sent;
   received_ -= lane.received;
   groups_before_ = lane.groups;
@@ -92,6 +94,7 @@ void CallMeter::attach(const LaneMeter& lane, Instant now) {
 void CallMeter::detach() {
   if (lane_ == nullptr) return;
   read_lane(latest_);
+  repeated_packets_ += lane_->repeated_packets;
   sent_ += lane_->sent;
   received_ += lane_->received;
   for (size_t index = 0; index < groups_before_.size(); ++index) {
@@ -292,6 +295,7 @@ void CallMeter::sum_up_phases(std::span<CallMeter> meters, CallAccount& account)
 void sum_up(std::span<CallMeter> meters, CallAccount& account) {
   for (CallMeter& meter : meters) {
     meter.finish(meter.began_ + account.took);
+    account.repeated_packets += meter.repeated_packets_;
     account.sent += meter.sent_;
     account.received += meter.received_;
     for (CallAccount::Wait wait : meter.waits_) {

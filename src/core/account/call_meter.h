@@ -15,7 +15,7 @@ namespace weft {
 class CallMeter {
  public:
   // All of a call's meters get the same arguments. `rate` is that of all ports together.
-  void begin(Instant now, Duration first_interval, int ports, Rate rate);
+  void begin(Instant now, Activity at_first, Duration first_interval, int ports, Rate rate);
 
   // Between these two, what the lane counts is part of the call. A new plan attaches it again.
   void attach(const LaneMeter& lane, Instant now);
@@ -52,7 +52,7 @@ class CallMeter {
   using Tally = std::array<Duration, kActivities>;
 
   struct PortState {
-    Activity activity = Activity::kOtherCalls;  // A call that has not started is queued.
+    Activity activity = Activity::kHost;
     HostId peer = kNobody;
     Instant since;
   };
@@ -100,6 +100,7 @@ class CallMeter {
   uint64_t own_bytes_ = 0;
 
   // While it is attached, less the lane's totals when that began.
+  uint64_t repeated_packets_ = 0;
   PacketCounts sent_{};
   PacketCounts received_{};
   LaneMeter::Groups groups_before_{};

@@ -35,6 +35,9 @@ struct LaneMeter {
     count.packets += burst.size();
     count.bytes += bytes;
     bytes_sent += bytes;
+    if (burst.first().attempt > 0 && burst.first().carries_application_bytes()) {
+      repeated_packets += burst.size();
+    }
   }
 
   void count_received(const Packet& packet) {
@@ -53,12 +56,14 @@ struct LaneMeter {
     return *found;
   }
 
-  // Only a lane that a driver calls by itself counts these four. The first does so for the others.
+  // Only a lane that a driver calls by itself counts these five. The first does so for the others.
   uint64_t bytes_sent = 0;
+  uint64_t repeated_packets = 0;
   std::optional<ProcessorTimes> processor;
   PacketCounts sent{};
   PacketCounts received{};
 
+  int operations = 0;  // Under way.
   Groups groups{};
 };
 

@@ -24,25 +24,24 @@ Date expiry_of(const CallAccount& account) {
 
 }  // namespace
 
-Ledger::Ledger(const Settings& settings, HostId self, Calendar calendar,
-               const LaneMeter& first_lane)
+Ledger::Ledger(const Settings& settings, HostId self, Calendar calendar)
     : shape_(settings.shape),
       self_(self),
       rate_(settings.link_rate * settings.shape.planes),
       round_trip_(settings.base_round_trip()),
-      calendar_(calendar),
-      first_lane_(first_lane) {}
+      calendar_(calendar) {}
 
-std::span<CallMeter> Ledger::begin(const Call& call, Instant now) {
+std::span<CallMeter> Ledger::begin(const Call& call, const LaneMeter& first_lane, Instant now) {
   const std::pair key(call.group, call.sequence);
   auto found = running_.lower_bound(key);
   if (found != running_.end() && found->first == key) {
     ++found->second.account.plans;
+    std::erase(between_plans_, key);
   } else {
     if (spare_) spare_.key() = key;
     found = spare_ ? running_.insert(found, std::exchange(spare_, {}))
                    : running_.try_emplace(found, key);
-    open(found->second, call, now);
+    open(found->second, call);
     if (running_.size() > kMostMetered) found->second.meters.clear();
   }
   Running& running = found->second;
@@ -53,17 +52,26 @@ std::span<CallMeter> Ledger::begin(const Call& call, Instant now) {
   const size_t begun = is_new ? 0 : meters.size();
   meters.resize(std::max<size_t>(begun, call.lanes));
   const Duration interval = std::max(running.account.limit / 8, kShortestInterval);
+  // Until it starts it is queued behind other calls, if there are any, and else being planned.
+  const bool is_queued = running_.size() > 1 || last_end_ > running.began;
   for (CallMeter& meter : std::span(meters).subspan(begun)) {
-    meter.begin(running.began, interval, shape_.planes, rate_);
+    meter.begin(running.began, is_queued ? Activity::kOtherCalls : Activity::kHost, interval,
+                shape_.planes, rate_);
   }
-  meters.front().attach(first_lane_, now);
+  meters.front().attach(first_lane, now);
   return meters;
 }
 
+void Ledger::note_between_plans(uint64_t group, uint64_t sequence) {
+  between_plans_.emplace_back(group, sequence);
+  if (between_plans_.size() <= kMostMetered) return;
+  running_.erase(between_plans_.front());
+  between_plans_.erase(between_plans_.begin());
+}
+
 // Field by field, so that the strings and lists of an earlier call keep their memory.
-void Ledger::open(Running& running, const Call& call, Instant now) const {
-  running.began = now;
-  running.repeats_before = count_repeats_();
+void Ledger::open(Running& running, const Call& call) const {
+  running.began = call.last_entered;
   CallAccount& account = running.account;
   account.host = self_;
   account.group = call.group;
@@ -71,8 +79,8 @@ void Ledger::open(Running& running, const Call& call, Instant now) const {
   account.job = call.job;
   account.description = call.description;
   account.hosts = call.hosts;
-  account.began = calendar_.date_of(now);
-  account.gathering = call.gathering;
+  account.began = calendar_.date_of(call.last_entered);
+  account.gathering = call.last_entered - call.first_entered;
   account.last_rank = call.last_rank;
   account.is_resumed = call.is_resumed;
   account.error.clear();
@@ -83,6 +91,7 @@ void Ledger::open(Running& running, const Call& call, Instant now) const {
   account.intervals.clear();
   account.waits.clear();
   account.plans = 1;
+  account.repeated_packets = 0;
   account.sent = account.received = {};
   account.rival_group.reset();
   account.rival_job.clear();
@@ -94,7 +103,6 @@ void Ledger::open(Running& running, const Call& call, Instant now) const {
 void Ledger::close(Running& running, Instant now) const {
   CallAccount& account = running.account;
   account.took = std::max(now - running.began, Duration());
-  account.repeated_packets = count_repeats_() - running.repeats_before;
   if (running.meters.empty()) {
     account.phases.clear();
   } else {
@@ -109,6 +117,7 @@ void Ledger::close(Running& running, Instant now) const {
 CallAccount* Ledger::end(uint64_t group, uint64_t sequence, std::string_view error, Instant now) {
   RunningCalls::node_type node = running_.extract({group, sequence});
   if (!node) return nullptr;
+  std::erase(between_plans_, node.key());
   Running& running = node.mapped();
   close(running, now);
   running.account.error = error.substr(0, kLongestError);
@@ -172,7 +181,7 @@ std::optional<CallAccount> Ledger::find_running(uint64_t group, uint64_t sequenc
   const auto found = running_.find({group, sequence});
   if (found == running_.end()) return std::nullopt;
   const Running& running = found->second;
-  Running copy{running.account, running.began, running.repeats_before};
+  Running copy{running.account, running.began};
   if (!running.meters.empty()) copy.meters.push_back(running.meters.front());
   close(copy, now);
   copy.account.is_running = true;

@@ -23,8 +23,7 @@ class Ledger {
   // Further calls that run beside these have an account of their times, and nothing else.
   static constexpr size_t kMostMetered = 1024;
 
-  // `first_lane` must outlive it.
-  Ledger(const Settings& settings, HostId self, Calendar calendar, const LaneMeter& first_lane);
+  Ledger(const Settings& settings, HostId self, Calendar calendar);
 
   struct Call {
     uint64_t group = 0;
@@ -34,20 +33,22 @@ class Ledger {
     int hosts = 0;
     int lanes = 1;
     uint64_t limit_bytes = 0;
-    Duration gathering{};
+    Instant first_entered;  // Of its ranks here.
+    Instant last_entered;
     std::optional<int> last_rank;
     bool is_resumed = false;
   };
 
   // Also for each further plan of a call. Returns a meter for each lane, or none. They last until
   // the next begin() or the end() of that call.
-  std::span<CallMeter> begin(const Call& call, Instant now);
+  std::span<CallMeter> begin(const Call& call, const LaneMeter& first_lane, Instant now);
+
+  // Its plan has given way. Its ranks may have gone before it gets another, so of many such calls
+  // the oldest is dropped.
+  void note_between_plans(uint64_t group, uint64_t sequence);
 
   // Null if the call has not begun. The caller may add to the account until the next begin().
   CallAccount* end(uint64_t group, uint64_t sequence, std::string_view error, Instant now);
-
-  // For CallAccount::repeated_packets: how many the host has sent again in its life.
-  void count_repeats_by(std::function<uint64_t()> count) { count_repeats_ = std::move(count); }
 
   // For CallAccount::clock_readings.
   void note_dated_packet(HostId peer, Date sent, Instant arrived);
@@ -68,7 +69,6 @@ class Ledger {
   struct Running {
     CallAccount account;
     Instant began;
-    uint64_t repeats_before = 0;
     std::vector<CallMeter> meters;
   };
   using RunningCalls = std::map<std::pair<uint64_t, uint64_t>, Running>;
@@ -78,7 +78,7 @@ class Ledger {
     Instant at = Instant::min();
   };
 
-  void open(Running& running, const Call& call, Instant now) const;
+  void open(Running& running, const Call& call) const;
   void close(Running& running, Instant now) const;
   void keep_if_slow(CallAccount& account, Instant now);
   std::string_view job_of(uint64_t group) const;
@@ -88,10 +88,9 @@ class Ledger {
   Rate rate_;  // Of all ports together.
   Duration round_trip_;
   Calendar calendar_;
-  const LaneMeter& first_lane_;
-  std::function<uint64_t()> count_repeats_ = [] { return uint64_t{0}; };
 
   RunningCalls running_;
+  std::vector<RunningCalls::key_type> between_plans_;
   RunningCalls::node_type spare_;    // Its memory serves the next call.
   std::vector<CallAccount> latest_;  // A ring.
   std::vector<CallAccount> slowest_;

@@ -30,9 +30,10 @@ struct Cause {
     kUnknown,   // The call was slow, and the accounts single nothing out.
   };
   Kind kind = Kind::kUnknown;
-  std::string culprit;  // A host, a rack's leaf, a link such as "leaf0>spine1", a switch or a job.
+  std::string culprit;  // A host, a rack's leaf, a link or cable, a switch or a job.
   std::optional<int> rank;
   std::string text;  // The whole finding, with its evidence.
+  int calls = 0;     // Only in a median: how many had it.
 };
 
 // As in JSON, such as "late_rank".
@@ -53,6 +54,7 @@ struct CallTable {
   Duration took{};
   Duration limit{};
   std::string limit_basis;  // How that was counted.
+  Duration round_trip{};
 
   // "entered", the schedule's phases in the order in which half of the hosts ended them,
   // "finished".
@@ -74,19 +76,14 @@ struct CallTable {
   std::vector<Duration> starts;
 };
 
-struct JoinOptions {
-  Shape shape;
-
-  // In place of the greatest of the hosts' own, for a caller that knows the whole fabric's load.
-  std::optional<Duration> limit;
-  std::string limit_basis;
-};
-
 // The accounts are of one call, one from each host that gave one. There must be at least one.
-CallTable join(std::span<const CallAccount> accounts, const JoinOptions& options);
+CallTable join(std::span<const CallAccount> accounts, const Shape& shape);
 
-// Each figure is the median over the calls, and the causes are the commonest, each with how many
-// calls had it. There must be at least one.
+// For a caller that knows the load on the whole fabric, and so a better limit than any host does.
+void set_limit(CallTable& table, Duration limit, std::string basis);
+
+// Each figure is the median over the calls, but the shares are the median call's, so that they add
+// up. The causes are the commonest, each with how many calls had it. There must be at least one.
 CallTable median_of(std::span<const CallTable> calls);
 
 // The index of the call that took longest beyond its limit, or of the first that failed.

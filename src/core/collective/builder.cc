@@ -80,7 +80,8 @@ uint64_t Builder::append(std::vector<Stream>& streams, StreamIndex& index,
                          .ordinal = channel.ordinal,
                          .lane = channel.lane,
                          .epoch = epoch_,
-                         .layout = channel.digest});
+                         .layout = channel.digest,
+                         .phase = channel.phase});
     }
   }
   if (stripes_.lanes > 1) {

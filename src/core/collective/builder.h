@@ -28,6 +28,7 @@ struct Channel {
   HostId peer = 0;
   uint16_t ordinal = 0;
   int index = -1;
+  const char* phase = nullptr;  // See Stream.
 
   // After Builder::plan_by_pairs().
   uint8_t lane = 0;
@@ -47,6 +48,11 @@ class Builder {
   // The nth outlet from one host to another meets the nth inlet there from here.
   Outlet outlet_to(HostId peer) { return {next_channel(outlets_to_, peer)}; }
   Inlet inlet_from(HostId peer) { return {next_channel(inlets_from_, peer)}; }
+  Inlet inlet_from(HostId peer, const char* phase) {
+    Inlet inlet = inlet_from(peer);
+    inlet.phase = phase;
+    return inlet;
+  }
   Inlet local_work() { return inlet_from(self_); }
 
   int lanes() const { return stripes_.lanes; }

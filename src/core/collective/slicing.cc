@@ -89,7 +89,8 @@ class Slicer {
     Stream slice{.peer = stream.peer,
                  .ordinal = static_cast<uint16_t>(stream.ordinal * stripes_.lanes + lane),
                  .lane = static_cast<uint8_t>(lane),
-                 .epoch = stream.epoch};
+                 .epoch = stream.epoch,
+                 .phase = stream.phase};
     for (const Cut& cut : cuts) {
       if (cut.lane != lane) continue;
       Range range = stream.ranges[cut.range];

@@ -72,6 +72,10 @@ bool is_of_run(const Packet& packet, Date start) {
 Freshness::Freshness(const Timing& timing, Calendar calendar, uint64_t seed, Instant now)
     : timing_(timing), calendar_(calendar), run_id_(seed), started_(now) {}
 
+Date Freshness::date_of(const Packet& dated) {
+  return date_in(dated);
+}
+
 void Freshness::stamp(Packet& packet, Instant now) const {
   packet.offset = bits_of(calendar_.date_of(now));
   packet.sent_at = {age_bits(now - started_)};

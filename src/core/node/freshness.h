@@ -47,6 +47,8 @@ class Freshness {
   // host, and the next challenges a packet that is no later.
   void keep_dates_in(RecordTable& table);
 
+  static Date date_of(const Packet& dated);
+
   // Writes the date into a packet that is about to leave.
   void stamp(Packet& packet, Instant now) const;
 

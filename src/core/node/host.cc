@@ -26,8 +26,10 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
       observer_(observer),
       freshness_(timing_, calendar, mix(seed, 9), now),
       planes_(settings_.shape, self, make_steering(mix(seed, 1), calendar)),
+      ledger_(settings_, self, calendar),
       transport_(std::make_unique<Transport>(settings_, lane_timing_, self, mix(seed, 2), planes_,
                                              observer)),
+      lane_meter_(transport_->meter()),
       lanes_(settings_, self, mix(seed, 7), *transport_, steering_, freshness_, observer),
       files_(settings_, self, mix(seed, 4), *transport_, disk, now),
       control_(settings_, self, mix(seed, 3), disk, now),
@@ -49,6 +51,7 @@ void Host::receive(Port port, std::span<const Arrival> arrivals, Instant now) {
     control_.suggest_peer(packet.source.index());
     return true;
   };
+  for (const Arrival& arrival : arrivals) lane_meter_.count_received(arrival.packet);
   const Instant lease = steering_[port].lease();
   while (!arrivals.empty()) {
     const Packet& first = arrivals.front().packet;
@@ -74,6 +77,10 @@ void Host::receive_dated(Port port, const Arrival& arrival, Instant now) {
     observer_.packet_admitted(fresh.packet);
     dispatch(by, {&fresh, 1}, now);
   };
+  if (arrival.packet.kind == PacketKind::kOpen) {
+    ledger_.note_dated_packet(arrival.packet.source.index(), Freshness::date_of(arrival.packet),
+                              now);
+  }
   const Freshness::Ruling ruling = freshness_.receive(arrival.packet, now);
   if (ruling.is_fresh) admit(port, arrival);
   for (const Packet& released : ruling.released) {
@@ -139,6 +146,7 @@ bool Host::transmit(Port port, Instant now, Instant start, Burst& burst) {
   const bool times_link = egress.packets_in_a_row > kLongestBatch && is_link_slow;
   egress.backlog.count(burst.link_bytes(), times_link, now);
   traffic_.count(burst);
+  lane_meter_.count_sent(burst);
   return true;
 }
 
@@ -208,12 +216,14 @@ void Host::submit(Request request, Instant now) {
   last_event_ = now;
   for (const Stream& stream : request.schedule.outgoing) control_.suggest_peer(stream.peer);
   log_.begin(request, self_, now);
+  begin_account(request, now);
   transport_->submit(std::move(request), now);
 }
 
 bool Host::withdraw(const OperationId& id, const Error& why, Instant now) {
   if (!transport_->withdraw(id)) return false;
   log_.end({id, why}, now);
+  end_account(id, why, now);
   return true;
 }
 
@@ -222,8 +232,14 @@ std::optional<Completion> Host::take_completion() {
   while (completion && files_.claim(*completion, last_event_)) {
     completion = transport_->take_completion();
   }
-  if (completion) explain_refusal(completion->status);
-  if (completion && !completion->superseded_by) log_.end(*completion, last_event_);
+  if (!completion) return completion;
+  explain_refusal(completion->status);
+  if (completion->superseded_by) {
+    ledger_.note_between_plans(completion->id.group, folded(completion->id.sequence));
+  } else {
+    log_.end(*completion, last_event_);
+    end_account(completion->id, completion->status, last_event_);
+  }
   return completion;
 }
 

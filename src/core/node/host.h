@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "core/account/ledger.h"
 #include "core/base/record_table.h"
 #include "core/control/durable_control_client.h"
 #include "core/control/operation_log.h"
@@ -187,6 +188,11 @@ class Host : private Reporter {
   void set_key_fingerprint(std::string keys) { key_fingerprint_ = std::move(keys); }
   uint64_t stale_packets() const { return freshness_.stale_packets(); }
 
+  // Where the time of its calls went. A driver writes its processor's times into the meter.
+  const Ledger& ledger() const { return ledger_; }
+  std::optional<CallAccount> account_so_far(const OperationId& id, Instant now) const;
+  LaneMeter& lane_meter() { return lane_meter_; }
+
   TransportCounters counters() const;
   std::vector<OperationReport> operations(Instant now) const;
   std::vector<PathReport> paths_to(LeafId leaf) const;
@@ -198,6 +204,9 @@ class Host : private Reporter {
   void receive_dated(Port port, const Arrival& arrival, Instant now);
   void dispatch(Port port, std::span<const Arrival> arrivals, Instant now);
   bool transmit_from_lanes(Port port, Instant now, Instant start, Burst& burst);
+  void begin_account(Request& request, Instant now);
+  void end_account(const OperationId& id, const Status& status, Instant now);
+  void add_bad_links(CallAccount& account, Instant began) const;
   void report(pb::Telemetry& telemetry, Instant now) override;
   void trace(LeafId rack, pb::Trace& trace) const override;
 
@@ -209,9 +218,11 @@ class Host : private Reporter {
   Freshness freshness_;
   std::deque<Steering> steering_;  // By plane.
   Planes planes_;
+  Ledger ledger_;  // It outlives the operations, which write to its meters.
   // Of the first lane, which also has all files and small operations. It is held by pointer so that
   // a change to it does not rebuild all that uses a host.
   std::unique_ptr<Transport> transport_;
+  LaneMeter& lane_meter_;
   LaneSet lanes_;
   FileService files_;
   membership::Service membership_{settings_, timing_, self_, *transport_};

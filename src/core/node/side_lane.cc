@@ -39,7 +39,9 @@ void SideLane::receive(Port port, std::span<const Arrival> arrivals, Instant now
   while (!arrivals.empty()) {
     const Packet& packet = arrivals.front().packet;
     if (is_for_transport(packet)) {
-      transport_->receive(port, take_batch(arrivals, is_for_transport), advance_to(now));
+      const std::span<const Arrival> batch = take_batch(arrivals, is_for_transport);
+      for (const Arrival& arrival : batch) lane_meter().count_received(arrival.packet);
+      transport_->receive(port, batch, advance_to(now));
     } else {
       if (is_ours(packet)) news_.dated_packets.push_back({port, packet.with_own_payload()});
       arrivals = arrivals.subspan(1);
@@ -50,7 +52,10 @@ void SideLane::receive(Port port, std::span<const Arrival> arrivals, Instant now
 bool SideLane::transmit(Port port, Instant now, Instant start, Burst& burst) {
   if (advance_to(now) > lease_ || !transport_->transmit(port, now_, start, burst)) return false;
   burst.first().lane = static_cast<uint8_t>(number_);
-  if (traffic_ != nullptr) traffic_->count(burst);
+  if (traffic_ != nullptr) {
+    traffic_->count(burst);
+    lane_meter().count_sent(burst);
+  }
   if (Freshness::is_dated(burst.first().kind)) freshness_.stamp(burst.first(), now_);
   return true;
 }
@@ -73,6 +78,10 @@ void SideLane::expire(Instant now) {
 
 bool SideLane::has_news() {
   return has_urgent_news() || news_.was_busy() || transport_->has_advances();
+}
+
+LaneMeter& SideLane::lane_meter() {
+  return transport_->meter();
 }
 
 bool SideLane::has_urgent_news() {

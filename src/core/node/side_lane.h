@@ -67,6 +67,7 @@ class SideLane final : private Observer {
   void set_driver_state(const DriverState& driver, Instant now);
   Instant deadline() const;
   void expire(Instant now);
+  LaneMeter& lane_meter();
 
   // Whether any of the news should reach the host at once. The rest is for timeouts, counters and
   // meters.

@@ -8,6 +8,7 @@
 
 namespace weft {
 
+struct CallAccount;
 struct OperationId;
 struct Packet;
 
@@ -27,6 +28,9 @@ class Observer {
 
   // A new cabling plan has changed the names or addresses of nodes: see Labels::changes_since.
   virtual void labels_changed(const Labels& /*changes*/) {}
+
+  // A call has ended on this host, well or badly.
+  virtual void call_ended(const CallAccount& /*account*/) {}
 
   // The receiver of outgoing stream number `stream` has confirmed all below `offset` as saved.
   virtual void stream_acknowledged(const OperationId& /*operation*/, int /*stream*/,

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "core/account/lane_meter.h"
 #include "core/base/random.h"
 #include "core/settings/observer.h"
 #include "core/steering/planes.h"
@@ -34,6 +35,7 @@ struct Context {
   ReceiveQueue receive_queue;
   Random random;
   TransportCounters counters;
+  LaneMeter meter;
 
   // When the packet that is being asked for starts to leave, and when the one in hand arrived.
   Instant start;

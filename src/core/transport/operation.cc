@@ -39,6 +39,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
       retried_at_(now),
       timeout_(QueueWatch::shortened(request_.timeout, 1 - kTimeoutSpread * context.random.unit())),
       deadline_(watch_.next_look()) {
+  ++context.meter.operations;
   // Before any stream looks, so that none can wait unpolled.
   awaits_input_ = request_.storage->awaits_input();
   for (const auto* each_way : {&request_.schedule.outgoing, &request_.schedule.incoming}) {
@@ -57,6 +58,8 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
 }
 
 Operation::~Operation() {
+  --context_.meter.operations;
+  if (meter_ != nullptr && request_.is_on_side_lane) meter_->detach();
   for (const Receiver& receiver : receivers_) streams_.revoke(receiver.stream_id());
   for (const auto& sender : senders_) streams_.revoke(sender->stream_id());
 }
@@ -120,6 +123,7 @@ void Operation::start(Instant now) {
       strangers_.push_back(sender->peer());
     }
   }
+  start_account(now);
   has_local_work_ = !local_.empty();
   deadline_ = now;
 }
@@ -236,6 +240,7 @@ void Operation::end_batch(Receiver& receiver, Instant now) {
   const Receiver::Batch batch = receiver.end_batch(now);
   outbox_.for_acks().arrange_ack(receiver, batch.need, now);
   if (batch.new_slots > 0) {
+    context_.meter.group(request_.id.group, now).received += batch.new_slots * context_.slot_bytes;
     receiver.heard_at = now;
     // An earlier daemon may have counted what lies beyond the gap at which this one has resumed.
     if (!request_.has_restarted() || receiver.has_passed_first_gap()) progress_.advance(now);
@@ -272,6 +277,7 @@ void Operation::poll_input(Instant now) {
 void Operation::incoming_advanced(Receiver& receiver, Instant now) {
   progress_.advance(now);
   if (receiver.is_finished()) {
+    account_for_stream_end(receiver, now);
     --receivers_left_;
     std::erase(gated_, &receiver);
   }
@@ -334,6 +340,15 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
 }
 
 bool Operation::transmit(Port port, Instant now, Burst& burst, Instant& paced_until) {
+  Instant own_pace = kNever;
+  const bool has_burst = take_burst(port, now, burst, own_pace);
+  paced_until = std::min(paced_until, own_pace);
+  has_burst ? account_for_burst(port, burst, now)
+            : account_for_idle_port(port, own_pace != kNever, now);
+  return has_burst;
+}
+
+bool Operation::take_burst(Port port, Instant now, Burst& burst, Instant& paced_until) {
   if (!strangers_.empty()) return false;
   for (const auto& each : senders_.ready()) {
     Sender& sender = *each;  // Opening more senders moves the list, and `each` with it.

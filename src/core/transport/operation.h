@@ -136,6 +136,14 @@ class Operation {
   // have the whole result.
   std::optional<uint64_t> first_byte_held_back() const;
 
+  // In operation_account.cc.
+  const char* phase_of(const Receiver& receiver) const;
+  void start_account(Instant now);
+  void account_for_stream_end(const Receiver& receiver, Instant now);
+  void account_for_burst(Port port, const Burst& burst, Instant now);
+  void account_for_idle_port(Port port, bool is_paced, Instant now);
+
+  bool take_burst(Port port, Instant now, Burst& burst, Instant& paced_until);
   void open_sender(int index, Instant now);
   std::optional<uint64_t> announced_id(Receiver& receiver, uint64_t sender_id);
   void open_more_senders(Instant now);
@@ -151,6 +159,7 @@ class Operation {
   StreamTable& streams_;
   Outbox& outbox_;
   Request request_;
+  CallMeter* meter_ = request_.meters.data();  // Null if it has no account.
   Crowd::Member in_crowd_;
   std::optional<Crowd::Member> queries_in_crowd_;
   std::unique_ptr<JointClaim> joint_claim_;  // Null unless side lanes have slices of it.
@@ -158,6 +167,7 @@ class Operation {
   bool started_ = false;
   bool has_claimed_ = false;
   bool is_starved_ = false;
+  bool names_phases_ = false;
 
   // A host whose open does not fit. Success here would answer its next one, and hide the mismatch.
   std::optional<HostId> dissenter_;

@@ -5,9 +5,11 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "core/account/call_meter.h"
 #include "core/base/last_progress.h"
 #include "core/base/result.h"
 #include "core/base/sequence.h"
@@ -111,6 +113,15 @@ class Requesters {
 // The relief that this host would propose, now that it has reduced so much of the tensor.
 using ReliefAdvice = std::function<Relief(const Relief& in_force, uint64_t bytes_reduced)>;
 
+// How this host's ranks came to a call, for its account.
+struct CallEntry {
+  std::string job;
+  Instant first_at = kNever;  // The default stands for when it is submitted.
+  Instant last_at = kNever;
+  std::optional<int> last_rank;
+  bool is_resumed = false;  // An earlier daemon had them.
+};
+
 // Asks a host to play its part in an operation. Submitting it again to a restarted daemon, with
 // the same storage, resumes it.
 struct Request {
@@ -166,6 +177,9 @@ struct Request {
   // When one of the operations that it waits behind for the link last advanced. That counts as its
   // own progress.
   std::function<Instant()> line_moved_at;
+
+  CallEntry entry;
+  std::span<CallMeter> meters;  // Set by the host: that of this lane, and those of the later ones.
 };
 
 // A daemon's restart is over sooner. With a round of queries before it, and one for the news to

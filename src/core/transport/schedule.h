@@ -153,6 +153,10 @@ struct Stream {
   // it, since two builds that ordered their ranges differently would add the wrong bytes together.
   uint64_t layout = 0;
 
+  // Of a stream from another host, a literal such as "a row's results". The account of the call
+  // says when all the streams of each name had arrived.
+  const char* phase = nullptr;
+
   // Each range starts on a slot boundary, so that a packet never spans two, and the packet that
   // holds a given byte is the same one whoever sends it and whenever.
   uint64_t length(int slot_bytes) const {

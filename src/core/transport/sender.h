@@ -67,10 +67,11 @@ class Sender {
 
   // For one without a packet: the incoming stream that its gate waits on, unless it lacks a grant.
   std::optional<int> awaited_stream() const {
-    if (scoreboard_.next_new() >= limit_) return std::nullopt;
+    if (lacks_grant()) return std::nullopt;
     return map_.blocking_stream(saved_);
   }
 
+  bool lacks_grant() const { return scoreboard_.next_new() >= limit_; }
   bool is_blocked(Instant now) const { return ways_[context_.port].is_blocked(now); }
   bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
   bool is_finished() const { return finished_; }

@@ -27,6 +27,7 @@ Request take_slice(Request& request, int lane) {
   std::vector<Stream> incoming = std::exchange(request.schedule.incoming, {});
   Request slice = request;
   slice.is_on_side_lane = true;
+  if (!slice.meters.empty()) slice.meters = slice.meters.subspan(lane);
   slice.schedule.outgoing = take_streams(outgoing, lane);
   slice.schedule.incoming = take_streams(incoming, lane);
   request.schedule.outgoing = std::move(outgoing);

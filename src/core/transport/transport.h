@@ -97,6 +97,8 @@ class Transport {
 
   LanePass begin_pass() const { return LanePass(context_.side_lanes); }
 
+  bool has(const OperationId& id) const { return operations_.contains(id) || queued_.contains(id); }
+
   // Null if it is not here, or is still queued.
   Operation* find(const OperationId& id) const;
 
@@ -156,6 +158,7 @@ class Transport {
   }
   void expire(Instant now);
 
+  LaneMeter& meter() { return context_.meter; }
   const TransportCounters& counters() const { return context_.counters; }
   Duration shortest_round_trip() const { return context_.congestion.shortest_round_trip(); }
 

@@ -108,6 +108,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
   if (!request) return request.error();
   request->user = share_;
+  request->entry.job = job();
   request->on_absence = [this, sequence](HostId host, Instant at) {
     search_on(host, sequence, at);
   };

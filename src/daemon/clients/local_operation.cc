@@ -79,6 +79,10 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
   owner_ = mix(id.group, folded(id.sequence)) | 1;
   std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
   is_resumed_ |= kept.has_value();
+  entry_ = {.first_at = std::min(entry_.first_at, now),
+            .last_at = now,
+            .last_rank = parts_.back().rank,
+            .is_resumed = is_resumed_};
   const std::optional<Suspect> suspect = parts_.back().reply.slot().suspect();
   if (kept && suspect && std::ranges::count(roster_.hosts(), suspect->host) > 0) suspect_ = suspect;
   if (kept && puts_off_timeout(now)) {
@@ -273,7 +277,8 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .keep_suspect = [this](const auto& suspect) { keep_suspect(suspect); },
                  // With this, observers can tell which streams of two plans carry the same bytes.
                  .known_as = id,
-                 .line_moved_at = [this] { return copy_advanced_at_; }};
+                 .line_moved_at = [this] { return copy_advanced_at_; },
+                 .entry = entry_};
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {

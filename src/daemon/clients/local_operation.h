@@ -168,6 +168,7 @@ class LocalOperation final : public Requesters {
   std::vector<Part> parts_;
   uint64_t owner_ = 0;  // Of the last progress in the parts' slots.
   LastProgress last_progress_;
+  CallEntry entry_;
   std::optional<Suspect> suspect_;
   std::optional<HostId> logged_;  // The unreachable host that its ranks have been told of.
   bool is_resumed_ = false;

@@ -52,6 +52,8 @@ struct CountingMachine {
   static Instant deadline() { return kNever; }
   void expire(Instant) {}
   void set_driver_state(const DriverState&, Instant) {}
+  LaneMeter& lane_meter() { return meter; }
+  LaneMeter meter;
 
   int slots_in_burst = 0;
   std::array<int, 3> sent_at{};

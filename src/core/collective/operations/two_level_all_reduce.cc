@@ -118,8 +118,11 @@ class TwoLevels {
   Peer& peer(int member) {
     const auto [entry, is_new] = peers_.try_emplace(member);
     if (const HostId host = roster_.hosts()[member]; is_new) {
-      entry->second = {builder_.outlet_to(host), builder_.outlet_to(host),
-                       builder_.inlet_from(host), builder_.inlet_from(host)};
+      const bool is_in_row = std::ranges::count(row().members, member) > 0;
+      entry->second = {
+          builder_.outlet_to(host), builder_.outlet_to(host),
+          builder_.inlet_from(host, is_in_row ? "a row's operands" : "a column's operands"),
+          builder_.inlet_from(host, is_in_row ? "a row's results" : "a column's results")};
     }
     return entry->second;
   }

@@ -43,7 +43,7 @@ void circulant_reduce_scatter(Dataflow& flow, const Team& team, const Partition&
     const int kept = windows[round];
     const int moved = windows[round - 1] - kept;
     Outlet outlet = flow.builder().outlet_to(team.host(position - kept));
-    Inlet inlet = flow.builder().inlet_from(team.host(position + kept));
+    Inlet inlet = flow.builder().inlet_from(team.host(position + kept), "partial sums");
     flow.send(outlet, blocks(position - kept - moved + 1, moved));
     flow.receive_and_reduce(inlet, blocks(position - moved + 1, moved),
                             kept == 1 ? outcome : Outcome::kPartial);
@@ -57,7 +57,7 @@ void circulant_all_gather(Dataflow& flow, const Team& team, const Partition& blo
     const int held = windows[round];
     const int moved = windows[round - 1] - held;
     Outlet outlet = flow.builder().outlet_to(team.host(position + held));
-    Inlet inlet = flow.builder().inlet_from(team.host(position - held));
+    Inlet inlet = flow.builder().inlet_from(team.host(position - held), "results");
     flow.send(outlet, longest_held_first(blocks, windows, position, moved));
     flow.receive_result(inlet, longest_held_first(blocks, windows, position - held, moved));
   }

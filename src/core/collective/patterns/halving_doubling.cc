@@ -49,7 +49,7 @@ void halving_doubling(Dataflow& flow, const Team& team, Extent tensor) {
   for (int round = 0; round < rounds; ++round) {
     const int partner = position ^ (1 << round);
     Outlet outlet = builder.outlet_to(team.host(partner));
-    Inlet inlet = builder.inlet_from(team.host(partner));
+    Inlet inlet = builder.inlet_from(team.host(partner), "partial sums");
     flow.send(outlet, soonest_needed_first(partner, round));
     flow.receive_and_reduce(inlet, soonest_needed_first(position, round),
                             round == rounds - 1 ? Outcome::kResult : Outcome::kPartial);
@@ -57,7 +57,7 @@ void halving_doubling(Dataflow& flow, const Team& team, Extent tensor) {
   for (int round = rounds - 1; round >= 0; --round) {
     const int partner = position ^ (1 << round);
     Outlet outlet = builder.outlet_to(team.host(partner));
-    Inlet inlet = builder.inlet_from(team.host(partner));
+    Inlet inlet = builder.inlet_from(team.host(partner), "results");
     flow.send(outlet, longest_held_first(position, round));
     flow.receive_result(inlet, longest_held_first(partner, round));
   }

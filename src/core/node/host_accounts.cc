@@ -1,0 +1,95 @@
+// What a host writes into the accounts of its calls, beside what its lanes measure.
+
+#include <algorithm>
+
+#include "core/node/host.h"
+#include "core/transport/transport.h"
+
+namespace weft {
+namespace {
+
+// Looking through all links that have ever been unsound takes microseconds.
+constexpr Duration kLongCall = 500us;
+
+uint64_t bytes_with_peers(const std::vector<Stream>& streams, HostId self) {
+  uint64_t bytes = 0;
+  for (const Stream& stream : streams) bytes += stream.peer != self ? stream.length(1) : 0;
+  return bytes;
+}
+
+// A message's request names its whole group.
+int hosts_in(const Request& request, HostId self) {
+  if (request.id.sequence < kFirstSendSequence) return static_cast<int>(request.hosts.size());
+  const auto is_remote = [self](const Stream& stream) { return stream.peer != self; };
+  const Schedule& schedule = request.schedule;
+  const bool has_peer = std::ranges::any_of(schedule.outgoing, is_remote) ||
+                        std::ranges::any_of(schedule.incoming, is_remote);
+  return has_peer ? 2 : 1;
+}
+
+}  // namespace
+
+void Host::begin_account(Request& request, Instant now) {
+  // A second request under one id is refused, and must not disturb the account of the first.
+  if (transport_->has(request.id)) return;
+  const Schedule& schedule = request.schedule;
+  const CallEntry& entry = request.entry;
+  request.meters =
+      ledger_.begin({.group = request.id.group,
+                     .sequence = folded(request.id.sequence),
+                     .job = entry.job,
+                     .description = request.description,
+                     .hosts = hosts_in(request, self_),
+                     .lanes = has_side_lanes(schedule) ? settings_.lanes : 1,
+                     .limit_bytes = std::max(bytes_with_peers(schedule.outgoing, self_),
+                                             bytes_with_peers(schedule.incoming, self_)),
+                     .first_entered = std::min(entry.first_at, now),
+                     .last_entered = std::min(entry.last_at, now),
+                     .last_rank = entry.last_rank,
+                     .is_resumed = entry.is_resumed || request.has_restarted()},
+                    lane_meter(), now);
+}
+
+void Host::end_account(const OperationId& id, const Status& status, Instant now) {
+  if (transport_->has(id)) return;
+  const std::string_view error = status ? "" : std::string_view(status.error().message);
+  CallAccount* account = ledger_.end(id.group, folded(id.sequence), error, now);
+  if (account == nullptr) return;
+  if (account->took > std::min(kLongCall, 2 * account->limit + 8 * account->round_trip)) {
+    add_bad_links(*account, now - account->took);
+  }
+  observer_.call_ended(*account);
+}
+
+// Every link of a call touches one of its hosts or their leaves, so each host need list only those.
+void Host::add_bad_links(CallAccount& account, Instant began) const {
+  std::vector<CallAccount::BadLink>& bad = account.bad_links;
+  for (const Steering& plane : steering_) {
+    const LinkTable& links = plane.links();
+    for (LinkState state : links.states()) {
+      const Link link = state.link;
+      const NodeId leaf =
+          NodeId::leaf(settings_.shape.leaf_of(self_, settings_.shape.plane_of(link)));
+      const bool is_own = link.touches_host() ? link.host_end() == NodeId::host(self_)
+                                              : link.from == leaf || link.to == leaf;
+      if (!is_own) continue;
+      if (state.condition == Condition::kHealthy) {
+        if (!links.was_failed_since(link, began)) continue;
+        state.condition = Condition::kLossy;
+      }
+      bad.push_back({link, state.condition, state.rate_in_percent, links.changed_at(link) - began});
+    }
+  }
+  std::ranges::stable_sort(bad, std::greater(), [](const CallAccount::BadLink& each) {
+    return std::tuple(each.link.touches_host(), each.since >= 0s, each.condition);
+  });
+  bad.resize(std::min(bad.size(), CallAccount::kMostLinks));
+}
+
+std::optional<CallAccount> Host::account_so_far(const OperationId& id, Instant now) const {
+  std::optional<CallAccount> account = ledger_.find_running(id.group, folded(id.sequence), now);
+  if (account) add_bad_links(*account, now - account->took);
+  return account;
+}
+
+}  // namespace weft
