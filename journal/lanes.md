@@ -32,6 +32,8 @@ With messages to the lanes, every call into the host would become asynchronous, 
 the soak would test none of its races. With a lock, each call is done when it returns, and the simulator runs the very same code without one. The cost is that the main thread
 waits for up to one turn of a lane, a few times in each operation. The lock serves in order, since a busy lane would win an ordinary one every time.
 
+Operations have since gone over to [commands](seams-of-the-transport.md).
+
 ## One number for the fabric
 
 We meant each daemon to pick K from its own cores. But K decides what is in each stream, so a group would have to agree on the least, and a lane that

@@ -10,7 +10,7 @@
 The test is `HostsWithNoCommonPlane.MayLearnThatOnlyAfterTheirGroupsFirstCallHasBegun`. Calls that have other plans now open all their streams at once, which nearly all did.
 
 **Mended for later calls.** Hosts that have finished have handed their buffers back, so the call cannot start again, and what one stuck host lacks is then only on the other.
-So a third host of the group forwards it (`transport_forwarding.cc`). A sender whose opens go unanswered for 16 round trips, and whose peer seems cut off, draws one and sends it a copy of each packet for that peer.
+So a third host of the group forwards it (`forwarding.cc`). A sender whose opens go unanswered for 16 round trips, and whose peer seems cut off, draws one and sends it a copy of each packet for that peer.
 The peer answers the same way, and an unanswered open draws again. To the streams this is a link that has healed, so no rule of plans changes.
 
 We drew 600 fabrics of 2 to 4 planes, with 1 or 3 lanes and sums of 4 B to 2 MiB, in which two hosts part amid a run of calls. Of the first 300, 117 timed out before. Now none of the 600 does.

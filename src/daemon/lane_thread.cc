@@ -42,15 +42,21 @@ Discards LaneThread::discards() {
   return discards_of(nics_);
 }
 
+void LaneThread::wake() {
+  loop_.post([] {});
+}
+
 void LaneThread::unlock() {
   mutex_.unlock();
-  loop_.post([] {});
+  wake();
 }
 
 void LaneThread::run(SideLane& lane) {
   LinkDriver link(loop_, nics_, lane);
   while (!loop_.is_stopped()) {
     std::unique_lock turn(mutex_);
+    lane.obey(loop_.refresh_now());
+    if (lane.has_urgent_news()) pass_on_news(lane);  // An outcome may be waiting for an answer.
     link.poll(loop_.refresh_now());
     const Instant deadline = std::min(link.deadline(), pass_on_news(lane));
     turn.unlock();

@@ -12,10 +12,11 @@ namespace weft {
 
 // Runs one of a host's side lanes on a thread of its own, with its own loop and NICs.
 //
-// The thread holds the lane's lock for one turn at a time, and takes no other. The host's thread
-// takes it for whatever it must do to the lane, such as to start or remove a slice, so each of
-// those is done when its call returns. News goes the other way by post, and waits for nobody.
-class LaneThread final : private LaneLock {
+// The host's thread posts commands, which this one obeys between two turns. News and answers go the
+// other way by post too, so neither waits for the other. The thread holds the lane's lock for one
+// turn at a time, and takes no other. The host's takes it only to change paths, to make a report
+// and to withdraw a request.
+class LaneThread final : private LaneDriver {
  public:
   // `host_loop` must not be run again once this is destroyed, nor `host` be called.
   static Result<std::unique_ptr<LaneThread>> start(EventLoop& host_loop, Host& host, int lane,
@@ -46,6 +47,7 @@ class LaneThread final : private LaneLock {
 
   LaneThread(EventLoop& host_loop, Host& host) : host_loop_(host_loop), host_(host) {}
 
+  void wake() override;
   void lock() override { mutex_.lock(); }
   void unlock() override;
 

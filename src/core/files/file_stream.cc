@@ -67,8 +67,7 @@ Instant FileStream::line_moved_at() const {
 }
 
 bool FileStream::does_peer_disagree() const {
-  const Operation* operation = group_ ? context_.transport.find({*group_, kFileSequence}) : nullptr;
-  return operation != nullptr && operation->awaited_peers()[peer_].disagrees;
+  return group_ && context_.transport.does_peer_disagree({*group_, kFileSequence}, peer_);
 }
 
 void FileStream::storage_advanced(Instant now) {

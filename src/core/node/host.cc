@@ -152,7 +152,6 @@ bool Host::transmit(Port port, Instant now, Instant start, Burst& burst) {
 
 void Host::hear_from_lane(int number, const LaneNews& news, Instant now) {
   last_event_ = now;
-  const LanePass pass = begin_pass();
   lanes_.hear(number, news, now);
   for (const auto& [port, packet] : news.dated_packets) {
     const Arrival arrival{now, packet};
@@ -266,7 +265,7 @@ void Host::abort(GroupId group, const std::vector<HostId>& hosts, const Error& e
 
 void Host::restore_successes(GroupId group, Incarnation incarnation, Sequence first_sequence,
                              Sequence last_sequence, UserId user) {
-  transport_->restore_successes(group, incarnation, first_sequence, last_sequence, user);
+  transport_->restore_successes({group, incarnation, first_sequence, last_sequence, user});
 }
 
 std::vector<PathReport> Host::paths_to(LeafId leaf) const {

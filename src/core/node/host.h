@@ -82,9 +82,13 @@ class Host : private Reporter {
   void note_darkness(Port port, Instant now) { steering_[port].note_darkness(now); }
 
   // For a driver that gives lanes threads of their own. See LaneSet.
-  SideLane& lend_lane(int number, LaneLock& lock) { return lanes_.lend(number, lock, traffic_); }
+  SideLane& lend_lane(int number, LaneDriver& driver) {
+    return lanes_.lend(number, driver, traffic_);
+  }
+  SideLane& defer_lane_commands(int number, LaneDriver& driver) {
+    return lanes_.defer_commands(number, driver);
+  }
   void hear_from_lane(int number, const LaneNews& news, Instant now);
-  LanePass begin_pass() const;
 
   // The management network.
   void receive_control(const ControlMessage& message, Instant now);

@@ -1,14 +1,9 @@
 // The calls that a host passes on to its first lane's transport.
 
 #include "core/node/host.h"
-#include "core/transport/operation.h"
 #include "core/transport/transport.h"
 
 namespace weft {
-
-LanePass Host::begin_pass() const {
-  return transport_->begin_pass();
-}
 
 void Host::on_failure(std::function<void(GroupId)> listener) {
   transport_->on_failure(std::move(listener));
@@ -35,8 +30,7 @@ void Host::answer_again_after_departure(GroupId group) {
 }
 
 std::optional<Instant> Host::last_progress_of(const OperationId& id) const {
-  Operation* const operation = transport_->find(id);
-  return operation != nullptr ? std::optional(operation->progress().anywhere()) : std::nullopt;
+  return transport_->last_progress_of(id);
 }
 
 Error Host::with_first_cause(GroupId group, Error timeout) const {

@@ -16,6 +16,7 @@ LaneSet::LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport
                                                  steering, freshness)});
   }
   first.set_side_lanes(*this);
+  // A change of paths reads the host's table of links, so it cannot wait in a mailbox.
   for (int plane = 0; plane < settings.shape.planes; ++plane) {
     steering[plane].paths().lead([this, plane](const PathTable::Change& change) {
       for (Side& side : sides_) {
@@ -28,41 +29,64 @@ LaneSet::LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport
   }
 }
 
-SideLane& LaneSet::lend(int number, LaneLock& lock, TrafficMeter& traffic) {
+SideLane& LaneSet::lend(int number, LaneDriver& driver, TrafficMeter& traffic) {
+  SideLane& lane = defer_commands(number, driver);
+  sides_[number - 1].is_lent = has_lent_ = true;
+  lane.count_packets_in(traffic);
+  return lane;
+}
+
+SideLane& LaneSet::defer_commands(int number, LaneDriver& driver) {
   Side& side = sides_.at(number - 1);
-  side.lock = &lock;
-  has_lent_ = true;
-  side.lane->count_packets_in(traffic);
+  side.driver = &driver;
   return *side.lane;
 }
 
-void LaneSet::visit(Side& side, const std::function<void(SideLane&)>& action) {
+void LaneSet::post(Side& side, SideLane::Task task) {
+  if (side.driver == nullptr) return task(*side.lane);
+  if (side.lane->post(std::move(task))) side.driver->wake();
+}
+
+void LaneSet::post(int lane, LaneCommand command, Instant now) {
+  Side& side = sides_[lane - 1];
+  if (side.driver == nullptr) {
+    auto answer = side.lane->transport().obey(std::move(command), side.lane->advance_to(now));
+    if (answer) first_.lane_answered(lane, std::move(*answer));
+    return;
+  }
+  post(side, [command = std::move(command), now](SideLane& own) mutable {
+    auto answer = own.transport().obey(std::move(command), own.advance_to(now));
+    if (answer) own.answer(std::move(*answer));
+  });
+}
+
+void LaneSet::take_answers(Side& side) {
+  side.lane->answers().take_all(
+      [&](SliceAnswer answer) { first_.lane_answered(side.lane->number(), std::move(answer)); });
+}
+
+// For a task that must be done when this returns. It comes after all that were posted.
+void LaneSet::visit(Side& side, const SideLane::Task& task) {
   // A nested visit would wait for its own lock for ever. It is an error without locks too, so that
   // simulated runs find it.
   WEFT_CHECK(!std::exchange(is_visiting_, true));
-  if (side.lock != nullptr && !std::exchange(side.is_locked, true)) side.lock->lock();
-  action(*side.lane);
+  if (side.driver != nullptr) side.driver->lock();
+  side.lane->obey(Instant::min());
+  task(*side.lane);
+  if (side.driver != nullptr) side.driver->unlock();
   is_visiting_ = false;
-  if (passes_ == 0) release(side);
 }
 
-void LaneSet::end_pass() {
-  if (--passes_ == 0) std::ranges::for_each(sides_, release);
-}
-
-void LaneSet::release(Side& side) {
-  if (std::exchange(side.is_locked, false)) side.lock->unlock();
-}
-
-void LaneSet::for_each(Instant now, const Action& action) {
+void LaneSet::catch_up() {
   for (Side& side : sides_) {
-    visit(side,
-          [&](SideLane& lane) { action(lane.number(), lane.transport(), lane.advance_to(now)); });
+    visit(side, [](SideLane&) {});
+    take_answers(side);
   }
 }
 
 void LaneSet::hear(int number, const LaneNews& news, Instant now) {
   sides_[number - 1].counters = news.counters;
+  if (news.has_answered) take_answers(sides_[number - 1]);
   for (size_t plane = 0; plane < steering_.size(); ++plane) {
     for (const auto way : {HostCableMeter::kSent, HostCableMeter::kReceived}) {
       for (int left = news.traffic[plane][way]; left > 0; --left) {
@@ -88,9 +112,16 @@ void LaneSet::receive_aside(Port port, std::span<const Arrival> arrivals, Instan
   const size_t number = arrivals.front().packet.lane;
   if (number > sides_.size()) return;
   Side& side = sides_[number - 1];
-  visit(side,
-        [&](SideLane& lane) { lane.transport().receive(port, arrivals, lane.advance_to(now)); });
-  if (side.lock == nullptr) collect_news(side, now);
+  if (!side.is_lent) {
+    side.lane->transport().receive(port, arrivals, side.lane->advance_to(now));
+    return collect_news(side, now);
+  }
+  std::vector<Arrival> copies;
+  copies.reserve(arrivals.size());
+  for (const auto& [time, packet] : arrivals) copies.push_back({time, packet.with_own_payload()});
+  post(side, [port, copies = std::move(copies), now](SideLane& lane) {
+    lane.transport().receive(port, copies, lane.advance_to(now));
+  });
 }
 
 // The first lane's control packets speak for the whole host, so on a choked link they do not wait
@@ -118,7 +149,7 @@ bool LaneSet::transmit_in_turn(Port port, Instant now, Instant start, Burst& bur
   for (size_t asked = 0; asked <= sides_.size() && !has_burst; ++asked) {
     if (turn.lane == 0) {
       has_burst = first_.transmit(port, now, start, burst);
-    } else if (Side& side = sides_[turn.lane - 1]; side.lock == nullptr) {
+    } else if (Side& side = sides_[turn.lane - 1]; !side.is_lent) {
       has_burst = side.lane->transmit(port, now, start, burst);
     }
     turn.bytes += has_burst ? burst.link_bytes() : turn_bytes_;
@@ -133,7 +164,7 @@ Instant LaneSet::paced_until() const {
   if (is_held_) return kNever;
   Instant until = first_.paced_until();
   for (const Side& side : sides_) {
-    if (side.lock == nullptr) until = std::min(until, side.lane->paced_until());
+    if (!side.is_lent) until = std::min(until, side.lane->paced_until());
   }
   return until;
 }
@@ -141,7 +172,7 @@ Instant LaneSet::paced_until() const {
 Instant LaneSet::deadline() const {
   Instant deadline = first_.deadline();
   for (const Side& side : sides_) {
-    if (side.lock != nullptr) continue;
+    if (side.is_lent) continue;
     // A slice may end as soon as it is started, while the first lane cannot listen.
     deadline =
         std::min(deadline, side.lane->has_urgent_news() ? side.lane->now() : side.lane->deadline());
@@ -152,14 +183,14 @@ Instant LaneSet::deadline() const {
 void LaneSet::follow_lease() {
   const Instant lease = std::ranges::min_element(steering_, {}, &Steering::lease)->lease();
   if (std::exchange(lease_, lease) != lease) {
-    for (Side& side : sides_) visit(side, [this](SideLane& lane) { lane.set_lease(lease_); });
+    for (Side& side : sides_) post(side, [lease](SideLane& lane) { lane.set_lease(lease); });
   }
 }
 
 void LaneSet::expire(Instant now) {
   follow_lease();
   for (Side& side : sides_) {
-    if (side.lock != nullptr) continue;
+    if (side.is_lent) continue;
     side.lane->expire(now);
     collect_news(side, now);
   }
@@ -169,7 +200,7 @@ void LaneSet::expire(Instant now) {
 void LaneSet::set_census(const Census& census) {
   first_.set_census(census);
   for (Side& side : sides_) {
-    visit(side, [&](SideLane& lane) { lane.transport().set_census(census); });
+    post(side, [census](SideLane& lane) { lane.transport().set_census(census); });
   }
 }
 
@@ -180,7 +211,7 @@ void LaneSet::set_driver_state(DriverState driver, Instant now) {
   }
   first_.set_driver_state(driver, now);
   for (Side& side : sides_) {
-    if (side.lock == nullptr) side.lane->set_driver_state(driver, now);
+    if (!side.is_lent) side.lane->set_driver_state(driver, now);
   }
 }
 
@@ -197,7 +228,7 @@ std::vector<TroubledPath> LaneSet::troubled_paths(int plane) {
 TransportCounters LaneSet::counters() const {
   TransportCounters all = first_.counters();
   for (const Side& side : sides_) {
-    all += side.lock == nullptr ? side.lane->transport().counters() : side.counters;
+    all += !side.is_lent ? side.lane->transport().counters() : side.counters;
   }
   return all;
 }

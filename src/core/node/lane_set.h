@@ -9,13 +9,17 @@
 
 namespace weft {
 
-// Keeps a lane's own thread out of it. The driver supplies it, since the core knows no threads.
-class LaneLock {
+// Whoever calls SideLane::obey(), most often on a thread of the lane's own. The core knows no
+// threads.
+class LaneDriver {
  public:
-  virtual ~LaneLock() = default;
+  virtual ~LaneDriver() = default;
 
-  // Returns once that thread is between two turns, and holds no pointer into an application's
-  // memory.
+  // The lane has commands to obey.
+  virtual void wake() = 0;
+
+  // Keeps that thread out of the lane, for the little that cannot be a command. Returns once it is
+  // between two turns, and holds no pointer into an application's memory.
   virtual void lock() = 0;
 
   // The lane may now have something to send, and another deadline.
@@ -24,14 +28,16 @@ class LaneLock {
 
 // All of a host's lanes, which share each of its links in turn. A driver that has cores to spare
 // may borrow the side lanes, and then serves the link and the time for each by itself.
-class LaneSet final : private SideLanes {
+class LaneSet final : private LaneChannel {
  public:
   // `first` is the transport of lane 0.
   LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport& first,
           std::deque<Steering>& steering, const Freshness& freshness, Observer& observer);
 
   // For good. The driver must pass the lane's news on, in order.
-  SideLane& lend(int number, LaneLock& lock, TrafficMeter& traffic);
+  SideLane& lend(int number, LaneDriver& driver, TrafficMeter& traffic);
+  // A part of that: the driver only says when the lane obeys. Without one it does so at once.
+  SideLane& defer_commands(int number, LaneDriver& driver);
   bool has_lent() const { return has_lent_; }
   void hear(int number, const LaneNews& news, Instant now);
 
@@ -59,16 +65,16 @@ class LaneSet final : private SideLanes {
  private:
   struct Side {
     std::unique_ptr<SideLane> lane;
-    LaneLock* lock = nullptr;  // Null unless it is lent.
+    LaneDriver* driver = nullptr;
+    bool is_lent = false;
     TransportCounters counters;
-    bool is_locked = false;
   };
 
-  void for_each(Instant now, const Action& action) override;
-  void begin_pass() override { ++passes_; }
-  void end_pass() override;
-  static void release(Side& side);
-  void visit(Side& side, const std::function<void(SideLane&)>& action);
+  void post(int lane, LaneCommand command, Instant now) override;
+  void catch_up() override;
+  static void post(Side& side, SideLane::Task task);
+  void visit(Side& side, const SideLane::Task& task);
+  void take_answers(Side& side);
   bool transmit_in_turn(Port port, Instant now, Instant start, Burst& burst);
   void collect_news(Side& side, Instant now);
 
@@ -88,7 +94,6 @@ class LaneSet final : private SideLanes {
   std::array<Turn, kMostPorts> turns_;  // By port.
   bool has_lent_ = false;
   bool is_visiting_ = false;
-  int passes_ = 0;  // Under way, one inside another.
 };
 
 }  // namespace weft

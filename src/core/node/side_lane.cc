@@ -76,6 +76,20 @@ void SideLane::expire(Instant now) {
   transport_->expire(advance_to(now));
 }
 
+void SideLane::obey(Instant now) {
+  advance_to(now);
+  tasks_.take_all([this](const Task& task) { task(*this); });
+}
+
+void SideLane::answer(SliceAnswer answer) {
+  answers_.push(std::move(answer));
+  news_.has_answered = true;
+}
+
+bool SideLane::has_slice_of(const OperationId& id) const {
+  return transport_->last_progress_of(id).has_value();
+}
+
 bool SideLane::has_news() {
   return has_urgent_news() || news_.was_busy() || transport_->has_advances();
 }
@@ -88,7 +102,8 @@ bool SideLane::has_urgent_news() {
   while (auto completion = transport_->take_completion()) {
     news_.completions.push_back(std::move(*completion));
   }
-  return !news_.dated_packets.empty() || !news_.troubles.empty() || !news_.completions.empty();
+  return news_.has_answered || !news_.dated_packets.empty() || !news_.troubles.empty() ||
+         !news_.completions.empty();
 }
 
 LaneNews SideLane::take_news() {

@@ -2,20 +2,24 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "core/base/mailbox.h"
 #include "core/control/traffic.h"
 #include "core/node/freshness.h"
 #include "core/settings/driver_state.h"
 #include "core/steering/planes.h"
 #include "core/steering/steering.h"
-#include "core/transport/side_lanes.h"
+#include "core/transport/lane_commands.h"
 #include "core/wire/arrival.h"
 #include "core/wire/burst.h"
 
 namespace weft {
+
+class Transport;
 
 // What a side lane has to tell its host.
 struct LaneNews {
@@ -44,6 +48,7 @@ struct LaneNews {
   using Traffic = std::array<std::array<int, 2>, kMostPorts>;
   Traffic traffic{};           // Packets, by port and HostCableMeter::Direction.
   TransportCounters counters;  // Since the lane began.
+  bool has_answered = false;   // Some command: the host should look at its answers.
 
   bool was_busy() const { return traffic != Traffic{} || !stream_events.empty(); }
 };
@@ -69,13 +74,25 @@ class SideLane final : private Observer {
   void expire(Instant now);
   LaneMeter& lane_meter();
 
+  // Carries out the host's commands. The driver must hold no pointer into an application's memory,
+  // since an answer may tell the host that the lane has let go of it.
+  void obey(Instant now);
+
+  bool has_slice_of(const OperationId& id) const;
+
   // Whether any of the news should reach the host at once. The rest is for timeouts, counters and
   // meters.
   bool has_urgent_news();
   bool has_news();
   LaneNews take_news();
 
-  // For the host.
+  // For the host, on its own thread. post() returns whether the lane's driver must be woken.
+  using Task = std::function<void(SideLane& lane)>;
+  bool post(Task task) { return tasks_.push(std::move(task)); }
+  Mailbox<SliceAnswer>& answers() { return answers_; }
+
+  // For the host's tasks.
+  void answer(SliceAnswer answer);
   Transport& transport() { return *transport_; }
   void count_packets_in(TrafficMeter& traffic) { traffic_ = &traffic; }
   void set_own_cable_share(int plane, double share) { planes_[plane].cable_share = share; }
@@ -152,11 +169,12 @@ class SideLane final : private Observer {
   Timing timing_;
   Random random_;
   LaneNews news_;
+  Mailbox<Task> tasks_;
+  Mailbox<SliceAnswer> answers_;
   std::deque<Plane> planes_;
   Planes steering_{settings_.shape, self_, planes_};
   std::unique_ptr<Transport> transport_;
   TrafficMeter* traffic_ = nullptr;  // Null while its packets pass through the host.
-  double own_cable_share_ = 1;
   Instant lease_ = kNever;
   Instant now_ = Instant::min();
 };

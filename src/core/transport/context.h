@@ -13,6 +13,7 @@
 #include "core/transport/data_echoes.h"
 #include "core/transport/forwarders.h"
 #include "core/transport/live_hosts.h"
+#include "core/transport/rank_service.h"
 #include "core/transport/receive_queue.h"
 #include "core/transport/request.h"
 #include "core/transport/side_lanes.h"
@@ -42,7 +43,8 @@ struct Context {
   Instant arrived_at;
   Port port = 0;  // By which either does.
 
-  SideLanes* side_lanes = nullptr;  // Only the first of several lanes has them.
+  SideLanes side_lanes;  // Only the first of several lanes has any.
+  RankService* ranks = nullptr;
   DriverState driver;
 
   Instant lost_at = Instant::min();  // When any data packet was last found to be lost.
@@ -63,6 +65,8 @@ struct Context {
   Tickets tickets_held;   // For its senders.
 
   Crowd crowd;
+
+  bool is_ready() const { return steering.paths().has_path_set() && steering.has_caught_up(); }
 };
 
 }  // namespace weft

@@ -9,7 +9,7 @@
 
 namespace weft {
 
-// The third host that takes copies of all packets for a peer: see transport_forwarding.cc.
+// The third host that takes copies of all packets for a peer: see forwarding.h.
 struct Forwarder {
   HostId host = 0;
   std::optional<int> heard_in;     // The plane of the last packet that `host` has brought.

@@ -47,7 +47,10 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
       bytes_in_all_ += stream.length(context.settings.slot_bytes());
     }
   }
-  if (!request_.is_on_side_lane && has_side_lanes(request_.schedule)) hand_out_slices(now);
+  if (!request_.is_on_side_lane && has_side_lanes(request_.schedule)) {
+    slices_ =
+        context.side_lanes.hand_out(request_, progress_.last(), context.settings.slot_bytes(), now);
+  }
   for (int index = 0; index < std::ssize(saved_); ++index) {
     receivers_.emplace_back(context, request_, index, saved_);
   }
@@ -381,18 +384,24 @@ void Operation::gather_progress(Instant now) {
   if (request_.line_moved_at) {
     progress_.advance(std::max(request_.line_moved_at(), progress_.here()));
   }
-  for_each_slice([&](const Operation& slice) {
+  // An acknowledgement of new data is progress for its sender, but only if it arrives. So its
+  // leaving counts only on a choked link, where a query that would find that out may never leave,
+  // and only for as long as that sender was heard: one that waits for it keeps asking.
+  const bool is_backlogged = outbox_.is_backlogged(now);
+  if (is_backlogged) progress_.hear(std::min(acknowledged_at(), now));
+  for_each_side_status([&](const SliceStatus& slice) {
     // Slices tell of their progress by themselves, but not of its last trifle.
-    progress_.advance(std::max(std::min(slice.progress_.here(), now), progress_.here()));
-    // An acknowledgement of new data is progress for its sender, but only if it arrives. So its
-    // leaving counts only on a choked link, where a query that would find that out may never leave,
-    // and only for as long as that sender was heard: one that waits for it keeps asking.
-    if (outbox_.is_backlogged(now) || slice.outbox_.is_backlogged(now)) {
-      for (const Receiver& receiver : slice.receivers_) {
-        progress_.hear(std::min({receiver.news_sent_at(), receiver.heard_at, now}));
-      }
-    }
+    progress_.advance(std::max(std::min(slice.advanced_at, now), progress_.here()));
+    if (is_backlogged || slice.is_backlogged) progress_.hear(std::min(slice.acknowledged_at, now));
   });
+}
+
+Instant Operation::acknowledged_at() const {
+  Instant at = Instant::min();
+  for (const Receiver& receiver : receivers_) {
+    at = std::max(at, std::min(receiver.news_sent_at(), receiver.heard_at));
+  }
+  return at;
 }
 
 void Operation::expire(Instant now) {
@@ -485,51 +494,54 @@ void Operation::send(Packet packet, HostId peer, const OperationId& subject) {
 
 AwaitedPeers Operation::awaited_peers() const {
   AwaitedPeers peers;
-  for_each_slice([&](const Operation& slice) {
-    if (slice.dissenter_) peers[*slice.dissenter_].disagrees = true;
-    for (const Receiver& receiver : slice.receivers_) {
-      if (receiver.is_finished() || receiver.awaits_requesters()) continue;
-      peers[receiver.peer()].owes_data = true;
-      peers[receiver.peer()].disagrees |= receiver.gets_other_payload();
+  if (dissenter_) peers[*dissenter_].disagrees = true;
+  for (const Receiver& receiver : receivers_) {
+    if (receiver.is_finished() || receiver.awaits_requesters()) continue;
+    peers[receiver.peer()].owes_data = true;
+    peers[receiver.peer()].disagrees |= receiver.gets_other_payload();
+  }
+  std::optional<Instant> echoed_at;
+  for (const auto& sender : senders_) {
+    AwaitedPeer& peer = peers[sender->peer()];
+    peer.has_forgotten |= sender->is_forgotten_there() && !sender->is_unanswered();
+    peer.ignores_opens |= sender->is_unanswered() || sender->is_unknown_there();
+    peer.has_no_path |= sender->has_no_path();
+    peer.lacks_data |= sender->has_data_outstanding();
+    if (sender->gets_nothing_through()) {
+      peer.gets_nothing = true;
+      if (!echoed_at) echoed_at = context_.data_echoes.reached_majority_at(request_);
+      peer.data_echoed_at = std::min(peer.data_echoed_at, *echoed_at);
     }
-    std::optional<Instant> echoed_at;
-    for (const auto& sender : slice.senders_) {
-      AwaitedPeer& peer = peers[sender->peer()];
-      peer.has_forgotten |= sender->is_forgotten_there() && !sender->is_unanswered();
-      peer.ignores_opens |= sender->is_unanswered() || sender->is_unknown_there();
-      peer.has_no_path |= sender->has_no_path();
-      peer.lacks_data |= sender->has_data_outstanding();
-      if (sender->gets_nothing_through()) {
-        peer.gets_nothing = true;
-        if (!echoed_at) echoed_at = slice.context_.data_echoes.reached_majority_at(request_);
-        peer.data_echoed_at = std::min(peer.data_echoed_at, *echoed_at);
-      }
-    }
+  }
+  for_each_side_status([&](const SliceStatus& slice) {
+    for (const auto& [host, peer] : slice.awaited) peers[host].add(peer);
   });
   peers.erase(context_.self);
   return peers;
 }
 
+uint64_t Operation::bytes_left() const {
+  const auto slot_bytes = static_cast<int>(context_.slot_bytes);
+  uint64_t left = 0;
+  for (const Stream& stream : request_.schedule.outgoing) left += stream.length(slot_bytes);
+  left -= slots_sent_ * slot_bytes;
+  for (const auto& sender : senders_) left -= sender->slots_received() * slot_bytes;
+  for (const Receiver& receiver : receivers_) {
+    left += (receiver.slots() - receiver.slots_received()) * slot_bytes;
+  }
+  return left;
+}
+
 OperationReport Operation::report(Instant now) const {
   OperationReport report{.id = request_.id,
                          .description = request_.description,
+                         .bytes_done = bytes_in_all_ - bytes_left(),
+                         .bytes_in_all = bytes_in_all_,
                          .since_progress = std::max(now - progress_.anywhere(), Duration())};
-  const auto slot_bytes = static_cast<int>(context_.slot_bytes);
-  uint64_t bytes_left = 0;
-  for_each_slice([&](const Operation& slice) {
-    report.since_progress =
-        std::clamp(now - slice.progress_.here(), Duration(), report.since_progress);
-    for (const Stream& stream : slice.request_.schedule.outgoing) {
-      bytes_left += stream.length(slot_bytes);
-    }
-    bytes_left -= slice.slots_sent_ * slot_bytes;
-    for (const auto& sender : slice.senders_) bytes_left -= sender->slots_received() * slot_bytes;
-    for (const Receiver& receiver : slice.receivers_) {
-      bytes_left += (receiver.slots() - receiver.slots_received()) * slot_bytes;
-    }
+  for_each_side_status([&](const SliceStatus& slice) {
+    report.since_progress = std::clamp(now - slice.advanced_at, Duration(), report.since_progress);
+    report.bytes_done -= slice.bytes_left;
   });
-  report.bytes_in_all = bytes_in_all_;
-  report.bytes_done = bytes_in_all_ - bytes_left;
 
   const AwaitedPeers peers = awaited_peers();
   for (const auto& [host, peer] : peers) report.waiting_for.push_back(host);

@@ -83,18 +83,28 @@ class Operation {
   // Asks the requesters, once, when this lane's streams have ended. An error if they have given up.
   Status claim_success_if_due();
   bool is_finished() const {
-    return started_ && has_claimed_ && (!has_slices() || joint_claim_->is_won());
+    return started_ && has_claimed_ && (!has_slices() || slices_->joint_claim.is_won());
   }
 
-  // For one slice, before any starts. An error if the requesters have given up.
-  Status claim_success_if_resumed_complete();
+  // For the first lane, whose operation stands for all slices. Without any, nobody is told and
+  // nothing waits. An action that waits is dropped if the operation is removed meanwhile.
+  bool has_slices() const { return slices_ != nullptr; }
+  void tell_slices(SliceCommand::Kind kind, Instant now = Instant::min(), HostId peer = 0) const;
+  bool ask_slices_for_status(Instant now) const;  // False if it has none.
+  void when_slices_have_answered(Instant now, SideLanes::Action action) const;
 
-  bool has_slices() const { return joint_claim_ != nullptr; }
+  // Before any slice starts. `go_on` gets an error if the requesters have given up.
+  void count_complete_slices(Instant now, std::function<void(const Status&, Instant)> go_on);
+
+  // For one slice.
+  Status claim_success_if_resumed_complete();
+  SliceStatus status(Instant now) const;
 
   // A greater plan, if this host should propose one and it is not too late for that.
   std::optional<Relief> find_better_plan() const;
   bool has_reported_finish = false;  // For a side lane's slice that may yet be given another plan.
 
+  // This, report() and gather_progress() know the side lanes' slices by their last status.
   AwaitedPeers awaited_peers() const;
 
   // On each lane that gets nothing through to `peer`. See DataEchoes.
@@ -126,11 +136,12 @@ class Operation {
     uint64_t stuck_at = UINT64_MAX;  // The progress of that stream.
   };
 
-  // Visits this lane's slice, and then those of the side lanes that have not ended. `visit` runs
-  // under a lane's lock, so it must not look at the other slices.
-  void for_each_slice(const std::function<void(const Operation&)>& visit) const;
+  // Of the side lanes' slices that had not ended.
+  void for_each_side_status(const std::function<void(const SliceStatus&)>& visit) const;
 
-  void hand_out_slices(Instant now);
+  // When this lane last acknowledged new data, to a sender that was still heard from.
+  Instant acknowledged_at() const;
+  uint64_t bytes_left() const;  // On this lane.
 
   // Where in the tensor this host has yet to do a reduction that no other does, so that no host can
   // have the whole result.
@@ -162,8 +173,8 @@ class Operation {
   CallMeter* meter_ = request_.meters.data();  // Null if it has no account.
   Crowd::Member in_crowd_;
   std::optional<Crowd::Member> queries_in_crowd_;
-  std::unique_ptr<JointClaim> joint_claim_;  // Null unless side lanes have slices of it.
-  uint64_t bytes_in_all_ = 0;                // On all lanes.
+  std::shared_ptr<SideSlices> slices_;  // Null unless side lanes have slices of it.
+  uint64_t bytes_in_all_ = 0;           // On all lanes.
   bool started_ = false;
   bool has_claimed_ = false;
   bool is_starved_ = false;

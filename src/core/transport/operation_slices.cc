@@ -2,40 +2,39 @@
 
 #include <algorithm>
 
-#include "core/transport/transport.h"
+#include "core/transport/operation.h"
 
 namespace weft {
 
-// They wait, since a side lane is never ready by itself, until this lane's transport starts them.
-void Operation::hand_out_slices(Instant now) {
-  joint_claim_ = std::make_unique<JointClaim>(request_.requesters, context_.settings.lanes);
-  request_.requesters = joint_claim_.get();
-  context_.side_lanes->for_each(now, [&](int number, Transport& lane, Instant then) {
-    Request slice = take_slice(request_, number);
-    slice.last_progress = progress_.last();
-    slice.keep_progress = [&lane, id = slice.id](Instant at) { lane.note_advance({id, at}); };
-    lane.submit(std::move(slice), then);
-  });
+void Operation::tell_slices(SliceCommand::Kind kind, Instant now, HostId peer) const {
+  if (has_slices()) context_.side_lanes.tell(SliceCommand{kind, request_.id, peer}, now);
 }
 
-void Operation::for_each_slice(const std::function<void(const Operation&)>& visit) const {
-  visit(*this);
-  if (!has_slices()) return;
-  context_.side_lanes->for_each(Instant::min(), [&](int, const Transport& lane, Instant) {
-    if (const Operation* slice = lane.find(request_.id)) visit(*slice);
-  });
+bool Operation::ask_slices_for_status(Instant now) const {
+  if (!has_slices()) return false;
+  context_.side_lanes.tell(
+      SliceCommand{.kind = SliceCommand::Kind::kReport, .id = request_.id, .at = now});
+  return true;
 }
 
-void Operation::send_data_echoes(HostId peer, Instant now) const {
-  const auto is_cut = [peer](const auto& sender) {
-    return sender->peer() == peer && sender->gets_nothing_through();
-  };
-  for_each_slice([&](const Operation& slice) {
-    if (std::ranges::none_of(slice.senders_, is_cut)) return;
-    const auto bytes = static_cast<uint16_t>(context_.slot_bytes);
-    for (Packet& echo : slice.context_.data_echoes.make_round(request_, peer, bytes, now)) {
-      slice.outbox_.push(std::move(echo));
-    }
+void Operation::when_slices_have_answered(Instant now, SideLanes::Action action) const {
+  if (!has_slices()) return action(now);
+  context_.side_lanes.when_answered(now,
+                                    [slices = slices_, action = std::move(action)](Instant then) {
+                                      if (!slices->is_released) action(then);
+                                    });
+}
+
+// A slice that was complete before a restart may have sent its last acknowledgement already. So it
+// must be counted before any other slice can finish, or that one would not know itself the last.
+void Operation::count_complete_slices(Instant now,
+                                      std::function<void(const Status&, Instant)> go_on) {
+  if (!has_slices()) return go_on({}, now);
+  const Status claimed = claim_success_if_resumed_complete();
+  if (!claimed || !slices_->may_any_be_complete) return go_on(claimed, now);
+  tell_slices(SliceCommand::Kind::kClaimIfComplete, now);
+  when_slices_have_answered(now, [slices = slices_, go_on = std::move(go_on)](Instant then) {
+    go_on(slices->claims, then);
   });
 }
 
@@ -51,58 +50,34 @@ Status Operation::claim_success_if_resumed_complete() {
   return request_.requesters->claim_success();
 }
 
-// A slice that was complete before a restart may have sent its last acknowledgement already. So it
-// must be counted before any other slice can finish, or that one would not know itself the last.
-Status Transport::count_complete_slices(Operation& operation, Instant now) {
-  if (!operation.has_slices()) return {};
-  Status claimed = operation.claim_success_if_resumed_complete();
-  for_each_side_slice(operation, now, [&](Transport&, Operation& slice, Instant) {
-    if (claimed) claimed = slice.claim_success_if_resumed_complete();
-  });
-  return claimed;
-}
-
-void Transport::slice_ended(const Completion& completion, Instant now) {
-  Operation* operation = find(completion.id);
-  if (operation == nullptr) return;
-  if (completion.status) {
-    operation->progress().advance(
-        std::clamp(completion.advanced_at, operation->progress().here(), now));
-    return follow_up(*operation, now);
-  }
-  abort(completion.id.group, operation->request().hosts, completion.status.error(), now);
-}
-
-// Successes are kept as runs of sequences. A side lane that knew only of the operations that it has
-// a slice of would need a run for each, and soon have to forget some.
-void Transport::share_success(const Request& request) {
-  constexpr size_t kSuccessesPerVisit = 256;
-  if (context_.side_lanes == nullptr || request.is_file()) return;
-  unshared_successes_.emplace_back(request.id, request.own_incarnation(), request.user);
-  if (unshared_successes_.size() < kSuccessesPerVisit) return;
-  context_.side_lanes->for_each(Instant::min(), [&](int, Transport& lane, Instant) {
-    for (const auto& [each, ranks, user] : unshared_successes_) {
-      lane.outcomes_.record_success(each.group, ranks, each.sequence, each.sequence, user);
+void Operation::send_data_echoes(HostId peer, Instant now) const {
+  const auto is_cut = [peer](const auto& sender) {
+    return sender->peer() == peer && sender->gets_nothing_through();
+  };
+  if (std::ranges::any_of(senders_, is_cut)) {
+    const auto bytes = static_cast<uint16_t>(context_.slot_bytes);
+    for (Packet& echo : context_.data_echoes.make_round(request_, peer, bytes, now)) {
+      outbox_.push(std::move(echo));
     }
-  });
-  unshared_successes_.clear();
+  }
+  if (has_slices()) {
+    context_.side_lanes.tell(SliceCommand{SliceCommand::Kind::kSendEchoes, request_.id, peer, now});
+  }
 }
 
-void Transport::for_each_side_slice(
-    const Operation& operation, Instant now,
-    const std::function<void(Transport& lane, Operation& slice, Instant now)>& action) const {
-  if (!operation.has_slices()) return;
-  context_.side_lanes->for_each(now, [&](int, Transport& lane, Instant then) {
-    if (Operation* slice = lane.find(operation.request().id)) action(lane, *slice, then);
-  });
+SliceStatus Operation::status(Instant now) const {
+  return {.advanced_at = progress_.here(),
+          .is_backlogged = outbox_.is_backlogged(now),
+          .acknowledged_at = acknowledged_at(),
+          .bytes_left = bytes_left(),
+          .awaited = awaited_peers()};
 }
 
-// Those who have asked must hear of progress that is made after their query, on whichever lane.
-void Transport::slice_advanced(const Advance& advance, Instant now) {
-  Operation* operation = find(advance.id);
-  if (operation == nullptr) return;
-  operation->progress().advance(std::clamp(advance.at, operation->progress().here(), now));
-  operation->report_progress(now);
+void Operation::for_each_side_status(const std::function<void(const SliceStatus&)>& visit) const {
+  if (!has_slices()) return;
+  for (const std::optional<SliceStatus>& status : slices_->statuses) {
+    if (status) visit(*status);
+  }
 }
 
 }  // namespace weft

@@ -10,22 +10,6 @@ namespace weft {
 
 class Operation;
 
-// What an operation's unfinished streams know of the host at their other end.
-struct AwaitedPeer {
-  bool disagrees = false;
-  bool has_forgotten = false;  // It denies a stream that it had accepted.
-  bool ignores_opens = false;
-  bool has_no_path = false;
-  bool owes_data = false;
-  bool lacks_data = false;  // That has been sent to it.
-
-  // A stream to it gets nothing through. The time is DataEchoes::reached_majority_at(), of that
-  // stream's lane.
-  bool gets_nothing = false;
-  Instant data_echoed_at = kNever;
-};
-using AwaitedPeers = std::map<HostId, AwaitedPeer>;
-
 // What other hosts have said of one group's stalls.
 struct StallNews {
   struct Warning {

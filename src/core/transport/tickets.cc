@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "core/transport/sender.h"
-#include "core/transport/stream_table.h"
-#include "core/transport/transport.h"
+#include "core/transport/operation.h"
 
 namespace weft {
 namespace {
@@ -101,46 +99,6 @@ std::optional<uint64_t> Operation::announced_id(Receiver& receiver, uint64_t sen
     return std::nullopt;
   }
   return ticket->announced_receiver_id();
-}
-
-// Does nothing until the ticket's operation has started.
-void Transport::redeem(Ticket::Name name, Instant now) {
-  Operation* operation = find(name.operation);
-  if (operation == nullptr || !operation->has_started()) return;
-  const std::optional<Ticket> ticket = context_.tickets_given.take(name);
-  if (!ticket) return;
-  operation->redeem(*ticket);
-  receive_early_data(*ticket, now);
-}
-
-// Each packet keeps its time of arrival, since the wait here is no delay of its path.
-void Transport::receive_early_data(const Ticket& ticket, Instant now) {
-  for (const Arrival& arrival : ticket.early_data) receive_data(arrival, now);
-  end_batch(now);
-}
-
-// Returns whether the packet is to be left alone, because its operation or its open has yet to
-// come.
-bool Transport::redeem_or_hold(const Arrival& arrival, Instant now) {
-  const Packet& packet = arrival.packet;
-  Tickets& given = context_.tickets_given;
-  Ticket* ticket = given.find_by_receiver_id(packet.stream_id);
-  const bool is_announced = ticket == nullptr;
-  if (is_announced) ticket = given.find_by_receiver_id(packet.stream_id ^ Ticket::kAnnounced);
-  if (ticket == nullptr || ticket->name.peer != packet.source.index()) return false;
-  if (const Operation* operation = find(ticket->name.operation);
-      !is_announced && operation != nullptr && operation->has_started()) {
-    redeem(ticket->name, now);
-    return false;
-  }
-  // A reference that was held would give a wrong round trip.
-  const auto is_copy = [&](const Arrival& held) { return held.packet.offset == packet.offset; };
-  if (packet.kind == PacketKind::kData && ticket->early_data.size() < Ticket::kMostSlots &&
-      std::ranges::none_of(ticket->early_data, is_copy)) {
-    ticket->early_data.push_back(
-        {arrival.time, ticket->has_stand_ins ? packet : packet.with_own_payload()});
-  }
-  return true;
 }
 
 }  // namespace weft

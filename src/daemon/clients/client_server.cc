@@ -280,7 +280,6 @@ void ClientServer::serve(Connection& connection, Source source) {
   // A tenant could make every look at its memory slow, at no charge to its share of the time.
   if (!user.is_tenant() && polled_.size() < kMostPolledRings) polled_.emplace(socket, &connection);
   const Instant expiry = next_expiry_;
-  const LanePass pass = daemon_.host.begin_pass();
   for (int turn = 0; turn < kMessagesPerTurn && connection.watch != nullptr; ++turn) {
     if (!user.has_time_left(loop_.now()) || user.closer().waiting() >= kMostDescriptorsStuck) {
       pause(connection);
@@ -359,14 +358,12 @@ void ClientServer::hang_up(Descriptor socket, const User* user, Kept kept, Clien
 }
 
 void ClientServer::stop_overdrawn_clients() {
-  const LanePass pass = daemon_.host.begin_pass();
   for (auto& [socket, connection] : connections_) {
     connection.session->stop_if_overdrawn(loop_.now());
   }
 }
 
 void ClientServer::expire() {
-  const LanePass pass = daemon_.host.begin_pass();
   next_expiry_ = groups_.expire(loop_.now(), std::bind_front(&ClientServer::pass_on_aborts, this));
   expiry_.set(next_expiry_);
   if (groups_.knows_all_ranks()) aborts_.drop_inherited();

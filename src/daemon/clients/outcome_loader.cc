@@ -47,7 +47,6 @@ void OutcomeLoader::poll() {
   const Found found = *take_outcome(loading_, loop_.now()).value_or(Found());
   if (loading_ != nullptr) return timer_.set(loop_.now() + kPollPeriod);
   Host& host = daemon_.host;
-  const LanePass pass = host.begin_pass();
   for (const auto& [id, outcomes] : found) {
     const User* const user = user_with_(id);
     if (user == nullptr) continue;

@@ -48,8 +48,9 @@ class BareRankMemory final : public Storage, public Participants {
 };
 
 // Stands for the lock of a lane that has a thread of its own.
-class CountingLock final : public LaneLock {
+class CountingLock final : public LaneDriver {
  public:
+  void wake() override {}
   void lock() override {
     EXPECT_FALSE(std::exchange(is_held_, true)) << "a daemon would wait for itself for ever";
     ++times_taken_;
@@ -108,6 +109,14 @@ class BareHosts : private Observer {
   // Until it thaws or restarts.
   void freeze(HostId id) { machines_[id].is_frozen = true; }
   void thaw(HostId id) { machines_[id].is_frozen = false; }
+
+  // Its side lanes go on with their slices, but leave their commands where they are.
+  void deafen_lanes(HostId id, bool are_deaf = true) { machines_[id].are_lanes_deaf = are_deaf; }
+
+  bool has_slice_of(HostId id, const OperationId& operation) const {
+    return std::ranges::any_of(machines_[id].lanes,
+                               [&](const SideLane* lane) { return lane->has_slice_of(operation); });
+  }
 
   // Its first lane sends only this much in a tick. Other links have no limit.
   void limit_link(HostId id, int bytes) { machines_[id].bytes_per_tick = bytes; }
@@ -179,6 +188,7 @@ class BareHosts : private Observer {
     std::unique_ptr<Host> host;
     std::vector<SideLane*> lanes;
     bool is_frozen = false;
+    bool are_lanes_deaf = false;
     std::optional<int> bytes_per_tick;
     int bytes_ahead = 0;  // Of that limit.
   };
@@ -215,6 +225,7 @@ class BareHosts : private Observer {
     if (machines_[id].is_frozen) return;
     Host& served = host(id);
     for (SideLane* lane : machines_[id].lanes) {
+      if (!machines_[id].are_lanes_deaf) lane->obey(now_);
       if (lane->deadline() <= now_) lane->expire(now_);
       for (Burst burst; lane->transmit(kFirstPlane, now_, now_, burst);) put_on_wire(burst);
       if (lane->has_news()) served.hear_from_lane(lane->number(), lane->take_news(), now_);

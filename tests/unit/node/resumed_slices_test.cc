@@ -48,9 +48,9 @@ class Rank final : public Storage, public Participants, public Requesters {
 };
 
 // The receiver has restarted, and only lane 1 has yet to confirm its slice. That lane has a thread
-// of its own, and the first lane's is descheduled each time that it lets go of it. The parameter
-// says whether that slice's bytes were saved before the restart.
-class ResumedSlices : public testing::TestWithParam<bool>, private Observer, private LaneLock {
+// of its own, and the first lane's is descheduled each time that it wakes it. Lane 2 obeys nothing
+// meanwhile. The parameter says whether lane 1's bytes were saved before the restart.
+class ResumedSlices : public testing::TestWithParam<bool>, private Observer, private LaneDriver {
  protected:
   Request request_for(Rank& rank, HostId peer, std::vector<Stream> Schedule::*way) const {
     Request request{.id = {1, kFirstSendSequence},
@@ -79,6 +79,7 @@ class ResumedSlices : public testing::TestWithParam<bool>, private Observer, pri
           hand_in(receiver_, *packet, now_);
         }
       }
+      lane_.obey(now_);
       lane_.expire(now_);
       if (const auto packet = take_packet(lane_, now_)) hand_in(sender_, *packet, now_);
       if (const auto completion = sender_.take_completion()) {
@@ -86,14 +87,20 @@ class ResumedSlices : public testing::TestWithParam<bool>, private Observer, pri
         EXPECT_EQ(receiving_.claims(), 1) << "the receive could still be given up";
       }
       if (!with_first_lane) continue;
-      receiver_.hear_from_lane(lane_.number(), lane_.take_news(), now_);
-      receiver_.expire(now_);
+      serve_first_lane();
       if (const auto packet = take_packet(receiver_, now_)) hand_in(sender_, *packet, now_);
     }
   }
 
+  void serve_first_lane() {
+    last_lane_.obey(now_);
+    receiver_.hear_from_lane(lane_.number(), lane_.take_news(), now_);
+    receiver_.expire(now_);
+  }
+
   void lock() override {}
-  void unlock() override {
+  void unlock() override {}
+  void wake() override {
     if (is_descheduled_) run(/*with_first_lane=*/false);
   }
 
@@ -106,6 +113,7 @@ class ResumedSlices : public testing::TestWithParam<bool>, private Observer, pri
   Host sender_{settings_, 0, 1, static_cast<Observer&>(*this), disks_[0], now_};
   Host receiver_{settings_, 1, 2, static_cast<Observer&>(*this), disks_[1], now_};
   SideLane& lane_ = receiver_.lend_lane(1, *this);
+  SideLane& last_lane_ = receiver_.defer_lane_commands(2, *this);
   bool is_descheduled_ = false;
   bool has_sent_ = false;
 };
@@ -125,6 +133,7 @@ TEST_P(ResumedSlices, AreClaimedBeforeTheLastIsConfirmed) {
 
   is_descheduled_ = true;
   receiver_.submit(request_for(receiving_, 0, &Schedule::incoming), now_);
+  serve_first_lane();
   is_descheduled_ = false;
   EXPECT_TRUE(has_sent_) << "lane 1 did not finish by itself, so nothing was put to the test";
 

@@ -1,11 +1,9 @@
-// How a collective ends if two of its hosts lose their last common plane when it is too late to
-// change its plan. A third host of the group then forwards what they still owe each other. Later
-// calls are planned without that pair, so this carries little.
+#include "core/transport/forwarding.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "core/transport/transport.h"
+#include "core/transport/operation.h"
 
 namespace weft {
 namespace {
@@ -111,7 +109,7 @@ void Operation::ask_for_forwarding(const Sender& sender, Instant now) {
 }
 
 // The packets themselves still go their way, since the verdicts may be out of date.
-void Transport::copy_to_forwarder(const Burst& burst, Instant now) {
+void Forwarding::copy(const Burst& burst, Instant now) {
   const HostId peer = burst.first().destination.index();
   const auto found = context_.forwarders.find(peer);
   if (found == context_.forwarders.end() || !Forwarded::carries(burst.first().kind)) return;
@@ -139,7 +137,7 @@ void Transport::copy_to_forwarder(const Burst& burst, Instant now) {
 // Nobody notices the loss of one leg, and a port may be dead with no verdict. So the first leg
 // keeps to a plane that has delivered, and a control packet's second leg takes all that seem to
 // work.
-void Transport::send_forwarded(const Forwarded& forwarded, HostId to, Instant now) {
+void Forwarding::send_forwarded(const Forwarded& forwarded, HostId to, Instant now) {
   const Packet packet = forwarded.to_packet();
   if (packet.length > std::max<uint64_t>(kLongestControlBody, context_.settings.payload_bytes)) {
     return;
@@ -157,7 +155,7 @@ void Transport::send_forwarded(const Forwarded& forwarded, HostId to, Instant no
   const auto send_copy = [&](auto& addresser) {
     Packet copy = packet;
     addresser.address_control(copy, to);
-    if (!copy.segments.current().is_none()) queue_at_its_port(std::move(copy), now);
+    if (!copy.segments.current().is_none()) queue_at_its_port_(std::move(copy), now);
   };
   if (chosen.none()) return send_copy(planes);
   for (int plane = 0; plane < planes.size(); ++plane) {
@@ -165,12 +163,13 @@ void Transport::send_forwarded(const Forwarded& forwarded, HostId to, Instant no
   }
 }
 
-void Transport::receive_forwarded(const Forwarded& forwarded, HostId from, Instant now) {
+std::optional<Packet> Forwarding::receive(const Forwarded& forwarded, HostId from, Instant now) {
   Forwarded onward = forwarded;
   if (!forwarded.is_second_leg) {
     onward.other_end = from;
     onward.is_second_leg = true;
-    return send_forwarded(onward, forwarded.other_end, now);
+    send_forwarded(onward, forwarded.other_end, now);
+    return std::nullopt;
   }
   if (forwarded.wants_answers) {
     context_.forwarders[forwarded.other_end].until = now + span_of_forwarding(context_.timing);
@@ -180,11 +179,8 @@ void Transport::receive_forwarded(const Forwarded& forwarded, HostId from, Insta
     found->second.host = from;
     found->second.heard_in = context_.port;
   }
-  Packet& packet = onward.packet;
-  packet.source = NodeId::host(forwarded.other_end);
-  if (packet.kind != PacketKind::kData) return receive_control(packet, now);
-  receive_data({context_.arrived_at, std::move(packet)}, now);
-  end_batch(now);
+  onward.packet.source = NodeId::host(forwarded.other_end);
+  return std::move(onward.packet);
 }
 
 }  // namespace weft

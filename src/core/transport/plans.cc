@@ -1,9 +1,8 @@
-// How an operation changes its plan (relief.h), when a peer's open or the state of a cable calls
-// for another.
+#include "core/transport/plans.h"
 
 #include <algorithm>
 
-#include "core/transport/transport.h"
+#include "core/transport/operation.h"
 
 namespace weft {
 namespace {
@@ -21,6 +20,13 @@ bool must_yield(const Request& request, const Open& open, HostId sender, HostId 
   return !request.is_on_side_lane && open.relief > *request.relief &&
          std::ranges::count(request.hosts, sender) > 0 &&
          (open.is_sponsored || is_sponsor(self, sender, open.relief, request.hosts));
+}
+
+// For the same call, as far as the open says. Any other is left to be found a mismatch.
+bool is_of_another_plan(const Open& open, const Request& request) {
+  if (!request.relief || open.relief == *request.relief) return false;
+  return open.description == request.description ||
+         (open.description.empty() && open.relief.empty());
 }
 
 }  // namespace
@@ -61,88 +67,102 @@ std::optional<Relief> Operation::find_better_plan() const {
   return relief > *request_.relief ? std::optional(std::move(relief)) : std::nullopt;
 }
 
+bool Plans::change_if_outdated(Operation& operation) {
+  const std::optional<Relief> better = operation.find_better_plan();
+  if (better) supersede(operation, *better);
+  return better.has_value();
+}
+
 // The greater plan wins. A sender of the lesser is put off, until this host's own opens, or those
 // of hosts that follow it, bring it round. So is one that its sponsor may yet refuse.
-void Transport::settle_dispute(const Request& request, const Open& open, const Packet& packet,
+bool Plans::settle_any_dispute(Operation& operation, const Open& open, const Packet& packet,
                                Instant now) {
+  const Request& request = operation.request();
+  if (!is_of_another_plan(open, request)) return false;
   const HostId sender = packet.source.index();
   // The first lane settles it for all, and the open is answered then.
-  if (open.relief > *request.relief) early_opens_.keep(request.id, open.ordinal, packet);
+  if (open.relief > *request.relief) operations_.early_opens.keep(request.id, open.ordinal, packet);
   if (must_yield(request, open, sender, context_.self)) {
-    return take_over_plan(request, open, sender, now);
+    take_over_plan(operation, open, sender, now);
+    return true;
   }
-  answer(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
+  egress_.answer_open(packet, {.standing = Ack::Standing::kDisputed, .serial = open.serial}, now);
   if (open.relief < *request.relief) tell_of_plan(request, sender);
+  return true;
 }
 
 // All that the greater plan sends to a host may come from hosts that cannot reach it, as perhaps
 // only it knows. So one that turns to this host is told of the plan by an open of no stream.
-void Transport::tell_of_plan(const Request& request, HostId peer) {
+void Plans::tell_of_plan(const Request& request, HostId peer) {
   if (context_.steering.size() == 1 || request.is_on_side_lane || !request.relief ||
       request.relief->empty() ||
       std::ranges::count(request.schedule.outgoing, peer, &Stream::peer) > 0) {
     return;
   }
-  send(open_for(request).to_packet(), {peer, request.id});
+  egress_.send(open_for(request).to_packet(), {peer, request.id});
 }
 
-void Transport::hear_of_plan(const Open& open, HostId sender, Instant now) {
-  const Operation* operation = find({open.group, open.sequence});
+void Plans::hear_of_plan(const Open& open, HostId sender, Instant now) {
+  Operation* const operation = operations_.find({open.group, open.sequence});
   if (operation == nullptr || !operation->has_started()) return;
   const Request& request = operation->request();
   if (request.relief && open.description == request.description &&
       must_yield(request, open, sender, context_.self)) {
-    take_over_plan(request, open, sender, now);
+    take_over_plan(*operation, open, sender, now);
   }
 }
 
-void Transport::take_over_plan(const Request& request, const Open& open, HostId sender,
-                               Instant now) {
+void Plans::take_over_plan(Operation& operation, const Open& open, HostId sender, Instant now) {
+  const Request& request = operation.request();
   if (!request.participants->recognize(sender, open.incarnation)) {
-    return abort(request.id.group, request.hosts, rejoined_with_old_id(sender), now);
+    return lifecycle_.abort_group_of(operation, rejoined_with_old_id(sender), now);
   }
   // Only this host may know whom it cannot reach, and as a guest it could never say so. It has
   // given nothing to the new plan yet, so it is still free to choose a greater one.
   const Relief amended =
       context_.steering.size() > 1 ? request.advise_relief(open.relief, UINT64_MAX) : Relief();
-  supersede(*operations_.at(request.id), std::max(open.relief, amended));
+  supersede(operation, std::max(open.relief, amended));
 }
 
-void Transport::note_news_of_host_cables(Instant now) {
-  const auto has_other_plans = [](const auto& each) {
-    return each.second->request().relief.has_value();
-  };
-  if (std::ranges::none_of(operations_, has_other_plans)) return;
-  review_plans_at_ =
-      std::min(review_plans_at_, now + kRoundTripsToGatherNews * context_.timing.round_trip);
-  deadline_ = std::min(deadline_, review_plans_at_);
+void Plans::note_news_of_host_cables(Instant now) {
+  const auto has_other_plans = [](const auto& each) { return may_change(each.second->request()); };
+  if (std::ranges::none_of(operations_.by_id(), has_other_plans)) return;
+  review_at_ = std::min(review_at_, now + kRoundTripsToGatherNews * context_.timing.round_trip);
 }
 
-void Transport::review_plans(Instant now) {
-  if (now < review_plans_at_) return;
-  review_plans_at_ = kNever;
-  for (auto next = operations_.begin(); next != operations_.end();) {
-    Operation& operation = *next++->second;
-    if (const auto better = operation.find_better_plan()) supersede(operation, *better);
+void Plans::expire(Instant now) {
+  if (now < review_at_) return;
+  review_at_ = kNever;
+  for (auto next = operations_.by_id().begin(); next != operations_.by_id().end();) {
+    change_if_outdated(*next++->second);
   }
 }
 
-void Transport::supersede(Operation& operation, const Relief& greater) {
-  const OperationId id = operation.request().id;
-  const LanePass pass = begin_pass();
-  superseded_.insert_or_assign(id, std::pair(operation.progress(), operation.watch()));
-  for_each_side_slice(operation, Instant::min(), [&](Transport& lane, Operation& slice, Instant) {
-    lane.superseded_.insert_or_assign(id, std::pair(slice.progress(), slice.watch()));
-  });
-  completions_.push({id, Error{ErrorCode::kAborted, "its plan has been superseded"}, greater});
-  remove(operation);
+void Plans::supersede(Operation& operation, const Relief& greater) {
+  set_aside(operation);
+  operation.tell_slices(SliceCommand::Kind::kSetAside);
+  lifecycle_.end(operation, {operation.request().id,
+                             Error{ErrorCode::kAborted, "its plan has been superseded"}, greater});
 }
 
-void Transport::drop_superseded(GroupId group) {
+void Plans::set_aside(Operation& operation) {
+  superseded_.insert_or_assign(operation.request().id,
+                               Kept{operation.progress(), operation.watch()});
+}
+
+std::optional<Plans::Kept> Plans::take_kept(const OperationId& id) {
+  auto kept = superseded_.extract(id);
+  return kept ? std::optional(std::move(kept.mapped())) : std::nullopt;
+}
+
+bool Plans::has_changing(GroupId group) const {
+  const auto first = superseded_.lower_bound({group, 0});
+  return first != superseded_.end() && first->first.group == group;
+}
+
+void Plans::drop(GroupId group) {
   const auto is_of_group = [group](const auto& each) { return each.first.group == group; };
-  if (std::erase_if(superseded_, is_of_group) == 0 || context_.side_lanes == nullptr) return;
-  context_.side_lanes->for_each(
-      Instant::min(), [group](int, Transport& lane, Instant) { lane.drop_superseded(group); });
+  if (std::erase_if(superseded_, is_of_group) > 0) context_.side_lanes.tell(DropSuperseded{group});
 }
 
 }  // namespace weft
