@@ -3,6 +3,9 @@
 
 For a change that is meant to leave behaviour as it is. It compares every event and packet of some
 seeds of each mode of the soak, and the whole results of some small scenarios.
+
+The client library's modes print only their outcomes. A few seeds of `--clients --combined` depend on
+the heap's layout: to tell those, run the old build with GLIBC_TUNABLES=glibc.malloc.tcache_count=0.
 """
 import argparse
 import itertools

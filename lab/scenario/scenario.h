@@ -78,6 +78,8 @@ struct SimulatedDelays {
   Duration link_delay_spread{};  // link_delay_max less link_delay.
   Duration host_jitter{};
   Duration switch_jitter{};
+  Duration
+      lane_lag{};  // The longest that a side lane leaves a command waiting. Only the soak sets it.
 
   SimulatedDriver driver;
   Duration switch_cost{};  // Of a full packet. If it is not 0, switches are software.

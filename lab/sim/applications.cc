@@ -83,6 +83,9 @@ void Applications::submit_to(Host& host, Instant now) {
       unsubmitted_.push_back(id);
     } else if (found->second.member != nullptr && found->second.member->refusal) {
       complete(Completion{id, *found->second.member->refusal}, now);
+    } else if (const auto& ranks = found->second.participants;
+               ranks != nullptr && host.outcomes().succeeded_for(id) == ranks->own_incarnation()) {
+      complete(Completion{id}, now);  // The last daemon died before its lanes had let go.
     } else {
       Running& running = found->second;
       if (running.last_progress) {

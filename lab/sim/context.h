@@ -14,7 +14,13 @@ enum class Payloads {
 };
 
 // Mixed into the seed, so that each kind of draw is independent of the others.
-enum RandomStream : uint64_t { kCableStream = 0xcab1e, kClockStream, kJitterStream, kDateStream };
+enum RandomStream : uint64_t {
+  kCableStream = 0xcab1e,
+  kClockStream,
+  kJitterStream,
+  kDateStream,
+  kLaneStream
+};
 
 // What all the nodes of a simulation share. None of it changes while they run.
 struct Context {

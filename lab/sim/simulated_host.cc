@@ -109,6 +109,7 @@ void SimulatedHost::work() {
     if (!change || change->lit) continue;
     host_->note_darkness(context_.settings.shape.plane_of(change->link), own_now());
   }
+  if (late_lanes_.deadline() <= now_) late_lanes_.expire(own_now());
   if (deadline_ <= now_) expire(*host_);
   may_have_packet_.set();
   const int ports = context_.settings.shape.planes;
@@ -117,6 +118,7 @@ void SimulatedHost::work() {
     if (next_send(port) <= now_) offer(port);
   }
   while (const auto completion = tell_others_of_death_ ? std::nullopt : host_->take_completion()) {
+    WEFT_CHECK(!late_lanes_.has_slice_of(completion->id));  // Its memory is about to be used again.
     if (completion->superseded_by) {
       if (resends_) {
         resends_->forget(self_.index(), completion->id.group, folded(completion->id.sequence));
@@ -135,7 +137,8 @@ void SimulatedHost::work() {
   }
   if (!tell_others_of_death_) voters_.take_outcomes(*host_, now_);
   send_control_from(*host_);
-  deadline_ = std::min({deadline_of(*host_), ring_.next_poll(), next_light_change()});
+  deadline_ = std::min(
+      {deadline_of(*host_), ring_.next_poll(), late_lanes_.deadline(), next_light_change()});
 }
 
 void SimulatedHost::poll_ring() {
@@ -210,6 +213,7 @@ void SimulatedHost::create_machine(uint64_t seed) {
                                  calendar);
   host_->lane_meter().processor.emplace();
   was_stopped_ = false;
+  late_lanes_.drive(*host_, context_.settings.lanes);
   links_.forget_light();
   host_->on_failure([this](GroupId group) { voters_.hear_of_failure(group, now_); });
   const auto grow = [this](size_t words) {
@@ -229,6 +233,7 @@ void SimulatedHost::destroy_machine(const Fault& fault) {
   }
   if (tell_others_of_death_) tell_others_of_death_();
   host_.reset();
+  late_lanes_.forget_host();
   ring_.clear();
   applications_.daemon_died();
   voters_.daemon_died();

@@ -6,6 +6,7 @@
 #include "lab/scenario/resend_meter.h"
 #include "lab/sim/applications.h"
 #include "lab/sim/jitter_queue.h"
+#include "lab/sim/late_lanes.h"
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/receive_ring.h"
 #include "lab/sim/simulated_node.h"
@@ -79,6 +80,8 @@ class SimulatedHost final : public SimulatedNode {
   Duration wall_clock_error_{};
   std::vector<uint64_t> record_words_;  // They survive all but a power cut.
   RecordTable records_;
+  LateLanes late_lanes_{context_.delays.lane_lag,
+                        mix(mix(context_.seed, kLaneStream), self_.bits()), now_};
   std::unique_ptr<Host> host_;
   PlaneSet may_have_packet_;  // By port.
   Instant deadline_ = kNever;

@@ -30,6 +30,7 @@ struct SoakOptions {
   std::vector<uint64_t> except;
   std::optional<uint64_t> replay;
   int lanes = 1;
+  double lane_lag = 0;
   bool packets = false;
   bool clients = false;
   bool elastic = false;
@@ -57,6 +58,12 @@ struct SoakOptions {
   }
 
   soak::Plan draw(uint64_t seed) const {
+    soak::Plan plan = draw_for_mode(seed);
+    plan.scenario.delays.lane_lag = scaled(plan.round_trip, lane_lag);
+    return plan;
+  }
+
+  soak::Plan draw_for_mode(uint64_t seed) const {
     if (elastic) return soak::draw_elastic_plan(seed);
     if (clients && combined) return soak::draw_combined_plan_for_clients(seed);
     if (clients) return soak::draw_plan_for_clients(seed);
@@ -230,6 +237,10 @@ Action declare(CLI::App& command) {
   command.add_option("--lanes", options->lanes, "How many lanes each host has")
       ->check(CLI::Range(1, kMostLanes))
       ->capture_default_str();
+  command
+      .add_option("--lane-lag", options->lane_lag,
+                  "Let side lanes obey their commands up to so many round trips late")
+      ->check(CLI::Range(0.0, 1000.0));
   refuse_mixed_modes(command);
   CLI::Option* one =
       command.add_option("--replay", options->replay, "Run one seed and print its events");

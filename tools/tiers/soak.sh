@@ -22,7 +22,9 @@ soak() {
 
 soak 1
 soak 8 --lanes 3
+soak 40 --lanes 3 --lane-lag 4
 soak 20 --disputes
+soak 80 --disputes --lanes 2 --lane-lag 4
 soak 20 --repeats
 soak 20 --small
 soak 20 --mixed
@@ -34,6 +36,7 @@ soak 40 --uneven
 soak 80 --bursts
 soak 40 --planes
 soak 100 --clients
+soak 200 --clients --lane-lag 4
 soak 100 --clients --combined
 soak 100 --elastic
 batches+=('--first 7101202 --seeds 1 --elastic') # Proposers take turns beside late ranks.

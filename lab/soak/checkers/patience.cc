@@ -104,6 +104,11 @@ class Patience final : public Checker {
     const GroupId group = ending.task->id.group;
     const Error& error = ending.status.error();
     if (error.code == ErrorCode::kUnavailable) unattended_.insert(group);
+    // Late lanes hold back the outcome of the host that gave up, so another may report it sooner.
+    if (state_.plan.scenario.delays.lane_lag > 0s &&
+        error.message.find(" on " + host_name(ending.host) + " for ") == std::string::npos) {
+      return false;
+    }
     return reported_.insert({group, error.message}).second && error.code == ErrorCode::kTimedOut &&
            !unattended_.contains(group);
   }
