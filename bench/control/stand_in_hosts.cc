@@ -124,6 +124,10 @@ class StandIn final : private Reporter {
     if (out.scope().most_traffic_links() > 0) report_traffic(out);
   }
 
+  void test_cables(const pb::CableTest& order, pb::CableTest& passed) override {
+    if (std::exchange(test_id_, order.id()) == order.id()) passed = order;
+  }
+
   void report_steps(pb::Telemetry& out, Instant now) const {
     const auto step = static_cast<uint64_t>(to_seconds(now - Instant()) / kStepSeconds);
     const auto describe = [](auto& operation, uint64_t sequence) {
@@ -195,6 +199,7 @@ class StandIn final : private Reporter {
   ControlClient client_;
   Timer timer_;
   std::unique_ptr<ManagementSocket> socket_;
+  uint64_t test_id_ = 0;
   uint64_t traffic_number_ = 0;
   double traffic_at_ = 0;
 };
@@ -204,6 +209,7 @@ class TimedHost final : private Observer {
  public:
   TimedHost(EventLoop& loop, const Knowledge& known, NodeId self, std::atomic<Duration>& longest)
       : longest_(longest),
+        ports_(known.shape.planes),
         disk_(or_exit(open_disk_of(known.cluster, self)).disk),
         host_(known.cluster.settings(), self.index(), fresh_seed(), *this, *disk_, clock_now()),
         socket_(or_exit(ManagementSocket::open(
@@ -220,9 +226,22 @@ class TimedHost final : private Observer {
     host_.receive_control(message, clock_now());
     while (const auto reply = host_.take_control()) socket_->send(*reply);
     longest_ = std::max(longest_.load(), thread_time() - before);
+    return_tests_of_cables();
+  }
+
+  // It has no links, so all its other packets are lost.
+  void return_tests_of_cables() {
+    Burst burst;
+    for (Port port = 0; port < ports_; ++port) {
+      while (host_.transmit(port, clock_now(), clock_now(), burst)) {
+        const Arrival arrival{clock_now(), burst.first()};
+        if (CableTester::is_test(arrival.packet)) host_.receive(port, {&arrival, 1}, clock_now());
+      }
+    }
   }
 
   std::atomic<Duration>& longest_;
+  const int ports_;
   std::unique_ptr<Disk> disk_;
   Host host_;
   std::unique_ptr<ManagementSocket> socket_;

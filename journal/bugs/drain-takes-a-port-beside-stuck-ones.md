@@ -32,3 +32,5 @@
 
 Only data finds a stuck queue, and a host begins its check after about eight losses. With a short call every 0.3 s those take longer than both waits, and the drain is confirmed (`tests/open_bugs/drain_outruns_a_stuck_port.py`). So is one before any data has met the queue.
 A mend would have hosts probe the remaining paths in the data class before each drain. That was not tried.
+
+Release 0.5 [does that](../testing-what-remains.md), and has no such waits. The tests are now in `tests/system/test_what_remains.py`.

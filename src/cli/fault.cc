@@ -30,6 +30,7 @@ struct Options {
   std::map<std::string, std::string> words;  // Keys of a [[fault]] whose values are strings.
   bool application = false;
   bool by_size = false;
+  bool data_only = false;
 };
 
 // Writes the options as the keys of a [[fault]], so that a fault means the same here as in a
@@ -51,6 +52,7 @@ Result<std::string> describe_fault(const Options& options) {
   toml::table keys;
   if (options.application) keys.insert("application", true);
   if (options.by_size) keys.insert("by_size", true);
+  if (options.data_only) keys.insert("data_only", true);
   if (options.share) keys.insert("share", *options.share);
   for (const auto& [key, word] : words) {
     if (!word.empty()) keys.insert(key, word);
@@ -202,6 +204,8 @@ Action declare(CLI::App& command) {
       ->excludes("--by-size");
   command.add_option("--over", options->words["over"],
                      "blackhole: drops only larger packets, as a wrong MTU does");
+  command.add_flag("--data-only", options->data_only,
+                   "blackhole: spares the priority class, as a stuck queue does");
   command.add_option("--period", options->words["period"], "flap: down, then up, for this long");
   command.add_option("--freeze", options->words["freeze"],
                      "starve: the longest that a node is frozen");

@@ -19,15 +19,28 @@ using nlohmann::json;
 
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kBetweenLooks = 5ms;
-constexpr Duration kLongestWaitForChecks = 3s;
-constexpr Duration kLossIsRecentFor = 1s;
-constexpr Duration kBetweenReports = 250ms;
 constexpr Duration kLifeOfTurn = 1min;
+
+// A cable fails its test only after this long and this many tries, since a stall of the controller
+// or of a host passes the time without any.
+constexpr Duration kShortestFailedTest = 2s;
+constexpr int kFewestTriesOfACable = 8;
+constexpr Duration kBetweenTries = 50ms;
 
 using Ends = std::pair<HostId, HostId>;
 
 Error command_has_gone() {
   return {ErrorCode::kRefused, "the command has gone. Nothing was changed"};
+}
+
+Duration time_in_two_queues(const Settings& settings) {
+  const Duration queues = settings.link_rate.time_for(2 * settings.buffer_bytes);
+  return std::min<Duration>(queues + settings.longest_stall(), 5s);
+}
+
+// Names may come to mean other numbers whenever the controller's lock is free.
+Result<std::vector<Drain>> parse_target(const DrainRequest& request, const Shape& shape) {
+  return (request.drained ? Drain::parse : Drain::parse_in_any_plane)(request.target, shape);
 }
 
 Result<Ends> parse_ends(const std::string& from, const std::string& to, const Shape& shape) {
@@ -120,25 +133,56 @@ void OperatorApi::await_reports(const std::vector<NodeId>& nodes) {
   }
 }
 
-// A host needs a second to tell a stuck queue from a long one. With short calls it begins only
-// after a few losses, which come slowly. The wait has a limit, since a large fabric always has
-// some.
-Result<bool> OperatorApi::await_checks_of_silences(const IsAbandoned& is_abandoned) {
-  const Instant limit = clock_now() + kLongestWaitForChecks;
-  const auto is_any_under_way = [](const LeaderTerm& term, Instant now) {
-    return std::ranges::any_of(term.poller().hosts(), [&](NodeId host) {
-      const NodeView& seen = term.telemetry().node(host);
-      return !term.liveness(host).is_silent(now) &&
-             (seen.telemetry.is_checking_a_silence() || seen.lost_at > now - kLossIsRecentFor);
-    });
+Status OperatorApi::decide_untested(const Trial& trial) {
+  return with_term([&](LeaderTerm& term, Instant now) { return trial.decide(term, {}, now); });
+}
+
+// The first round also renews the reports, since which paths remain depends on what has failed.
+Status OperatorApi::test_what_remains(const Trial& trial, const IsAbandoned& is_abandoned) {
+  const auto owed_in = [&](const LeaderTerm& term, Instant now) {
+    return term.cable_tests().owed(term, trial.cabling ? *trial.cabling : term.topology(),
+                                   trial.drains(term), now);
   };
-  bool has_waited = false;
-  for (; wait_until(0s, is_any_under_way) && clock_now() < limit; has_waited = true) {
-    sleep_until(clock_now() + kBetweenReports);
-    refresh();
+  std::vector<NodeId> asked;
+  const auto ask = [&](LeaderTerm& term, const std::vector<CableTests::Owed>& owed, Instant now) {
+    term.ask_for_tests(owed, now);
+    asked = term.expected_nodes();
+  };
+  std::pair<uint64_t, int> tries;  // Under that id: another order may begin the test again.
+  Instant limit;
+  std::optional<std::set<Link>> refused_with;
+  Status status = with_term([&](LeaderTerm& term, Instant now) {
+    term.begin_cable_test(now);
+    term.refresh(now);
+    ask(term, owed_in(term, now), now);
+    return Status();
+  });
+  for (bool goes_on = status.ok(); goes_on;) {
+    await_reports(asked);
+    sleep_until(clock_now() + kBetweenTries);
     if (is_abandoned && is_abandoned()) return command_has_gone();
+    goes_on = false;
+    status = with_term([&](LeaderTerm& term, Instant now) {
+      if (tries.first != term.cable_tests().id()) {
+        tries = {term.cable_tests().id(), 0};
+        limit = now + kShortestFailedTest + 2 * time_in_two_queues(settings());
+      }
+      const std::vector<CableTests::Owed> owed = owed_in(term, now);
+      std::set<Link> unproved;
+      for (const CableTests::Owed& each : owed) unproved.insert(each.cable);
+      const bool is_last = owed.empty() || (++tries.second > kFewestTriesOfACable && now >= limit);
+      // Deciding is dear in a large fabric, and no cable can have passed in the first round.
+      if (is_last || (tries.second > 1 && refused_with != unproved)) {
+        Status decided = trial.decide(term, unproved, now);
+        if (is_last || decided || decided.error().code != ErrorCode::kRefused) return decided;
+        refused_with = std::move(unproved);
+      }
+      ask(term, owed, now);
+      goes_on = true;
+      return Status();
+    });
   }
-  return has_waited;
+  return status;
 }
 
 json OperatorApi::state() {
@@ -249,26 +293,9 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to, 
   return Error{ErrorCode::kTimedOut, from + " does not answer. Check that its daemon is running"};
 }
 
-Result<json> OperatorApi::drain(const DrainRequest& request) {
-  // Names may come to mean other numbers whenever the controller's lock is free.
-  const auto parse = [&] {
-    return (request.drained ? Drain::parse : Drain::parse_in_any_plane)(request.target,
-                                                                        settings().shape);
-  };
-  if (const Result<std::vector<Drain>> drains = parse(); !drains) return drains.error();
-  if (const Status alone = standbys_.check_leads_alone(); !alone) return alone.error();
-  // Which paths remain depends on what has failed.
-  if (request.drained && !request.force) {
-    refresh();
-    if (auto waited = await_checks_of_silences(request.is_abandoned); !waited) {
-      return waited.error();
-    }
-  }
-
-  Order order{.frees_links = request.drained};
-  json view = {{"target", request.target}, {"drained", request.drained}};
-  const Status ordered = with_term([&](LeaderTerm& term, Instant now) -> Status {
-    const Result<std::vector<Drain>> drains = parse();
+Status OperatorApi::order_drain(const DrainRequest& request, Order& order, json& view) {
+  const auto decide = [&](LeaderTerm& term, const std::set<Link>& unproved, Instant now) -> Status {
+    const Result<std::vector<Drain>> drains = parse_target(request, settings().shape);
     if (!drains) return drains.error();
     const auto is_known = [&](Drain one) {
       return one.fits(settings().shape) || term.config().drains.contains(one);
@@ -281,12 +308,33 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
         return planned;
       }
     }
-    const Status status = term.set_drained(*drains, request.drained, request.force, now);
+    const Status status = term.set_drained(*drains, request.drained, request.force, now, unproved);
     order.version = term.config().version;
     view["drains"] = drains_view(term.config());
     return status;
-  });
-  if (!ordered) return failure_of_order(ordered.error());
+  };
+  const auto drains_after = [&](const LeaderTerm& term) {
+    std::set<Drain> all = term.config().drains;
+    if (const auto drains = parse_target(request, settings().shape)) {
+      all.insert(drains->begin(), drains->end());
+    }
+    return all;
+  };
+  const Trial trial{.drains = drains_after, .decide = decide};
+  const bool needs_test = request.drained && !request.force;
+  return needs_test ? test_what_remains(trial, request.is_abandoned) : decide_untested(trial);
+}
+
+Result<json> OperatorApi::drain(const DrainRequest& request) {
+  const auto parse = [&] { return parse_target(request, settings().shape); };
+  if (const Result<std::vector<Drain>> drains = parse(); !drains) return drains.error();
+  if (const Status alone = standbys_.check_leads_alone(); !alone) return alone.error();
+
+  Order order{.frees_links = request.drained};
+  json view = {{"target", request.target}, {"drained", request.drained}};
+  if (const Status ordered = order_drain(request, order, view); !ordered) {
+    return failure_of_order(ordered.error());
+  }
 
   order.check_holds = [&](const LeaderTerm& term) -> Status {
     const FabricConfig& config = term.config();
@@ -308,30 +356,33 @@ Result<json> OperatorApi::drain(const DrainRequest& request) {
 // While the hosts were confirming, another path may have failed, or a host that answered late may
 // have shown other drains.
 Status OperatorApi::check_is_unused(const DrainRequest& request, const Order& order, json& view) {
-  refresh();
-  const Result<bool> has_waited = await_checks_of_silences(request.is_abandoned);
-  if (!has_waited) return failure_of_order({ControlStore::kInDoubt, "its check was cut short"});
-  if (*has_waited) {  // It may have been lifted and given again meanwhile.
-    Status held = await_confirmation(order, 0s, request.is_abandoned, view);
-    if (!held || !view["confirmed"]) return held;
-  }
   std::optional<std::string> path;
-  Status status = with_term([&](LeaderTerm& term, Instant now) {
+  bool has_later_orders = false;
+  const auto decide = [&](LeaderTerm& term, const std::set<Link>& unproved, Instant now) -> Status {
+    path.reset();
     if (const Result<std::vector<Drain>> drains = Drain::parse(request.target, term.shape())) {
-      path = LastPaths(term, now).find_through({drains->begin(), drains->end()});
+      path = LastPaths(term, now, unproved).find_through({drains->begin(), drains->end()});
     }
-    return order.check_holds(term);
-  });
+    has_later_orders = term.config().drains_version > order.version;
+    if (Status held = order.check_holds(term); !held || !path) {
+      path.reset();
+      return held;
+    }
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("{} is drained, but NOT safe to work on: it has become {}, and carries "
+                    "data. {}Undrain or repair another, and run this again",
+                    request.target, *path, describe_unproved(unproved, term.topology()))};
+  };
+  const auto in_force = [](const LeaderTerm& term) { return term.config().drains; };
+  Status status = test_what_remains({.drains = in_force, .decide = decide}, request.is_abandoned);
   if (!status && status.error().code == ErrorCode::kUnavailable) {
     return failure_of_order({ControlStore::kInDoubt, status.error().message});
   }
-  if (!status || !path) return status;
-  view["needed_as"] = *path;
-  if (request.force) return {};
-  return Error{ErrorCode::kRefused,
-               fmt::format("{} is drained, but NOT safe to work on: it has become {}, and carries "
-                           "data. Undrain or repair another, and run this again",
-                           request.target, *path)};
+  if (path) view["needed_as"] = *path;
+  if (!status && !(path && request.force)) return status;
+  // It may have been lifted and given again meanwhile.
+  return has_later_orders ? await_confirmation(order, 0s, request.is_abandoned, view) : Status();
 }
 
 // However short the timeout, a controller that has just started gets its time to listen.
@@ -366,11 +417,6 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   }
   const Instant limit = clock_now() + request.timeout;
   await_reports(asked);
-  if (!request.force) {
-    if (auto waited = await_checks_of_silences(request.is_abandoned); !waited) {
-      return waited.error();
-    }
-  }
   if (Status waited = await_hosts(request, cabling->topology, limit); !waited) {
     return waited.error();
   }
@@ -378,7 +424,7 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
   Order order{.frees_links = true};
   uint64_t plan_digest = 0;
   json view = {{"version", cabling->topology.version().number}};
-  const Status ordered = with_term([&](LeaderTerm& term, Instant now) {
+  const auto decide = [&](LeaderTerm& term, const std::set<Link>& unproved, Instant now) {
     view["changes"] = describe_changes(term.topology(), cabling->topology);
     Status status = cabling->check_descends_from(term.topology());
     if (status && !request.force && term.is_searching_for_cablings(now)) {
@@ -387,12 +433,17 @@ Result<json> OperatorApi::apply_cabling(const CablingRequest& request) {
                      "Nothing was changed. Try again"};
     }
     if (status) {
-      status = term.set_topology(cabling->topology, request.force, now, request.ignores_silent);
+      status = term.set_topology(cabling->topology, request.force, now, request.ignores_silent,
+                                 unproved);
     }
     order.version = term.config().version;
     plan_digest = term.plan_digest();
     return status;
-  });
+  };
+  const auto drains = [&](const LeaderTerm& term) { return term.drains_in(cabling->topology); };
+  const Trial trial{drains, &cabling->topology, decide};
+  const Status ordered =
+      request.force ? decide_untested(trial) : test_what_remains(trial, request.is_abandoned);
   if (!ordered) return failure_of_order(ordered.error());
 
   order.check_holds = [&](const LeaderTerm& term) -> Status {
@@ -440,8 +491,7 @@ Status OperatorApi::await_confirmation(const Order& order, Duration timeout,
   if (!held || !order.frees_links) return held;
 
   // The last packets on a link that has gone out of use may still be in two switches' queues.
-  const Duration queues = settings().link_rate.time_for(2 * settings().buffer_bytes);
-  const Duration pause = std::min<Duration>(queues + settings().longest_stall(), 5s);
+  const Duration pause = time_in_two_queues(settings());
   const Instant empty_at = clock_now() + pause;
   if (!wait_until(pause, is_overtaken)) sleep_until(empty_at);
   return held;

@@ -2,12 +2,14 @@
 
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 
 #include "controller/api.h"
 #include "controller/controller_driver.h"
 #include "controller/standby_watch.h"
 #include "controller/throttle.h"
+#include "core/control/fabric_config.h"
 
 namespace weft {
 
@@ -83,16 +85,27 @@ class OperatorApi {
     std::function<Status(const LeaderTerm&)> check_holds;
   };
 
+  // A decision that must count only on cables which have just been shown to carry data.
+  struct Trial {
+    // The drains and the cabling that it would leave. Null is the cabling in force.
+    std::function<std::set<Drain>(const LeaderTerm&)> drains;
+    const Topology* cabling = nullptr;
+
+    // While it refuses and changes nothing, it is called again as more cables pass.
+    std::function<Status(LeaderTerm&, const std::set<Link>& unproved, Instant)> decide;
+  };
+
   // Fails on a standby, and on a controller that has not caught up.
   Status with_term(const Task& task);
   bool wait_until(Duration timeout, const std::function<bool(const LeaderTerm&, Instant)>& done);
   void refresh() { await_reports(ask_for_reports()); }
   std::vector<NodeId> ask_for_reports();
   void await_reports(const std::vector<NodeId>& nodes);
-  // As of the last reports, which it renews meanwhile. Returns whether there were any.
-  Result<bool> await_checks_of_silences(const IsAbandoned& is_abandoned);
+  Status decide_untested(const Trial& trial);
+  Status test_what_remains(const Trial& trial, const IsAbandoned& is_abandoned);
   void refresh_for_status();
   bool is_watching() const;
+  Status order_drain(const DrainRequest& request, Order& order, nlohmann::json& view);
   Status check_is_unused(const DrainRequest& request, const Order& order, nlohmann::json& view);
   Status await_hosts(const CablingRequest& request, const Topology& next, Instant limit);
   Status await_confirmation(const Order& order, Duration timeout, const IsAbandoned& is_abandoned,

@@ -216,6 +216,9 @@ void ControlClient::add_reports(const pb::Poll& poll, Reporter& reporter, pb::An
     if (poll.has_scope()) *answer.mutable_telemetry()->mutable_scope() = poll.scope();
     reporter.report(*answer.mutable_telemetry(), now);
   }
+  if (poll.has_cable_test() && poll.incarnation() == incarnation_) {
+    reporter.test_cables(poll.cable_test(), *answer.mutable_cable_test());
+  }
   if (poll.has_trace_to_leaf() && poll.trace_to_leaf() < static_cast<uint32_t>(shape_.leaves)) {
     answer.mutable_trace()->set_leaf(poll.trace_to_leaf());
     reporter.trace(static_cast<LeafId>(poll.trace_to_leaf()), *answer.mutable_trace());

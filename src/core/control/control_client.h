@@ -21,6 +21,7 @@ namespace weft {
 
 namespace pb {
 class Answer;
+class CableTest;
 class Dismissal;
 class FabricConfig;
 class Poll;
@@ -38,6 +39,7 @@ class Reporter {
   // `telemetry` comes with its scope and uptime.
   virtual void report(pb::Telemetry& telemetry, Instant now) = 0;
   virtual void trace(LeafId /*leaf*/, pb::Trace& /*trace*/) const {}
+  virtual void test_cables(const pb::CableTest& /*order*/, pb::CableTest& /*passed*/) {}
 };
 
 // A host's end of the control protocol.

@@ -8,28 +8,32 @@
 namespace weft {
 namespace {
 
-// Those on which hosts that still answer have seen probes pass, but no data.
-std::set<std::vector<Link>> silent_paths(const LeaderTerm& term, Instant now) {
-  std::set<std::vector<Link>> paths;
+// The links of the paths on which hosts that still answer have seen probes pass, but no data. That
+// shows what a test of a cable cannot, such as a filter that closes only a further lane's port.
+std::set<Link> links_of_silent_paths(const LeaderTerm& term, Instant now) {
+  std::set<Link> links;
   for (const NodeId host : term.poller().hosts()) {
     if (term.liveness(host).is_silent(now)) continue;
     for (const auto& path : term.telemetry().node(host).telemetry.silent_paths()) {
-      std::vector<Link> links;
       for (int hop = 1; hop < path.switches_size(); ++hop) {
-        links.push_back({NodeId::from_bits(static_cast<uint16_t>(path.switches(hop - 1))),
-                         NodeId::from_bits(static_cast<uint16_t>(path.switches(hop)))});
+        links.insert({NodeId::from_bits(static_cast<uint16_t>(path.switches(hop - 1))),
+                      NodeId::from_bits(static_cast<uint16_t>(path.switches(hop)))});
       }
-      paths.insert(std::move(links));
     }
   }
-  return paths;
+  return links;
+}
+
+Obstacles with_links(Obstacles obstacles, const std::vector<Link>& more) {
+  obstacles.insert(more.begin(), more.end());
+  return obstacles;
 }
 
 // Which places have no way round `drained`, and one through `part` of it.
 struct Need {
   Need(const PathPlan& plan, const Shape& shape, const auto& reading,
        const std::vector<Link>& drained, const std::vector<Link>& part)
-      : undrained(plan, shape, reading.known.with(drained)),
+      : undrained(plan, shape, with_links(reading.known, drained)),
         all(plan, shape, reading.certain, part) {}
 
   bool operator()(Reach::Place from, Reach::Place to) const {
@@ -58,46 +62,42 @@ std::set<Link> missing_ports(const LeaderTerm& term) {
   return links;
 }
 
-// Ways to read what is known, the least careful last. Any link of a silent path may be the stuck
-// one, and silence others that no host has tried. Or only the paths that were reported are silent.
-// Or they all are because of a host's own cable, and are sound.
-//
-// With several faults, every path between two hosts can be suspect, although one of them delivers.
-// So each plane has a reading in which the path that is taken away is the sound one, and all the
-// other suspects are stuck. The hosts' cables in that plane are on that path too.
+std::set<Link> failed_links(const LeaderTerm& term, bool lossy_will_do) {
+  std::set<Link> failed = term.telemetry().dark_links();
+  failed.merge(missing_ports(term));
+  for (const auto& [link, seen] : term.telemetry().links()) {
+    if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) failed.insert(link);
+  }
+  return failed;
+}
+
+// Each suspect may be stuck or sound, and an order must be safe either way. The worst case is that
+// the path which it takes away is sound, and every other suspect stuck. That path lies in one plane
+// and has the hosts' cables there, so one reading for each plane covers every case. The last
+// reading is without suspects.
 std::vector<LastPaths::Reading> LastPaths::readings_of(const Shape& shape,
                                                        const std::set<Link>& failed,
-                                                       const std::set<std::vector<Link>>& silent) {
-  if (silent.empty()) return {{.known = {.links = failed}}};
-  std::set<Link> suspect = failed;
-  for (const std::vector<Link>& path : silent) suspect.insert(path.begin(), path.end());
-  std::vector<Reading> readings = {{.known = {.links = suspect}},
-                                   {.known = {.links = failed, .paths = silent}}};
-  for (int plane = 0; plane < shape.planes; ++plane) {
-    Reading reading{.known = {.links = failed}, .certain = {.links = failed, .paths = silent}};
-    for (const Link link : suspect) {
+                                                       const std::set<Link>& suspects) {
+  std::vector<Reading> readings(suspects.empty() ? 1 : shape.planes + 1, {.known = failed});
+  for (const Link link : suspects) {
+    for (int plane = 0; plane < shape.planes; ++plane) {
       const bool is_elsewhere = shape.plane_of(link) != plane;
-      if (is_elsewhere) reading.certain.links.insert(link);
-      if (is_elsewhere || !link.touches_host()) reading.known.links.insert(link);
+      if (is_elsewhere) readings[plane].certain.insert(link);
+      if (is_elsewhere || !link.touches_host()) readings[plane].known.insert(link);
     }
-    readings.push_back(std::move(reading));
   }
-  readings.push_back({.known = {.links = failed}});
   return readings;
 }
 
 // Hosts need the last healthy path between them and, where only lossy paths are left, the last of
 // those.
-LastPaths::LastPaths(const LeaderTerm& term, Instant now)
+LastPaths::LastPaths(const LeaderTerm& term, Instant now, const std::set<Link>& unproved)
     : term_(term), missing_ports_(missing_ports(term)) {
-  const std::set<std::vector<Link>> silent = silent_paths(term, now);
+  std::set<Link> suspects = links_of_silent_paths(term, now);
+  for (const Link cable : unproved) suspects.insert({cable, cable.reversed()});
   for (const bool lossy_will_do : {false, true}) {
-    std::set<Link> failed = term.telemetry().dark_links();
-    failed.insert(missing_ports_.begin(), missing_ports_.end());
-    for (const auto& [link, seen] : term.telemetry().links()) {
-      if (lossy_will_do ? carries_nothing(seen.state) : seen.state.failed()) failed.insert(link);
-    }
-    for (Reading& reading : readings_of(term.shape(), failed, silent)) {
+    for (Reading& reading :
+         readings_of(term.shape(), failed_links(term, lossy_will_do), suspects)) {
       const auto is_same = [&](const Reading& other) {
         return other.known == reading.known && other.certain == reading.certain;
       };
@@ -135,8 +135,8 @@ std::optional<std::string> LastPaths::find_lost_in(const PathPlan& next, const T
     taken.insert(taken.end(), {cable, cable.reversed()});
   }
   for (const Reading& reading : readings_) {
-    const Reach before(term_.plan(), shape, reading.certain.with(drained_before), taken);
-    const Reach after(next, shape, reading.known.with(drained));
+    const Reach before(term_.plan(), shape, with_links(reading.certain, drained_before), taken);
+    const Reach after(next, shape, with_links(reading.known, drained));
     // Two hosts whose paths are all suspect lose nothing if they keep them all.
     const bool is_in_doubt = reading.certain != reading.known;
     const auto pair = Reach::find_pair({&after, &before}, [&](Reach::Place from, Reach::Place to) {
@@ -157,8 +157,8 @@ std::optional<std::string> LastPaths::find_newly_drained_in(const PathPlan& next
   const std::vector<Link> drained = links_of(drains, shape);
   // A link that is under repair is likely to be down, and to come back before it is undrained.
   std::vector<Reading> readings = readings_;
-  if (readings.back().known.links != missing_ports_) {
-    readings.push_back({{.links = missing_ports_}});
+  if (readings.back().known != missing_ports_) {
+    readings.push_back({.known = missing_ports_});
   }
   for (const Reading& reading : readings) {
     const Need before(term_.plan(), shape, reading, drained_before, drained_before);

@@ -17,13 +17,17 @@ class LeaderTerm;
 // in that plane.
 std::set<Link> missing_ports(const LeaderTerm& term);
 
+// Those, the links that hosts have failed, and those that switches report as dark.
+std::set<Link> failed_links(const LeaderTerm& term, bool lossy_will_do);
+
 // Finds the paths that two hosts cannot do without, by what the hosts have reported. Hosts use a
 // drained link if they have no other, and somebody may be working on it.
 //
 // Each answer is a phrase, such as "the last healthy path from leaf0 to leaf1".
 class LastPaths {
  public:
-  LastPaths(const LeaderTerm& term, Instant now);
+  // `unproved` has the cables that have not passed a test with data. See CableTests.
+  LastPaths(const LeaderTerm& term, Instant now, const std::set<Link>& unproved = {});
 
   // One that crosses `part`, where that and the drains in force leave its two ends no other.
   std::optional<std::string> find_through(const std::set<Drain>& part) const;
@@ -46,7 +50,7 @@ class LastPaths {
   };
 
   static std::vector<Reading> readings_of(const Shape& shape, const std::set<Link>& failed,
-                                          const std::set<std::vector<Link>>& silent);
+                                          const std::set<Link>& suspects);
 
   const LeaderTerm& term_;
   std::set<Link> missing_ports_;

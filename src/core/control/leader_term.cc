@@ -22,10 +22,11 @@ constexpr size_t kMostHostsInFullRefresh = 2048;
 constexpr size_t kSweepsRemembered = 600;
 constexpr size_t kMostLoadsRemembered = 16 << 20;
 
-Error would_take_away(const std::string& path) {
+Error would_take_away(const std::string& path, const std::set<Link>& unproved,
+                      const Topology& cabling) {
   return {ErrorCode::kRefused,
-          fmt::format("that would take away {}. Undrain or repair another first, or add --force",
-                      path)};
+          fmt::format("that would take away {}. {}Undrain or repair another first, or add --force",
+                      path, describe_unproved(unproved, cabling))};
 }
 
 // Not even --force drains all of a host's cables: it would go on using them.
@@ -156,6 +157,7 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   } else if (envelope->has_answer() && has_shown_fabric(from, *envelope, now) &&
              poller_.receive_answer(from, envelope->answer(), now)) {
     last_heard_ = now;
+    cable_tests_.take_results(envelope->answer().cable_test(), shape_);
     telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
     follow_learnt_topology(plan_before, now);
     if (are_members_checked()) publisher_.set_members_in_doubt(false);
@@ -344,8 +346,15 @@ const Liveness& LeaderTerm::liveness(NodeId node) const {
 }
 
 bool LeaderTerm::awaits_telemetry_from(NodeId node) const {
-  return node.is_host() ? poller_.state_of(node).wanted_report.has_value()
-                        : switch_poller_.is_awaited(node);
+  if (!node.is_host()) return switch_poller_.is_awaited(node);
+  const PollState& state = poller_.state_of(node);
+  return state.wanted_report || !state.cables_to_test.empty();
+}
+
+void LeaderTerm::ask_for_tests(std::span<const CableTests::Owed> owed, Instant now) {
+  for (const auto& [cable, tester] : owed) {
+    poller_.ask_for_test(tester, cable, cable_tests_.id(), now);
+  }
 }
 
 void LeaderTerm::ask_for_trace(HostId host, LeafId leaf, Instant now) {
@@ -403,8 +412,8 @@ Status LeaderTerm::check_hosts_answer(const Topology& next, Instant now) const {
                   awaited.size(), awaited.front().name())};
 }
 
-Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
-                                bool ignores_silent) {
+Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now, bool ignores_silent,
+                                const std::set<Link>& unproved) {
   if (Status serving = check_serving(); !serving) return serving;
   if (next == topology() && config().cabling == next.version()) return {};
   if (!next.version().is_after(topology().version())) {
@@ -418,7 +427,7 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
   Status status = force || ignores_silent ? Status() : check_hosts_answer(next, now);
   if (status && !force) status = check_hosts_remain(next, now);
   if (status) status = check_hosts_keep_a_cable(next, links_of(publisher_.drains_in(next), shape_));
-  if (status && !force) status = check_paths_remain(next, now);
+  if (status && !force) status = check_paths_remain(next, unproved, now);
   publisher_.set_heard_everyone(has_heard_everyone());
   if (status) status = publisher_.set_topology(next);
   if (!status) return status;
@@ -431,11 +440,14 @@ Status LeaderTerm::set_topology(const Topology& next, bool force, Instant now,
   return {};
 }
 
-Status LeaderTerm::check_paths_remain(const Topology& next, Instant now) const {
+Status LeaderTerm::check_paths_remain(const Topology& next, const std::set<Link>& unproved,
+                                      Instant now) const {
   const PathPlan plan = make_plan(next, shape_);
   const std::set<Drain> drains = publisher_.drains_in(next);
-  const LastPaths last_paths(*this, now);
-  if (const auto path = last_paths.find_lost_in(plan, next, drains)) return would_take_away(*path);
+  const LastPaths last_paths(*this, now, unproved);
+  if (const auto path = last_paths.find_lost_in(plan, next, drains)) {
+    return would_take_away(*path, unproved, next);
+  }
   const std::optional<std::string> ends = last_paths.find_newly_drained_in(plan, next, drains);
   if (!ends) return {};
   return Error{ErrorCode::kRefused,
@@ -457,8 +469,8 @@ Status LeaderTerm::check_hosts_remain(const Topology& next, Instant now) const {
   return {};
 }
 
-Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool force,
-                               Instant now) {
+Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now,
+                               const std::set<Link>& unproved) {
   if (Status serving = check_serving(); !serving) return serving;
   if (drained) {
     std::set<Drain> all = config().drains;
@@ -467,8 +479,8 @@ Status LeaderTerm::set_drained(std::span<const Drain> drains, bool drained, bool
     if (!safe) return safe;
   }
   if (drained && !force) {
-    const auto path = LastPaths(*this, now).find_through({drains.begin(), drains.end()});
-    if (path) return would_take_away(*path);
+    const auto path = LastPaths(*this, now, unproved).find_through({drains.begin(), drains.end()});
+    if (path) return would_take_away(*path, unproved, topology());
   }
   publisher_.set_heard_everyone(has_heard_everyone());
   const Status status = publisher_.set_drained(drains, drained);

@@ -3,6 +3,8 @@
 #include <deque>
 #include <span>
 
+#include "core/base/random.h"
+#include "core/control/cable_tests.h"
 #include "core/control/cabling_search.h"
 #include "core/control/config_publisher.h"
 #include "core/control/link_loads.h"
@@ -33,12 +35,21 @@ class LeaderTerm {
 
   bool is_serving() const { return publisher_.published().version != 0; }
 
-  // Unless forced, refuses to drain what two hosts need, even if it is drained already.
-  Status set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now);
+  // See CableTests. A cable passes when its host has been asked twice: to send, and to report.
+  void begin_cable_test(Instant now) { cable_tests_.begin(mix((now - Instant()).count())); }
+  void ask_for_tests(std::span<const CableTests::Owed> owed, Instant now);
+  const CableTests& cable_tests() const { return cable_tests_; }
+  std::set<Drain> drains_in(const Topology& next) const { return publisher_.drains_in(next); }
+
+  // Unless forced, refuses to drain what two hosts need, even if it is drained already. They cannot
+  // count on `unproved` cables.
+  Status set_drained(std::span<const Drain> drains, bool drained, bool force, Instant now,
+                     const std::set<Link>& unproved = {});
 
   // Puts a newer cabling in force. Unless forced, it refuses one that takes away a host that is
   // running, or the last path between two leaves, and one that has hosts_awaited_by() it.
-  Status set_topology(const Topology& next, bool force, Instant now, bool ignores_silent = false);
+  Status set_topology(const Topology& next, bool force, Instant now, bool ignores_silent = false,
+                      const std::set<Link>& unproved = {});
 
   // The hosts that must answer before this cabling is saved: those that may hold one which it would
   // undo, and those that could not confirm it.
@@ -103,7 +114,8 @@ class LeaderTerm {
   Status check_fabric_lives(Instant now) const;
   Status check_serving() const;
   Status check_hosts_answer(const Topology& next, Instant now) const;
-  Status check_paths_remain(const Topology& next, Instant now) const;
+  Status check_paths_remain(const Topology& next, const std::set<Link>& unproved,
+                            Instant now) const;
   Status check_hosts_remain(const Topology& next, Instant now) const;
 
   const Shape shape_;
@@ -120,6 +132,7 @@ class LeaderTerm {
   ConfigPublisher publisher_;
   Poller poller_;
   CablingSearch search_;
+  CableTests cable_tests_;
   SwitchPoller switch_poller_;
   TelemetryStore telemetry_;
   std::deque<LinkLoads> load_history_;  // Of recent sweeps, the oldest first.

@@ -119,6 +119,7 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   if (answer.has_trace() && state.trace_to_leaf == answer.trace().leaf()) {
     state.trace_to_leaf.reset();
   }
+  if (answer.serial() > state.serial_at_cable_test) state.cables_to_test.clear();
 
   // If the node was just sent all that it lacks, the next poll waits for the retry timer. Otherwise
   // a node that rejects the config would be polled in a tight loop.
@@ -227,6 +228,16 @@ void Poller::ask_for_trace(HostId host, LeafId leaf, Instant now) {
   poll_soon(NodeId::host(host), now);
 }
 
+void Poller::ask_for_test(NodeId node, Link cable, uint64_t test_id, Instant now) {
+  PollState& state = states_[node.index()];
+  cable_test_id_ = test_id;
+  state.serial_at_cable_test = serial_;
+  if (std::ranges::count(state.cables_to_test, cable.bits()) == 0) {
+    state.cables_to_test.push_back(cable.bits());
+  }
+  if (state.due == kNever) poll_soon(node, now);
+}
+
 bool Poller::is_in_sync(NodeId node) const {
   const PollState& state = states_[node.index()];
   return can_update(node) && state.version == publisher_.published().version &&
@@ -253,6 +264,7 @@ bool Poller::needs_poll(NodeId node) const {
   // have lost its disk, and a host that an earlier one admitted will not say hello again.
   if (!state.heard) return true;
   if (state.wanted_report || state.trace_to_leaf || roll_.contains(node)) return true;
+  if (!state.cables_to_test.empty()) return true;
   if (state.doubt == PollState::Doubt::kAwaitsCabling) return true;
   // It was refused, and the fabric has since come to speak its protocol.
   if (can_join(node) && !publisher_.draft().has_member(node.index())) return true;
@@ -303,6 +315,11 @@ void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
   }
   int packets = ask_for_report(state, poll);
   if (state.trace_to_leaf) poll.set_trace_to_leaf(*state.trace_to_leaf);
+  if (!state.cables_to_test.empty()) {
+    pb::CableTest& test = *poll.mutable_cable_test();
+    test.set_id(cable_test_id_);
+    test.mutable_cables()->Add(state.cables_to_test.begin(), state.cables_to_test.end());
+  }
   if (needs_config(node)) {
     poll.set_every_host_agrees(state.doubt == PollState::Doubt::kIsBorneOut);
     packets += offer_config(node, poll, outbox);

@@ -42,6 +42,8 @@ struct PollState {
   std::optional<ReportRequest> wanted_report;
   uint64_t traffic_seen = 0;
   std::optional<LeafId> trace_to_leaf;
+  std::vector<uint32_t> cables_to_test;  // Until it answers a poll that names them.
+  uint64_t serial_at_cable_test = 0;
 
   // An incarnation is over once another has answered a poll that was sent after we heard of it.
   uint64_t serial_at_incarnation = 0;
@@ -88,6 +90,7 @@ class Poller {
 
   void ask_for_telemetry(NodeId node, ReportRequest request, Instant now);
   void ask_for_trace(HostId host, LeafId leaf, Instant now);
+  void ask_for_test(NodeId node, Link cable, uint64_t test_id, Instant now);
 
   Instant deadline() const;
   void expire(Instant now, Ring<ControlMessage>& outbox);
@@ -149,6 +152,7 @@ class Poller {
   std::map<uint64_t, PlanPages> pages_for_;
 
   uint64_t serial_;
+  uint64_t cable_test_id_ = 0;
   int hosts_heard_ = 0;
   int copies_found_ = 0;
 };

@@ -20,12 +20,6 @@ Bitmap ends_without(const std::set<Link>& shut, const PathPlan::Route& route, co
 
 }  // namespace
 
-Obstacles Obstacles::with(const std::vector<Link>& more) const {
-  Obstacles all = *this;
-  all.links.insert(more.begin(), more.end());
-  return all;
-}
-
 Reach::Reach(const PathPlan& plan, const Shape& shape, const Obstacles& obstacles,
              const std::vector<Link>& watched)
     : shape_(shape),
@@ -36,8 +30,7 @@ Reach::Reach(const PathPlan& plan, const Shape& shape, const Obstacles& obstacle
   const std::set<Link> links(watched.begin(), watched.end());
   std::vector<RouteEnds> ends;
   for (const PathPlan::Route& route : plan.routes) {
-    ends.push_back(
-        {ends_without(obstacles.links, route, shape), ~ends_without(links, route, shape)});
+    ends.push_back({ends_without(obstacles, route, shape), ~ends_without(links, route, shape)});
   }
   for (int leaf = 0; leaf < shape.all_leaves(); ++leaf) {
     add_hosts(plan, NodeId::leaf(leaf), obstacles, links);
@@ -50,7 +43,7 @@ void Reach::add_hosts(const PathPlan& plan, NodeId leaf, const Obstacles& obstac
   const int rack = shape_.rack_under(leaf);
   const auto add = [&](End& end, Link link) {
     end.rack = rack;
-    if (obstacles.links.contains(link)) return;
+    if (obstacles.contains(link)) return;
     end.ways.clear |= 1 << shape_.plane_of(leaf);
     if (watched.contains(link)) end.ways.watched |= 1 << shape_.plane_of(leaf);
   };
@@ -70,21 +63,12 @@ void Reach::add_paths(const PathPlan& plan, const std::vector<RouteEnds>& ends, 
   const int from = shape_.rack_under(leaf);
   RouteEnds reached{Bitmap(shape_.leaves), Bitmap(shape_.leaves)};
   reached.clear.set(from);
-  const auto first_shut = obstacles.paths.lower_bound({Link{leaf, {}}});
   Bitmap racks;
   for (const uint16_t index : plan.leaves[leaf.index()].routes) {
     const PathPlan::Route& route = plan.routes[index];
     const Link uplink{leaf, route.via.front()};
-    if (obstacles.links.contains(uplink)) continue;
+    if (obstacles.contains(uplink)) continue;
     racks = ends[index].clear;
-    for (auto path = first_shut; path != obstacles.paths.end() && path->front().from == leaf;
-         ++path) {
-      const NodeId far = path->back().to;
-      if (shape_.contains(path->back()) &&
-          route.between(leaf.index(), far.index()).links() == *path) {
-        racks.reset(shape_.rack_under(far));
-      }
-    }
     reached.clear |= racks;
     if (!watched.contains(uplink)) racks &= ends[index].watched;
     reached.watched |= racks;

@@ -10,15 +10,8 @@
 
 namespace weft {
 
-// What a path must keep clear of.
-struct Obstacles {
-  std::set<Link> links;
-  std::set<std::vector<Link>> paths;
-
-  Obstacles with(const std::vector<Link>& more) const;
-
-  bool operator==(const Obstacles&) const = default;
-};
+// The links that a path must keep clear of.
+using Obstacles = std::set<Link>;
 
 // Who can send to whom, by a plan's paths and round some obstacles.
 class Reach {

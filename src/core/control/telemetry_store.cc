@@ -115,9 +115,6 @@ void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) 
   take_links(node, answer.telemetry(), now);
   take_losses(node, answer.telemetry(), now);
   take_steps(node, answer.telemetry(), now);
-  if (answer.telemetry().transport().lost_packets() > view.telemetry.transport().lost_packets()) {
-    view.lost_at = now;
-  }
   pb::Telemetry& kept = view.telemetry = std::move(*answer.mutable_telemetry());
   free_lists(kept.mutable_ports(), kept.mutable_links(), kept.mutable_losses(),
              kept.mutable_traffic_links(), kept.mutable_traffic_bytes());

@@ -51,7 +51,6 @@ struct HostLoad {
 struct NodeView {
   uint64_t incarnation = 0;
   std::optional<Instant> reported;
-  std::optional<Instant> lost_at;    // Its last report of more lost packets, on any path or lane.
   pb::Telemetry telemetry;           // Without the long lists, which are kept in other forms.
   std::map<NodeId, PortView> ports;  // By neighbour.
 

@@ -102,7 +102,10 @@ void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
     case PacketKind::kLossReport:
     case PacketKind::kNotice:
     case PacketKind::kPathCheck:
-      for (const auto& [time, packet] : arrivals) steering_[port].receive(packet, now, time);
+      for (const auto& [time, packet] : arrivals) {
+        CableTester::is_test(packet) ? cable_tester_.receive(packet)
+                                     : steering_[port].receive(packet, now, time);
+      }
       return;
     case PacketKind::kMessage:
       for (const auto& [time, packet] : arrivals) {
@@ -130,9 +133,13 @@ bool Host::transmit(Port port, Instant now, Instant start, Burst& burst) {
   Steering& steering = steering_[port];
   Egress& egress = ports_[port];
   steering.note_link_free(start);
-  if (!egress.arbiter.next([&] { return burst.assign_if_any(steering.transmit(now)); },
-                           [&] { return transmit_from_lanes(port, now, start, burst); }, burst,
-                           start, steering.is_timing_own_cable())) {
+  const auto from_steering = [&] {
+    return burst.assign_if_any(steering.transmit(now)) ||
+           burst.assign_if_any(cable_tester_.transmit(port));
+  };
+  if (!egress.arbiter.next(
+          from_steering, [&] { return transmit_from_lanes(port, now, start, burst); }, burst, start,
+          steering.is_timing_own_cable())) {
     egress.packets_in_a_row = 0;
     return false;
   }

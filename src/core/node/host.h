@@ -9,6 +9,7 @@
 
 #include "core/account/ledger.h"
 #include "core/base/record_table.h"
+#include "core/control/cable_tester.h"
 #include "core/control/durable_control_client.h"
 #include "core/control/operation_log.h"
 #include "core/control/rank_directory.h"
@@ -213,6 +214,9 @@ class Host : private Reporter {
   void add_bad_links(CallAccount& account, Instant began) const;
   void report(pb::Telemetry& telemetry, Instant now) override;
   void trace(LeafId rack, pb::Trace& trace) const override;
+  void test_cables(const pb::CableTest& order, pb::CableTest& passed) override {
+    cable_tester_.take_order(order, passed);
+  }
 
   const Settings settings_;
   Timing timing_;  // The transport keeps its round trip up to date.
@@ -231,6 +235,7 @@ class Host : private Reporter {
   FileService files_;
   membership::Service membership_{settings_, timing_, self_, *transport_};
   DurableControlClient control_;
+  CableTester cable_tester_{settings_, self_};
   int members_ = 0;
   std::optional<DeadLinkLog> dead_links_;
 

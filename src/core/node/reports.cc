@@ -83,9 +83,7 @@ void report_losses(const std::vector<TroubledPath>& paths, size_t most, pb::Tele
 void report_silent_paths(HostId self, const std::vector<TroubledPath>& paths, Duration patience,
                          Instant now, pb::Telemetry& telemetry) {
   std::set<std::vector<NodeId>> reported;  // Several lanes may have found one.
-  for (const auto& [path, lost_packets, silence, to_host, silent_since] : paths) {
-    // Checks end a silence, or prove it, in that time.
-    if (silent_since > now - patience * 3 / 2) telemetry.set_is_checking_a_silence(true);
+  for (const auto& [path, lost_packets, silence, to_host] : paths) {
     if (!silence || now - silence->first_seen < patience ||
         now - silence->last_seen > kSilenceIsNewsFor) {
       continue;

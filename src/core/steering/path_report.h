@@ -62,7 +62,6 @@ struct TroubledPath {
   std::optional<Silence> silence;
   std::optional<HostId>
       to_host;  // If the whole plane is silent, so that a host's cable may be why.
-  Instant silent_since = Instant::min();  // Also while that is not proved.
 };
 
 }  // namespace weft

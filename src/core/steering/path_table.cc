@@ -193,10 +193,9 @@ std::vector<TroubledPath> PathTable::troubled_paths() const {
     if (group) group->list_troubled(troubled);
   }
   for (const auto& [peer, silence] : silent_hosts_) {
-    troubled.push_back({.to_host = peer, .silent_since = silence.first_seen});
     if (!silence.is_proved(timing_)) continue;
     const LeafId leaf = paths_.leaf_of[peer];
-    troubled.back().silence = silence;
+    troubled.push_back({.silence = silence, .to_host = peer});
     troubled.back().path =
         leaf == own_leaf_ ? Path{.switches = {own_leaf()}} : groups_[leaf]->first_path();
   }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/control/cable_tester.h"
 #include "core/control/diagnosis.h"
 #include "unit/node/management_network.h"
 
@@ -77,9 +78,51 @@ class LastPathsTest : public testing::TestWithParam<int> {
     }
   }
 
-  Status apply(Topology next) {
+  // Hosts run the product's tester, whose probes come back unless they meet a dead link.
+  void give_hosts_testers() {
+    for (const NodeId host : network.topology.hosts()) {
+      const auto tester = std::make_shared<CableTester>(network.settings, host.index());
+      network.nodes[host].tests_cables = [=, this](const pb::CableTest& order, auto& passed) {
+        tester->take_order(order, passed);
+        for (Port port = 0; port < kShape.planes; ++port) {
+          while (const std::optional<Packet> test = tester->transmit(port)) {
+            if (arrives(*test, kShape.neighbour(host, port))) tester->receive(*test);
+          }
+        }
+      };
+    }
+  }
+
+  bool arrives(Packet test, NodeId leaf) const {
+    EXPECT_EQ(test.segments.current(), leaf);
+    EXPECT_EQ(test.length, network.settings.payload_bytes);
+    EXPECT_FALSE(test.is_urgent());
+    for (NodeId at = test.source; !test.segments.current().is_none(); test.segments.shift()) {
+      const Link link{std::exchange(at, test.segments.current()), test.segments.current()};
+      if (std::ranges::count(dead, link) > 0) return false;
+    }
+    return true;
+  }
+
+  std::set<Link> unproved_after_test(const Topology& cabling, const std::set<Drain>& part = {}) {
+    std::set<Drain> all = drains();
+    all.insert(part.begin(), part.end());
+    LeaderTerm& term = network.term();
+    const auto owed = [&] { return term.cable_tests().owed(term, cabling, all, network.now); };
+    term.begin_cable_test(network.now);
+    for (int round = 0; round < 4; ++round) {
+      term.ask_for_tests(owed(), network.now);
+      network.settle(NodeId::controller());
+      network.run_for(10ms);
+    }
+    std::set<Link> cables;
+    for (const CableTests::Owed& each : owed()) cables.insert(each.cable);
+    return cables;
+  }
+
+  Status apply(Topology next, const std::set<Link>& unproved = {}) {
     next.set_version({.number = network.term().topology().version().number + 1});
-    Status status = network.term().set_topology(next, false, network.now);
+    Status status = network.term().set_topology(next, false, network.now, false, unproved);
     network.settle(NodeId::controller());
     network.run_for(100ms);
     return status;
@@ -191,7 +234,74 @@ TEST_P(LastPathsTest, NoOrderTakesWhatStuckPortsHaveLeft) {
   EXPECT_FALSE(apply(next) && is_needed) << port.name();
 }
 
+// No host has sent any data, so only the test of cables can find the stuck directions.
+TEST_P(LastPathsTest, NoOrderCountsOnACableThatDropsDataUnseen) {
+  Random random(GetParam());
+  give_hosts_testers();
+  start();
+  EXPECT_THAT(unproved_after_test(network.topology), IsEmpty());
+  for (int count = GetParam() % 6; count > 0; --count) dead.push_back(draw_link(random));
+
+  for (int step = 0; step < 8; ++step) {
+    const Drain drain = draw_drain(random);
+    const bool is_needed = !pairs_that_need({drain}, network.topology).empty();
+    const std::set<Link> unproved = unproved_after_test(network.topology, {drain});
+    const Status status =
+        network.term().set_drained({&drain, 1}, true, false, network.now, unproved);
+    EXPECT_FALSE(status && is_needed) << drain.name();
+    EXPECT_TRUE(status || is_needed || !dead.empty()) << drain.name();
+    ASSERT_TRUE(network.drain(drain.name(), /*drained=*/false));
+  }
+
+  const Link cable = draw_link(random);
+  const bool is_needed =
+      !pairs_that_need({{cable.from, cable.to}, {cable.to, cable.from}}, network.topology).empty();
+  Topology next = network.topology;
+  next.remove_cable(cable.from, cable.to);
+  const Status status = apply(next, unproved_after_test(next));
+  EXPECT_FALSE(status && is_needed) << cable.name();
+  EXPECT_TRUE(status || !dead.empty()) << cable.name();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LastPathsTest, testing::Range(0, 60));
+
+TEST_F(LastPathsTest, AStuckPortSpoilsNoTestOfAnUplinkAndPassesNoLaterTest) {
+  give_hosts_testers();
+  start();
+  EXPECT_THAT(unproved_after_test(network.topology), IsEmpty());
+  const Link port{NodeId::leaf(0), NodeId::host(0)};
+  dead.push_back(port);
+  EXPECT_THAT(unproved_after_test(network.topology), ElementsAre(port));
+}
+
+TEST_F(LastPathsTest, OtherHostsTestTheUplinksOfOneThatIsSilent) {
+  give_hosts_testers();
+  start();
+  network.kill(NodeId::host(0));
+  network.term().refresh(network.now);
+  network.settle(NodeId::controller());
+  network.run_for(5s);
+  dead = {Link::up(0, 0), Link::down(1, 0)};
+  EXPECT_THAT(unproved_after_test(network.topology), ElementsAre(Link::up(0, 0), Link::up(0, 1)));
+}
+
+TEST(CableTester, GivesEachOfManyCablesItsTurnAndTestsNoOtherHostsCable) {
+  const Settings settings{.shape = {.leaves = 2, .spines = 80, .hosts_per_leaf = 2}};
+  CableTester tester(settings, 0);
+  pb::CableTest order;
+  for (int spine = 0; spine <= 80; ++spine) order.add_cables(Link::up(0, spine).bits());
+  order.add_cables(Link::up(1, 0).bits());
+  order.add_cables(Link{NodeId::leaf(0), NodeId::host(1)}.bits());
+  std::set<NodeId> tested;
+  for (size_t round = 1; round <= 3; ++round) {
+    pb::CableTest passed;
+    tester.take_order(order, passed);
+    EXPECT_THAT(passed.cables(), IsEmpty());
+    while (const std::optional<Packet> test = tester.transmit(0))
+      tested.insert(test->segments.next());
+    EXPECT_EQ(tested.size(), std::min<size_t>(32 * round, 80));
+  }
+}
 
 TEST_F(LastPathsTest, AHostHasNoPortInAPlaneThatItsOwnFileLacks) {
   pb::Telemetry::Setting& planes = *network.nodes[NodeId::host(3)].telemetry.add_settings();

@@ -26,10 +26,14 @@ class ManagementNetwork {
     std::string disk;
     pb::Telemetry telemetry;
     std::function<void(pb::Telemetry&)> adds_to_report;
+    std::function<void(const pb::CableTest&, pb::CableTest&)> tests_cables;
 
     void report(pb::Telemetry& out, Instant) override {
       out.MergeFrom(telemetry);
       if (adds_to_report) adds_to_report(out);
+    }
+    void test_cables(const pb::CableTest& order, pb::CableTest& passed) override {
+      if (tests_cables) tests_cables(order, passed);
     }
   };
 
