@@ -115,6 +115,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Replays](replays.md). A window over each counter, and a date in each control packet, so that strangers need no handshake unless a clock is wrong.
 - ["Saved" needs proof, and a failed send must keep its place](saved-and-superseded.md). A missing file proves nothing, and a send takes its turn while its application still waits.
 - [Seeing load, history and jobs](seeing-load-and-faults.md). Load without switches' counters, a cable's history, and why a job's name is not in its description.
+- [Testing what remains before a path is called safe to unplug](testing-what-remains.md). Hosts loop data over each remaining cable, and an order counts only on those that pass. It replaces guessing from past losses.
 - [W20: no cabling without every host](w20-no-cabling-without-every-host.md). No majority can show which cabling is the latest, so `apply` hears the whole plan first, and hosts outside it announce theirs.
 - [Sends to one name took effect in any order (W31)](w31-the-order-of-sends.md). Five things reordered one client's sends to a name, so its daemon now takes their turns in order.
 - [The digest is taken in the call, by a child process (W32, H51)](w32-the-digest-is-taken-in-the-call.md). No stamp shows every change, so the library reads each source; in a process, since a stuck thread keeps its own from exiting.

@@ -73,20 +73,16 @@ TEST(ControllerScaleTest, EachOfSixteenThousandHostsTestsTwoCablesInEachPlaneTha
   const LeaderTerm& term = network.term();
   const std::set<Drain> plane = {{NodeId::plane(0), {}}};
   std::map<NodeId, int> tests;
-  auto t0 = clock(); //T
-  for (const auto& [cable, host] : term.cable_tests().owed(term, term.topology(), plane, network.now)) {
+  for (const auto& [cable, host] :
+       term.cable_tests().owed(term, term.topology(), plane, network.now)) {
     ++tests[host];
   }
-  fmt::print("owed {}\n", (clock()-t0)/1e6); t0=clock(); //T
   EXPECT_EQ(tests.size(), 16384);
   EXPECT_TRUE(std::ranges::all_of(tests, [](const auto& each) { return each.second == 6; }));
-  EXPECT_FALSE(LastPaths(term, network.now).find_through(plane)); //T
-  fmt::print("plain {}\n", (clock()-t0)/1e6); t0=clock(); //T
 
   std::set<Link> unproved;
   for (const Port port : {1, 2, 3}) {
     EXPECT_FALSE(LastPaths(term, network.now, unproved).find_through(plane));
-    fmt::print("suspects {}\n", (clock()-t0)/1e6); t0=clock(); //T
     unproved.insert(term.shape().link_from(NodeId::host(9999), port).reversed());
   }
   EXPECT_TRUE(LastPaths(term, network.now, unproved).find_through(plane));
