@@ -164,6 +164,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [A simulator that can do three billion packets](simulator-speed.md). Three billion packets, each checked.
 - [Receivers that are slower than their links](slow-receivers.md). Flow control for a host that is slower than its link.
 - [Small tensors: a charge for packets, and a measured round trip](small-tensors.md). The cost model charges for packets, and a group's id carries a measured round trip.
+- [Switches that wake less often on a busy machine](switches-follow-the-load.md). A switch whose neighbours are late anyway sleeps longer. In a crowd that takes switches from 38% of the nodes' processor time to 30%. It is a gain of the testbed, and none of the product.
 - [Several users on one daemon](tenants.md). Users share a daemon without the key: their names are hashed apart, files go by descriptor and access list, and each may hold no more than it leaves.
 - [Testing the package under systemd and Slurm](testing-the-service.md). The package runs under the real systemd and Slurm in containers made of plain namespaces.
 - [Tickets: a repeated small operation skips its handshake](tickets.md). A repeated exchange of one packet skips its handshake.

@@ -3,6 +3,7 @@
 
 #include "core/base/ring.h"
 #include "lab/network/switch.h"
+#include "lab/testbed/nodes/lateness_meter.h"
 #include "lab/testbed/nodes/node_process.h"
 #include "lab/testbed/nodes/testbed_node.h"
 #include "lab/testbed/nodes/watermark.h"
@@ -25,7 +26,9 @@ class SwitchProcess {
         switch_(settings, self, node.loop().refresh_now()),
         to_switches_{Watermark(ports_.count(), settings.packet_time(), max_lag)},
         to_hosts_{Watermark(ports_.count(), settings.packet_time(), scaled(max_lag, kLastHopLag))},
-        egresses_(ports_.count()) {}
+        egresses_(ports_.count()),
+        usual_tick_(node.wake_limiter().tick()),
+        has_watermarks_(max_lag > 0s) {}
 
   void run() {
     Instant next_flush;
@@ -41,6 +44,7 @@ class SwitchProcess {
       for (Port port = 0; port < ports_.count(); ++port) advance(port, now);
       switch_.woken_ports().clear();
       next_flush = ports_.flush();
+      follow_load(now);
       node_.publish(std::numeric_limits<int>::max(), {});
     } while (node_.wait(std::min(deadline(), next_flush)));
   }
@@ -64,11 +68,18 @@ class SwitchProcess {
     return packet.segments.next().is_switch() ? to_switches_ : to_hosts_;
   }
 
+  // A watermark makes packets late on purpose, and counts on the usual tick.
+  void follow_load(Instant now) {
+    lateness_.end_wake(now);
+    if (!has_watermarks_) node_.wake_limiter().set_tick(lateness_.suitable_tick(usual_tick_));
+  }
+
   void forward() {
     const size_t held = arrivals_.size();
     for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
     }
     for (const PortArrival& arrival : std::span(arrivals_).subspan(held)) {
+      lateness_.note_arrival(arrival.time);
       if (arrival.packet.is_urgent()) continue;
       direction_of(arrival.packet).watermark.note_data(arrival.port, arrival.time);
     }
@@ -170,7 +181,10 @@ class SwitchProcess {
   Switch switch_;
   Direction to_switches_;
   Direction to_hosts_;
-  std::vector<Egress> egresses_;       // By port.
+  std::vector<Egress> egresses_;  // By port.
+  Duration usual_tick_;
+  bool has_watermarks_;
+  LatenessMeter lateness_;
   std::vector<PortArrival> arrivals_;  // Between wakes, those beyond the watermark.
   std::vector<PortArrival> held_;
   std::vector<std::pair<Instant, PortArrival*>> order_;

@@ -40,6 +40,7 @@ class TestbedNode {
 
   // Waits for packets, messages, clients or `deadline`. Returns false when it is time to stop.
   bool wait(Instant deadline);
+  WakeLimiter& wake_limiter() { return wake_limiter_; }
 
  private:
   // Only a `stale` fault makes a message due later than at once.

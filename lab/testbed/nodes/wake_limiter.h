@@ -14,6 +14,9 @@ class WakeLimiter {
  public:
   explicit WakeLimiter(Duration tick) : tick_(tick) {}
 
+  Duration tick() const { return tick_; }
+  void set_tick(Duration tick) { tick_ = tick; }
+
   // Call before each wait.
   void sleep() {
     const Instant now = clock_now();
