@@ -1,0 +1,66 @@
+# CI from a cache
+
+> **Proof.** Simulated results are kept under the program that made them, and the audit starts first, on cores of its own.
+
+**The problem.** `.ci/run` took 41 minutes and 59,000 core-seconds [side by side](ci-side-by-side.md). Simulations were 43,000 of those, and most
+changes alter none of their results. The audit took 13 minutes, and began only after every other tier on real processes. The aims were 15 minutes with
+the simulations' results at hand, and 28 without.
+
+## The cache
+
+A result's key is the program's bytes, its libraries' bytes, the processor's flags, the scenario's name and text, and the arguments but for `--threads`.
+`weft` itself changes with every commit, so the same objects are linked again as `weft-sim`, `weft-soak` and `weft-soak-clients`, without symbols or build id. Users' programs are as before.
+The judge and the worlds are unchanged: they are handed `tools/cached_weft.py` in place of `weft`, and judge what it gives them afresh.
+
+- **One hit in twenty is computed again,** and must agree in all but the machine's own times and memory. The worlds tolerate two misses, so a difference fails the tier by a record of its own.
+- **The soak runs in batches** of 100 or 500 seeds, each on one thread. With more, which seeds have run when it stops is a matter of chance. Batches also end together: each of the twenty modes used to leave cores idle in its tail.
+- **Crashes are not kept,** nor anything from real processes. Scenarios that limit their own wall time are never taken from the cache.
+- **Planted bugs keep only a seed:** the one that last caught the bug on this machine. It is run again each time.
+- **A hit costs 0.3 core-seconds,** for Python and the hashes. The cache is cut to 1 GiB, oldest use first.
+
+Choosing tiers by the files that changed was not tried: every ten commits in a row touch the simulator's sources. A key of bytes also survives changes to comments, tests and dead code.
+
+## Lint and planted bugs in batches
+
+clang-tidy reads the build's batches of ten files, and skips one whose files, options and configuration have passed before. We planted a fault for each of its checks, in a file that a batch includes.
+All were caught but two. `misc-unused-using-decls` looks only at the main file, so it runs by itself on the files that have such a declaration. `bugprone-dangling-handle` had never found anything, since version 14 does not know libstdc++'s `string_view`.
+
+A planted bug is compiled with its whole batch. Linking the one changed file ahead of the batch would be cheaper, but the batch's other files would keep their inlined copies of the right code.
+At `-O1` and without line tables a bug costs about 12 core-seconds.
+
+## Why the audit failed by chance
+
+| cause | how we know | now |
+|---|---|---|
+| A healed link stayed out on a machine that stalls | [three runs of four](bugs/stalls-keep-a-healed-link-out.md) | mended in 0.4.1 |
+| The testbed half deleted a disk while a consumer removed a file | [one run](last-checks-of-0.4.md) | mended in 0.4.0 |
+| **The copy that makes an old disk met the same race,** and `weft fault` failed | suspected then. A test now shows it at the first try | the copy skips what has gone |
+| **Idle work did not yield to the nodes** | the table below | it has a session of the least weight |
+
+With autogroups, Linux shares a core between sessions first, and `SCHED_IDLE` counts only within one. Each node of a fabric starts a session. So the simulations, which we took for harmless, competed with the nodes as equals.
+A process that wakes every millisecond and works for half of one, on a core with an idle spinner:
+
+| the spinner is | late by, at the median | at the 99th percentile |
+|---|---|---|
+| in the same session | 0.07 ms | 0.10 ms |
+| in another, as in CI | 0.07 ms | 3.86 ms |
+| in another, of niceness 19 (`tools/when-idle`) | 0.07 ms | 0.11 ms |
+
+No failure was traced to that, but stalls are what the first cause needed. Four causes are all that we found, which does not show that there is no fifth.
+
+The audit chose its fabric's size, rate and tick by the cores that it could see. It now goes by the machine. On only two cores the full fabric of seed 2 was clean, in 564 s and 773 core-seconds, so eight are enough for both seeds and the five further parts at once.
+
+## Cheaper misses
+
+Only the eight longest scenarios get several threads, and they start first. Before, all had four or sixteen, and four wasted a fifth.
+
+**Profile-guided and link-time optimisation together were tried, and not taken.** Core-seconds, in one pair of runs side by side on a busy machine, with other scenarios and seeds for training:
+
+| | as shipped | optimised |
+|---|---|---|
+| `wider/sim-auto-prime` | 50.6 | 44.6 |
+| world 3 | 18.3 | 16.2 |
+| 150 seeds of the soak | 11.2 | 8.8 |
+
+Both scenarios' results were identical. That would save about 5,000 core-seconds, but the two builds and the training cost 1,400, and three minutes before the first simulation can start. So the gain is under two minutes, and only when the cache is cold.
+For that CI would judge code that does not ship. GCC also refused the profile in one build of two, saying that source locations had changed. `-O3` was not tried, since the simulator waits for memory.
