@@ -75,6 +75,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [The black-box audit](black-box-audit.md). What real clients' records showed.
 - [Checking inexact sums](checking-inexact-sums.md). Whole numbers hid W30. What a wide reference costs each check, and what it found in the mend.
 - [Long checks of 0.4.1](checks-of-0.4.1.md)
+- [CI from a cache](ci-from-a-cache.md). Simulated results are kept under the program that made them, and the audit starts first, on cores of its own.
 - [CI's tiers side by side](ci-side-by-side.md). Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle.
 - [Collectives in detail](collectives-in-detail.md). Each collective's pattern and cost, how hosts agree on a plan for slow cables, and the vote.
 - [The control plane in detail](control-in-detail.md). Catching up, merging drains and restoring backups, case by case.

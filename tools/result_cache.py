@@ -1,6 +1,5 @@
 """Results that depend only on files and words, kept between runs and between checkouts."""
 import contextlib
-import functools
 import gzip
 import hashlib
 import json
@@ -16,9 +15,6 @@ MOST_BYTES = 1 << 30
 
 def digest_of_file(path: Path | str) -> str:
     return hashlib.sha256(Path(path).read_bytes()).hexdigest()
-
-
-digest_of_unchanging_file = functools.cache(digest_of_file)
 
 
 class Entry:

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from compilations import Compilation, read_compilations
-from result_cache import Entry, digest_of_unchanging_file
+from result_cache import Entry, digest_of_file
 
 ROOT = Path.cwd()
 # This check looks only at the file that it is given, and in a batch another source's use would hide the fault.
@@ -68,7 +68,7 @@ def entry_for(job: Job) -> Entry | None:
         return None
     words = [*job.options, *job.compiler_options, job.file.read_text(), *files]
     return Entry(output_of("clang-tidy", "--version"), [word.replace(str(ROOT), "") for word in words],
-                 [digest_of_unchanging_file(file) for file in files[1:]])
+                 [digest_of_file(file) for file in files[1:]])
 
 
 def passes(job: Job) -> bool:
@@ -78,7 +78,8 @@ def passes(job: Job) -> bool:
     done = subprocess.run(["clang-tidy", "--quiet", *job.options, job.file, "--", *job.compiler_options],
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     print(re.sub(r"(?m)^\d+ warnings? generated\.\n", "", done.stdout), end="", flush=True)
-    if entry and done.returncode == 0:
+    # A file may have been edited meanwhile.
+    if entry and done.returncode == 0 and (after := entry_for(job)) and after.path == entry.path:
         entry.write(True)
     return done.returncode == 0
 

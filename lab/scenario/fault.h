@@ -92,6 +92,12 @@ struct Fault {
   // Its links, or both directions of every cable of its switch or plane.
   std::vector<Link> directions(const Shape& shape) const;
 
+  std::vector<NodeId> starved_nodes() const {
+    std::vector<NodeId> all;
+    for (const StarvedMachine& each : starved) all.insert(all.end(), each.begin(), each.end());
+    return all;
+  }
+
   // Its link or nodes as a scenario names it. Empty for kStale.
   std::string where() const;
 };

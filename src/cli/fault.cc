@@ -72,10 +72,9 @@ Result<std::string> check_fault(const Options& options, const Cluster& cluster) 
   const auto is_missing = [&](NodeId node) {
     return !node.is_switch() && !node.is_plane() && !cluster.contains(node);
   };
-  if (fault->is_on_node()
-          ? is_missing(fault->node)
-          : fault->kind == FaultKind::kStarve &&
-                std::ranges::all_of(fault->starved | std::views::join, is_missing)) {
+  if (fault->is_on_node() ? is_missing(fault->node)
+                          : fault->kind == FaultKind::kStarve &&
+                                std::ranges::all_of(fault->starved_nodes(), is_missing)) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("this fabric has no {}; name another node", fault->where())};
   }

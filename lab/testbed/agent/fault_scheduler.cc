@@ -82,8 +82,9 @@ void FaultScheduler::advance() {
       concerned.insert(node);
       if (begins) note(kill_node(node, entry.fault));
     }
-    if (begins)
+    if (begins) {
       freezer_.start(id, entry.fault, entry.at, std::bind_front(&FaultScheduler::is_here, this));
+    }
     if (entry.until <= now) freezer_.stop(id);
   }
   std::erase_if(entries_, [now](const auto& entry) { return entry.second.until <= now; });

@@ -43,7 +43,7 @@ Result<Fault> parse_fault_by_present_names(const std::string& text, const Cluste
   if (!fault || !present->is_planned()) return fault;
   std::vector<NodeId> nodes = {fault->node};
   for (const Link link : fault->links) nodes.insert(nodes.end(), {link.from, link.to});
-  std::ranges::copy(fault->starved | std::views::join, std::back_inserter(nodes));
+  std::ranges::copy(fault->starved_nodes(), std::back_inserter(nodes));
   for (const NodeId node : nodes) {
     if (node.is_host() && cluster.topology().contains(node) && present->topology.contains(node) &&
         !present->topology.has_same_node(cluster.topology(), node)) {

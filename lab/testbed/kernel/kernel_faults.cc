@@ -42,7 +42,7 @@ Status check_fault_suits(const Fault& fault, SwitchKind switches, bool is_shaped
     return refuse("Weft has no control over external switches and their links");
   }
   if (switches != SwitchKind::kProcess &&
-      std::ranges::any_of(fault.starved | std::views::join, &NodeId::is_switch)) {
+      std::ranges::any_of(fault.starved_nodes(), &NodeId::is_switch)) {
     return refuse("only switches that are processes can be starved");
   }
   if (switches != SwitchKind::kKernel) return {};

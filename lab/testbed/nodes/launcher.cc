@@ -448,8 +448,9 @@ std::vector<AccountLog::Entry> Launcher::accounts() {
 void Launcher::reset() {
   constexpr size_t kRoomForAccounts = 32 << 20;  // They travel in one message.
   for (const auto& [node, child] : children_) {
-    if (node.is_host())
+    if (node.is_host()) {
       tables_->stats(child.slot).accounts.start_again(kRoomForAccounts / children_.size());
+    }
   }
   FaultTable& table = tables_->fault_table();
   amend(table, [&] {

@@ -285,8 +285,9 @@ void Inquiry::name_starved(const std::vector<size_t>& starved, double usual_loss
       "{} lacked a core for {:.0f}% of the call, against the median host's {:.0f}%, and computed "
       "for {:.0f}%",
       host, 100 * loss_of(shares), 100 * usual_loss, 100 * shares[Activity::kComputing]);
-  if (is_rack)
+  if (is_rack) {
     text = fmt::format("{} hosts under {} were starved: {}", starved_in_rack, leaf, text);
+  }
   if (shares[Activity::kStolen] > kNotable) {
     text += fmt::format("; the hypervisor withheld {:.0f}% of its machine",
                         100 * shares[Activity::kStolen]);

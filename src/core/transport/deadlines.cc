@@ -93,8 +93,9 @@ void Deadlines::expire_queue(const OperationId& queue, Instant now) {
     operation.expire(now);
     const Status alive = is_first ? watch_queue(operation, now) : Status();
     if (!alive) return lifecycle_.abort_group_of(operation, alive.error(), now);
-    if (Operation* behind = operations_.next_in_queue(id))
+    if (Operation* behind = operations_.next_in_queue(id)) {
       behind->progress().follow(operation.progress());
+    }
     feed_if_starved(operation);
     if (std::exchange(is_first, false)) {
       operation.hurry_opens(now);
@@ -114,12 +115,12 @@ Status Deadlines::watch_queue(Operation& first, Instant now) {
     each->gather_progress(now);
     deadline.add(each->progress().last(), each->timeout());
   }
-  for (auto& [behind, request] : operations_.queued_behind(id)) {
+  operations_.for_each_queued_behind(id, [&](Request& request) {
     if (request.requesters != nullptr && request.requesters->puts_off_timeout(now)) {
       request.last_progress->restarted_at = now;
     }
     deadline.add(*request.last_progress, request.timeout);
-  }
+  });
   const QueueDeadline& calls = first.watch().calls_behind;
   deadline.add(calls.last_progress(), calls.timeout());
   return first.watch().look(first, deadline, now);

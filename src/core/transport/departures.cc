@@ -14,8 +14,9 @@ Error left_without_starting(int rank, HostId host, std::string_view description)
 }
 
 void Departures::ask(const OperationId& id, HostId peer, Instant now, UserId user) {
-  if (context_.is_ready())
+  if (context_.is_ready()) {
     egress_.send(ProgressQuery{id.group, id.sequence, now}.to_packet(), {peer, id, user});
+  }
 }
 
 bool Departures::has_lost_a_rank(GroupId group) const {

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <ranges>
 #include <vector>
 
 #include "core/transport/early_opens.h"
@@ -45,10 +44,12 @@ class OperationTable {
   std::optional<Request> dequeue(const OperationId& in_queue);  // The next, if its turn has come.
   bool drop_queued(const OperationId& id) { return queued_.erase(id) > 0; }
   std::vector<OperationId> drop_queued_of(GroupId group);
-  auto queued_behind(const OperationId& id) {
-    return std::ranges::subrange(queued_.lower_bound(id), queued_.end()) |
-           std::views::take_while(
-               [id](const auto& each) { return are_in_one_queue(each.first, id); });
+  template <typename Visitor>
+  void for_each_queued_behind(const OperationId& id, Visitor visit) {
+    for (auto each = queued_.lower_bound(id);
+         each != queued_.end() && are_in_one_queue(each->first, id); ++each) {
+      visit(each->second);
+    }
   }
 
   // The operator, for a group that has no operation here and has not failed with one.

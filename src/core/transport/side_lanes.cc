@@ -89,8 +89,9 @@ void SideLanes::share(const SuccessRun& success) {
 void SideLanes::hear(int lane, SliceAnswer answer) {
   if (const auto found = slices_.find(answer.id); found != slices_.end()) {
     SideSlices& slices = *found->second;
-    if (answer.to == SliceCommand::Kind::kReport)
+    if (answer.to == SliceCommand::Kind::kReport) {
       slices.statuses[lane - 1] = std::move(answer.status);
+    }
     if (slices.claims) slices.claims = std::move(answer.claim);
   }
   ++answers_[lane - 1];

@@ -36,8 +36,9 @@ void Streams::receive_data(const Arrival& arrival, Instant now) {
 // One stream's news may end an operation and give its memory back. So all writes are finished
 // first, and each stream is looked up afresh.
 void Streams::end_batch(Instant now) {
-  for (const uint64_t stream_id : in_batch_)
+  for (const uint64_t stream_id : in_batch_) {
     operations_.streams.find(stream_id)->receiver->finish_writes();
+  }
   for (const uint64_t stream_id : in_batch_) {
     const StreamTable::Holder* holder = operations_.streams.find(stream_id);
     if (holder != nullptr) end_batch_of(*holder->operation, *holder->receiver, now);

@@ -30,8 +30,9 @@ void Timers::resume(const Operation& operation) {
 }
 
 std::vector<OperationId> Timers::due_in_this_pass(Instant now) {
-  if (operations_.by_id().size() > Crowd::kFew || !overdue_.empty())
+  if (operations_.by_id().size() > Crowd::kFew || !overdue_.empty()) {
     return take_turns_of_crowd(now);
+  }
   std::vector<OperationId> due;
   for (const auto& [at, id] : timers_) {
     if (at > now) break;

@@ -152,8 +152,9 @@ void Transport::succeed(Operation& operation, Instant now) {
   // A slice that is empty, or was complete, ends again after every restart.
   if (!request.is_on_side_lane) operation.progress().advance(now);
   operation.report_progress(now, /*is_last=*/true);
-  if (Operation* next = operations_.next_in_queue(id))
+  if (Operation* next = operations_.next_in_queue(id)) {
     next->progress().follow(operation.progress());
+  }
   const SuccessRun success = SuccessRun::of(request);
   record(success);
   if (success_log_ && !request.is_file()) success_log_->append(id, request.own_incarnation());
@@ -201,8 +202,9 @@ void Transport::remove(const Operation& operation) {
 
 // It outlasts a change of plan, as the stall that it is about does.
 void Transport::drop_unused_news(GroupId group) {
-  if (operations_.first_of(group) == nullptr && !plans_.has_changing(group))
+  if (operations_.first_of(group) == nullptr && !plans_.has_changing(group)) {
     deadlines_.drop_news(group);
+  }
 }
 
 void Transport::abort(GroupId group, const std::vector<HostId>& hosts, const Error& error,
@@ -325,8 +327,9 @@ void Transport::receive_control(const Packet& packet, Instant now) {
       }
       break;
     case PacketKind::kProgressQuery:
-      if (const auto query = ProgressQuery::from(packet))
+      if (const auto query = ProgressQuery::from(packet)) {
         return deadlines_.receive_query(*query, source, now);
+      }
       break;
     case PacketKind::kProgressReport:
       if (const auto report = ProgressReport::from(packet)) {
