@@ -208,7 +208,11 @@ WEFT_API void weft_group_destroy(weft_group* group);
  * weft_test has returned something other than WEFT_PENDING, which releases the request, or
  * weft_peek or weft_notify has told so. After an error inputs are intact, in place too, but for
  * bytes that a later call has overwritten with success. Other outputs hold anything. Of requests
- * about files, a client may have 1,024 at once. */
+ * about files, a client may have 1,024 at once.
+ *
+ * The output of a failed call is spoilt until weft_wait or weft_test has returned its error, or
+ * another call overwrites it. A call of this client that reads any of it fails with WEFT_ABORTED,
+ * on every rank. docs/api.md has the details. */
 typedef struct weft_request weft_request;
 
 #define WEFT_FOREVER (-1.0)
@@ -227,6 +231,14 @@ WEFT_API void weft_discard(weft_request* request);
 /* weft_wait for a wrapper that keeps the outcome until its application asks. That may never happen,
  * so the daemon keeps its record of a failed send of a file until weft_forget_file_failure. */
 WEFT_API weft_status weft_reap(weft_request* request, double seconds);
+
+/* weft_reap, but a request that has failed is kept, and so its output stays spoilt. Release it with
+ * weft_wait when the application is given the error, or with weft_reap once it cannot be. */
+WEFT_API weft_status weft_reap_success(weft_request* request, double seconds);
+
+/* These bytes are spoilt no more: they have been filled anew, or are about to be freed. It is for
+ * the outputs of requests that were discarded or reaped. weft_free does this by itself. */
+WEFT_API weft_status weft_forget_failed_output(weft_client* client, const void* data, size_t bytes);
 
 /* WEFT_PENDING while the operation goes on, and WEFT_OK once it has ended, well or badly. Unlike
  * weft_test, it does not release the request. */
@@ -496,8 +508,8 @@ typedef enum weft_fate {
  * the same step. The price is one barrier, and a copy of each output that overlaps an input or is a
  * broadcast's. Every call reads its input as it was before the step, and meets only a call of a
  * step. No two may have outputs that overlap. The step ends only when earlier calls of the group no
- * longer need what it overwrites. If one that writes its input fails, the step fails on every rank,
- * here with WEFT_ABORTED, and the group can make another.
+ * longer need what it overwrites. If an input is spoilt (see weft_request), the step fails on every
+ * rank, here with WEFT_ABORTED, and the group can make another.
  *
  * After WEFT_TIMED_OUT or WEFT_UNAVAILABLE the step may yet count, so the next call must be the
  * same step, with the same inputs and roots. If it has counted, any other gets WEFT_INVALID.

@@ -8,7 +8,7 @@
 
 **Cause.** In one group, a call fails with the call whose output it reads. A step's next try is in another group. It waited for the earlier calls to let go of its buffers, but did not ask how they had ended.
 
-**Mend.** A step notes the group's unreleased calls that write any of its inputs (`Client::watch_writers_of`). If one of them does not succeed, the rank does as for a lost root: the rest of its step is empty, so the step fails on every rank, and the group can make another.
+**Mend,** since replaced by [one rule for all spoilt outputs](../spoilt-outputs.md). A step notes the group's unreleased calls that write any of its inputs (`Client::watch_writers_of`). If one of them does not succeed, the rank does as for a lost root: the rest of its step is empty, so the step fails on every rank, and the group can make another.
 A call that has ended does not count once the application has released a failed one, or has been refused a new one, since it may then have filled the output anew.
 
 **Cost.** Such a step fails although a majority is left. A step beside unreleased calls looks through the client's requests once.

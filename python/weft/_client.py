@@ -4,8 +4,7 @@ import ctypes
 import dataclasses
 import math
 import os
-import weakref
-from typing import Callable, Literal, Sequence, get_args
+from typing import Literal, Sequence, get_args
 
 import numpy
 from numpy.typing import DTypeLike
@@ -26,7 +25,7 @@ from ._library import (
     numbers,
     text,
 )
-from ._request import LONGEST_CALL_SECONDS, Request, check_process
+from ._request import LONGEST_CALL_SECONDS, Request, check_process, when_collected
 from ._sends import Sends, print_failure
 
 FileState = Literal["unknown", "partial", "saved", "cancelled"]
@@ -41,23 +40,12 @@ class FileOutcome:
     bytes_in_all: int
 
 
-def _when_collected(owner: object, release: Callable[..., object], *arguments: object) -> None:
-    process = os.getpid()
-
-    def release_unless_forked() -> None:
-        if os.getpid() == process:
-            release(*arguments)
-
-    # At exit, other threads and handlers may still be using the memory.
-    weakref.finalize(owner, release_unless_forked).atexit = False  # type: ignore[misc]
-
-
 class _Connection:
     """Disconnecting unmaps shared arrays, so it waits until nothing refers to this any more."""
 
     def __init__(self, socket: bytes | None) -> None:
         self._as_parameter_ = create("weft_connect", socket)
-        _when_collected(self, library().weft_disconnect, self._as_parameter_)
+        when_collected(self, library().weft_disconnect, self._as_parameter_)
 
 
 class Client:
@@ -85,7 +73,7 @@ class Client:
         connection = self._open()
         buffer = create("weft_alloc", connection, max(1, math.prod(like.shape) * like.itemsize))
         memory = Memory(None, buffer.value or 0, like.shape, like.itemsize)
-        _when_collected(memory, library().weft_free, connection, buffer)
+        when_collected(memory, library().weft_free, connection, buffer)
         return numpy.asarray(memory).view(like.dtype)
 
     def draw_group_id(self) -> bytes:

@@ -11,8 +11,9 @@ from typing import TYPE_CHECKING, Iterator, Literal, Sequence, get_args
 import numpy
 
 from ._arrays import Array, NamedType, as_input, as_output, elements_of
+from ._call_request import CallRequest
 from ._calls import Call, Counts, Kind, checked_counts
-from ._errors import OK, PENDING, InvalidError
+from ._errors import OK, PENDING, AbortedError, InvalidError
 from ._library import MOST_REQUESTS, TICKET_BYTES, call, create, last_error, library, number, numbers
 from ._request import Request, Result
 from ._steps import StepOutcome, call_interruptibly
@@ -313,9 +314,18 @@ class Group:
         try:
             self._is_changing = True
             call_interruptibly(function, handle, *arguments)
+        except AbortedError:
+            self._sweep()
+            raise
         finally:
             self._is_changing = False
             self._read_place(handle)
+
+    def _sweep(self) -> None:
+        """Releases requests that were dropped unwaited. A call that is refused for one has then given its error."""
+        for request in list(self._unfinished):
+            request.done()
+        self._sweep_at = max(MOST_REQUESTS, 2 * len(self._unfinished))
 
     def _await_unfinished(self) -> None:
         for request in list(self._unfinished):
@@ -426,15 +436,17 @@ class Group:
             if arrays:
                 described.type = self._type_of(arrays[0])
             if len(self._unfinished) >= self._sweep_at:
-                for request in list(self._unfinished):  # Some may have been dropped unwaited.
-                    request.done()
-                self._sweep_at = max(MOST_REQUESTS, 2 * len(self._unfinished))
+                self._sweep()
             self._starting[id(arrays)] = arrays
             status = library().weft_start(handle, byref(described), byref(started := c_void_p()))
             if status != OK:
                 del self._starting[id(arrays)]
-                raise last_error(status)
-            request = Request(started, lambda: result, (arrays, self, self._connection), self._unfinished)
+                error = last_error(status)
+                if isinstance(error, AbortedError):
+                    self._sweep()
+                raise error
+            in_use = arrays, self, self._connection
+            request = CallRequest(started, lambda: result, in_use, self._unfinished, self._connection, target)
             if described.kind == Kind.RECEIVE:
                 self._receives.add(request)
             del self._starting[id(arrays)]

@@ -64,6 +64,8 @@ _SIGNATURES: dict[str, list] = {
     "weft_group_former_rank": [c_int, _HANDLE, c_int],
     "weft_wait": [c_int, _HANDLE, c_double],
     "weft_reap": [c_int, _HANDLE, c_double],
+    "weft_reap_success": [c_int, _HANDLE, c_double],
+    "weft_forget_failed_output": [c_int, _HANDLE, _ARRAY, c_size_t],
     "weft_peek": [c_int, _HANDLE],
     "weft_hold_timeout": [c_int, _HANDLE, c_int],
     "weft_name_type": [c_int, _HANDLE, c_int, c_char_p, _OUT],

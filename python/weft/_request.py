@@ -4,6 +4,7 @@ import math
 import os
 import threading
 import time
+import weakref
 from ctypes import c_void_p
 from typing import Callable, Generic, TypeVar
 
@@ -19,6 +20,17 @@ LONGEST_CALL_SECONDS = 0.1
 def check_process(owner: int) -> None:
     if owner != os.getpid():
         raise InvalidError("a connection does not survive fork(); connect again in the child")
+
+
+def when_collected(owner: object, release: Callable[..., object], *arguments: object) -> None:
+    process = os.getpid()
+
+    def release_unless_forked() -> None:
+        if os.getpid() == process:
+            release(*arguments)
+
+    # At exit, other threads and handlers may still be using the memory.
+    weakref.finalize(owner, release_unless_forked).atexit = False  # type: ignore[misc]
 
 
 class Request(Generic[Result]):
@@ -72,7 +84,7 @@ class Request(Generic[Result]):
         return self._ended
 
     def _note_failure(self, error: Error) -> None:
-        """For sends of files. Any other failure fails a group, and so cannot go unseen."""
+        """The library has given it, and wait() has yet to."""
 
     def _note_failure_seen(self) -> None:
         """wait() is about to raise it."""

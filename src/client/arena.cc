@@ -140,7 +140,7 @@ void Arena::Unmap::operator()(void* view) const {
   munmap(view, bytes);
 }
 
-Status Arena::free(void* buffer) {
+Result<uint64_t> Arena::free(void* buffer) {
   const auto block = blocks_.find(mappings_.offset_of(buffer).value_or(0));
   if (block == blocks_.end() || block->second.allocated == 0 || block->second.is_freed ||
       block->second.address != buffer) {
@@ -151,9 +151,10 @@ Status Arena::free(void* buffer) {
     return Error{ErrorCode::kInvalid,
                  "an operation still uses this buffer: wait for its request before freeing it"};
   }
+  const uint64_t bytes = block->second.allocated;
   block->second.is_freed = true;
   finish_freeing(block);
-  return {};
+  return bytes;
 }
 
 void Arena::finish_freeing(Blocks::iterator block) {

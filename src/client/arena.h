@@ -31,7 +31,7 @@ class Arena {
   // The application's buffers. One that may hold anything is a spare block, and becomes one again.
   enum class Contents : uint8_t { kZeros, kAnything };
   Result<void*> allocate(uint64_t bytes, Contents wanted = Contents::kZeros);
-  Status free(void* buffer);
+  Result<uint64_t> free(void* buffer);  // Returns its size.
 
   bool contains(const void* pointer) const { return mappings_.offset_of(pointer).has_value(); }
 

@@ -134,6 +134,34 @@ bool Buffers::cover(const Buffers& other) const {
   });
 }
 
+std::vector<Buffers> Buffers::regions_without(const Buffers& other) const {
+  std::vector<Hull> cuts;
+  for (const Region& each : other.regions_) {
+    if (each.axes.empty()) cuts.push_back(each.hull());
+  }
+  std::ranges::sort(cuts, {}, &Hull::data);
+  std::vector<Buffers> left;
+  for (const Region& region : regions_) {
+    const Hull hull = region.hull();
+    std::vector<Buffers> parts;
+    std::byte* start = hull.data();
+    std::byte* const end = start + hull.size();
+    for (const Hull cut : cuts) {
+      if (cut.data() >= end) break;
+      if (cut.data() > start) parts.emplace_back(Hull(start, cut.data()));
+      start = std::max(start, cut.data() + cut.size());
+    }
+    if (start < end) parts.emplace_back(Hull(start, end));
+    if (region.axes.empty()) {
+      std::ranges::move(parts, std::back_inserter(left));
+    } else if (!parts.empty() && std::ranges::count(other.regions_, region) == 0) {
+      left.emplace_back().regions_ = {region};
+      left.back().hulls_ = {hull};
+    }
+  }
+  return left;
+}
+
 bool Buffers::have_readable_ends() const {
   if (has_accessor()) return true;
   return std::ranges::all_of(hulls_, [](std::span<std::byte> hull) {

@@ -53,6 +53,10 @@ class Buffers {
   // Whether all of the other's bytes are plainly among these.
   bool cover(const Buffers& other) const;
 
+  // What is left of the regions, each by itself and for comparisons of addresses alone. Rows are
+  // cut by the other's rows. Anything strided is kept, unless it is covered, and cuts nothing.
+  std::vector<Buffers> regions_without(const Buffers& other) const;
+
   // Memory behind an accessor is taken on trust.
   bool have_readable_ends() const;
   bool are_writable(const CopyMeter& meter = {}) const;

@@ -64,6 +64,8 @@ Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membersh
   if (operation.room != Operation::Room::kLent) pass_on_timeouts(operation, now);
   membership->operations_started.set(queue, number);
   withdraw.cancel();
+  // Its readers wait for it, and if it fails it spoils them anew.
+  if (!operation.call.is_own) spoilt_.forget(operation.call.outputs);
   operation.expects_caller = operation.call.is_awaited;
   if (operation.expects_caller) ++operation.waiters;
   advance(now);
@@ -415,7 +417,9 @@ void CallEngine::publish(Operation& call, Status outcome) {
   for (Notification& each : call.notifications) each.outcome = outcome;
   call.outcome = std::move(outcome);
   call.stage = kEnded;
-  if (call.outcome && call.step_behind != nullptr) --*call.step_behind;
+  if (!call.outcome && !call.call.is_own) {
+    call.spoilt = spoilt_.add(call.membership, call.call.outputs, call.outcome.error());
+  }
   drop_copy(call);
   wake_those_behind(call);
   queues_.remove(call);

@@ -32,8 +32,9 @@ class CallEngine {
     ~Driver() = default;
   };
 
-  CallEngine(Arena& arena, Requests& requests, const Welcome& fabric, Driver& driver)
-      : arena_(arena), requests_(requests), fabric_(fabric), driver_(driver) {}
+  CallEngine(Arena& arena, Requests& requests, SpoiltOutputs& spoilt, const Welcome& fabric,
+             Driver& driver)
+      : arena_(arena), requests_(requests), spoilt_(spoilt), fabric_(fabric), driver_(driver) {}
 
   // After an error or an exception the call has not counted.
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, Call call, Instant now);
@@ -90,6 +91,7 @@ class CallEngine {
   // or has their buffers for others too, this returns false, and take_back_all() must follow.
   bool abandon_calls(const Membership& membership, const Error& error);
   bool has_calls() const { return !queues_.empty(); }
+  bool has_calls_in(const Membership& membership) const { return queues_.has_calls_in(membership); }
 
  private:
   Status check_early(Operation& call);
@@ -135,6 +137,7 @@ class CallEngine {
 
   Arena& arena_;
   Requests& requests_;
+  SpoiltOutputs& spoilt_;
   const Welcome& fabric_;
   Driver& driver_;
   CallQueues queues_;

@@ -86,6 +86,7 @@ class CallQueues {
   void release_output(const Operation& call);
 
   bool empty() const { return places_.empty(); }
+  bool has_calls_in(const Membership& group) const { return groups_.contains(group.number); }
   bool has_waiting() const { return waiting_ > 0; }
   size_t under_way() const { return under_way_; }
   std::vector<Operation*> waiting_in(const Membership& membership) const;  // To begin.

@@ -90,7 +90,10 @@ Result<void*> Client::allocate(uint64_t bytes, Arena::Contents wanted) {
 
 Status Client::free(void* buffer) {
   const std::lock_guard lock(mutex_);
-  return arena_.free(buffer);
+  const Result<uint64_t> bytes = arena_.free(buffer);
+  if (!bytes) return bytes.error();
+  spoilt_.forget({static_cast<std::byte*>(buffer), *bytes});
+  return {};
 }
 
 Result<int> Client::name_type(Element element, std::string_view name) {
@@ -266,6 +269,11 @@ void Client::leave(Membership& membership) {
   depart(membership, lock);
 }
 
+bool Client::has_failed(const Membership& membership) {
+  const std::lock_guard lock(mutex_);
+  return membership.failure.has_value();
+}
+
 void Client::abort_if_unfinished(Membership& membership) {
   const std::vector<Operation*> unfinished = calls_.unfinished_in(membership);
   if (unfinished.empty()) return;
@@ -394,12 +402,19 @@ Result<bool> Client::offer_send(Membership& membership, int receiver, bool annou
   return *answer == 1;
 }
 
+Status Client::outcome_of(const Operation& operation) {
+  const std::lock_guard lock(mutex_);
+  return operation.sequence ? operation.outcome : requests_.outcome_of(operation);
+}
+
 Status Client::release(Operation& operation, Outcome outcome) {
   const std::lock_guard lock(mutex_);
   Status status =
       operation.sequence ? std::move(operation.outcome) : requests_.outcome_of(operation);
   if (operation.sequence && !status && !operation.call.is_own) {
-    operation.membership->has_told_of_failure = true;
+    if (outcome == Outcome::kSeen) spoilt_.note_failure_known(*operation.membership);
+    const bool is_told = outcome == Outcome::kDiscarded && operation.is_notified;
+    spoilt_.release(operation.spoilt, is_told ? Outcome::kSeen : outcome);
   }
   if (!operation.sequence) {
     requests_.settle(operation);

@@ -99,6 +99,7 @@ class Client final : private CallEngine::Driver {
   void abort(Membership& membership, const Error& error);
   void save_aborts();  // Waits for the disk.
   void leave(Membership& membership);
+  bool has_failed(const Membership& membership);  // As far as the library has heard.
 
   // Waits for the successor to be decided. To end that, set `is_interrupted` and call the second.
   // If the call's barrier has passed elsewhere, the result may tell only that all hold as much.
@@ -108,10 +109,10 @@ class Client final : private CallEngine::Driver {
   void set_standing_call(Membership& membership, std::optional<uint64_t> held);  // It never falls.
   bool has_started_a_collective(const Membership& membership);
   bool has_requests(const Membership& membership);  // That have not been released.
-  WritersOwed watch_writers_of(const BufferIndex& inputs, const Membership& membership);
   void copy_settings(const Membership& from, Membership& to);
   // Until none of the group's calls has yet to read or write any of these bytes.
   void await_users_of(const Buffers& buffers, const Membership& membership);
+  void await_calls_of(const Membership& failed);  // Until all have ended.
   Result<std::shared_ptr<Membership>> join_successor(const Membership& parent,
                                                      const membership::Successor& decided);
   Ticket draw_ticket();
@@ -119,6 +120,7 @@ class Client final : private CallEngine::Driver {
   Result<std::shared_ptr<Membership>> join_as_newcomer(const Invitation& invitation);
 
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, Call call);
+  SpoiltOutputs& spoilt_outputs() { return spoilt_; }
   void hold_timeout(Operation& call, bool is_held);
   void notify(Operation& call, std::function<void(const Status&)> tell);
 
@@ -150,7 +152,8 @@ class Client final : private CallEngine::Driver {
   // Returns whether the operation has ended. Then release() gives its outcome.
   bool wait(Operation& operation, Instant deadline);
   bool peek(Operation& operation);
-  enum class Outcome { kSeen, kUnseen };  // By the application.
+  using Outcome = SpoiltOutputs::Release;
+  Status outcome_of(const Operation& operation);  // Which the application is not given.
   Status release(Operation& operation, Outcome outcome = Outcome::kSeen);
   Slot& slot_of(const Operation& operation) const { return requests_.slot_of(operation); }
 
@@ -203,6 +206,7 @@ class Client final : private CallEngine::Driver {
   void send(Outgoing message) override;
   void watch_more_often(Duration timeout);
   void fail(Membership& membership, const Error& error);
+  Status check_start(Membership& membership, const Call& call);
   void save_outcomes(bool with_successes);
   void abort_if_unfinished(Membership& membership);
   void depart(Membership& membership, std::unique_lock<std::mutex>& lock);
@@ -217,6 +221,7 @@ class Client final : private CallEngine::Driver {
   void release_buffers(const Membership& membership, std::unique_lock<std::mutex>& lock);
   void end_all_calls(std::unique_lock<std::mutex>& lock);
   bool help_to_copy(const Membership* only, std::unique_lock<std::mutex>& lock);
+  void drive_while(const Membership& membership, const std::function<bool()>& is_needed);
   bool has_ended(const Operation& operation) const;
   void run_progress();
   void await_work(uint32_t rings, bool has_memory, std::unique_lock<std::mutex>& lock);
@@ -274,7 +279,8 @@ class Client final : private CallEngine::Driver {
   NamedTypes types_;
 
   Requests requests_{this, arena_};
-  CallEngine calls_{arena_, requests_, welcome_, *this};
+  SpoiltOutputs spoilt_;
+  CallEngine calls_{arena_, requests_, spoilt_, welcome_, *this};
   Spinner spinner_;
   std::list<SenderSearch> searches_;
   LruMap<std::pair<MemberNumber, uint32_t>, int> last_senders_;  // That were found, by tag.

@@ -78,6 +78,7 @@ Invitation Lineage::invitation() const {
 void Lineage::abort(const Error& error) {
   const std::lock_guard lock(mutex_);
   is_interrupted_ = true;
+  client_.spoilt_outputs().note_failure_known(*place_.membership);
   client_.set_standing_call(*latest_.membership, std::nullopt);
   client_.abort(*latest_.membership, error);
   client_.interrupt_vote(*latest_.membership);
@@ -87,6 +88,8 @@ void Lineage::abort(const Error& error) {
 void Lineage::leave() {
   const std::shared_ptr<Membership> shown = membership();
   const std::shared_ptr<Membership> last = latest();
+  if (!client_.has_failed(*shown)) client_.spoilt_outputs().note_failure_known(*shown);
+  client_.spoilt_outputs().note_destroyed(*shown);
   client_.leave(*shown);
   if (last != shown) client_.leave(*last);
 }
@@ -147,7 +150,9 @@ Result<GroupPlace> Lineage::shrink(uint64_t held, std::optional<Duration> grace,
       least_held = decided->least_held;
       Result<GroupPlace> next = join_successor(*decided);
       is_shrunk_ = next.ok();
-      if (next) next->ranks_before_shrink = membership()->roster.ranks();
+      if (!next) return next;
+      next->ranks_before_shrink = membership()->roster.ranks();
+      client_.await_calls_of(*membership());  // So that their outputs are written, or spoilt.
       return next;
     }
     // That was the vote of an admission which has failed, and nobody gave a number in it.
@@ -227,6 +232,7 @@ Status Lineage::Change::move_on(const membership::Successor& decided) {
   Lineage& own = *lineage_;
   Result<GroupPlace> next = own.join_successor(decided);
   if (!next) return next.error();
+  next->membership->lineage = own.membership()->lineage;
 
   std::unique_lock lock(own.mutex_);
   const std::shared_ptr<Membership> old = std::exchange(own.latest_, std::move(*next)).membership;
@@ -260,6 +266,7 @@ void Lineage::Change::show_latest() {
   own.is_place_new_ = true;
   lock.unlock();
   own.client_.leave(*old);
+  own.client_.await_calls_of(*old);  // The successor's calls would not wait for them.
 }
 
 bool Lineage::Change::has_tried_enough() {

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -58,12 +59,18 @@ struct Membership {
   Weight weight = kDefaultWeight;
   Successes succeeded;
   std::optional<Error> failure;
-  bool has_told_of_failure = false;  // A call or its start has given the application an error.
   bool fails_alone = false;  // It has left with only receives unfinished, so its group goes on.
   Unsaved unsaved;
   uint64_t first_failed_collective = UINT64_MAX;
   // By the hash of their ranks. The greatest stands for all that follow it.
   std::map<uint64_t, std::set<uint64_t>> unused_subset_numbers;
+
+  // For SpoiltOutputs, under its lock. Successors that take this one's place share its lineage.
+  struct Lineage {
+    bool is_destroyed = false;
+  };
+  std::shared_ptr<Lineage> lineage = std::make_shared<Lineage>();
+  bool is_failure_known = false;  // To the application.
 };
 
 }  // namespace weft::clients

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <list>
 #include <memory>
@@ -12,6 +11,7 @@
 #include "client/loan.h"
 #include "client/membership.h"
 #include "client/overtaking.h"
+#include "client/spoilt_outputs.h"
 
 namespace weft::clients {
 
@@ -22,9 +22,6 @@ struct Notification {
   std::function<void(const Status&)> tell;
   Status outcome;
 };
-
-// How many of the earlier calls that write a step's inputs have not succeeded.
-using WritersOwed = std::shared_ptr<std::atomic<size_t>>;
 
 // A request that the application has not released: a call, which is a collective or a message, or
 // else a join, a question or a file. Only a call has any stage but kSubmitted.
@@ -92,7 +89,8 @@ struct Operation {
   int waiters = 0;
   bool expects_caller = false;  // One of the waiters is its caller, who has yet to wait.
   std::list<Notification> notifications;
-  WritersOwed step_behind;  // Of a step that reads its output.
+  bool is_notified = false;  // It has had one, or will.
+  SpoiltOutputs::Id spoilt = 0;
   Status outcome;  // Once it is an error, the call copies nothing more, but to restore its input.
 
   // For a send of a file.

@@ -23,13 +23,27 @@ bool ends_soon(const Operation& operation, Duration patience) {
 
 }  // namespace
 
+Status Client::check_start(Membership& membership, const Call& call) {
+  if (membership.failure) return *membership.failure;
+  if (call.is_own) return {};
+  Status readable = spoilt_.check(call.inputs, membership);
+  if (readable) return {};
+  // The other ranks make the call, which must not meet this rank's next.
+  fail(membership,
+       {ErrorCode::kAborted, fmt::format("rank {} on {} could not start a call: {}",
+                                         membership.rank, name_, readable.error().message)});
+  return readable;
+}
+
 Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, Call call) {
   const std::lock_guard lock(mutex_);
-  if (membership->failure) {
-    membership->has_told_of_failure |= !call.is_own;
-    return *membership->failure;
+  if (is_exiting_ && !membership->failure) {
+    return Error{ErrorCode::kInvalid, "the client has been closed"};
   }
-  if (is_exiting_) return Error{ErrorCode::kInvalid, "the client has been closed"};
+  if (const Status allowed = check_start(*membership, call); !allowed) {
+    if (!call.is_own) spoilt_.note_failure_known(*membership);
+    return allowed.error();
+  }
   watch_more_often(call.timeout.value_or(membership->timeout));
   note_in_searches(*membership, call);
   return calls_.start(membership, std::move(call), surroundings_.now());
@@ -43,7 +57,12 @@ void Client::hold_timeout(Operation& call, bool is_held) {
 void Client::notify(Operation& call, std::function<void(const Status&)> tell) {
   const std::lock_guard lock(mutex_);
   if (notifier_ == nullptr) notifier_ = std::make_unique<Notifier>();
-  calls_.notify(call, {std::move(tell)}, surroundings_.now());
+  auto note_and_tell = [this, group = call.membership, tell = std::move(tell)](const Status& end) {
+    if (!end) spoilt_.note_failure_known(*group);
+    tell(end);
+  };
+  calls_.notify(call, {std::move(note_and_tell)}, surroundings_.now());
+  call.is_notified = true;
 }
 
 void Client::tell(std::list<Notification>& notifications) {

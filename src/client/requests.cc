@@ -55,14 +55,6 @@ void Requests::give_back_records() {
   }
 }
 
-std::vector<Operation*> Requests::calls_in(const Membership& membership) {
-  std::vector<Operation*> calls;
-  for (Operation& each : operations_) {
-    if (each.membership.get() == &membership && each.sequence) calls.push_back(&each);
-  }
-  return calls;
-}
-
 Status Requests::take_slot(Operation& operation, Kind kind, Instant now) {
   Pool& pool = kind == Kind::kFile ? file_slots_ : other_slots_;
   const size_t end_of_used = pool.first_unused - pool.freed.size();

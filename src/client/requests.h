@@ -35,8 +35,6 @@ class Requests {
   std::vector<Operation*> with_slots() const;
   std::vector<Operation*> unfinished() const;
 
-  std::vector<Operation*> calls_in(const Membership& membership);  // With a slot or without.
-
   // Ends a request without the daemon. Returns false if that has decided its outcome first.
   bool take_back(Operation& operation, const Error& error);
 

@@ -246,7 +246,7 @@ void Client::discard(Operation& operation) {
   const std::optional<Error> failure = failure_of_send(operation);
   if (failure && !operation.is_loss_reported) discarded_failures_.push_back(*failure);
   lock.unlock();
-  std::ignore = release(operation, Outcome::kUnseen);
+  std::ignore = release(operation, Outcome::kDiscarded);
 }
 
 // The application is told again of those whose requests it still holds. Those that are only

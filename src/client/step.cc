@@ -27,7 +27,7 @@ class Step {
     while (stands && !*stands) stands = attempt();
     if (!stands) return stands.error();
     change_.show_latest();
-    if (!roots_) return roots_.error();
+    if (!roots_) return refusal();
     if (!calls_.deliver()) return give_up("take a result", invalid("an output cannot be written"));
     for (int rank = 0; group_.former_rank(rank) >= 0; ++rank) {
       fates[group_.former_rank(rank)] = WEFT_STAYED;
@@ -42,7 +42,7 @@ class Step {
     const std::shared_ptr<Membership> membership = group_.latest();
     const uint64_t number = membership->steps + 1;
     client_.set_standing_call(*membership, number - 1);
-    find_roots();
+    check_calls();
     const Status results = calls_.run_in(membership);
     if (results) client_.set_standing_call(*membership, number);
     const Status passed = results ? pass_own_barrier(membership) : results;
@@ -58,14 +58,13 @@ class Step {
       // Ranks that have passed the barrier know of no vote. So all move on in their next call.
       return let_stand(*membership);
     }
-    if (Status written = calls_.await_earlier_calls(); roots_) roots_ = std::move(written);
     if (Status moved = change_.move_on(*decided); !moved) return moved.error();
     const std::shared_ptr<Membership> successor = group_.latest();
     client_.set_standing_call(*successor, successor->steps);
     if (!change_.has_tried_enough()) return false;
-    find_roots();
+    check_calls();
     change_.show_latest();
-    return (roots_ ? passed : roots_).error();
+    return roots_ ? passed.error() : refusal();
   }
 
   Status pass_own_barrier(const std::shared_ptr<Membership>& membership) {
@@ -119,9 +118,18 @@ class Step {
 
   // Ranks that have named another root go on with this step, and would meet this rank's next. So
   // what is left of it is an empty step, which disagrees with theirs.
-  void find_roots() {
+  void check_calls() {
+    if (roots_) {
+      roots_ = calls_.check_inputs_for(*group_.latest());
+      is_input_spoilt_ = !roots_;
+    }
     if (roots_) roots_ = calls_.renumber_roots([&](int root) { return change_.latest_rank(root); });
     if (!roots_) calls_.clear();
+  }
+
+  Error refusal() {
+    if (is_input_spoilt_) calls_.note_refusal();
+    return roots_.error();
   }
 
   Error could_not(std::string_view what, const Error& cause) const {
@@ -140,7 +148,8 @@ class Step {
   Client& client_;
   Lineage::Change& change_;
   StepCalls calls_;
-  Status roots_;  // An error once one is lost, or an input is.
+  Status roots_;  // An error once one is lost, or an input is spoilt.
+  bool is_input_spoilt_ = false;
 };
 
 }  // namespace
@@ -149,7 +158,13 @@ Result<std::vector<weft_fate>> make_step(Lineage& group, std::vector<Call> calls
   Result<Lineage::Change> change = group.begin_change();
   if (!change) return change.error();
   change->forget_former_ranks();
-  return Step(group, *change, std::move(calls), std::move(roots)).make();
+  const std::shared_ptr<Membership> first = group.membership();
+  Result<std::vector<weft_fate>> fates =
+      Step(group, *change, std::move(calls), std::move(roots)).make();
+  if (!fates && fates.error().code != ErrorCode::kInvalid && group.client().has_failed(*first)) {
+    group.client().spoilt_outputs().note_failure_known(*first);
+  }
+  return fates;
 }
 
 }  // namespace weft::clients

@@ -4,14 +4,16 @@
 
 #include <algorithm>
 
-#include "client/buffer_index.h"
 #include "core/base/hash.h"
 #include "core/base/invalid.h"
 
 namespace weft::clients {
 
 StepCalls::StepCalls(Client& client, std::shared_ptr<Membership> first, std::vector<Call> calls)
-    : client_(client), first_(std::move(first)), calls_(std::move(calls)) {
+    : client_(client),
+      first_(std::move(first)),
+      calls_(std::move(calls)),
+      watch_(client.spoilt_outputs(), calls_, *first_) {
   for (Call& call : calls_) {
     call.is_own = true;
     first_roots_.push_back(call.collective.root);
@@ -23,18 +25,14 @@ StepCalls::~StepCalls() {
 }
 
 Status StepCalls::keep_outputs_aside() {
-  BufferIndex inputs;
-  uint64_t place = 1;
-  for (const Call& call : calls_) inputs.add(call.inputs, place++);
   // Their inputs too must outlast a step that fails.
   const bool has_earlier_calls = client_.has_requests(*first_);
-  if (has_earlier_calls) writers_owed_ = client_.watch_writers_of(inputs, *first_);
   asides_.reserve(calls_.size());
   for (Call& call : calls_) {
     // What a rank has in a broadcast's buffer is its input, should it be the next root.
     const bool is_needed = has_earlier_calls ||
                            call.collective.kind == CollectiveKind::kBroadcast ||
-                           inputs.find_before(call.outputs, place) != 0;
+                           watch_.inputs().find_before(call.outputs, UINT64_MAX) != 0;
     if (call.outputs.empty() || !is_needed) continue;
     if (!call.outputs.are_writable()) return invalid("an output of the step cannot be written");
     const Result<void*> room = client_.allocate(call.outputs.bytes(), Arena::Contents::kAnything);
@@ -83,15 +81,14 @@ Status StepCalls::run_in(const std::shared_ptr<Membership>& membership) {
   return status;
 }
 
-Status StepCalls::await_earlier_calls() {
+Status StepCalls::check_inputs_for(const Membership& membership) {
+  if (&membership == first_.get()) return watch_.check();
+  // Only calls of one group take effect in their order.
   for (const Call& call : calls_) {
     client_.await_users_of(call.inputs, *first_);
     client_.await_users_of(call.outputs, *first_);
   }
-  if (writers_owed_ == nullptr || *writers_owed_ == 0) return {};
-  return Error{ErrorCode::kAborted,
-               "an earlier call that was to write an input of this step has failed: wait for it, "
-               "and make the step again with inputs that are whole"};
+  return watch_.check();
 }
 
 std::optional<uint64_t> StepCalls::digest() const {
@@ -133,10 +130,13 @@ bool StepCalls::restore(const StepResults& results) {
 
 // It waits only now, since a send may have its receive after the step.
 bool StepCalls::deliver() {
-  return std::ranges::all_of(asides_, [&](const Aside& each) {
+  for (const Aside& each : asides_) {
     client_.await_users_of(each.output, *first_);
-    return each.output.write(0, each.bytes);
-  });
+    if (!each.output.write(0, each.bytes)) return false;
+    client_.spoilt_outputs().forget(each.output);
+  }
+  for (const Call& call : calls_) client_.spoilt_outputs().forget(call.outputs);
+  return true;
 }
 
 }  // namespace weft::clients

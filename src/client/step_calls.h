@@ -32,9 +32,9 @@ class StepCalls {
 
   Status run_in(const std::shared_ptr<Membership>& membership);
 
-  // Only calls of one group take effect in their order, so this comes before a run in another.
-  // Fails if one of them has left an input unwritten.
-  Status await_earlier_calls();
+  // Comes before a run. Fails if an earlier call has left an input unwritten.
+  Status check_inputs_for(const Membership& membership);
+  void note_refusal() { watch_.note_refusal(); }  // The application is given that error.
 
   std::optional<StepResults> copy_results() const noexcept;
   bool have_given(const StepResults& results) const { return digest() == results.digest; }
@@ -56,7 +56,7 @@ class StepCalls {
   std::vector<Call> calls_;
   std::vector<int> first_roots_;
   std::vector<Aside> asides_;
-  WritersOwed writers_owed_;
+  SpoiltOutputs::Watch watch_;
 };
 
 }  // namespace weft::clients

@@ -92,20 +92,6 @@ bool Client::has_requests(const Membership& membership) {
   return membership.requests > 0;
 }
 
-// An application that knows of the group's failure may have filled the outputs of ended calls anew.
-WritersOwed Client::watch_writers_of(const BufferIndex& inputs, const Membership& membership) {
-  WritersOwed owed = std::make_shared<WritersOwed::element_type>(0);
-  const std::lock_guard lock(mutex_);
-  for (Operation* const each : requests_.calls_in(membership)) {
-    const bool has_ended = each->stage == Operation::Stage::kEnded;
-    if (has_ended && (each->outcome || membership.has_told_of_failure)) continue;
-    if (inputs.find_before(each->call.outputs, UINT64_MAX) == 0) continue;
-    each->step_behind = owed;
-    ++*owed;
-  }
-  return owed;
-}
-
 void Client::copy_settings(const Membership& from, Membership& to) {
   if (&from == &to) return;
   set_timeout(to, timeout_of(from));
@@ -114,12 +100,20 @@ void Client::copy_settings(const Membership& from, Membership& to) {
   to.set_unreachable_timeout(from.unreachable_timeout);
 }
 
+void Client::await_users_of(const Buffers& buffers, const Membership& membership) {
+  drive_while(membership, [&] { return calls_.hurry_user_of(buffers, membership); });
+}
+
+void Client::await_calls_of(const Membership& failed) {
+  drive_while(failed, [&] { return calls_.has_calls_in(failed); });
+}
+
 // The calls are the application's, which may release them at any time, so this cannot wait() for
 // one.
-void Client::await_users_of(const Buffers& buffers, const Membership& membership) {
+void Client::drive_while(const Membership& membership, const std::function<bool()>& is_needed) {
   std::unique_lock lock(mutex_);
-  while (calls_.hurry_user_of(buffers, membership)) {
-    if (help_to_copy(&membership, lock)) continue;
+  while (is_needed()) {
+    if (help_to_copy(&membership, lock) || !is_needed()) continue;
     lock.unlock();
     surroundings_.yield ? surroundings_.yield() : std::this_thread::sleep_for(200us);
     lock.lock();

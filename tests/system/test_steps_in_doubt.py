@@ -194,21 +194,19 @@ def test_no_step_reads_what_a_failed_call_was_to_write(fabric: Fabric, job: Job,
         each.result(PATIENCE)
 
 
-@pytest.mark.parametrize("told_by", ["nothing", "a wait", "a refusal"])
+@pytest.mark.parametrize("told_by", ["nothing", "its own error"])
 def test_a_step_goes_on_beside_a_failed_call_that_owes_it_nothing(fabric: Fabric, job: Job, told_by: str) -> None:
     *players, leaver = job.form(fabric, range(4), NEVER)
     sources, outputs = np.ones((3, 4)), np.zeros((3, 4))
     plain = [each.group.allreduce(sources[each.name], outputs[each.name]) for each in players]
-    later = [each.group.barrier() for each in players]
     leaver.group.abort()
     leaver.group.close()
 
     def play(player: Player) -> list[float]:
         array = sources[player.name]
         if told_by != "nothing":
-            wait_for(lambda: not plain[player.name]._is_under_way())
             with pytest.raises(weft.Error):
-                later[player.name].wait() if told_by == "a wait" else player.group.barrier()
+                plain[player.name].wait()
             array = outputs[player.name]
             array[:] = 1
         player.group.step(array)

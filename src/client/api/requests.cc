@@ -36,6 +36,28 @@ weft_status weft_reap(weft_request* request, double seconds) {
   return await_outcome(request, seconds, Client::Outcome::kUnseen);
 }
 
+weft_status weft_reap_success(weft_request* request, double seconds) {
+  bool has_ended = true;
+  const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
+    has_ended = client.wait(operation, deadline_after(seconds));
+    if (!has_ended) return Status();
+    const Status outcome = client.outcome_of(operation);
+    return outcome ? client.release(operation) : outcome;
+  });
+  return has_ended ? status : WEFT_PENDING;
+}
+
+weft_status weft_forget_failed_output(weft_client* owner, const void* data, size_t bytes) {
+  return with_client(client_of(owner), [&](Client& client) -> Status {
+    Buffers memory;
+    if (!memory.append(static_cast<std::byte*>(const_cast<void*>(data)), bytes, {})) {
+      return invalid("weft_forget_failed_output was given a buffer that cannot exist");
+    }
+    client.spoilt_outputs().forget(memory);
+    return {};
+  });
+}
+
 weft_status weft_test(weft_request* request) {
   return weft_wait(request, 0);
 }
