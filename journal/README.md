@@ -31,6 +31,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Shares that fit each host's rate, and a change of plan in mid-step](shares-and-epochs.md). Shares of an all-reduce that fit each host and rack, and a change of plan that keeps finished slices.
 - [Collectives and the simulator on 16,384 hosts](sixteen-thousand-hosts.md). Limits on ranks and lanes, gathers and scatters by racks, and the memory of the largest simulation.
 - [Not waiting for the slowest host's cable](slow-cables.md). Sparing a host whose cable is slow: finding it, the plan, and how hosts agree on one without a vote.
+- [A failed call's output is spoilt until its error is given](spoilt-outputs.md). One record of failed outputs for each client, which every call and step consults. It costs a call 38 ns.
 - [Steps with one outcome](steps-with-one-outcome.md). The library's half of going on without a host: daemons vote for busy ranks, and newcomers carry tickets.
 - [The ring of requests, and a soak of the real client](the-ring-and-the-clients-soak.md). Requests go through shared memory, the soak runs the library, and why the side files stay.
 - [A timeout means that nothing advances](timeouts-and-weights.md). Idle hosts subscribe to their peers' progress, and files yield to training in both directions.
@@ -91,6 +92,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Survivors, checked from outside](survivors-from-outside.md). Real clients of a job that loses hosts recorded every call: no wrong answer, but votes that wait too long.
 - [The outside check, after the first mends](the-outside-check.md). All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak.
 - [Four things that the soak did not check](the-soaks-excuses.md). Three excuses were taken from the soak's checkers, and a loss of 2% is now checked.
+- [Can ranks that never met give a group two successors?](votes-of-ranks-that-never-met.md). They could, in two ways that are mended. An argument and a search show that it now takes both a reused id and a host that has lost its daemon's records.
 - [What the mends cost the main job](what-the-mends-cost.md). The main job is as fast as it was, within the spread of three runs. Hooks of PyTorch lose their overlap.
 - [What the soak draws](what-the-soak-draws.md). Each family of seeds, and the exact rule of each checker.
 

@@ -9,7 +9,7 @@
 **Mend.** A host without a roll shows the name of one of its ranks: half of the roster's hash and half of that rank's incarnation (`core/membership/credentials.h`). Hosts of both kinds vote together.
 A host that knows better refuses the name. Its bearer then gets `WEFT_MISMATCH`, and its answers count as "gone". A successor inherits as much of the roll as each rank knows, and its own roll call fills the gaps.
 
-**What cannot be had.** Let ranks 0 and 1 go on without 2, before any collective. Let a new process then take rank 1 under the same id, on a daemon that has forgotten it, and reach only rank 2.
+**What cannot be had,** [since narrowed](../votes-of-ranks-that-never-met.md) to a host that has lost its records. Let ranks 0 and 1 go on without 2, before any collective. Let a new process then take rank 1 under the same id, on a daemon that has forgotten it, and reach only rank 2.
 Those two see just what they would if rank 0 had been lost at the start, so they must go on too. That takes a reused id, which `weft.h` forbids. The two groups share no process, and their roll calls keep their bytes apart.
 
 **Cost.** A first step whose peers never come now fails after two timeouts, as any other step does, and not after one. A daemon from before this mend takes a name for a stranger's, so its groups behave as before.

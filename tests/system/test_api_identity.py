@@ -1,12 +1,13 @@
 """An answer holds only for the very ranks that took part, in the very call that they made."""
+import ctypes
 import shutil
 import time
 
 import numpy as np
 import pytest
 
-from c_api import MISMATCH, OK, PEER_LOST, RING, Failure, Library, wait_all
-from fabrics import wait_for
+from c_api import MISMATCH, OK, PEER_LOST, RING, TIMED_OUT, Failure, Library, Rank, on_each, wait_all
+from fabrics import Fabric, wait_for
 
 pytestmark = pytest.mark.sanitized
 
@@ -64,6 +65,29 @@ def test_a_rank_that_rejoins_in_mid_sum_is_refused(make_fabric, library, second_
     again = second_library.connect(fabric.socket(1)).join(group_id, 1, hosts, 20)
     requests[1] = again.allreduce(ones, np.zeros_like(ones))
     assert {status_of(request.wait) for request in requests} <= {PEER_LOST, MISMATCH}
+
+
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_a_rank_that_rejoins_gives_no_second_successor_to_one_that_met_nobody(
+        fabric: Fabric, library: Library, second_library: Library, restarts: int) -> None:
+    def shrink(rank: Rank) -> int:
+        return status_of(lambda: rank.library.call("group_shrink", rank.handle, 0, 2.0, None, ctypes.byref(ctypes.c_void_p())))
+
+    group_id, (first, second, late) = form(library, fabric, [0, 1, 2])
+    fabric.run("fault", "blackhole", "host2-leaf1")
+    assert on_each([first, second], shrink) == [OK, OK]
+    fabric.run("fault", "blackhole", "host0-leaf0")
+    fabric.run("fault", "kill", "host1")
+    wait_for(lambda: fabric.pid("host1") is None)
+    second.client.close()
+    fabric.run("fault", "heal", "host1")
+    fabric.run("fault", "heal", "host2-leaf1")
+    wait_for(lambda: status_of(lambda: library.connect(fabric.socket(1)).close() or OK) == OK)
+    again = second_library.connect(fabric.socket(1)).join(group_id, 1, [0, 1, 2], 20)
+    if restarts == 2:
+        fabric.run("fault", "kill", "host1", "--for", "100ms")
+    library.call("group_set_timeout", late.handle, 4.0)
+    assert on_each([again, late], shrink) == [MISMATCH, TIMED_OUT]
 
 
 def test_a_sender_that_rejoins_is_not_answered_for_its_predecessor(fabric, library, second_library,

@@ -102,6 +102,9 @@ std::optional<Message> Agreement::answer(const Message& question) {
 
   vote_.promised = question.ballot;
   if (question.kind == Kind::kAccept) {
+    // A rank that has not called may have given up its join. It can then join again, with no
+    // memory of what its host accepted.
+    if (ranks_ == Ranks::kAwaited) return question.reply(Kind::kWait);
     vote_ = {question.ballot, question.proposal};
     return Message{.kind = Kind::kAccepted, .ballot = question.ballot};
   }

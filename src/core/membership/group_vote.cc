@@ -163,10 +163,12 @@ bool GroupVote::is_fellow(Member from, uint64_t credential) {
           !disowns(group_.roster->hosts()[from], credential));
 }
 
-// One of this host's ranks that has read no roll, and whose predecessor another has known.
+// One of this host's ranks that has read no roll, and whose predecessor another has known, or a
+// daemon has.
 std::optional<int> GroupVote::find_impostor() {
   for (auto& [number, rank] : ranks_) {
     if (roll_of(rank) != 0) continue;
+    if (record_of(rank).is_replacement()) return number;
     for (const auto& [other, reader] : ranks_) {
       const Incarnation known = incarnation_known_to(reader.memory.record, *group_.roster, number);
       if (known != 0 && (known | kKnowsUs) != (rank.memory.record.incarnation | kKnowsUs)) {

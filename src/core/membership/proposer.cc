@@ -60,6 +60,7 @@ void Proposer::receive(Member from, const Message& answer) {
   const bool was_awaited = is_awaited(voter);
   voter.heard_in = ended_rounds_ + 1;
   if (answer.kind == Kind::kGone) voter.answer = Answer::kGone;
+  if (answer.kind == Kind::kWait) voter.answer = std::max(voter.answer, Answer::kWait);
 
   if (question_ == Kind::kAccept) {
     if (answer.kind != Kind::kAccepted || voter.answer >= Answer::kAccepted) return;
@@ -69,7 +70,6 @@ void Proposer::receive(Member from, const Message& answer) {
     return;
   }
 
-  if (answer.kind == Kind::kWait) voter.answer = std::max(voter.answer, Answer::kWait);
   if (answer.kind == Kind::kPromise) {
     voter.answer = std::max(voter.answer, Answer::kPromised);
     voter.held = answer.held;

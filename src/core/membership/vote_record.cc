@@ -30,11 +30,12 @@ enum Word : size_t {
   kVotesSaved,
   kHasHeld,
   kHeld,
-  kHasJoinedSuccessor,
+  kFlags,
   kGeneration,
   kFirstWait,
   kFirstSlot = kFirstWait + 2 * kMostRecordedWaits
 };
+enum Flag : uint64_t { kHasJoinedSuccessor = 1, kIsReplacement = 2 };
 constexpr uint64_t kParentsSlot = 2;
 
 // The encoded successor follows. While there is an absence, it holds those members instead.
@@ -199,11 +200,19 @@ uint64_t VoteRecord::fix_held(uint64_t held) {
 }
 
 void VoteRecord::note_joined_successor() {
-  words_[kHasJoinedSuccessor] = 1;
+  words_[kFlags] |= kHasJoinedSuccessor;
 }
 
 bool VoteRecord::has_joined_successor() const {
-  return words_[kHasJoinedSuccessor] != 0;
+  return (words_[kFlags] & kHasJoinedSuccessor) != 0;
+}
+
+void VoteRecord::note_replacement() {
+  words_[kFlags] |= kIsReplacement;
+}
+
+bool VoteRecord::is_replacement() const {
+  return (words_[kFlags] & kIsReplacement) != 0;
 }
 
 }  // namespace weft::membership

@@ -65,6 +65,10 @@ class VoteRecord {
   void note_joined_successor();
   bool has_joined_successor() const;
 
+  // Another process has held this rank under the same id, and has taken its votes with it.
+  void note_replacement();
+  bool is_replacement() const;
+
  private:
   std::span<uint64_t> slot(uint64_t index) const;
   std::span<uint64_t> place_of_wait(int subject) const;

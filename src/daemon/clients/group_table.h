@@ -25,6 +25,7 @@ class GroupTable : public RankDirectory, private RankService {
   // The group stays for as long as the rank is present.
   Result<LocalGroup*> join(const User& user, const Owner& owner, const Join& join,
                            std::span<const HostId> hosts, Instant now);
+  bool has_been_here(const GroupRank& rank) const { return memberships_.has_been_here(rank); }
   void depart(const GroupRank& rank, UserId user, Departure how, Instant now);
 
   VoteRequests& votes() { return votes_; }

@@ -140,6 +140,12 @@ void MembershipTable::stop_awaiting(const GroupRank& rank) {
   }
 }
 
+bool MembershipTable::has_been_here(const GroupRank& rank) const {
+  const size_t place = first_awaited_from(rank);
+  return members_.contains(rank) ||
+         (place < awaited_.size() && awaited_[place].second.name() == rank);
+}
+
 bool MembershipTable::has_gone(const GroupRank& rank) const {
   const auto found = members_.find(rank);
   return found != members_.end() && found->second.has_gone;

@@ -47,6 +47,7 @@ class MembershipTable {
                  Incarnation incarnation = 0);
   void note_gone(const GroupRank& rank, UserId user);
 
+  bool has_been_here(const GroupRank& rank) const;  // Under any daemon.
   bool has_gone(const GroupRank& rank) const;
   std::optional<int> find_gone(const OperationId& id) const;  // One that has a part in it.
   bool has_ranks(GroupId group) const;                        // That are here, or may come back.

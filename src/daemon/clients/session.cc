@@ -255,18 +255,22 @@ Status Session::admit(const Join& join, std::span<const HostId> hosts, Instant n
                  fmt::format("this {} is in too many groups: destroy those that it no longer uses",
                              user_.is_tenant() ? "user" : "client")};
   }
+  // A rank that only comes back to a restarted daemon asks for no answer.
+  const bool is_replacement =
+      join.slot != kNoSlot &&
+      services_.groups.has_been_here({user_.group_id(join.key), static_cast<int>(join.rank)});
   Result<LocalGroup*> group = services_.groups.join(user_, owner_, join, hosts, now);
   if (!group) return group.error();
   (*group)->name_job(job_);
   members_[join.member] = {*group, static_cast<int>(join.rank)};
   --budget.members;
   budget.roster_ranks -= std::ssize(hosts);
-  attach_record(**group, join, now);
+  attach_record(**group, join, is_replacement, now);
   return {};
 }
 
 // A rank that gives none never votes.
-void Session::attach_record(LocalGroup& group, const Join& join, Instant now) {
+void Session::attach_record(LocalGroup& group, const Join& join, bool is_replacement, Instant now) {
   const auto memory = account_->memory->find(join.record);
   if (!memory || memory->size() < MemberRecord::bytes_for(group.roster()) ||
       join.record.offset % alignof(uint64_t) != 0) {
@@ -275,6 +279,7 @@ void Session::attach_record(LocalGroup& group, const Join& join, Instant now) {
   const auto rank = static_cast<int>(join.rank);
   const MemberRecord record =
       MemberRecord::in(memory->data(), group.roster(), rank, join.incarnation);
+  if (is_replacement) membership::VoteRecord(record.voter.votes, group.roster()).note_replacement();
   // The rank may not know that an earlier daemon has voted for it, and must pass no more barriers.
   if (record.standing_call->is_made != 0) {
     group.fail({ErrorCode::kAborted, "the group has begun to shrink; make its next step"}, now);

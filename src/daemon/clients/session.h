@@ -111,7 +111,7 @@ class Session {
   std::optional<std::string_view> pop_from_ring(std::span<char> buffer);
   std::optional<Reply> open_reply(uint32_t slot);
   Status admit(const Join& join, std::span<const HostId> hosts, Instant now);
-  void attach_record(LocalGroup& group, const Join& join, Instant now);
+  void attach_record(LocalGroup& group, const Join& join, bool is_replacement, Instant now);
   void release(const Member& member, Departure how, Instant now);
 
   Descriptor socket_;

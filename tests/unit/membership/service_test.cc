@@ -253,6 +253,28 @@ TEST_F(Votes, RanksThatHaveNotMetStandByTheirVoteAfterARestart) {
   EXPECT_EQ(ranks.verdict(2), Verdict::kExcluded);
 }
 
+TEST_F(Votes, AJoinThatIsTriedAgainHasNoVoteToForget) {
+  Ranks ranks(fabric, 70, {0, 1, 2});
+  for (const int rank : {0, 1, 2}) ranks.attach(rank);
+  lose(Message::Kind::kAccept, 2);
+  const auto loses_accepts = fabric.loses;
+  lose(Message::Kind::kDecided, 2);
+  fabric.loses = [loses_accepts, loses_decisions = fabric.loses](const Packet& packet) {
+    return loses_accepts(packet) || loses_decisions(packet);
+  };
+  ranks.call_all({0, 2});
+  fabric.run_for(kTimeout + 200ms);
+  cut_off({0});
+  // Rank 1 has given its join up, though the daemon had taken it.
+  fabric.restart(1);
+  ranks.replace(1, 1234);
+  ranks.attach(1);
+  ranks.call_all({1}, {.grace = 0s});
+  fabric.run_for(2 * kTimeout);
+  EXPECT_THAT(ranks.decision(1).lost, ElementsAre(0));
+  EXPECT_NE(ranks.verdict(0), Verdict::kStays);
+}
+
 TEST_F(Votes, AMajorityOfStrangersIsKeptOutByOneHostThatKnewTheirPredecessors) {
   Ranks ranks = form({0, 1, 2});
   for (const int rank : {0, 1}) {
