@@ -18,7 +18,10 @@ Receiver::Receiver(Context& context, const Request& request, int index, std::spa
       index_(index),
       saved_(saved),
       map_(request.schedule.incoming[index], context.slot_bytes, request.storage),
-      received_(std::min(request.storage->saved(index) / context.slot_bytes, map_.slots())),
+      // A stream that is empty here may be another lane's, which is saving it at this moment.
+      received_(map_.slots() == 0
+                    ? 0
+                    : std::min(request.storage->saved(index) / context.slot_bytes, map_.slots())),
       highest_(received_),
       granted_(received_) {
   review_saved();
