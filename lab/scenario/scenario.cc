@@ -132,6 +132,11 @@ Job read_job(TableReader& table, const Scenario& scenario) {
   table.parsed("start", job.start, parse_duration);
   table.parsed("gap", job.gap, parse_duration);
   table.parsed("skew", job.skew, parse_duration);
+  table.parsed("late", job.late, [&](auto& text) { return parse_hosts(text, shape); });
+  const auto takes_part = [&](HostId host) { return std::ranges::count(job.hosts, host) > 0; };
+  if (!job.late.empty() && (job.skew == 0s || !std::ranges::all_of(job.late, takes_part))) {
+    table.fail("late", "name hosts of this job, and say with `skew` how late they are");
+  }
   table.parsed("timeout", job.timeout, parse_duration);
   if (job.timeout == 0s) table.fail("timeout", "every step would fail; write a longer time");
 

@@ -37,6 +37,8 @@ struct Job {
   Duration start{};
   Duration gap{};
   Duration skew{};
+  std::vector<HostId>
+      late;  // If there are any, these are late by the whole skew and no others are.
   Duration timeout = 10s;
 
   // kTransfers only.

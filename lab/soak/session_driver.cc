@@ -45,7 +45,8 @@ void SessionDriver::call_more(HostId host, Instant earliest) {
     auto task = task_for(host, ranks.next++);
     if (!sim::takes_part(*task, host)) continue;
     // As in the library, a roll call is begun together with the collective that follows it.
-    std::vector<std::shared_ptr<const sim::Task>> tasks = {task};
+    std::vector<std::shared_ptr<const sim::Task>> tasks;
+    tasks.push_back(task);
     if (is_roll_call(task)) tasks.push_back(task_for(host, ranks.next++));
     // Half of the calls that join others in flight follow them at once.
     const bool idles = ranks.in_flight.empty() || random_.chance(0.5);

@@ -44,7 +44,7 @@ class LinkDriver {
     const int packets = transmit(std::max(last_arrival, last_served));
     flush();
     note_turn(began, packets);
-    processor_.update(machine_.lane_meter(), loop_.now(), overdue);
+    processor_.update(machine_.lane_meter(), loop_.now(), overdue - nics_.front()->slack());
   }
 
   // When to poll again at the latest.

@@ -84,6 +84,9 @@ class Nic {
   // How many full packets can wait for receive(), in its socket or ring. 0 if there is no limit.
   virtual int receive_capacity() const { return 0; }
 
+  // How long after a packet's time, or a deadline, a healthy daemon may come to it by design.
+  virtual Duration slack() const { return {}; }
+
   // What has arrived and not been handed over. Asked at every poll.
   virtual Discards discards() const = 0;
 };

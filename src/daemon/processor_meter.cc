@@ -45,9 +45,9 @@ void ProcessorMeter::Totals::restart(const Pair& reading, Instant now) {
   span_ = 0s;
 }
 
-void ProcessorMeter::Totals::advance(const Pair& reading, const Pair& increase, Instant now) {
-  totals_ = {totals_[0] + increase[0], totals_[1] + increase[1]};
-  increase_ = increase;
+void ProcessorMeter::Totals::advance(const Pair& reading, Instant now) {
+  increase_ = increase_to(reading);
+  totals_ = {totals_[0] + increase_[0], totals_[1] + increase_[1]};
   reading_ = reading;
   span_ = now - std::exchange(read_at_, now);
 }
@@ -73,21 +73,20 @@ void ProcessorMeter::measure(LaneMeter& lane, Instant now, Duration overdue) {
     thread_.restart(read_thread(), now);
   } else if (was_late || age > (was_busy_ ? kThreadPeriod : kLeastThreadPeriod)) {
     const Totals::Pair reading = read_thread();
-    auto [computing, queued] = thread_.increase_to(reading);
-    if (was_late) queued = std::max(queued, overdue - computing);
-    thread_.advance(reading, {computing, queued}, now);
+    const auto [computing, queued] = thread_.increase_to(reading);
+    if (was_late) paused_ += std::max(overdue - computing - queued, Duration());
+    thread_.advance(reading, now);
 
     const Duration machine_age = now - machine_.read_at();
     if (machine_age > 2 * kMachinePeriod + age) {
       machine_.restart(read_machine(), now);
     } else if (machine_age > kMachinePeriod) {
-      const Totals::Pair totals = read_machine();
-      machine_.advance(totals, machine_.increase_to(totals), now);
+      machine_.advance(read_machine(), now);
     }
   }
   const auto [computing, without_core] = thread_.at(now);
   const auto [stolen, on_disk] = machine_.at(now);
-  lane.processor = {computing, without_core, stolen, on_disk};
+  lane.processor = {computing, without_core, paused_, stolen, on_disk};
 }
 
 }  // namespace weft

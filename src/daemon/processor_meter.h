@@ -29,7 +29,7 @@ class ProcessorMeter {
 
     // Leaves out what has happened since the last reading.
     void restart(const Pair& reading, Instant now);
-    void advance(const Pair& reading, const Pair& increase, Instant now);
+    void advance(const Pair& reading, Instant now);
 
    private:
     Instant read_at_;
@@ -45,6 +45,7 @@ class ProcessorMeter {
   Descriptor schedule_statistics_;
   Totals thread_;   // Computing, and waiting for a core.
   Totals machine_;  // Stolen, and on disk.
+  Duration paused_{};
   bool was_busy_ = false;
 };
 

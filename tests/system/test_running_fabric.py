@@ -68,6 +68,9 @@ def test_a_run_waits_for_its_machines_and_gathers_one_result(planned, tmp_path):
     result = json.loads((tmp_path / "scenario.json").read_text())
     assert "leaf0>spine1" in result["blamed"]
     assert len(result["machines"]) == MACHINES
+    account = result["jobs"][0]["account"]
+    assert account["calls"] == TRAIN["steps"]
+    assert account["median"]["hosts_heard"] == account["median"]["hosts"]
     for machine in result["machines"]:
         assert abs(machine["clock_offset_s"]) <= machine["clock_error_s"]  # They share one clock.
         assert machine["node_cpu_s"] > 0 and machine["stolen_cpu_s"] >= 0

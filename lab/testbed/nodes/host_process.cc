@@ -42,8 +42,9 @@ class NicOpener {
         if (Status opened = open_responder(loop); !opened) return opened;
       }
       for (auto& native : *natives) {
-        nics.push_back(std::make_unique<MeteredNic>(
-            std::move(native), std::bind_front(&NicOpener::open, this), node_.ports(), meters_));
+        nics.push_back(
+            std::make_unique<MeteredNic>(std::move(native), std::bind_front(&NicOpener::open, this),
+                                         node_.ports(), meters_, cluster_.plan().network.tick));
       }
       return {};
     });

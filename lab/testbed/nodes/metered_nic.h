@@ -15,8 +15,13 @@ namespace weft {
 // meters in `ports` must hold `meters`.
 class MeteredNic final : public Nic {
  public:
-  MeteredNic(std::unique_ptr<NativeNic> nic, LaneOpener open_lane, Ports& ports, std::mutex& meters)
-      : nic_(std::move(nic)), open_lane_(std::move(open_lane)), ports_(ports), meters_(meters) {}
+  MeteredNic(std::unique_ptr<NativeNic> nic, LaneOpener open_lane, Ports& ports, std::mutex& meters,
+             Duration tick)
+      : nic_(std::move(nic)),
+        open_lane_(std::move(open_lane)),
+        ports_(ports),
+        meters_(meters),
+        tick_(tick) {}
 
   LaneOpener lane_opener(const Cluster&) const override { return open_lane_; }
   void receive(const Receiver& receiver) override { nic_->receive(receiver); }
@@ -45,6 +50,7 @@ class MeteredNic final : public Nic {
     return next_flush;
   }
 
+  Duration slack() const override { return tick_; }
   Discards discards() const override { return nic_->discards(); }
 
  private:
@@ -52,6 +58,7 @@ class MeteredNic final : public Nic {
   LaneOpener open_lane_;
   Ports& ports_;
   std::mutex& meters_;
+  Duration tick_;
   std::vector<std::pair<Packet, Instant>> departures_;  // One for each run.
 };
 

@@ -18,6 +18,7 @@ class ShapedNic final : public Nic {
         ports_(ports),
         port_(port),
         max_lag_(plan.network.max_lag),
+        tick_(plan.network.shaped ? plan.network.tick : 0s),
         idle_lag_(2 * plan.settings.packet_time()) {}
 
   void receive(const Receiver& receiver) override {
@@ -47,6 +48,8 @@ class ShapedNic final : public Nic {
 
   Instant flush() override { return ports_.flush(); }
 
+  Duration slack() const override { return tick_ + max_lag_; }
+
   // The ports share their counts, so the first answers for all.
   Discards discards() const override { return port_ == 0 ? ports_.discards() : Discards(); }
   int receive_capacity() const override { return ports_.receive_capacity(port_); }
@@ -56,6 +59,7 @@ class ShapedNic final : public Nic {
   Ports& ports_;
   Port port_;
   Duration max_lag_;
+  Duration tick_;
   Duration idle_lag_;  // Too short for a burst, but lets an answer leave in the same wake.
   Instant sent_data_at_;
   std::vector<PortArrival> arrivals_;

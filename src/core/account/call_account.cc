@@ -7,7 +7,7 @@ namespace weft {
 std::string_view name_of(Activity activity) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"sending", "other_calls", "other_jobs", "control", "host", "inputs", "window", "grant",
-       "pacer", "peer", "nothing_left", "computing", "core", "stolen", "disk"});
+       "pacer", "peer", "nothing_left", "computing", "core", "paused", "stolen", "disk"});
   static_assert(kNames.size() == kActivities);
   return kNames[static_cast<size_t>(activity)];
 }
@@ -17,7 +17,7 @@ std::string_view describe(Activity activity) {
       {"sending", "on the job's other calls", "on other jobs", "on control packets",
        "behind the processor or cable", "waiting for inputs", "waiting for a window",
        "waiting for a grant", "waiting for the pacer", "waiting for a peer", "with nothing left",
-       "computing", "waiting for a core", "withheld by the hypervisor", "on disk"});
+       "computing", "waiting for a core", "paused", "withheld by the hypervisor", "on disk"});
   static_assert(kWords.size() == kActivities);
   return kWords[static_cast<size_t>(activity)];
 }
@@ -33,16 +33,16 @@ std::string_view name_of(PacketKind kind) {
 
 PacketCounts& PacketCounts::operator+=(const PacketCounts& other) {
   for (size_t kind = 0; kind < size(); ++kind) {
-    (*this)[kind].packets += other[kind].packets;
-    (*this)[kind].bytes += other[kind].bytes;
+    const PacketCount own = (*this)[kind];
+    (*this)[kind] = {own.packets + other[kind].packets, own.bytes + other[kind].bytes};
   }
   return *this;
 }
 
 PacketCounts& PacketCounts::operator-=(const PacketCounts& other) {
   for (size_t kind = 0; kind < size(); ++kind) {
-    (*this)[kind].packets -= other[kind].packets;
-    (*this)[kind].bytes -= other[kind].bytes;
+    const PacketCount own = (*this)[kind];
+    (*this)[kind] = {own.packets - other[kind].packets, own.bytes - other[kind].bytes};
   }
   return *this;
 }

@@ -32,13 +32,14 @@ enum class Activity : uint8_t {
 
   // The processor, as the mean over the lanes' threads.
   kComputing,
-  kCore,  // It had work, and was given no core or was paused.
+  kCore,    // It was ready to run, and was given no core.
+  kPaused,  // It was due to run, and the scheduler knew nothing of it: stopped, or its core stolen.
 
   // The whole machine, as the mean over its cores.
   kStolen,  // Withheld by the hypervisor.
   kDisk,    // Idle while a disk was awaited.
 };
-inline constexpr int kActivities = 15;
+inline constexpr int kActivities = 16;
 
 constexpr bool is_of_the_ports(Activity activity) {
   return activity < Activity::kComputing;

@@ -174,6 +174,10 @@ void CallMeter::close_intervals(Instant now) {
 // Evenly, over intervals that exist.
 void CallMeter::spread(Activity activity, Duration amount, Instant from, Instant to) {
   if (amount == 0s) return;
+  if (intervals_.size() == 1) {
+    intervals_.front()[place_of(activity)] += amount;
+    return;
+  }
   auto index = static_cast<size_t>((from - began_) / interval_);
   for (Instant end = began_ + interval_ * (index + 1); end < to; end += interval_) {
     const Duration part = scaled(amount, ratio(end - from, to - from));
@@ -201,6 +205,7 @@ void CallMeter::read_lane(Instant now) {
   has_processor_ = true;
   add(Activity::kComputing, next.processor.computing - last.processor.computing);
   add(Activity::kCore, next.processor.without_core - last.processor.without_core);
+  add(Activity::kPaused, next.processor.paused - last.processor.paused);
   add(Activity::kStolen, next.processor.stolen - last.processor.stolen);
   add(Activity::kDisk, next.processor.on_disk - last.processor.on_disk);
 }
@@ -243,6 +248,8 @@ void CallMeter::sum_up_times(std::span<CallMeter> meters, CallAccount& account) 
       static_cast<size_t>((account.took + account.interval - Duration(1)) / account.interval);
   account.intervals.assign(std::min(count, CallAccount::kMostIntervals), {});
   if (account.intervals.empty()) return;
+  const Duration interval =
+      std::exchange(account.interval, std::min(account.interval, account.took));
 
   using enum Activity;
   const auto ports = static_cast<double>(std::ssize(meters) * meters.front().port_count_);
@@ -254,7 +261,7 @@ void CallMeter::sum_up_times(std::span<CallMeter> meters, CallAccount& account) 
   std::fill(weights.begin() + place_of(kComputing), weights.end(),
             seconds_per_tick / static_cast<float>(std::max<int64_t>(threads, 1)));
   for (CallMeter& meter : meters) {
-    while (meter.interval_ < account.interval) meter.double_intervals();
+    while (meter.interval_ < interval) meter.double_intervals();
     for (size_t index = 0; index < meter.intervals_.size(); ++index) {
       Times& times = account.intervals[std::min(index, account.intervals.size() - 1)];
       for (size_t each = 0; each < kActivities; ++each) {

@@ -59,7 +59,8 @@ class Inquiry {
       look_for_starvation();
       look_for_competition();
     }
-    if (found_.empty() && lost_ > 0s) look_for_unmarked_slow_cable();
+    if (found_.empty() && lost_ > 0s) look_for_slow_sender();
+    if (found_.empty() && lost_ > 0s) look_for_slow_receiver();
     if (found_.empty()) admit_ignorance();
     std::ranges::stable_sort(found_, std::greater(), &Found::cost);
     std::vector<Cause> causes;
@@ -86,10 +87,12 @@ class Inquiry {
   bool look_for_late_stranger();
   void look_for_bad_links();
   void name_links(std::vector<LinkFinding> links, Duration cost);
+  std::optional<int> straggling_rack() const;
   void look_for_starvation();
   void name_starved(const std::vector<size_t>& starved, double usual_loss);
   void look_for_competition();
-  void look_for_unmarked_slow_cable();
+  void look_for_slow_sender();
+  void look_for_slow_receiver();
   void admit_ignorance();
 
   void add(Duration cost, Cause::Kind kind, std::string culprit, std::string text,
@@ -105,7 +108,7 @@ class Inquiry {
   // The hypervisor's part is known only for the whole machine, and overlaps with the thread's
   // waits.
   static double loss_of(const Times& shares) {
-    return std::max(shares[Activity::kCore], shares[Activity::kStolen]);
+    return std::max(shares[Activity::kCore] + shares[Activity::kPaused], shares[Activity::kStolen]);
   }
   static double load_of(const Times& shares) {
     return loss_of(shares) + shares[Activity::kComputing];
@@ -247,14 +250,35 @@ void Inquiry::name_links(std::vector<LinkFinding> links, Duration cost) {
                   more > 0 ? fmt::format("; unsound links besides: {}", more) : ""));
 }
 
+// That of the last host in the phase whose tail is longest, if that tail matters.
+std::optional<int> Inquiry::straggling_rack() const {
+  const auto tail_of = [](const CallTable::Phase& phase) {
+    return phase.ended.last - phase.ended.half;
+  };
+  const CallTable::Phase& phase = *std::ranges::max_element(table_.phases, {}, tail_of);
+  return is_notable(tail_of(phase)) ? std::optional(shape_.rack_of(phase.last_host)) : std::nullopt;
+}
+
 void Inquiry::look_for_starvation() {
+  using enum Activity;
   const double usual_loss = quantile_of(shares_, 50, loss_of);
   const double usual_load = quantile_of(shares_, 50, load_of);
+  constexpr Activity kLosses[] = {kCore, kPaused, kStolen};
+  Times usual{};
+  for (const Activity loss : kLosses) {
+    usual[loss] = quantile_of(shares_, 50, [loss](const Times& each) { return each[loss]; });
+  }
+  const std::optional<int> straggler = straggling_rack();
   std::vector<size_t> starved;
   for (size_t index = 0; index < shares_.size(); ++index) {
-    const double loss = loss_of(shares_[index]);
-    const double load = load_of(shares_[index]);
-    const bool stands_out = loss > 1.5 * usual_loss + kNotable ||
+    const Times& shares = shares_[index];
+    const double load = load_of(shares);
+    // Where all are short of cores their shares scatter, and less will do only for one that lagged.
+    const double margin = rack_of(index) == straggler ? 1 : 1.5;
+    const auto is_unusual = [&](Activity loss) {
+      return shares[loss] > margin * usual[loss] + kNotable;
+    };
+    const bool stands_out = std::ranges::any_of(kLosses, is_unusual) ||
                             (load > kSaturated && load > usual_load + 2 * kNotable);
     if (stands_out && is_notable(scaled(accounts_[index].took, load))) starved.push_back(index);
   }
@@ -269,8 +293,10 @@ void Inquiry::look_for_starvation() {
 }
 
 void Inquiry::name_starved(const std::vector<size_t>& starved, double usual_loss) {
-  const size_t worst =
-      std::ranges::max(starved, {}, [&](size_t index) { return load_of(shares_[index]); });
+  const std::optional<int> straggler = straggling_rack();
+  const size_t worst = std::ranges::max(starved, {}, [&](size_t index) {
+    return load_of(shares_[index]) + (rack_of(index) == straggler ? kNotable : 0);
+  });
   const auto is_in_rack = [&](size_t index) { return rack_of(index) == rack_of(worst); };
   const auto starved_in_rack = std::ranges::count_if(starved, is_in_rack);
   int in_rack = 0;
@@ -287,6 +313,9 @@ void Inquiry::name_starved(const std::vector<size_t>& starved, double usual_loss
       host, 100 * loss_of(shares), 100 * usual_loss, 100 * shares[Activity::kComputing]);
   if (is_rack) {
     text = fmt::format("{} hosts under {} were starved: {}", starved_in_rack, leaf, text);
+  }
+  if (shares[Activity::kPaused] > kNotable) {
+    text += fmt::format("; it was paused for {:.0f}%", 100 * shares[Activity::kPaused]);
   }
   if (shares[Activity::kStolen] > kNotable) {
     text += fmt::format("; the hypervisor withheld {:.0f}% of its machine",
@@ -325,7 +354,7 @@ void Inquiry::look_for_competition() {
 }
 
 // A call may be over before probes have timed the cable.
-void Inquiry::look_for_unmarked_slow_cable() {
+void Inquiry::look_for_slow_sender() {
   const auto held_up = [](const Times& shares) {
     return shares[Activity::kHost] - load_of(shares);
   };
@@ -338,6 +367,29 @@ void Inquiry::look_for_unmarked_slow_cable() {
   add(lost_, Cause::Kind::kSlowCable, host,
       fmt::format("{} sent at {:.0f}% of its ports' rate, though it had data and a free processor",
                   host, 100 * sending / (sending + (*worst)[Activity::kHost])));
+}
+
+// One sender's full window may be due to any link on its way. Those of several share only the last.
+void Inquiry::look_for_slow_receiver() {
+  std::map<HostId, Duration> by_peer;
+  std::map<HostId, std::set<HostId>> senders;
+  Duration all{};
+  for (const CallAccount& account : accounts_) {
+    for (const auto& [peer, activity, time] : account.waits) {
+      if (activity != Activity::kWindow && activity != Activity::kPacer) continue;
+      all += time;
+      by_peer[peer] += time;
+      senders[peer].insert(account.host);
+    }
+  }
+  if (by_peer.empty()) return;
+  const auto [peer, time] =
+      *std::ranges::max_element(by_peer, {}, &std::pair<const HostId, Duration>::second);
+  if (senders[peer].size() < 2 || time < all * 2 / 3 || !is_notable(time)) return;
+  add(lost_, Cause::Kind::kSlowCable, host_name(peer),
+      fmt::format("data reached {} slowly: {} hosts waited for their windows to it, which is "
+                  "{:.0f}% of all such waits",
+                  host_name(peer), senders[peer].size(), 100 * ratio(time, all)));
 }
 
 void Inquiry::admit_ignorance() {

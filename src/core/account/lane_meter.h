@@ -13,6 +13,7 @@ namespace weft {
 struct ProcessorTimes {
   Duration computing{};
   Duration without_core{};
+  Duration paused{};
   Duration stolen{};
   Duration on_disk{};
 };

@@ -3,13 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/prefetcher.h"
+
 namespace weft {
 namespace {
 
 constexpr size_t kLongestError = 240;
 
-// Each interval costs a few hundred cycles, which a shorter one would not repay.
-constexpr Duration kShortestInterval = 100us;
+// Each interval costs a few hundred cycles, which a small call would not repay. So that has only
+// one, unless it is held up.
+constexpr Duration kLeastLimitForIntervals = 200us;
+constexpr Duration kIntervalOfSmallCall = 10ms;
 
 // Clocks drift apart by up to a ten thousandth.
 constexpr Duration kOldestReading = 1s;
@@ -35,7 +39,7 @@ std::span<CallMeter> Ledger::begin(const Call& call, const LaneMeter& first_lane
   const std::pair key(call.group, call.sequence);
   auto found = running_.lower_bound(key);
   if (found != running_.end() && found->first == key) {
-    ++found->second.account.plans;
+    ++found->second.account->plans;
     std::erase(between_plans_, key);
   } else {
     if (spare_) spare_.key() = key;
@@ -46,17 +50,22 @@ std::span<CallMeter> Ledger::begin(const Call& call, const LaneMeter& first_lane
   }
   Running& running = found->second;
   std::vector<CallMeter>& meters = running.meters;
-  const bool is_new = running.account.plans == 1;
+  const bool is_new = running.account->plans == 1;
   if (is_new ? running_.size() > kMostMetered : meters.empty()) return {};
 
   const size_t begun = is_new ? 0 : meters.size();
   meters.resize(std::max<size_t>(begun, call.lanes));
-  const Duration interval = std::max(running.account.limit / 8, kShortestInterval);
+  const Duration limit = running.account->limit;
+  const Duration interval = limit < kLeastLimitForIntervals ? kIntervalOfSmallCall : limit / 8;
   // Until it starts it is queued behind other calls, if there are any, and else being planned.
   const bool is_queued = running_.size() > 1 || last_end_ > running.began;
   for (CallMeter& meter : std::span(meters).subspan(begun)) {
     meter.begin(running.began, is_queued ? Activity::kOtherCalls : Activity::kHost, interval,
                 shape_.planes, rate_);
+  }
+  // The oldest account is looked at when this call ends, and then serves the next.
+  if (latest_.size() == kLatestKept) {
+    fetch_ahead(latest_[calls_ended_ % kLatestKept].get(), sizeof(CallAccount));
   }
   meters.front().attach(first_lane, now);
   return meters;
@@ -72,7 +81,8 @@ void Ledger::note_between_plans(uint64_t group, uint64_t sequence) {
 // Field by field, so that the strings and lists of an earlier call keep their memory.
 void Ledger::open(Running& running, const Call& call) const {
   running.began = call.last_entered;
-  CallAccount& account = running.account;
+  if (running.account == nullptr) running.account = std::make_unique<CallAccount>();
+  CallAccount& account = *running.account;
   account.host = self_;
   account.group = call.group;
   account.sequence = call.sequence;
@@ -87,7 +97,7 @@ void Ledger::open(Running& running, const Call& call) const {
   account.limit_bytes = call.limit_bytes;
   account.limit = rate_.time_for(static_cast<int64_t>(call.limit_bytes));
   account.round_trip = round_trip_;
-  account.interval = kShortestInterval;
+  account.interval = kIntervalOfSmallCall;
   account.intervals.clear();
   account.waits.clear();
   account.plans = 1;
@@ -101,7 +111,7 @@ void Ledger::open(Running& running, const Call& call) const {
 }
 
 void Ledger::close(Running& running, Instant now) const {
-  CallAccount& account = running.account;
+  CallAccount& account = *running.account;
   account.took = std::max(now - running.began, Duration());
   if (running.meters.empty()) {
     account.phases.clear();
@@ -120,18 +130,18 @@ CallAccount* Ledger::end(uint64_t group, uint64_t sequence, std::string_view err
   std::erase(between_plans_, node.key());
   Running& running = node.mapped();
   close(running, now);
-  running.account.error = error.substr(0, kLongestError);
+  running.account->error = error.substr(0, kLongestError);
   last_end_ = now;
 
   const size_t place = calls_ended_++ % kLatestKept;
   if (place == latest_.size()) {
     latest_.emplace_back();
   } else {
-    keep_if_slow(latest_[place], now);
+    keep_if_slow(*latest_[place], now);
   }
   std::swap(latest_[place], running.account);
   spare_ = std::move(node);
-  return &latest_[place];
+  return latest_[place].get();
 }
 
 void Ledger::keep_if_slow(CallAccount& account, Instant now) {
@@ -159,10 +169,10 @@ void Ledger::note_dated_packet(HostId peer, Date sent, Instant arrived) {
 std::string_view Ledger::job_of(uint64_t group) const {
   const auto running = running_.lower_bound({group, 0});
   if (running != running_.end() && running->first.first == group) {
-    return running->second.account.job;
+    return running->second.account->job;
   }
   for (size_t age = 1; age <= latest_.size(); ++age) {
-    const CallAccount& account = latest_[(calls_ended_ - age) % kLatestKept];
+    const CallAccount& account = *latest_[(calls_ended_ - age) % kLatestKept];
     if (account.group == group) return account.job;
   }
   return {};
@@ -181,17 +191,17 @@ std::optional<CallAccount> Ledger::find_running(uint64_t group, uint64_t sequenc
   const auto found = running_.find({group, sequence});
   if (found == running_.end()) return std::nullopt;
   const Running& running = found->second;
-  Running copy{running.account, running.began};
+  Running copy{std::make_unique<CallAccount>(*running.account), running.began};
   if (!running.meters.empty()) copy.meters.push_back(running.meters.front());
   close(copy, now);
-  copy.account.is_running = true;
-  return std::move(copy.account);
+  copy.account->is_running = true;
+  return std::move(*copy.account);
 }
 
 void Ledger::for_each(const std::function<void(const CallAccount&)>& visit) const {
   for (const CallAccount& account : slowest_) visit(account);
   for (size_t age = latest_.size(); age > 0; --age) {
-    visit(latest_[(calls_ended_ - age) % kLatestKept]);
+    visit(*latest_[(calls_ended_ - age) % kLatestKept]);
   }
 }
 

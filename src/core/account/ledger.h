@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -67,7 +68,7 @@ class Ledger {
 
  private:
   struct Running {
-    CallAccount account;
+    std::unique_ptr<CallAccount> account;
     Instant began;
     std::vector<CallMeter> meters;
   };
@@ -91,8 +92,8 @@ class Ledger {
 
   RunningCalls running_;
   std::vector<RunningCalls::key_type> between_plans_;
-  RunningCalls::node_type spare_;    // Its memory serves the next call.
-  std::vector<CallAccount> latest_;  // A ring.
+  RunningCalls::node_type spare_;                     // Its memory serves the next call.
+  std::vector<std::unique_ptr<CallAccount>> latest_;  // A ring.
   std::vector<CallAccount> slowest_;
   Duration least_slow_{};  // Among those, beyond its limit.
   Date first_slow_to_expire_;

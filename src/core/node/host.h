@@ -211,6 +211,7 @@ class Host : private Reporter {
   bool transmit_from_lanes(Port port, Instant now, Instant start, Burst& burst);
   void begin_account(Request& request, Instant now);
   void end_account(const OperationId& id, const Status& status, Instant now);
+  const std::vector<Link>& own_judged_links() const;
   void add_bad_links(CallAccount& account, Instant began) const;
   void report(pb::Telemetry& telemetry, Instant now) override;
   void trace(LeafId rack, pb::Trace& trace) const override;
@@ -240,6 +241,7 @@ class Host : private Reporter {
   std::optional<DeadLinkLog> dead_links_;
 
   OperationLog log_;
+  mutable std::pair<uint64_t, std::vector<Link>> own_judged_links_;  // After a digest of all links.
   TrafficMeter traffic_{settings_};
   std::function<Discards()> count_discards_ = [] { return Discards(); };
   std::string key_fingerprint_;

@@ -8,9 +8,6 @@
 namespace weft {
 namespace {
 
-// Looking through all links that have ever been unsound takes microseconds.
-constexpr Duration kLongCall = 500us;
-
 uint64_t bytes_with_peers(const std::vector<Stream>& streams, HostId self) {
   uint64_t bytes = 0;
   for (const Stream& stream : streams) bytes += stream.peer != self ? stream.length(1) : 0;
@@ -55,33 +52,45 @@ void Host::end_account(const OperationId& id, const Status& status, Instant now)
   const std::string_view error = status ? "" : std::string_view(status.error().message);
   CallAccount* account = ledger_.end(id.group, folded(id.sequence), error, now);
   if (account == nullptr) return;
-  if (account->took > std::min(kLongCall, 2 * account->limit + 8 * account->round_trip)) {
-    add_bad_links(*account, now - account->took);
-  }
+  add_bad_links(*account, now - account->took);
   observer_.call_ended(*account);
 }
 
 // Every link of a call touches one of its hosts or their leaves, so each host need list only those.
+// To find them takes as long as a small call, and is done again only after news.
+const std::vector<Link>& Host::own_judged_links() const {
+  uint64_t digest = 0;
+  for (const Steering& plane : steering_) {
+    digest =
+        mix(digest, uint64_t{plane.links().digest()} << 1 | plane.links().withholds_own_port());
+  }
+  auto& [known_digest, links] = own_judged_links_;
+  if (std::exchange(known_digest, digest) == digest) return links;
+  links.clear();
+  for (const LinkState& state : link_states()) {
+    const Link link = state.link;
+    const NodeId leaf =
+        NodeId::leaf(settings_.shape.leaf_of(self_, settings_.shape.plane_of(link)));
+    const bool is_own = link.touches_host() ? link.host_end() == NodeId::host(self_)
+                                            : link.from == leaf || link.to == leaf;
+    if (is_own) links.push_back(link);
+  }
+  return links;
+}
+
 void Host::add_bad_links(CallAccount& account, Instant began) const {
   std::vector<CallAccount::BadLink>& bad = account.bad_links;
-  for (const Steering& plane : steering_) {
-    const LinkTable& links = plane.links();
-    for (LinkState state : links.states()) {
-      const Link link = state.link;
-      const NodeId leaf =
-          NodeId::leaf(settings_.shape.leaf_of(self_, settings_.shape.plane_of(link)));
-      const bool is_own = link.touches_host() ? link.host_end() == NodeId::host(self_)
-                                              : link.from == leaf || link.to == leaf;
-      if (!is_own) continue;
-      if (state.condition == Condition::kHealthy) {
-        if (!links.was_failed_since(link, began)) continue;
-        state.condition = Condition::kLossy;
-      }
-      bad.push_back({link, state.condition, state.rate_in_percent, links.changed_at(link) - began});
+  for (const Link link : own_judged_links()) {
+    const LinkTable& links = steering_[settings_.shape.plane_of(link)].links();
+    LinkState state = links.state_of(link);
+    if (state.condition == Condition::kHealthy) {
+      if (!links.was_failed_since(link, began)) continue;
+      state.condition = Condition::kLossy;
     }
+    bad.push_back({link, state.condition, state.rate_in_percent, links.changed_at(link) - began});
   }
-  std::ranges::stable_sort(bad, std::greater(), [](const CallAccount::BadLink& each) {
-    return std::tuple(each.link.touches_host(), each.since >= 0s, each.condition);
+  std::ranges::sort(bad, std::greater(), [](const CallAccount::BadLink& each) {
+    return std::tuple(each.link.touches_host(), each.since >= 0s, each.condition, each.link);
   });
   bad.resize(std::min(bad.size(), CallAccount::kMostLinks));
 }
