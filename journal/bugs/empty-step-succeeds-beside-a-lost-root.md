@@ -2,13 +2,13 @@
 
 > **Bugs of 0.4.0.**
 
-**Found by** an outside check of clients' records. It breaks P244 and P129, takes a caller's mistake, and is **open**.
+**Found by** an outside check of clients' records. It breaks P244 and P129, and takes a caller's mistake.
 
 **How it showed.** One rank made a step that broadcast from a lost rank, and another a step of no calls. The first got `WEFT_PEER_LOST`, and the second `WEFT_OK`. Neither has a wrong result, and both can go on.
 
 **Cause.** What is left of a step whose root is lost has no calls, so the two agree.
 
-**What was tried.** Both mends made the two steps disagree, and both were undone.
+**What was tried first.** Both mends made the two steps disagree, and both were undone.
 
 | mend | why it failed |
 |---|---|
@@ -17,4 +17,7 @@
 
 Another label on the closing barrier would not do, by reading: both ranks hold their results by then, so the vote finds that the step stands. The vote would have to carry which kind of step each rank holds.
 
-**Test.** `tests/open_bugs/empty_step_succeeds_beside_a_lost_root.py`, expected to fail.
+**Mend.** The vote carries that in the number that it has already. An empty step counts as two, and its barrier has a label of its own. Beside a failed step that barrier fails, and the vote finds one step held, not two: the empty step then gets `WEFT_MISMATCH`.
+Both kinds still hold their results at once, so neither waits longer, and no packet changes. Counting every step as two, and a failed one as one, was rejected: `shrink` returns that number.
+
+**Test.** `test_a_step_of_no_calls_fails_beside_one_that_fails`, whose four cases fail without the mend.

@@ -11,12 +11,18 @@
 namespace weft::clients {
 namespace {
 
+constexpr const char* kEmptyStepLabel = "(empty step)";
+
+// What is left of a step whose root is lost has no calls, but must not agree with a step that never
+// had any. So that one has a barrier of its own, and counts as two: a vote that finds only one held
+// shows it that another rank's step has failed.
 class Step {
  public:
   Step(Lineage& group, Lineage::Change& change, std::vector<Call> calls, Status roots)
       : group_(group),
         client_(group.client()),
         change_(change),
+        is_empty_(calls.empty() && roots),
         calls_(client_, group.membership(), std::move(calls)),
         roots_(std::move(roots)) {}
 
@@ -44,19 +50,27 @@ class Step {
     client_.set_standing_call(*membership, number - 1);
     check_calls();
     const Status results = calls_.run_in(membership);
-    if (results) client_.set_standing_call(*membership, number);
+    const uint64_t own = is_empty_ ? number + 1 : number;
+    if (results) client_.set_standing_call(*membership, own);
     const Status passed = results ? pass_own_barrier(membership) : results;
-    if (passed) return let_stand(*membership);
+    if (passed) return let_stand(*membership, own);
     if (std::optional<Error> abort = change_.own_abort()) return *abort;
     client_.abort(*membership, could_not("make a step", passed.error()));
 
     const Result<membership::Successor> decided = vote(*membership, results.ok());
     if (!decided) return decided.error();
     // It is greater if all had tried to admit newcomers, and so none had begun this step.
-    if (decided->least_held == number) {
+    const uint64_t least = decided->least_held;
+    if (least == number ||
+        (least == number + 1 && least == membership->record.standing_call->held)) {
       if (Status held = take_kept_results(results.ok()); !held) return held.error();
+      if (roots_ && least < own) {
+        roots_ = Error{ErrorCode::kMismatch,
+                       "this rank's step has no calls, but another's had some, and has failed: "
+                       "make the same step on every rank"};
+      }
       // Ranks that have passed the barrier know of no vote. So all move on in their next call.
-      return let_stand(*membership);
+      return let_stand(*membership, least);
     }
     if (Status moved = change_.move_on(*decided); !moved) return moved.error();
     const std::shared_ptr<Membership> successor = group_.latest();
@@ -69,13 +83,14 @@ class Step {
 
   Status pass_own_barrier(const std::shared_ptr<Membership>& membership) {
     std::optional<Sequence> sequence;
-    Status passed = pass_barrier(client_, membership, kStepLabel, &sequence);
+    Status passed =
+        pass_barrier(client_, membership, is_empty_ ? kEmptyStepLabel : kStepLabel, &sequence);
     if (!membership->barrier) membership->barrier = sequence;  // A repeat finds the group failed.
     return passed;
   }
 
-  static bool let_stand(Membership& membership) {
-    ++membership.steps;
+  static bool let_stand(Membership& membership, uint64_t held) {
+    membership.steps = held;
     membership.barrier.reset();
     return true;
   }
@@ -147,6 +162,7 @@ class Step {
   Lineage& group_;
   Client& client_;
   Lineage::Change& change_;
+  const bool is_empty_;
   StepCalls calls_;
   Status roots_;  // An error once one is lost, or an input is spoilt.
   bool is_input_spoilt_ = false;

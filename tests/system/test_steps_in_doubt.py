@@ -213,3 +213,28 @@ def test_a_step_goes_on_beside_a_failed_call_that_owes_it_nothing(fabric: Fabric
         return list(array)
 
     assert job.on_each(players, play) == [[3] * 4] * 3
+
+
+@pytest.mark.parametrize("cause", ["a lost root", "a spoilt input"])
+@pytest.mark.parametrize("empty", [{0}, {1, 2}])
+def test_a_step_of_no_calls_fails_beside_one_that_fails(fabric: Fabric, job: Job, cause: str, empty: set[int]) -> None:
+    *players, leaver = job.form(fabric, range(4), NEVER)
+    outputs = np.zeros((3, 4))
+    plain = [each.group.allreduce(np.ones(4), outputs[each.name]) for each in players]
+    leaver.group.abort()
+    leaver.group.close()
+
+    def play(player: Player) -> list[float]:
+        assert plain[player.name].done(PATIENCE)
+        with pytest.raises(weft.MismatchError if player.name in empty else weft.Error):
+            if player.name in empty:
+                player.group.step()
+            elif cause == "a lost root":
+                player.group.step(np.ones(4), root=3)
+            else:
+                player.group.step(outputs[player.name])
+        player.group.step()
+        player.group.step(ones := np.ones(1))
+        return list(ones)
+
+    assert job.on_each(players, play) == [[3]] * 3
