@@ -8,26 +8,26 @@ const MOST_CELLS = 2048; // In each map. A plane that has more is shown some lea
 const MOST_PROBLEMS = 500;
 const SERIES = 4; // Colours in page.css.
 
-const byId = (id) => document.getElementById(id);
+export const byId = (id) => document.getElementById(id);
 const percent = (share) => `${Math.round(100 * share)}%`;
-const clock = (time) => new Date(1000 * time).toLocaleTimeString("en-GB");
-const counted = (count, noun) => `${count.toLocaleString("en-GB")} ${noun}${count === 1 ? "" : "s"}`;
+export const clock = (time) => new Date(1000 * time).toLocaleTimeString("en-GB");
+export const counted = (count, noun) => `${count.toLocaleString("en-GB")} ${noun}${count === 1 ? "" : "s"}`;
 const chosen = () => new URLSearchParams(location.hash.slice(1)).get("of");
 const addressOf = (subject) => `#${new URLSearchParams({ of: subject })}`;
 
-function duration(seconds) {
+export function duration(seconds) {
   if (seconds >= 1) return `${Number(seconds.toPrecision(3))} s`;
   return `${Number((1000 * seconds).toPrecision(3))} ms`;
 }
 
-function shape(tag, attributes, ...children) {
+export function shape(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
 }
 
-function element(tag, className, ...children) {
+export function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), { className });
   made.append(...children);
   return made;
@@ -79,7 +79,7 @@ function drawCell(box, { key, name, subject = name, load, marks }, scale) {
   return [cell, shape("text", { ...centre, class: isDark ? "on-dark" : "on-light" }, label)];
 }
 
-const widthOf = (names) => 8 + 6 * Math.max(...names.map((name) => name.length));
+export const widthOf = (names) => 8 + 6 * Math.max(...names.map((name) => name.length));
 
 // Leaves run across, which suits fabrics with more leaves than spines. `columns` has each one's cells.
 function drawMap(id, { fabric }, rowNames, columns, scale) {
@@ -203,7 +203,7 @@ const keyOf = (series) => element("i", `key series-${series}`);
 
 function describeStep(step) {
   if (step.error) return `${step.description}: failed: ${step.error}`;
-  const ratio = step.ideal_s > 0 ? `, ${(step.seconds / step.ideal_s).toFixed(2)} times the ideal` : "";
+  const ratio = step.shared_ideal_s > 0 ? `, ${(step.seconds / step.shared_ideal_s).toFixed(2)} times the ideal` : "";
   return `${step.description}: ${duration(step.seconds)}${ratio}`;
 }
 
@@ -212,18 +212,21 @@ function drawSteps({ steps: allSteps, time }) {
   const lastEnded = allSteps.at(-1)?.ended ?? time;
   const to = time - lastEnded < RECENT_SECONDS ? time : lastEnded;
   const steps = allSteps.filter(({ ended }) => ended >= to - RECENT_SECONDS);
-  const longest = Math.max(...steps.map((step) => Math.max(step.seconds, step.ideal_s)), 1e-3);
+  const longest = Math.max(...steps.map((step) => Math.max(step.seconds, step.shared_ideal_s)), 1e-3);
   const { parts, x, y } = timeChart(Math.min(steps[0]?.ended ?? to, to - 10) - 1, to, longest, duration);
   const jobs = [...new Set(steps.map(({ job }) => job))].sort();
   for (const step of steps) {
-    const [cx, ideal] = [x(step.ended), y(step.ideal_s)];
-    const dot = { cx, cy: y(step.seconds), r: step.error ? 5 : 3, class: step.error ? "failed" : "step" };
+    const [cx, ideal] = [x(step.ended), y(step.shared_ideal_s)];
+    const dot = { cx, cy: y(step.seconds), r: step.error ? 5 : 3, class: step.error ? "failed" : "step", "data-call": step.call };
     const words = shape("title", {}, `${clock(step.ended)} ${describeStep(step)}`);
     parts.push(shape("line", { x1: cx - 3, x2: cx + 3, y1: ideal, y2: ideal, class: "ideal" }));
     parts.push(shape("g", { class: `series-${jobs.indexOf(step.job) % SERIES}` }, shape("circle", dot, words)));
   }
   byId("steps").replaceChildren(...parts);
-  byId("jobs").replaceChildren(...jobs.map((job, index) => element("span", "", keyOf(index % SERIES), job || "no name")));
+  byId("jobs").replaceChildren(...jobs.map((job, index) => {
+    const link = element("a", "", keyOf(index % SERIES), job || "no name");
+    return Object.assign(link, { href: `#${new URLSearchParams({ job })}`, title: "Explain its slowest calls" });
+  }));
   byId("last-step").textContent = steps.length
     ? `Last: ${describeStep(steps.at(-1))}`
     : "No operation has finished yet.";

@@ -37,6 +37,8 @@ LIMITS = {
     "one host renamed": ("s", 10, 2),
     "status": ("s", 2, 0.5),
     "page": ("s", 1, 0.25),
+    "explain": ("s", 5, 2),
+    "explain with a timeline": ("s", 10, 5),
     "largest scrape": ("s", 1, 0.25),
     "memory": ("MB", 2000, 500),
     "packet thread held by a spine": ("ms", 5, 1),
@@ -165,6 +167,17 @@ class Run:
         kinds = [problem["kind"] for problem in status["problems"]]
         check(kinds == ["failed_link"] * 2 * self.failed_cables, f"{len(kinds)} problems are listed:\n{text}")
 
+    def ask_for_explanation(self) -> None:
+        fabric = self.fabric
+        calls = json.loads(self.time("explain", fabric.weft, "explain", "llama-405b", "--json"))["calls"]
+        late = host_name(fabric.names, *divmod(70, fabric.hosts_per_leaf))
+        found = [(call["hosts_heard"], [cause["culprit"] for cause in call["causes"]]) for call in calls]
+        check(found == [(fabric.hosts - 1, [late])] * 5, f"the slow calls are explained as {found}")
+        file = fabric.directory / "timeline.json"
+        self.time("explain with a timeline", fabric.weft, "explain", "llama-405b", "--timeline", file)
+        hosts = [event["args"]["name"] for event in json.loads(file.read_text())["traceEvents"] if event["name"] == "process_name"]
+        check(late in hosts and len(hosts) >= min(fabric.hosts - 1, 2040), f"the timeline has {len(hosts)} hosts")
+
     def restart(self, what: str, loses_disk: bool = False) -> None:
         self.note("memory", self.fabric.kill_controller())
         for file in self.fabric.directory.glob("controller/state/controller.sqlite*") if loses_disk else []:
@@ -224,6 +237,7 @@ class Run:
         self.fabric.start_hosts(self.failed_cables)
         self.time("first plan", self.fabric.start_controller)
         self.ask_for_status()
+        self.ask_for_explanation()
         self.give_orders()
         self.watch_the_job()
         self.lose_a_plane()

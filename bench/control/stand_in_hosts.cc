@@ -17,6 +17,7 @@
 
 #include "config/management_socket.h"
 #include "config/node_directory.h"
+#include "core/account/call_account.h"
 #include "core/control/scoped_reports.h"
 #include "core/topology/planner.h"
 #include "daemon/host_daemon.h"
@@ -28,6 +29,8 @@ namespace {
 constexpr double kLoad = 0.5;  // Of every host's link.
 constexpr double kStepSeconds = 2;
 constexpr int kRanksOnHost = 8;
+constexpr int kLateHost = 70;
+constexpr char kJob[] = "llama-405b";
 constexpr char kStep[] = "allreduce sum of 1500000000 bfloat16 (placement 18833734d145970c)";
 
 template <typename Value>
@@ -133,7 +136,7 @@ class StandIn final : private Reporter {
     const auto describe = [](auto& operation, uint64_t sequence) {
       operation.set_sequence(sequence);
       operation.set_description(kStep);
-      operation.set_job("llama-405b");
+      operation.set_job(kJob);
     };
     pb::Telemetry::Unfinished& open = *out.add_unfinished();
     describe(open, step);
@@ -149,6 +152,46 @@ class StandIn final : private Reporter {
         peer.add_ranks(peer.host() * kRanksOnHost + rank);
       }
     }
+  }
+
+  // The job's calls differ only in their numbers. In each, one host is late.
+  void report_calls(const pb::CallQuery& query, pb::CallReport& out, Instant) override {
+    for (uint32_t sequence = 0; sequence < query.slowest(); ++sequence) {
+      pb::Telemetry::Finished& call = *out.add_slowest();
+      call.set_sequence(sequence);
+      call.set_seconds(1);
+    }
+    for (const pb::CallName& call : query.accounts_of()) {
+      out.add_accounts(encode(made_up_account(call.sequence())));
+    }
+  }
+
+  CallAccount made_up_account(uint64_t sequence) const {
+    const HostId late_host = known_.hosts[kLateHost].index();
+    const Duration wait = self_.index() == late_host ? 0ms : 66ms;
+    CallAccount account{.host = static_cast<HostId>(self_.index()),
+                        .sequence = sequence,
+                        .job = kJob,
+                        .description = kStep,
+                        .hosts = static_cast<int>(known_.hosts.size()) - 1,
+                        .began = Date(std::chrono::days(20'000)) - wait / 1ms * 1ms,
+                        .last_rank = kRanksOnHost * self_.index(),
+                        .took = wait + 66ms,
+                        .limit_bytes = 6'000'000'000,
+                        .limit = 60ms,
+                        .interval = 11ms};
+    for (int phase = 1; phase <= 4; ++phase) {
+      account.phases.push_back({fmt::format("stage {}", phase), wait + phase * 16ms, late_host});
+    }
+    for (Duration at{}; at < account.took; at += account.interval) {
+      Times& times = account.intervals.emplace_back();
+      times[at < wait ? Activity::kPeer : Activity::kSending] = 0.010F;
+      times[Activity::kWindow] = 0.001F;
+      times[Activity::kComputing] = at < wait ? 0 : 0.006F;
+    }
+    account.sent[PacketKind::kData] =
+        account.received[PacketKind::kData] = {1'500'000, 6'200'000'000};
+    return account;
   }
 
   // It sends evenly by every path to every leaf, and has lost packets on as many as it can report.

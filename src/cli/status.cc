@@ -68,7 +68,7 @@ void print_last_step(const json& steps) {
   if (steps.empty()) return;
   const json& step = steps.back();
   const double seconds = step["seconds"];
-  const double ideal = step["ideal_s"];
+  const double ideal = step.value("shared_ideal_s", step["ideal_s"].get<double>());
   fmt::print("Last step   {}: ", text_of(step["description"]));
   if (step["error"] != "") {
     fmt::print("FAILED: {}\n", text_of(step["error"]));

@@ -199,16 +199,18 @@ void write_operations(Exposition& out, const LeaderTerm& term, const Shape& shap
   double seconds = 0;
   double ideal = 0;
   std::map<std::string, std::pair<double, double>> by_job;
-  for (const StepView* step : term.telemetry().steps_in_order()) {
-    if (!step->error.empty() || step->ended < now - 60s) continue;
-    seconds += step->shortest_seconds;
+  for (const StepView* step : term.telemetry().steps().of_last_minute(now)) {
+    if (!step->error.empty() || !step->is_sampled || step->ideal_seconds == 0) continue;
+    seconds += step->own_seconds();
     ideal += step->ideal_seconds;
-    if (step->job.empty() || step->ideal_seconds == 0) continue;
-    by_job[step->job].first += step->shortest_seconds;
+    if (step->job.empty()) continue;
+    by_job[step->job].first += step->own_seconds();
     by_job[step->job].second += step->ideal_seconds;
   }
   out.single("recent_step_seconds",
-             "Time that the last minute's operations took once all had entered.", seconds);
+             "Time that a sample of the last minute's operations took once all had entered. Those "
+             "of a job that overlap share their time, and the smallest are left out.",
+             seconds);
   out.single("recent_step_ideal_seconds", "Time that their bytes need at the hosts' link rate.",
              ideal);
   out.family("job_slowdown_ratio",

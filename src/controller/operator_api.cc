@@ -117,12 +117,17 @@ std::vector<NodeId> OperatorApi::ask_for_reports() {
   return nodes;
 }
 
-// However many nodes there are, it gives up only once the round has stopped advancing.
 void OperatorApi::await_reports(const std::vector<NodeId>& nodes) {
+  await_answers(nodes, &LeaderTerm::awaits_telemetry_from);
+}
+
+// However many nodes there are, it gives up only once the round has stopped advancing.
+void OperatorApi::await_answers(const std::vector<NodeId>& nodes,
+                                const std::function<bool(const LeaderTerm&, NodeId)>& is_owed_by) {
   auto next = nodes.begin();
   const auto has_advanced = [&](const LeaderTerm& term, Instant now) {
     const auto is_awaited = [&](NodeId node) {
-      return term.topology().contains(node) && term.awaits_telemetry_from(node) &&
+      return term.topology().contains(node) && is_owed_by(term, node) &&
              !term.liveness(node).is_silent(now);
     };
     const auto before = std::exchange(next, std::find_if(next, nodes.end(), is_awaited));
@@ -291,6 +296,38 @@ Result<json> OperatorApi::trace(const std::string& from, const std::string& to, 
   }
   if (view) return *view;
   return Error{ErrorCode::kTimedOut, from + " does not answer. Check that its daemon is running"};
+}
+
+Result<CallReports> OperatorApi::ask_about_calls(const pb::CallQuery& query,
+                                                 std::vector<NodeId> hosts) {
+  const std::scoped_lock lock(call_round_mutex_);
+  Status leads = with_term([&](LeaderTerm& term, Instant now) {
+    if (hosts.empty()) hosts = term.poller().hosts();
+    term.ask_about_calls(query, hosts, now);
+    return Status();
+  });
+  if (!leads) return leads.error();
+  await_answers(hosts, [](const LeaderTerm& term, NodeId host) {
+    return term.poller().call_round().awaits(host.index());
+  });
+  std::optional<CallReports> reports;
+  leads = with_term([&](LeaderTerm& term, Instant) {
+    reports = term.take_call_reports();
+    return Status();
+  });
+  if (leads && reports) return std::move(*reports);
+  return Error{ErrorCode::kUnavailable, "the controller lost its lead meanwhile. Try again"};
+}
+
+Result<json> OperatorApi::explain(const ExplainRequest& request, Asker asker) {
+  if (const Status sound = request.check(); !sound) return sound.error();
+  Result<json> view = json();
+  const auto work = [&] {
+    view = explain_calls(request, settings().shape,
+                         std::bind_front(&OperatorApi::ask_about_calls, this));
+  };
+  asker == Asker::kStranger ? strangers_explanations_.in_turn(work) : work();
+  return view;
 }
 
 Status OperatorApi::order_drain(const DrainRequest& request, Order& order, json& view) {

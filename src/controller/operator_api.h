@@ -7,6 +7,7 @@
 
 #include "controller/api.h"
 #include "controller/controller_driver.h"
+#include "controller/explanation.h"
 #include "controller/standby_watch.h"
 #include "controller/throttle.h"
 #include "core/control/fabric_config.h"
@@ -62,6 +63,9 @@ class OperatorApi {
   Result<nlohmann::json> trace(const std::string& from, const std::string& to,
                                Asker asker = Asker::kOperator);
 
+  // Asks the hosts where their calls' time went.
+  Result<nlohmann::json> explain(const ExplainRequest& request, Asker asker = Asker::kOperator);
+
   // Returns when every host has confirmed the change, or names those that have not. Fails if
   // another order undoes it meanwhile.
   Result<nlohmann::json> drain(const DrainRequest& request);
@@ -101,6 +105,9 @@ class OperatorApi {
   void refresh() { await_reports(ask_for_reports()); }
   std::vector<NodeId> ask_for_reports();
   void await_reports(const std::vector<NodeId>& nodes);
+  void await_answers(const std::vector<NodeId>& nodes,
+                     const std::function<bool(const LeaderTerm&, NodeId)>& is_owed_by);
+  Result<CallReports> ask_about_calls(const pb::CallQuery& query, std::vector<NodeId> hosts);
   Status decide_untested(const Trial& trial);
   Status test_what_remains(const Trial& trial, const IsAbandoned& is_abandoned);
   void refresh_for_status();
@@ -117,6 +124,8 @@ class OperatorApi {
   StandbyWatch standbys_{driver_};
   Throttle strangers_refreshes_{1s};
   Throttle strangers_traces_{50ms};
+  Throttle strangers_explanations_{1s};
+  std::mutex call_round_mutex_;  // The poller has one round at a time.
 
   std::mutex turn_mutex_;
   std::string turn_holder_;

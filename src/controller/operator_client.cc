@@ -147,6 +147,17 @@ Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const 
              [&](OperatorApi& api) { return api.trace(from, to); });
 }
 
+Result<json> fetch_explanation(const Cluster& cluster, const ExplainRequest& request) {
+  if (const Status sound = request.check(); !sound) return sound.error();
+  return ask(cluster,
+             {.path = "/api/explain",
+              .query = {{"job", request.job},
+                        {"call", request.call},
+                        {"slowest", std::to_string(request.slowest)},
+                        {"timeline", std::to_string(request.timeline_hosts)}}},
+             [&](OperatorApi& api) { return api.explain(request); });
+}
+
 Result<json> send_drain(const Cluster& cluster, const DrainRequest& request) {
   // This machine's cabling may not be the one in force, so a controller has the last word on names.
   if (!cluster.plan().cabling.is_planned() || !find_leader(cluster)) {

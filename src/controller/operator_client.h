@@ -10,7 +10,7 @@
 
 namespace weft {
 
-// With no controller serving, these two ask the nodes directly, which takes the fabric's key.
+// With no controller serving, these ask the nodes directly, which takes the fabric's key.
 Result<nlohmann::json> fetch_status(const Cluster& cluster,
                                     std::optional<LeafRange> only = std::nullopt);
 
@@ -18,6 +18,7 @@ Result<nlohmann::json> fetch_status(const Cluster& cluster,
 Result<nlohmann::json> fetch_key_holders(const Cluster& cluster);
 Result<nlohmann::json> fetch_trace(const Cluster& cluster, const std::string& from,
                                    const std::string& to);
+Result<nlohmann::json> fetch_explanation(const Cluster& cluster, const ExplainRequest& request);
 
 Result<nlohmann::json> send_drain(const Cluster& cluster, const DrainRequest& request);
 Result<nlohmann::json> send_cabling(const Cluster& cluster, const CablingRequest& request);

@@ -89,6 +89,18 @@ Result<json> ask_for_status(OperatorApi& api, const http::Request& request, Aske
   return api.status(request.query.contains("fresh"), asker, only);
 }
 
+Result<json> ask_for_explanation(OperatorApi& api, const http::Request& request, Asker asker) {
+  ExplainRequest wanted{.job = http::value_of(request.query, "job"),
+                        .call = http::value_of(request.query, "call")};
+  const auto slowest = number_in(request, "slowest");
+  const auto hosts = number_in(request, "timeline");
+  if (!slowest) return slowest.error();
+  if (!hosts) return hosts.error();
+  wanted.slowest = slowest->value_or(wanted.slowest);
+  wanted.timeline_hosts = hosts->value_or(0);
+  return api.explain(wanted, asker);
+}
+
 http::Response ask_for_metrics(OperatorApi& api, const http::Request& request) {
   const auto part = number_in(request, "part");
   if (!part || *part >= kMetricsParts) {
@@ -103,10 +115,12 @@ http::Response answer(const http::Request& request, OperatorApi& api) {
   if (route == "GET /") return reply(kPageHtml, "text/html; charset=utf-8");
   if (route == "GET /page.css") return reply(kPageStyle, "text/css; charset=utf-8");
   if (route == "GET /page.js") return reply(kPageScript, "text/javascript; charset=utf-8");
+  if (route == "GET /explain.js") return reply(kExplainScript, "text/javascript; charset=utf-8");
   if (route == "GET /metrics") return ask_for_metrics(api, request);
   if (route == "GET /api/controller") return reply(api.state());
   if (route == "GET /api/status") return reply(ask_for_status(api, request, asker));
   if (route == "GET /api/cable") return reply(api.cable(http::value_of(request.query, "of")));
+  if (route == "GET /api/explain") return reply(ask_for_explanation(api, request, asker));
   if (route == "GET /api/trace") {
     return reply(api.trace(http::value_of(request.query, "from"),
                            http::value_of(request.query, "to"), asker));
@@ -141,7 +155,8 @@ http::Lane choose_lane(const http::Request& request, RequestChecker& checker) {
     const bool waits_for_hosts = request.method == "POST" && request.path != "/api/rotation";
     return waits_for_hosts ? http::Lane::kOrders : http::Lane::kTrusted;
   }
-  const bool asks_nodes = request.path == "/api/trace" || request.query.contains("fresh");
+  const bool asks_nodes = request.path == "/api/trace" || request.path == "/api/explain" ||
+                          request.query.contains("fresh");
   return asks_nodes ? http::Lane::kSlow : http::Lane::kQuick;
 }
 

@@ -13,8 +13,15 @@ class Throttle {
   explicit Throttle(Duration spacing) : spacing_(spacing) {}
 
   void wait_for_turn() {
+    in_turn([] {});
+  }
+
+  // No other task runs meanwhile.
+  template <typename Task>
+  void in_turn(const Task& task) {
     const std::scoped_lock lock(mutex_);
     begin_turn();
+    task();
   }
 
   // Returns once a run of `task` has ended that began after the call. Callers share such a run.

@@ -60,8 +60,9 @@ json operations_view(const LeaderTerm& term, const Shape& shape, Instant now) {
                          {"ranks", one.ranks},
                          {"reason", name_of(one.reason)}});
     }
-    list.push_back({{"group", fmt::format("{:016x}", operation.key.first)},
-                    {"sequence", operation.key.second},
+    list.push_back({{"call", operation.key.name()},
+                    {"group", fmt::format("{:016x}", operation.key.group)},
+                    {"sequence", operation.key.sequence},
                     {"job", operation.job},
                     {"description", label_of(operation.job, operation.description)},
                     {"hosts", operation.hosts},
@@ -120,14 +121,16 @@ std::map<std::string, std::vector<NodeId>> hosts_by(const std::string& (pb::Tele
 
 json steps_view(const TelemetryStore& telemetry) {
   json list = json::array();
-  for (const StepView* step : telemetry.steps_in_order()) {
-    list.push_back({{"job", step->job},
+  for (const StepView* step : telemetry.steps().all()) {
+    list.push_back({{"call", step->key.name()},
+                    {"job", step->job},
                     {"description", label_of(step->job, step->description)},
                     {"ended", unix_time(step->ended)},
                     {"seconds", step->longest_seconds},
                     {"seconds_after_last_entry", step->shortest_seconds},
                     {"last_to_enter", NodeId::host(step->last_to_enter).name()},
                     {"ideal_s", step->ideal_seconds},
+                    {"shared_ideal_s", step->shared_ideal_seconds()},
                     {"hosts", step->hosts},
                     {"error", step->error}});
   }

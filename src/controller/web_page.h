@@ -9,5 +9,6 @@ namespace weft {
 extern const std::string_view kPageHtml;
 extern const std::string_view kPageStyle;
 extern const std::string_view kPageScript;
+extern const std::string_view kExplainScript;
 
 }  // namespace weft

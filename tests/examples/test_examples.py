@@ -18,7 +18,7 @@ STAND_INS = {r"\bFILE\b|\bSCENARIO(\.toml)?": "scenario.toml", r"\bDIR\b": "kept
              r"\bN\b|\bRANKS_PER_HOST\b": "2", r"\bOUT\b": "out.json", r"/tmp/fabric\b": "$HOME/fabric"}
 
 # These commands expect a fabric to be running. It has every node that the documents name.
-NEEDS_FABRIC = re.compile(r"weft (bench|capture|drain|fault|key|send|status|trace|undrain)\b")
+NEEDS_FABRIC = re.compile(r"weft (bench|capture|drain|explain|fault|key|send|status|trace|undrain)\b")
 FABRIC = "weft up --leaves 4 --spines 8 --hosts-per-leaf 2"
 
 # What the fragments of a program leave to the reader.

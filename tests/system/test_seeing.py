@@ -2,36 +2,19 @@
 import json
 import os
 import re
-import shutil
 import signal
 
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, expect
 
-from fabrics import PATIENCE, Fabric, wait_for
+from browsers import browser  # A fixture.
+from fabrics import Fabric, wait_for
 from namespaces import namespace_of, needs_root
 from operating import (PROMETHEUS, Job, page_of, request, start_prometheus, status_of,
                        wait_for_status)
 
 STRIPED = [0, 2, 1, 3]
 DASHBOARD = PROMETHEUS.parent / "grafana/weft.json"
-
-expect.set_options(timeout=1000 * PATIENCE)
-
-
-@pytest.fixture
-def browser():
-    """A page in Debian's Chromium. A script's error fails the test."""
-    errors = []
-    with sync_playwright() as playwright:
-        chromium = playwright.chromium.launch(executable_path=shutil.which("chromium"),
-                                              args=["--no-proxy-server"])
-        page = chromium.new_page(viewport={"width": 1500, "height": 1000})
-        page.set_default_timeout(1000 * PATIENCE)
-        page.on("pageerror", lambda error: errors.append(error))
-        yield page
-        chromium.close()
-    assert not errors
 
 
 def last_step_is(fabric, start):

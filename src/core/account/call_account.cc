@@ -53,6 +53,16 @@ PacketCount PacketCounts::total() const {
   return all;
 }
 
+// The ports' activities tell only of sending. A host that receives more than it sends is also idle
+// there while the rest arrives.
+Duration CallAccount::wait_for_peers() const {
+  using enum Activity;
+  const Times times = times_until();
+  const double receiving = std::max(to_seconds(limit) - times[kSending], 0.0);
+  return from_seconds(
+      std::max(times[kPeer] + times[kInputs] + times[kNothingLeft] - receiving, 0.0));
+}
+
 Times CallAccount::times_until(Duration end) const {
   Times times{};
   Duration start{};

@@ -160,6 +160,14 @@ struct CallAccount {
   };
   std::vector<ClockReading> clock_readings;
 
+  // For how long another host had been waiting for this one by `began`. The host that holds up a
+  // call spends little time in it, and knows only from this that it should keep the account. It is
+  // not encoded.
+  Duration lateness{};
+
+  // For how long its ports were waiting on other hosts, and nothing was arriving either.
+  Duration wait_for_peers() const;
+
   // Of the first so much of the call, or of all of it.
   Times times_until(Duration end = Duration::max()) const;
 };

@@ -19,7 +19,7 @@ constexpr Duration kIntervalOfSmallCall = 10ms;
 constexpr Duration kOldestReading = 1s;
 
 Duration beyond_limit(const CallAccount& account) {
-  return account.took - account.limit;
+  return account.lateness + account.took - account.limit;
 }
 
 Date expiry_of(const CallAccount& account) {
@@ -91,6 +91,7 @@ void Ledger::open(Running& running, const Call& call) const {
   account.hosts = call.hosts;
   account.began = calendar_.date_of(call.last_entered);
   account.gathering = call.last_entered - call.first_entered;
+  account.lateness = call.last_entered - std::min(call.awaited_since, call.last_entered);
   account.last_rank = call.last_rank;
   account.is_resumed = call.is_resumed;
   account.error.clear();
@@ -131,6 +132,7 @@ CallAccount* Ledger::end(uint64_t group, uint64_t sequence, std::string_view err
   Running& running = node.mapped();
   close(running, now);
   running.account->error = error.substr(0, kLongestError);
+  calls_failed_ += error.empty() ? 0 : 1;
   last_end_ = now;
 
   const size_t place = calls_ended_++ % kLatestKept;

@@ -36,6 +36,7 @@ class Ledger {
     uint64_t limit_bytes = 0;
     Instant first_entered;  // Of its ranks here.
     Instant last_entered;
+    Instant awaited_since = kNever;  // By another host.
     std::optional<int> last_rank;
     bool is_resumed = false;
   };
@@ -64,6 +65,7 @@ class Ledger {
   void for_each(const std::function<void(const CallAccount&)>& visit) const;
 
   uint64_t calls_ended() const { return calls_ended_; }
+  uint64_t calls_failed() const { return calls_failed_; }
   Date date_of(Instant time) const { return calendar_.date_of(time); }
 
  private:
@@ -98,6 +100,7 @@ class Ledger {
   Duration least_slow_{};  // Among those, beyond its limit.
   Date first_slow_to_expire_;
   uint64_t calls_ended_ = 0;
+  uint64_t calls_failed_ = 0;
   Instant last_end_ = Instant::min();
 
   // Two of this rack and two of others, so that the readings of all hosts link all clocks.

@@ -219,6 +219,7 @@ void ControlClient::add_reports(const pb::Poll& poll, Reporter& reporter, pb::An
   if (poll.has_cable_test() && poll.incarnation() == incarnation_) {
     reporter.test_cables(poll.cable_test(), *answer.mutable_cable_test());
   }
+  if (poll.has_calls()) reporter.report_calls(poll.calls(), *answer.mutable_calls(), now);
   if (poll.has_trace_to_leaf() && poll.trace_to_leaf() < static_cast<uint32_t>(shape_.leaves)) {
     answer.mutable_trace()->set_leaf(poll.trace_to_leaf());
     reporter.trace(static_cast<LeafId>(poll.trace_to_leaf()), *answer.mutable_trace());

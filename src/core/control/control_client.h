@@ -22,6 +22,8 @@ namespace weft {
 namespace pb {
 class Answer;
 class CableTest;
+class CallQuery;
+class CallReport;
 class Dismissal;
 class FabricConfig;
 class Poll;
@@ -40,6 +42,8 @@ class Reporter {
   virtual void report(pb::Telemetry& telemetry, Instant now) = 0;
   virtual void trace(LeafId /*leaf*/, pb::Trace& /*trace*/) const {}
   virtual void test_cables(const pb::CableTest& /*order*/, pb::CableTest& /*passed*/) {}
+  virtual void report_calls(const pb::CallQuery& /*query*/, pb::CallReport& /*report*/,
+                            Instant /*now*/) {}
 };
 
 // A host's end of the control protocol.

@@ -6,6 +6,7 @@
 #include <map>
 #include <unordered_set>
 
+#include "core/control/latecomers.h"
 #include "core/control/mismatches.h"
 #include "core/control/order_problems.h"
 #include "core/control/rank_directory.h"
@@ -114,13 +115,13 @@ void find_silent_nodes(const LeaderTerm& term, const std::map<NodeId, Instant>& 
 std::string describe_cost(const TelemetryStore& telemetry, NodeId host, Instant since) {
   const auto& finished = telemetry.node(host).telemetry.finished();
   for (int index = finished.size() - 1; index >= 0; --index) {
-    const StepView* step = telemetry.step({finished[index].group(), finished[index].sequence()});
+    const StepView* step = telemetry.steps().find(CallKey::in(finished[index]));
     if (step == nullptr || step->ended < since || step->ideal_seconds == 0 ||
         !step->error.empty()) {
       continue;
     }
     return fmt::format(", with operations taking {:.2f} times their ideal,",
-                       step->shortest_seconds / step->ideal_seconds);
+                       step->own_seconds() / step->ideal_seconds);
   }
   return "";
 }
@@ -246,34 +247,6 @@ void find_slow_host_cables(const TelemetryStore& telemetry, std::vector<Problem>
   }
 }
 
-// Some host always enters an operation last. It is reported only if it repeatedly keeps the others
-// waiting.
-void find_latecomers(const TelemetryStore& telemetry, Instant now, std::vector<Problem>& problems) {
-  struct Lateness {
-    int steps = 0;
-    double seconds = 0;
-  };
-  std::map<HostId, Lateness> late;
-  int recent = 0;
-  for (const StepView* step : telemetry.steps_in_order()) {
-    if (step->ended < now - 60s || step->hosts < 2 || !step->error.empty()) continue;
-    ++recent;
-    const double wait = step->longest_seconds - step->shortest_seconds;
-    if (wait < 0.3 * step->longest_seconds || wait < 0.01) continue;
-    ++late[step->last_to_enter].steps;
-    late[step->last_to_enter].seconds += wait;
-  }
-  for (const auto& [host, lateness] : late) {
-    if (lateness.steps < 3 || 2 * lateness.steps <= recent) continue;
-    const std::string name = NodeId::host(host).name();
-    problems.push_back(
-        {ProblemKind::kSlowHost, name,
-         fmt::format("{} is slow: it entered {} of the last {} operations last, and "
-                     "kept the others waiting {:.0f} ms each time",
-                     name, lateness.steps, recent, 1000 * lateness.seconds / lateness.steps)});
-  }
-}
-
 // Such a host is in no operation, so whatever made it seem slow is past.
 void acquit_hosts_that_are_shut_out(const LeaderTerm& term, Instant now,
                                     std::vector<Problem>& problems) {
@@ -315,7 +288,7 @@ struct Gathered {
     const NodeView& view = telemetry.node(NodeId::host(host));
     const auto& finished = view.telemetry.finished();
     const auto is_this = [&](const pb::Telemetry::Finished& one) {
-      return TelemetryStore::StepKey{one.group(), one.sequence()} == operation.key;
+      return CallKey::in(one) == operation.key;
     };
     return !entered.contains(host) && operation.idle_seconds >= 0.1 &&
            view.reported >= first_report - from_seconds(operation.idle_seconds / 2) &&
@@ -424,7 +397,10 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   find_slow_host_cables(telemetry, problems);
   // Beside a slow cable, hosts do not finish together, and an early finisher would seem late.
   if (std::ranges::count(problems, ProblemKind::kSlowHost, &Problem::kind) == 0) {
-    find_latecomers(telemetry, now, problems);
+    for (const Latecomer& late : find_latecomers(telemetry.steps(), now)) {
+      const std::string name = NodeId::host(late.host).name();
+      problems.push_back({ProblemKind::kSlowHost, name, name + " is slow: " + late.evidence});
+    }
   }
   acquit_hosts_that_are_shut_out(term, now, problems);
   std::ranges::stable_sort(problems, {}, &Problem::kind);
@@ -433,15 +409,15 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
 
 std::vector<OpenOperation> open_operations(const LeaderTerm& term, const Shape& shape,
                                            Instant now) {
-  std::map<TelemetryStore::StepKey, Gathered> gathered;
+  std::map<CallKey, Gathered> gathered;
   for (int index = 0; index < shape.hosts(); ++index) {
     const NodeId host = NodeId::host(index);
     if (term.poller().state_of(host).liveness.is_silent(now)) continue;
     const NodeView& view = term.telemetry().node(host);
     for (const auto& report : view.telemetry.unfinished()) {
       // Hosts are asked in turn, so another may have seen it end since.
-      const TelemetryStore::StepKey key{report.group(), report.sequence()};
-      const StepView* step = term.telemetry().step(key);
+      const CallKey key = CallKey::in(report);
+      const StepView* step = term.telemetry().steps().find(key);
       if (step != nullptr && step->ended > view.reported) continue;
       Gathered& one = gathered[key];
       one.first_report = std::min(one.first_report, *view.reported);

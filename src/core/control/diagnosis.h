@@ -63,7 +63,7 @@ struct Awaited {
 };
 
 struct OpenOperation {
-  TelemetryStore::StepKey key;
+  CallKey key;
   std::string job;
   std::string description;
   int hosts = 0;

@@ -72,6 +72,10 @@ class LeaderTerm {
   // Asks every node for telemetry now.
   void refresh(Instant now);
   void ask_for_trace(HostId host, LeafId leaf, Instant now);
+  void ask_about_calls(pb::CallQuery query, const std::vector<NodeId>& hosts, Instant now) {
+    poller_.ask_about_calls(std::move(query), hosts, now);
+  }
+  std::optional<CallReports> take_call_reports() { return poller_.call_round().take_reports(); }
 
   // What is published or, before that, what has been learnt so far.
   const FabricConfig& config() const {

@@ -86,6 +86,9 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   window_.release(node.index());
   next_burst_ = window_.opens_at(now);
 
+  calls_.take_answer(
+      node.index(), answer,
+      answer.incarnation() == state.incarnation && answer.serial() > state.serial_at_incarnation);
   const bool was_heard = state.heard;
   if (answer.incarnation() != state.incarnation) {
     if (state.past_incarnations.size() == kMostPastIncarnations) state.past_incarnations.clear();
@@ -116,6 +119,7 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
                                    !state.wanted_report->is_brief;
   if (answer.has_telemetry() && !needs_fuller_report) state.wanted_report.reset();
   if (const uint64_t number = answer.telemetry().traffic_number()) state.traffic_seen = number;
+  if (answer.has_telemetry()) state.uptime_seen = answer.telemetry().uptime_seconds();
   if (answer.has_trace() && state.trace_to_leaf == answer.trace().leaf()) {
     state.trace_to_leaf.reset();
   }
@@ -127,8 +131,8 @@ bool Poller::receive_answer(NodeId node, const pb::Answer& answer, Instant now) 
   if (!needs_poll(node)) {
     state.retry = {};
     schedule(node, kNever);
-  } else if (has_more || needs_fuller_report || was_heard != state.heard ||
-             had_other_cabling != state.has_other_cabling) {
+  } else if (has_more || needs_fuller_report || calls_.awaits(node.index()) ||
+             was_heard != state.heard || had_other_cabling != state.has_other_cabling) {
     poll_soon(node, now);
   } else if (state.due == kNever) {
     schedule(node, now + timing_.first_retry);
@@ -140,6 +144,7 @@ void Poller::set_incarnation(NodeId node, uint64_t incarnation) {
   states_[node.index()].incarnation = incarnation;
   states_[node.index()].serial_at_incarnation = serial_;
   states_[node.index()].traffic_seen = 0;
+  states_[node.index()].uptime_seen = 0;
   states_[node.index()].doubt = PollState::Doubt::kNone;
   set_heard(node, false);
 }
@@ -238,6 +243,16 @@ void Poller::ask_for_test(NodeId node, Link cable, uint64_t test_id, Instant now
   if (state.due == kNever) poll_soon(node, now);
 }
 
+void Poller::ask_about_calls(pb::CallQuery query, const std::vector<NodeId>& hosts, Instant now) {
+  std::set<HostId> asked;
+  for (const NodeId host : hosts) {
+    if (!std::ranges::binary_search(hosts_, host)) continue;
+    asked.insert(host.index());
+    poll_soon(host, now);
+  }
+  calls_.begin(std::move(query), std::move(asked), serial_);
+}
+
 bool Poller::is_in_sync(NodeId node) const {
   const PollState& state = states_[node.index()];
   return can_update(node) && state.version == publisher_.published().version &&
@@ -264,7 +279,7 @@ bool Poller::needs_poll(NodeId node) const {
   // have lost its disk, and a host that an earlier one admitted will not say hello again.
   if (!state.heard) return true;
   if (state.wanted_report || state.trace_to_leaf || roll_.contains(node)) return true;
-  if (!state.cables_to_test.empty()) return true;
+  if (!state.cables_to_test.empty() || calls_.awaits(node.index())) return true;
   if (state.doubt == PollState::Doubt::kAwaitsCabling) return true;
   // It was refused, and the fabric has since come to speak its protocol.
   if (can_join(node) && !publisher_.draft().has_member(node.index())) return true;
@@ -313,7 +328,7 @@ void Poller::send_poll(NodeId node, Instant now, Ring<ControlMessage>& outbox) {
     if (poll.refused_hosts_size() == kMostRefusedHostsInPoll) break;
     poll.add_refused_hosts(host.index());
   }
-  int packets = ask_for_report(state, poll);
+  int packets = ask_for_report(state, poll) + calls_.add_query(node.index(), poll);
   if (state.trace_to_leaf) poll.set_trace_to_leaf(*state.trace_to_leaf);
   if (!state.cables_to_test.empty()) {
     pb::CableTest& test = *poll.mutable_cable_test();
@@ -341,6 +356,7 @@ int Poller::ask_for_report(const PollState& state, pb::Poll& poll) const {
   scope.set_shares(state.wanted_report->shares);
   scope.set_settings_digest(settings_digest_);
   scope.set_is_brief(state.wanted_report->is_brief);
+  scope.set_uptime_seen(state.uptime_seen);
   if (scope.is_brief()) return 1;
   scope.set_most_traffic_links(most_traffic_links(hosts_.size()));
   scope.set_traffic_seen(state.traffic_seen);

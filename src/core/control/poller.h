@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/ring.h"
+#include "core/control/call_round.h"
 #include "core/control/config_publisher.h"
 #include "core/control/liveness.h"
 #include "core/control/messages.pb.h"
@@ -41,6 +42,7 @@ struct PollState {
   bool has_other_cabling = false;  // It is not heard until the publisher has that.
   std::optional<ReportRequest> wanted_report;
   uint64_t traffic_seen = 0;
+  double uptime_seen = 0;
   std::optional<LeafId> trace_to_leaf;
   std::vector<uint32_t> cables_to_test;  // Until it answers a poll that names them.
   uint64_t serial_at_cable_test = 0;
@@ -92,6 +94,11 @@ class Poller {
   void ask_for_trace(HostId host, LeafId leaf, Instant now);
   void ask_for_test(NodeId node, Link cable, uint64_t test_id, Instant now);
 
+  // Only these hosts are asked, and only until take_reports() ends the round.
+  void ask_about_calls(pb::CallQuery query, const std::vector<NodeId>& hosts, Instant now);
+  CallRound& call_round() { return calls_; }
+  const CallRound& call_round() const { return calls_; }
+
   Instant deadline() const;
   void expire(Instant now, Ring<ControlMessage>& outbox);
 
@@ -139,6 +146,7 @@ class Poller {
   std::set<NodeId> yet_to_show_config_;
   std::set<NodeId> roll_;
   size_t last_laggard_ = 0;  // In `hosts_`: it last kept the fabric from a newer protocol.
+  CallRound calls_;
   PollWindow window_;
   Instant next_burst_;
   Instant next_plan_request_;

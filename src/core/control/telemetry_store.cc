@@ -11,18 +11,12 @@
 namespace weft {
 namespace {
 
-constexpr size_t kMostSteps = 240;
 constexpr int kPacketsToTellSpeed = 32;
 constexpr Duration kLifeOfHostSpeed = 5s;
 
 // Losses this long before a link was marked failed are counted against it, since hosts lose packets
 // first and report them later.
 constexpr Duration kLossesBeforeVerdict = 5s;
-
-Instant time_of(float age_seconds, Instant now) {
-  constexpr float kYear = 3.2e7;
-  return now - from_seconds(age_seconds > 0 ? std::min(age_seconds, kYear) : 0);
-}
 
 std::optional<LinkState> read_link(const pb::Telemetry::LinkState& in, const Topology& topology) {
   const Link link{read_node(in.from()), read_node(in.to())};
@@ -313,35 +307,10 @@ void TelemetryStore::take_losses(NodeId node, const pb::Telemetry& fresh, Instan
 }
 
 void TelemetryStore::take_steps(NodeId node, const pb::Telemetry& fresh, Instant now) {
-  const auto& earlier = nodes_[node].telemetry.finished();
-  for (const pb::Telemetry::Finished& finished : fresh.finished()) {
-    const bool counted = std::any_of(earlier.begin(), earlier.end(), [&](const auto& other) {
-      return other.group() == finished.group() && other.sequence() == finished.sequence();
-    });
-    if (counted) continue;
-    StepView& step = steps_[{finished.group(), finished.sequence()}];
-    // Where hosts end together, their own durations tell more exactly than reports can be dated.
-    constexpr double kDatingError = 0.02;
-    const double ended_later = to_seconds(time_of(finished.age_seconds(), now) - step.ended);
-    const double head_start = std::abs(ended_later) > kDatingError ? ended_later : 0;
-    if (step.hosts++ == 0 || finished.seconds() - head_start < step.shortest_seconds) {
-      step.shortest_seconds = finished.seconds();
-      step.last_to_enter = node.index();
-      step.ended = time_of(finished.age_seconds(), now);
-    }
-    step.longest_seconds = std::max<double>(step.longest_seconds, finished.seconds());
-    step.ideal_seconds = std::max<double>(step.ideal_seconds, finished.ideal_seconds());
-    if (step.description.empty()) step.description = finished.description();
-    if (step.job.empty()) step.job = finished.job();
-    if (step.error.empty() && !finished.error().empty()) {
-      step.error = finished.error();
-      note(fmt::format("an operation failed on {}: {}", node.name(), step.error), step.ended,
-           {node, {}});
-    }
-  }
-  while (steps_.size() > kMostSteps) {
-    steps_.erase(
-        std::ranges::min_element(steps_, {}, [](const auto& entry) { return entry.second.ended; }));
+  for (const StepView& step :
+       steps_.take_report(node.index(), fresh, nodes_[node].telemetry, now)) {
+    note(fmt::format("an operation failed on {}: {}", node.name(), step.error), step.ended,
+         {node, {}});
   }
 }
 
@@ -371,18 +340,6 @@ std::set<Link> TelemetryStore::dark_links() const {
     }
   }
   return links;
-}
-
-std::vector<const StepView*> TelemetryStore::steps_in_order() const {
-  std::vector<const StepView*> steps;
-  for (const auto& [key, step] : steps_) steps.push_back(&step);
-  std::ranges::stable_sort(steps, {}, &StepView::ended);
-  return steps;
-}
-
-const StepView* TelemetryStore::step(const StepKey& key) const {
-  const auto entry = steps_.find(key);
-  return entry == steps_.end() ? nullptr : &entry->second;
 }
 
 std::unordered_map<uint32_t, int> TelemetryStore::hosts_that_lost() const {

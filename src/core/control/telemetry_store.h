@@ -11,6 +11,7 @@
 #include "core/control/event_log.h"
 #include "core/control/messages.pb.h"
 #include "core/control/node_table.h"
+#include "core/control/step_history.h"
 #include "core/control/traffic.h"
 #include "core/settings/settings.h"
 #include "core/topology/link_state.h"
@@ -71,27 +72,10 @@ struct LinkView {
   NodeId reporter;  // None once it has restarted.
 };
 
-// One finished operation, put together from what each of its hosts said.
-struct StepView {
-  std::string job;
-  std::string description;
-  std::string error;
-  Instant ended;
-  double ideal_seconds = 0;
-  double longest_seconds = 0;
-
-  // All hosts finish together, so the one that spent least time in it was the last to enter.
-  double shortest_seconds = 0;
-  HostId last_to_enter = 0;
-  int hosts = 0;
-};
-
 // The latest telemetry of every node, and what follows from it, for operators. No host or switch
 // acts on it, so it may be late.
 class TelemetryStore {
  public:
-  using StepKey = std::pair<uint64_t, uint64_t>;  // The group and the sequence number.
-
   // `topology` must outlive it. After that has changed, follow_topology() forgets what is gone.
   TelemetryStore(const Settings& settings, const Topology& topology);
   void follow_topology();
@@ -123,8 +107,8 @@ class TelemetryStore {
   // shortly before its last change on.
   std::unordered_map<uint32_t, int> hosts_that_lost() const;
 
-  std::vector<const StepView*> steps_in_order() const;
-  const StepView* step(const StepKey& key) const;
+  const StepHistory& steps() const { return steps_; }
+  StepHistory& steps() { return steps_; }
   std::vector<Incident> events() const { return events_.incidents(); }
   std::vector<Incident> events_about(Link cable) const { return events_.incidents_about(cable); }
 
@@ -153,7 +137,7 @@ class TelemetryStore {
   std::vector<uint64_t> bytes_towards_ = std::vector<uint64_t>(link_numbers_.size());
   std::map<Link, LinkView> links_;
   std::set<std::pair<NodeId, Link>> by_reporter_;
-  std::map<StepKey, StepView> steps_;
+  StepHistory steps_{shape_.hosts()};
   EventLog events_;
 };
 

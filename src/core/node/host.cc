@@ -32,8 +32,7 @@ Host::Host(const Settings& settings, HostId self, uint64_t seed, Observer& obser
       lane_meter_(transport_->meter()),
       lanes_(settings_, self, mix(seed, 7), *transport_, steering_, freshness_, observer),
       files_(settings_, self, mix(seed, 4), *transport_, disk, now),
-      control_(settings_, self, mix(seed, 3), disk, now),
-      log_(settings_) {}
+      control_(settings_, self, mix(seed, 3), disk, now) {}
 
 Host::~Host() = default;
 
@@ -221,14 +220,12 @@ void Host::expire(Instant now) {
 void Host::submit(Request request, Instant now) {
   last_event_ = now;
   for (const Stream& stream : request.schedule.outgoing) control_.suggest_peer(stream.peer);
-  log_.begin(request, self_, now);
   begin_account(request, now);
   transport_->submit(std::move(request), now);
 }
 
 bool Host::withdraw(const OperationId& id, const Error& why, Instant now) {
   if (!transport_->withdraw(id)) return false;
-  log_.end({id, why}, now);
   end_account(id, why, now);
   return true;
 }
@@ -242,9 +239,8 @@ std::optional<Completion> Host::take_completion() {
   explain_refusal(completion->status);
   if (completion->superseded_by) {
     ledger_.note_between_plans(completion->id.group, folded(completion->id.sequence));
-  } else {
-    log_.end(*completion, last_event_);
-    end_account(completion->id, completion->status, last_event_);
+  } else if (const auto* account = end_account(completion->id, completion->status, last_event_)) {
+    completion->wait_for_peers = account->wait_for_peers();
   }
   return completion;
 }

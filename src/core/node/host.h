@@ -11,7 +11,6 @@
 #include "core/base/record_table.h"
 #include "core/control/cable_tester.h"
 #include "core/control/durable_control_client.h"
-#include "core/control/operation_log.h"
 #include "core/control/rank_directory.h"
 #include "core/control/traffic.h"
 #include "core/files/file_service.h"
@@ -210,7 +209,7 @@ class Host : private Reporter {
   void dispatch(Port port, std::span<const Arrival> arrivals, Instant now);
   bool transmit_from_lanes(Port port, Instant now, Instant start, Burst& burst);
   void begin_account(Request& request, Instant now);
-  void end_account(const OperationId& id, const Status& status, Instant now);
+  const CallAccount* end_account(const OperationId& id, const Status& status, Instant now);
   const std::vector<Link>& own_judged_links() const;
   void add_bad_links(CallAccount& account, Instant began) const;
   void report(pb::Telemetry& telemetry, Instant now) override;
@@ -218,6 +217,7 @@ class Host : private Reporter {
   void test_cables(const pb::CableTest& order, pb::CableTest& passed) override {
     cable_tester_.take_order(order, passed);
   }
+  void report_calls(const pb::CallQuery& query, pb::CallReport& report, Instant now) override;
 
   const Settings settings_;
   Timing timing_;  // The transport keeps its round trip up to date.
@@ -240,7 +240,6 @@ class Host : private Reporter {
   int members_ = 0;
   std::optional<DeadLinkLog> dead_links_;
 
-  OperationLog log_;
   mutable std::pair<uint64_t, std::vector<Link>> own_judged_links_;  // After a digest of all links.
   TrafficMeter traffic_{settings_};
   std::function<Discards()> count_discards_ = [] { return Discards(); };

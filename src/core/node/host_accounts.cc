@@ -42,18 +42,20 @@ void Host::begin_account(Request& request, Instant now) {
                                              bytes_with_peers(schedule.incoming, self_)),
                      .first_entered = std::min(entry.first_at, now),
                      .last_entered = std::min(entry.last_at, now),
+                     .awaited_since = early_opens().awaited_since(request.id),
                      .last_rank = entry.last_rank,
                      .is_resumed = entry.is_resumed || request.has_restarted()},
                     lane_meter(), now);
 }
 
-void Host::end_account(const OperationId& id, const Status& status, Instant now) {
-  if (transport_->has(id)) return;
+const CallAccount* Host::end_account(const OperationId& id, const Status& status, Instant now) {
+  if (transport_->has(id)) return nullptr;
   const std::string_view error = status ? "" : std::string_view(status.error().message);
   CallAccount* account = ledger_.end(id.group, folded(id.sequence), error, now);
-  if (account == nullptr) return;
+  if (account == nullptr) return nullptr;
   add_bad_links(*account, now - account->took);
   observer_.call_ended(*account);
+  return account;
 }
 
 // Every link of a call touches one of its hosts or their leaves, so each host need list only those.

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "core/control/call_key.h"
+#include "core/control/call_reports.h"
 #include "core/control/messages.pb.h"
 #include "core/control/scoped_reports.h"
 #include "core/node/host.h"
@@ -182,7 +184,7 @@ void Host::report(pb::Telemetry& telemetry, Instant now) {
     return now - steering_[settings_.shape.plane_of(link)].links().changed_at(link);
   };
   report_links(link_states(), self_, age_of, telemetry);
-  log_.report(telemetry, now);
+  report_finished_calls(ledger_, telemetry, now);
   report_failed_sends(files_.failures(), now, telemetry);
   traffic_.report(telemetry);
 
@@ -212,7 +214,18 @@ void Host::report(pb::Telemetry& telemetry, Instant now) {
         ->Add(missing, missing + std::min<int64_t>(std::ssize(gathering.waiting_for), kMostRanks));
   }
   for (auto& each : *telemetry.mutable_unfinished()) each.set_job(ranks_->job_of(each.group()));
-  for (auto& each : *telemetry.mutable_finished()) each.set_job(ranks_->job_of(each.group()));
+}
+
+void Host::report_calls(const pb::CallQuery& query, pb::CallReport& report, Instant now) {
+  list_slowest_calls(ledger_, query, report, now);
+  for (int index = 0; index < std::min(query.accounts_of_size(), kMostCallsAsked); ++index) {
+    const auto [group, sequence] = CallKey::in(query.accounts_of(index));
+    if (const CallAccount* account = ledger_.find(group, sequence)) {
+      report.add_accounts(encode(*account));
+    } else if (const std::optional<CallAccount> running = account_so_far({group, sequence}, now)) {
+      report.add_accounts(encode(*running));
+    }
+  }
 }
 
 void Host::trace(LeafId rack, pb::Trace& trace) const {

@@ -1,9 +1,12 @@
 #include "core/transport/early_opens.h"
 
+#include <algorithm>
+
 namespace weft {
 
-void EarlyOpens::keep(const OperationId& id, uint16_t ordinal, const Packet& packet) {
-  opens_[{id, packet.source.index(), ordinal}] = packet.with_own_payload();
+void EarlyOpens::keep(const OperationId& id, uint16_t ordinal, const Packet& packet, Instant now) {
+  Kept& kept = opens_[{id, packet.source.index(), ordinal}];
+  kept = {packet.with_own_payload(), std::min(kept.first_came, now)};
   if (opens_.size() > kMost) opens_.take(opens_.oldest());
 }
 
@@ -11,9 +14,18 @@ std::vector<Packet> EarlyOpens::take(const OperationId& id) {
   std::vector<Packet> packets;
   auto entry = opens_.by_key().lower_bound({id});
   while (entry != opens_.by_key().end() && entry->first.id == id) {
-    packets.push_back(*opens_.take(entry++->first));
+    packets.push_back(opens_.take(entry++->first)->packet);
   }
   return packets;
+}
+
+Instant EarlyOpens::awaited_since(const OperationId& id) const {
+  Instant since = kNever;
+  auto entry = opens_.by_key().lower_bound({id});
+  for (; entry != opens_.by_key().end() && entry->first.id == id; ++entry) {
+    since = std::min(since, entry->second->second.first_came);
+  }
+  return since;
 }
 
 void EarlyOpens::note_query(const OperationId& id, std::optional<HostId> asker) {

@@ -17,8 +17,11 @@ class EarlyOpens {
   static constexpr size_t kMostQueries = 1 << 16;
 
   // Replaces any earlier open of the same stream.
-  void keep(const OperationId& id, uint16_t ordinal, const Packet& packet);
+  void keep(const OperationId& id, uint16_t ordinal, const Packet& packet, Instant now = kNever);
   std::vector<Packet> take(const OperationId& id);
+
+  // When the first of the operation's opens came, or kNever.
+  Instant awaited_since(const OperationId& id) const;
 
   // A host that is waiting for this one to submit an operation of the group.
   std::optional<HostId> caller_of(GroupId group) const;
@@ -48,7 +51,12 @@ class EarlyOpens {
     auto operator<=>(const Origin&) const = default;
   };
 
-  LruMap<Origin, Packet> opens_;
+  struct Kept {
+    Packet packet;
+    Instant first_came = kNever;
+  };
+
+  LruMap<Origin, Kept> opens_;
   LruMap<OperationId, std::optional<HostId>> asked_after_;
 };
 

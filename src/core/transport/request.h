@@ -216,6 +216,8 @@ struct Completion {
 
   // For a success: when it last made progress. It may have been complete when it was resumed.
   Instant advanced_at{};
+
+  Duration wait_for_peers{};  // See CallAccount. The host sets it.
 };
 
 // An unfinished operation, for an operator who wants to know what it is waiting for.

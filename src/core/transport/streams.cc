@@ -98,7 +98,7 @@ void Streams::receive_open(const Packet& packet, Instant now) {
   }
   Operation* const operation = operations_.find(id);
   if (operation == nullptr || !operation->has_started()) {
-    operations_.early_opens.keep(id, open->ordinal, packet);
+    operations_.early_opens.keep(id, open->ordinal, packet, now);
     // To deny an operation that only waits for a path set or a plan would say that its memory is
     // lost.
     if (operation != nullptr || plans_.is_changing(id)) return;

@@ -35,6 +35,11 @@ class ManagementNetwork {
     void test_cables(const pb::CableTest& order, pb::CableTest& passed) override {
       if (tests_cables) tests_cables(order, passed);
     }
+
+    // Its answer shows which question it is to.
+    void report_calls(const pb::CallQuery& query, pb::CallReport& out, Instant) override {
+      out.add_other_jobs(query.job());
+    }
   };
 
   explicit ManagementNetwork(Shape shape, uint64_t seed = 1) : random(seed) {
