@@ -81,6 +81,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [CI's tiers side by side](ci-side-by-side.md). Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle.
 - [Collectives in detail](collectives-in-detail.md). Each collective's pattern and cost, how hosts agree on a plan for slow cables, and the vote.
 - [The control plane in detail](control-in-detail.md). Catching up, merging drains and restoring backups, case by case.
+- [Explaining a running job's calls](explaining-a-running-job.md). Accounts stay on the hosts until somebody asks. The late host keeps its own, because it saw the others' opens before it entered.
 - [Fuzzing a protocol whose packets are signed](fuzzing.md). Fuzzing a protocol whose packets are signed.
 - [Link health in a million seeds](health-in-a-million-seeds.md). Twenty-one seeds in which a sound link was blamed, a healed one stayed out or news came late: nine causes mended, and one left.
 - [CI failed although all its tests had passed](kernel-message-fails-ci.md). A status that shares a console with the kernel is now and then cut in two.

@@ -221,6 +221,11 @@ typedef struct weft_request weft_request;
  * `seconds`, and the operation goes on. Even with WEFT_FOREVER, the group's timeout applies. */
 WEFT_API weft_status weft_wait(weft_request* request, double seconds);
 
+/* weft_wait for profilers. If a collective or a message has succeeded, `*seconds_for_peers` is how
+ * much of its time went in waiting for other ranks, with nothing to send and nothing arriving. */
+WEFT_API weft_status weft_wait_measured(weft_request* request, double seconds,
+                                        double* seconds_for_peers);
+
 /* weft_wait for no time. */
 WEFT_API weft_status weft_test(weft_request* request);
 

@@ -340,6 +340,7 @@ bool CallEngine::collect() {
 void CallEngine::conclude(Operation& call) {
   requests_.settle(call);
   call.loan.report_copies_to({&call.copy_steps});
+  call.seconds_waited_for_peers = requests_.slot_of(call).seconds_waited_for_peers();
   Status outcome = requests_.outcome_of(call);
   // A send that was stopped too late has arrived, and has no output that it could lack.
   const bool has_sent = outcome && !is_collective(call) && !call.call.receives;

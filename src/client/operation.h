@@ -91,6 +91,7 @@ struct Operation {
   std::list<Notification> notifications;
   bool is_notified = false;  // It has had one, or will.
   SpoiltOutputs::Id spoilt = 0;
+  double seconds_waited_for_peers = 0;
   Status outcome;  // Once it is an error, the call copies nothing more, but to restore its input.
 
   // For a send of a file.

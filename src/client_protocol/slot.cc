@@ -17,6 +17,7 @@ void Slot::clear() {
   suspect_lasted_ms_.store(0, std::memory_order_relaxed);
   timeout_behind_ms = 0;
   unreachable_timeout_ms_.store(0, std::memory_order_relaxed);
+  set_wait_for_peers({});
   found = -1;
   state_ = kPending;
 }

@@ -101,6 +101,12 @@ class Slot {
   // Once it is concluded, and was not taken back.
   Status outcome() const;
 
+  // By the daemon, before it concludes a call: see weft_wait_measured.
+  void set_wait_for_peers(Duration time) {
+    seconds_for_peers_.store(static_cast<float>(to_seconds(time)), std::memory_order_relaxed);
+  }
+  double seconds_waited_for_peers() const { return seconds_for_peers_; }
+
   // How many plans the operation has had. While it is zero, the workspace holds nothing of worth.
   std::atomic<uint64_t> plans;
 
@@ -184,7 +190,8 @@ class Slot {
   void set_message(std::string_view text);
 
   std::atomic<uint32_t> state_;
-  std::array<char, 884> message_;                 // The daemon may write it before it loses.
+  std::array<char, 880> message_;  // The daemon may write it before it loses.
+  std::atomic<float> seconds_for_peers_;
   std::atomic<Instant> behind_since_;             // Or kNever.
   std::atomic<uint32_t> unreachable_timeout_ms_;  // 0 if there is none.
   std::atomic<uint32_t> suspect_;                 // Its symptom above its host.

@@ -17,10 +17,12 @@ weft_status with_request(weft_request* request, Work work) noexcept {
   });
 }
 
-weft_status await_outcome(weft_request* request, double seconds, Client::Outcome outcome) {
+weft_status await_outcome(weft_request* request, double seconds, Client::Outcome outcome,
+                          double* for_peers = nullptr) {
   bool has_ended = true;
   const weft_status status = with_request(request, [&](Client& client, Operation& operation) {
     has_ended = client.wait(operation, deadline_after(seconds));
+    if (has_ended && for_peers != nullptr) *for_peers = operation.seconds_waited_for_peers;
     return has_ended ? client.release(operation, outcome) : Status();
   });
   return has_ended ? status : WEFT_PENDING;
@@ -30,6 +32,10 @@ weft_status await_outcome(weft_request* request, double seconds, Client::Outcome
 
 weft_status weft_wait(weft_request* request, double seconds) {
   return await_outcome(request, seconds, Client::Outcome::kSeen);
+}
+
+weft_status weft_wait_measured(weft_request* request, double seconds, double* seconds_for_peers) {
+  return await_outcome(request, seconds, Client::Outcome::kSeen, seconds_for_peers);
 }
 
 weft_status weft_reap(weft_request* request, double seconds) {

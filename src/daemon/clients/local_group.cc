@@ -158,6 +158,7 @@ Instant LocalGroup::complete(const Completion& completion, Instant now) {
     entry->second.operation->give_up_plan(*completion.superseded_by);
     if (failure_) conclude(entry, *failure_, now);
   } else if (completion.status) {
+    entry->second.operation->note_wait_for_hosts(completion.wait_for_peers);
     conclude(entry, {}, now);
   } else {
     record_failure(name_ranks(completion.status.error()), now);

@@ -79,6 +79,7 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
   owner_ = mix(id.group, folded(id.sequence)) | 1;
   std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
   is_resumed_ |= kept.has_value();
+  parts_.back().entered = now;
   entry_ = {.first_at = std::min(entry_.first_at, now),
             .last_at = now,
             .last_rank = parts_.back().rank,
@@ -480,6 +481,13 @@ Status LocalOperation::claim_success() {
     }
   }
   return {};
+}
+
+// Each rank has also waited for the others of this host.
+void LocalOperation::note_wait_for_hosts(Duration time) {
+  for (const Part& part : parts_) {
+    part.reply.slot().set_wait_for_peers(entry_.last_at - part.entered + time);
+  }
 }
 
 void LocalOperation::conclude(const Status& status) {

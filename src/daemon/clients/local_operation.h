@@ -28,6 +28,7 @@ struct Part {
   std::span<std::byte> workspace;
   Incarnation incarnation = 0;
   std::span<uint64_t> peers;
+  Instant entered{};
 };
 
 // A late rank is given the whole timeout by its own host, which can name it. Other hosts can name
@@ -116,6 +117,7 @@ class LocalOperation final : public Requesters {
   bool may_finish_streams() const override;
   bool puts_off_timeout(Instant now) override;
   Duration unreachable_timeout() const override;
+  void note_wait_for_hosts(Duration time);
   void conclude(const Status& status);
 
   const std::string& description() const { return description_; }

@@ -81,7 +81,7 @@ WorkPtr Backend::issue(const Shown& shown, std::span<const TensorCall> calls) {
     interpreter::without_gil([&] { task->advance(kSlice); });
     task->expect_wait();
   }
-  work->follow(task, storages_of(calls.back()));
+  work->follow(task, storages_of(calls.back()), /*is_the_whole=*/calls.size() == 1);
   return work;
 }
 
@@ -138,7 +138,7 @@ WorkPtr Backend::allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions
                                         tensors, tensors);
   const auto task = sparse_sums_.start(*formed_group(), tensors[0], options.timeout);
   if (!options.asyncOp) task->expect_wait();
-  work->follow(task, {});
+  work->follow(task, {}, /*is_the_whole=*/false);
   ++collectives_;
   return work;
 }

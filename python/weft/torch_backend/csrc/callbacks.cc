@@ -105,7 +105,7 @@ void complete_future(const std::shared_ptr<Task>& task, std::function<void()> co
   const uint64_t number = of_this_process<UnfinishedCallbacks>().add(callbacks);
   if (is_ordered) callbacks_awaited = number;
   task->group().expect_callbacks(*task);
-  task->on_end([task, callbacks, number, complete = std::move(complete)] {
+  auto job = [task, callbacks, number, complete = std::move(complete)] {
     callbacks_running = callbacks.get();
     complete();
     await_callbacks(false);  // Those of any future that they have taken count as theirs.
@@ -113,7 +113,8 @@ void complete_future(const std::shared_ptr<Task>& task, std::function<void()> co
     callbacks->end();
     of_this_process<UnfinishedCallbacks>().remove(number);
     task->group().note_end_of_callbacks(*task);
-  });
+  };
+  task->on_end(std::move(job), /*is_urgent=*/true);
 }
 
 void await_turn(Group& group, const Buffers& read) {

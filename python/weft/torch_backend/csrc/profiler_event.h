@@ -1,16 +1,24 @@
 #pragma once
 
+#include <c10/util/ApproximateClock.h>
 #include <torch/csrc/profiler/orchestration/observer.h>
 
 #include <functional>
+#include <optional>
+
+#include "threads.h"
 
 namespace weft::pytorch {
 
 // A call's event in torch.profiler. Stopping the profiler frees it, also before the call has ended.
 class ProfilerEvent {
  public:
-  // On the thread that has just begun the event. `end` keeps that thread's profiler in memory.
-  explicit ProfilerEvent(std::function<void()> end);
+  // How much of the call's time went in waiting for peers, if that is known.
+  using WaitForPeers = std::function<std::optional<Seconds>()>;
+
+  // On the thread that began the event at `began`, by the profiler's clock. `end` keeps that
+  // thread's profiler in memory.
+  ProfilerEvent(std::function<void()> end, c10::time_t began, WaitForPeers wait_for_peers);
   ProfilerEvent(const ProfilerEvent&) = delete;
   ProfilerEvent& operator=(const ProfilerEvent&) = delete;
   ~ProfilerEvent();
@@ -27,9 +35,13 @@ class ProfilerEvent {
 
  private:
   void end_if_running();
+  void add_parts() const;
 
   std::function<void()> end_;
-  const torch::profiler::impl::ProfilerStateBase* profiler_;  // Null if another observes the call.
+  const c10::time_t began_;
+  const WaitForPeers wait_for_peers_;
+  std::shared_ptr<c10::ThreadLocalDebugInfo> thread_state_ = c10::ThreadLocalDebugInfo::current();
+  torch::profiler::impl::ProfilerStateBase* profiler_;  // Null if another observes the call.
   bool has_ended_ = false;
 };
 

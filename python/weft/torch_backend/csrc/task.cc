@@ -49,6 +49,7 @@ void Task::finish(const std::optional<Error>& failure) {
   {
     const std::lock_guard lock(mutex_);
     if (failure) failure_ = std::make_exception_ptr(explain(*failure));
+    has_timed_out_ = failure && failure->status() == WEFT_TIMED_OUT;
     // The success of a barrier says only that the calls before it have succeeded.
     if (!failure && earlier_ && outputs_.list.empty()) failure_ = earlier_->failure();
     earlier_ = nullptr;
@@ -127,7 +128,9 @@ bool Task::advance(Seconds time) {
   }
   is_in_wait_ = true;
   lock.unlock();
-  const weft_status status = weft_wait(request_, time.count());
+  double for_peers = 0;
+  const weft_status status = weft_wait_measured(request_, time.count(), &for_peers);
+  if (status == WEFT_OK) wait_for_peers_ = Seconds(for_peers);
   if (status != WEFT_PENDING) {
     finish(status == WEFT_OK ? std::optional<Error>() : Error(status, weft_last_error()));
     return true;
@@ -167,11 +170,11 @@ bool Task::is_overdue(Instant last_progress) {
   return now() - timeout_ > std::max(timed_from_, last_progress);
 }
 
-void Task::on_end(std::function<void()> job) {
+void Task::on_end(std::function<void()> job, bool is_urgent) {
   if (group_->is_inherited()) return;
   const std::lock_guard lock(mutex_);
   if (has_ended_) return run_apart(std::move(job));
-  jobs_.push_back(std::move(job));
+  jobs_.insert(is_urgent ? jobs_.begin() : jobs_.end(), std::move(job));
   update_request();
 }
 

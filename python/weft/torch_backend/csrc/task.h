@@ -42,8 +42,9 @@ class Task : public std::enable_shared_from_this<Task> {
 
   void hold_timeout(bool is_held);
 
-  // `job` will run on a thread apart, whether or not anybody waits.
-  void on_end(std::function<void()> job);
+  // `job` will run on a thread apart, whether or not anybody waits. An urgent one does not wait
+  // for that thread to be woken.
+  void on_end(std::function<void()> job, bool is_urgent = false);
 
   // For what the call reads or writes.
   template <typename Memory>
@@ -61,7 +62,13 @@ class Task : public std::enable_shared_from_this<Task> {
 
   bool has_ended() const { return has_ended_; }
   std::exception_ptr failure() const { return has_ended_ ? failure_ : nullptr; }
+  bool has_timed_out() const { return has_ended_ && has_timed_out_; }
   void throw_if_failed() const;
+
+  // Nothing unless it has succeeded in the library.
+  std::optional<Seconds> wait_for_peers() const {
+    return has_ended_ ? wait_for_peers_ : std::nullopt;
+  }
 
   bool is_launched() const { return peer_ != kAnyRank; }
   bool is_timed();
@@ -99,6 +106,8 @@ class Task : public std::enable_shared_from_this<Task> {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::exception_ptr failure_;
+  bool has_timed_out_ = false;
+  std::optional<Seconds> wait_for_peers_;
   std::shared_ptr<Task> earlier_;
   Connection connection_;
   std::shared_ptr<const weft_accessor> reader_;

@@ -16,18 +16,28 @@ Work::~Work() {
   if (task_) task_->keep_until_end(std::move(used_));
 }
 
-void Work::follow(std::shared_ptr<Task> task, Storages used) {
+void Work::follow(std::shared_ptr<Task> task, Storages used, bool is_the_whole) {
   task_ = std::move(task);
   used_ = std::move(used);
   if (!recordFunctionEndCallback_) return;
   // The event ends on time although nobody waits, and before anybody learns of the end.
-  event_ = std::make_shared<ProfilerEvent>(std::exchange(recordFunctionEndCallback_, nullptr));
+  const auto waited = [is_the_whole, weak = std::weak_ptr(task_)] {
+    const std::shared_ptr<Task> ended = is_the_whole ? weak.lock() : nullptr;
+    return ended ? ended->wait_for_peers() : std::nullopt;
+  };
+  event_ = std::make_shared<ProfilerEvent>(std::exchange(recordFunctionEndCallback_, nullptr),
+                                           began_, waited);
   task_->on_end([event = event_] { event->release(); });
 }
 
 bool Work::wait(std::chrono::milliseconds timeout) {
   const auto pause = c10::make_scope_exit(pause_if_exiting);
-  interpreter::without_gil([&] { task_->await(timeout); });
+  interpreter::without_gil([&] {
+    const auto tell = c10::make_scope_exit([&] {
+      if (task_->has_ended()) outcome_->complete(*task_);
+    });
+    task_->await(timeout);
+  });
   if (event_) event_->end();
   synchronize();
   return true;
@@ -42,6 +52,7 @@ bool Work::poll() const {
   }
   if (task_->failure()) task_->group().note_call();
   if (event_) event_->end();
+  outcome_->complete(*task_);
   return true;
 }
 
@@ -71,11 +82,24 @@ c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
   // Given devices, a future orders its waiters' streams after what its callbacks have queued.
   auto future =
       c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors(), devices_of(results_));
-  complete_future(task_, [future, task = task_, results = results_, event = event_] {
-    if (event) event->end();
-    task->failure() ? future->setError(task->failure()) : future->markCompleted(results);
-  });
+  complete_future(
+      task_, [future, task = task_, results = results_, event = event_, outcome = outcome_] {
+        if (event) event->end();
+        outcome->complete(*task);
+        task->failure() ? future->setError(task->failure()) : future->markCompleted(results);
+      });
   return future;
+}
+
+// As with Gloo, a message's is completed only once the script has asked how that went. Thousands
+// may be posted, and the end of each would wake two threads.
+c10::intrusive_ptr<c10::ivalue::Future> Work::getFutureResult() {
+  if (task_->has_ended()) {
+    outcome_->complete(*task_);
+  } else if (!task_->is_message()) {
+    task_->on_end([outcome = outcome_, task = task_] { outcome->complete(*task); });
+  }
+  return outcome_->get();
 }
 
 }  // namespace weft::pytorch
