@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(weft VERSION 0.4.1 LANGUAGES C CXX)
+project(weft VERSION 0.5.0 LANGUAGES C CXX)
 
 option(WEFT_TESTS "Build the tests" ON)
 

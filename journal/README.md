@@ -113,6 +113,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Finding the slow link and the slow host](finding-the-slow-one.md). What `weft status` may conclude, and from what.
 - [Changing the key and the release under a running job](keys-and-versions.md). Nodes follow the key file through three steps, the fabric speaks one version at a time, and a host that does not fit says so.
 - [The control plane's limits, read for wrong results, losses and leaks](n-the-control-planes-limits.md). Which limits could let a wrong result, a loss or a leak pass.
+- [No code for old programs](no-code-for-old-programs.md). One refusal, by the protocol's version, replaces four ways of working beside earlier releases. What they stored still opens.
 - [A host's number is only an address](numbers-are-addresses.md). What must last is kept under a host's first name, since its number can change and be reused.
 - [Paths are data, and switches remember nothing](paths-as-data.md). Paths are data, and switches remember nothing.
 - [A receiver's places are lent, not given](places-at-a-receiver.md). A dead sender kept every place, and "busy" counted as progress.

@@ -18,3 +18,5 @@
 `test_a_send_to_a_host_that_doubts_its_salt_says_so` fails without that.
 
 **What is left.** A controller of 0.4.0 can neither end a doubt nor read of one, so `weft status` exits with 0 under it. Upgrade the controller before you change the salt. A script would need that release's programs.
+
+**Closed** in 0.5, which [runs beside no earlier release](../no-code-for-old-programs.md).

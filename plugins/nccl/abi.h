@@ -3,8 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
-// The layout of what NCCL expects of a network plugin, in two versions of its interface. NCCL
-// looks for the newest version that it knows: 8 came with NCCL 2.20, and 10 with 2.26.
+// The layout of what NCCL expects of a network plugin, in version 10 of its interface, which
+// came with NCCL 2.26.
 namespace weft::nccl {
 
 enum Outcome : int {
@@ -24,7 +24,6 @@ inline constexpr unsigned long kLogEverywhere = ~0ul;
 using Logger = void (*)(int level, unsigned long subsystems, const char* file, int line,
                         const char* format, ...);
 
-// What is the same in both versions comes first and last.
 struct Identity {
   const char* name;
   const char* pci_path;
@@ -41,11 +40,6 @@ struct Abilities {
   int most_grouped_receives;
   int offload_kind;
   int offload_version;
-};
-
-struct PropertiesV8 {
-  Identity identity;
-  Abilities abilities;
 };
 
 struct PropertiesV10 {
@@ -73,21 +67,6 @@ struct Conclusion {
   Outcome (*close_listener)(void* listener);
   void* get_device_token;
   void* receive_consumed;
-};
-
-struct InterfaceV8 {
-  const char* name;
-  Outcome (*initialize)(Logger logger);
-  Outcome (*count_devices)(int* count);
-  Outcome (*describe)(int device, PropertiesV8* properties);
-  Outcome (*listen)(int device, void* handle, void** listener);
-  Outcome (*connect)(int device, void* handle, void** connection, void** offload);
-  Outcome (*accept)(void* listener, void** connection, void** offload);
-  Registration registration;
-  Outcome (*send)(void* connection, void* data, int bytes, int tag, void* token, void** request);
-  Outcome (*receive)(void* connection, int count, void** data, int* bytes, int* tags, void** tokens,
-                     void** request);
-  Conclusion conclusion;
 };
 
 struct InterfaceV10 {

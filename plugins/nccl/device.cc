@@ -14,9 +14,9 @@ constexpr int kMostConnections = 8192;
 Logger the_logger = nullptr;
 
 // As the first client found it. NCCL keeps the pointers in it, so it is never destroyed.
-const PropertiesV8* the_device = nullptr;
+const PropertiesV10* the_device = nullptr;
 
-PropertiesV8 device_of(const weft_client* client) {
+PropertiesV10 device_of(const weft_client* client) {
   const auto megabits = static_cast<int>(weft_link_rate(client) / 1e6);
   const char* const path = weft_link_device(client);
   return {.identity = {.name = "weft0",
@@ -25,7 +25,10 @@ PropertiesV8 device_of(const weft_client* client) {
           .abilities = {.megabits_per_second = std::max(1, megabits),
                         .latency_microseconds = static_cast<float>(weft_link_latency(client) * 1e6),
                         .most_connections = kMostConnections,
-                        .most_grouped_receives = kMostGroupedReceives}};
+                        .most_grouped_receives = kMostGroupedReceives},
+          .merged_devices = 1,
+          .most_message_bytes = kMostMessageBytes,
+          .most_collective_bytes = kMostMessageBytes};
 }
 
 }  // namespace
@@ -38,7 +41,7 @@ Outcome initialize(Logger logger) {
   return guard([logger] {
     unreachable_seconds();  // A wrong setting is refused before any connection depends on it.
     const Lease client = lease_client();
-    the_device = new PropertiesV8(device_of(client->get()));
+    the_device = new PropertiesV10(device_of(client->get()));
     if (logger == nullptr) return;
     logger(kLogInformation, kLogEverywhere, __FILE__, __LINE__, "NET/Weft: on host%d",
            client->host());
@@ -60,19 +63,8 @@ Outcome count_devices(int* count) {
   return kSuccess;
 }
 
-Outcome describe(int, PropertiesV8* properties) {
+Outcome describe(int, PropertiesV10* properties) {
   *properties = *the_device;
-  return kSuccess;
-}
-
-Outcome describe(int device, PropertiesV10* properties) {
-  PropertiesV8 common{};
-  describe(device, &common);
-  *properties = {.identity = common.identity,
-                 .abilities = common.abilities,
-                 .merged_devices = 1,
-                 .most_message_bytes = kMostMessageBytes,
-                 .most_collective_bytes = kMostMessageBytes};
   return kSuccess;
 }
 

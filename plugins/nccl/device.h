@@ -29,7 +29,6 @@ struct Handle {
 static_assert(sizeof(Handle) <= kHandleBytes);
 
 Outcome count_devices(int* count);
-Outcome describe(int device, PropertiesV8* properties);
 Outcome describe(int device, PropertiesV10* properties);
 Outcome register_memory(void* owner, void* data, size_t bytes, int memory_kind, void** token);
 

@@ -45,7 +45,7 @@ Outcome listen(int, void* handle, void** listener) {
 }
 
 // NCCL calls this again with the same handle until it is given a connection.
-Outcome connect(int, void* handle, void** connection, void**) {
+Outcome connect(int, void*, void* handle, void** connection, void**) {
   *connection = nullptr;
   return guard([=] {
     const Handle given = Handle::read_from(handle);
@@ -109,8 +109,7 @@ Outcome accept(void* opaque, void** connection, void**) {
 }
 
 // `*request` may hold a hint from NCCL that it need not be told of completion. It is told anyway.
-template <typename Size>
-Outcome post(void* connection, int count, void** data, const Size* bytes, const int* tags,
+Outcome post(void* connection, int count, void** data, const size_t* bytes, const int* tags,
              void** request) {
   *request = nullptr;
   if (count < 1 || count > kMostGroupedReceives) {
@@ -118,7 +117,7 @@ Outcome post(void* connection, int count, void** data, const Size* bytes, const 
   }
   std::array<Message, kMostGroupedReceives> messages;
   for (int index = 0; index < count; ++index) {
-    messages[index] = {static_cast<std::byte*>(data[index]), static_cast<size_t>(bytes[index])};
+    messages[index] = {static_cast<std::byte*>(data[index]), bytes[index]};
     if (messages[index].bytes > kMostMessageBytes) {
       return complain(kInternalError, "a message is too large");
     }
@@ -153,30 +152,13 @@ constexpr Conclusion kConclusion{flush, test, close_in_background<Channel>,
 
 extern "C" {
 
-WEFT_API InterfaceV8 ncclNetPlugin_v8 = {
-    .name = "Weft",
-    .initialize = initialize,
-    .count_devices = count_devices,
-    .describe = describe,
-    .listen = listen,
-    .connect = connect,
-    .accept = accept,
-    .registration = kRegistration,
-    .send = [](void* connection, void* data, int bytes, int tag, void*,
-               void** request) { return post(connection, 1, &data, &bytes, &tag, request); },
-    .receive = [](void* connection, int count, void** data, int* bytes, int* tags, void**,
-                  void** request) { return post(connection, count, data, bytes, tags, request); },
-    .conclusion = kConclusion,
-};
-
 WEFT_API InterfaceV10 ncclNetPlugin_v10 = {
     .name = "Weft",
     .initialize = [](Logger logger, void*) { return initialize(logger); },
     .count_devices = count_devices,
     .describe = describe,
     .listen = listen,
-    .connect = [](int device, void*, void* handle, void** connection,
-                  void** offload) { return connect(device, handle, connection, offload); },
+    .connect = connect,
     .accept = accept,
     .registration = kRegistration,
     .send = [](void* connection, void* data, size_t bytes, int tag, void*, void*,

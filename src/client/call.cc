@@ -202,8 +202,7 @@ Result<Call> make_call(const weft_call& given, const NamedType& type,
 Call make_roll_call(const Membership& membership, std::span<Incarnation> answer) {
   return {.collective = roll_call_of(membership.roster),
           .inputs = Buffers(std::as_writable_bytes(answer)),
-          .sizes = {answer.size_bytes(), answer.size_bytes()},
-          .type_name = std::string(kRollCallOfThisLibrary)};
+          .sizes = {answer.size_bytes(), answer.size_bytes()}};
 }
 
 bool is_in_place(const Call& call) {

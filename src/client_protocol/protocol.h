@@ -26,9 +26,6 @@
 namespace weft::clients {
 
 inline constexpr uint32_t kProtocolVersion = 7;
-
-// Its messages are the same, but its daemons would run our rooted calls without their barrier.
-inline constexpr uint32_t kOldestProtocolVersionServed = 6;
 inline constexpr int kMostRanks = 8 * NodeId::kMostHosts;
 inline constexpr size_t kLongestMessage = kMostRanks * sizeof(HostId) + 256;
 inline constexpr size_t kLongestJobName = 64;
@@ -173,11 +170,6 @@ struct PastSuccesses {
   Sequence first_sequence = 0;
   Sequence last_sequence = 0;
 };
-
-// Earlier builds let some collectives end on one rank before all had agreed, and cannot share a job
-// with this one. So the library gives its roll call this type's name, to which the daemon adds its
-// own. Where they differ, a group's first collective fails on every rank.
-inline constexpr std::string_view kRollCallOfThisLibrary = "ranks of library build 2";
 
 // One rank's part in an operation. Sent again, unchanged, to a restarted daemon.
 // Tail: its Finish, and then its type's name, if that has one.

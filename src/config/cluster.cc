@@ -335,7 +335,6 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
   }
   if (const Status fits = check_switches(plan); !fits) return refuse(fits.error().message);
   plan.settings.release = release();
-  plan.settings.requires_fabric_id = !plan.id.empty();
   plan.settings.as_written = settings_as_written(plan);
   plan.settings.rate_is_nominal = !plan.network.shaped;
   plan.settings.management_stall = 100ms;  // Daemons and controllers share cores on any network.

@@ -286,7 +286,10 @@ class Claim {
 
   bool names_another_fabric(const ReadOwner& read_owner) const {
     const std::optional<uint64_t> owner = find_owner(read_owner);
-    return owner && cluster_.settings().identity().excludes(*owner);
+    // Only a fabric from before release 0.4, which has no `id`, can have records that name none.
+    if (owner == 0) return !cluster_.plan().id.empty();
+    const uint64_t own = cluster_.settings().fabric_id;
+    return owner && own != 0 && owner != own;
   }
 
   // Notes concern only jobs that are running, and none outlives an upgrade or a new key.

@@ -26,9 +26,9 @@ bool share_a_key(const std::string& one, const std::string& other) {
 }
 
 // Hosts pass over such a controller.
-bool is_of_other_fabric(const json& summary, FabricIdentity identity) {
+bool is_of_other_fabric(const json& summary, uint64_t fabric_id) {
   const std::string name = summary.value("fabric", "");
-  return !name.empty() && identity.excludes(strtoull(name.c_str(), nullptr, 16));
+  return !name.empty() && strtoull(name.c_str(), nullptr, 16) != fabric_id;
 }
 
 constexpr const char* kHasOtherFabric =
@@ -79,8 +79,8 @@ Status check_only_one_leads(const Summaries& summaries) {
 
 json find_unfit_standbys(const Cluster& cluster, const json& leader, const Summaries& summaries) {
   json problems = json::array();
-  FabricIdentity identity = cluster.settings().identity();
-  identity.id = strtoull(leader.value("fabric", cluster.fabric_name()).c_str(), nullptr, 16);
+  const uint64_t fabric_id =
+      strtoull(leader.value("fabric", cluster.fabric_name()).c_str(), nullptr, 16);
   if (const Status only = check_only_one_leads(summaries); !only) {
     problems.push_back(
         {{"kind", "mismatch"}, {"subject", "controllers"}, {"text", only.error().message}});
@@ -93,7 +93,7 @@ json find_unfit_standbys(const Cluster& cluster, const json& leader, const Summa
     if (!share_a_key(leader.value("keys", ""), summary.value("keys", ""))) {
       why = "it holds another key. Copy the right `key` file to it";
     }
-    if (is_of_other_fabric(summary, identity)) why = kHasOtherFabric;
+    if (is_of_other_fabric(summary, fabric_id)) why = kHasOtherFabric;
     if (why.empty()) continue;
     problems.push_back({{"kind", "idle_controller"},
                         {"subject", name},
@@ -110,7 +110,7 @@ void explain_idle_controllers(const Cluster& cluster, json& problems) {
     if (keys && summary.value("keys", keys->fingerprint()) != keys->fingerprint()) {
       why = "it holds another key. Copy the right `key` file to it, or to this machine";
     }
-    if (is_of_other_fabric(summary, cluster.settings().identity())) why = kHasOtherFabric;
+    if (is_of_other_fabric(summary, cluster.settings().fabric_id)) why = kHasOtherFabric;
     if (why.empty()) continue;
     problems.push_back({{"kind", "idle_controller"},
                         {"subject", name},

@@ -4,6 +4,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 ROWS = re.findall(r"(?m)^\| P(\d+) \| .* \| (.*) \|$", (ROOT / "tests/promises/list.md").read_text())
+WITHDRAWN = {205, 334}
 
 
 def exists(guard):
@@ -12,7 +13,7 @@ def exists(guard):
 
 
 def test_every_promise_has_a_guard_or_says_that_it_has_none():
-    assert [int(number) for number, _ in ROWS] == [*range(1, 133), *range(201, 364)]
+    assert [int(number) for number, _ in ROWS] == [each for each in (*range(1, 133), *range(201, 364)) if each not in WITHDRAWN]
     assert not [number for number, guards in ROWS if "`" not in guards and guards != "none"]
 
 

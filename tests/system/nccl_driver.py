@@ -40,9 +40,7 @@ def spin(attempt: Callable[[], Value | None]) -> Value:
 class Plugin:
     def __init__(self, path: Path, symbol: str) -> None:
         names = COLLNET if "Coll" in symbol else NETWORK
-        self.is_new = symbol.endswith("v10")
-        self.size = c_size_t if self.is_new else c_int
-        self.profile = [None] if self.is_new and names is NETWORK else []
+        self.profile = [None] if names is NETWORK else []
         table = (c_void_p * 17).in_dll(ctypes.CDLL(str(path)), symbol)
         self.name = ctypes.string_at(table[0]).decode()
         self.functions = dict(zip(names, table[1:]))
@@ -65,13 +63,13 @@ class Plugin:
         return made if made else None
 
     def isend(self, connection: c_void_p, array: np.ndarray, tag: int = 0) -> c_void_p | None:
-        return self.obtain("isend", connection, c_void_p(array.ctypes.data), self.size(array.size),
+        return self.obtain("isend", connection, c_void_p(array.ctypes.data), c_size_t(array.size),
                            tag, None, *self.profile)
 
     def irecv(self, connection: c_void_p, *arrays: np.ndarray, tags: Sequence[int] = (0,)) -> c_void_p | None:
         count = len(arrays)
         return self.obtain("irecv", connection, count, (c_void_p * count)(*[each.ctypes.data for each in arrays]),
-                           (self.size * count)(*[each.size for each in arrays]), (c_int * count)(*tags),
+                           (c_size_t * count)(*[each.size for each in arrays]), (c_int * count)(*tags),
                            (c_void_p * count)(), *self.profile)
 
     def test_group(self, request: c_void_p | None, count: int) -> list[int] | None:

@@ -33,7 +33,7 @@ SESSION, COUNTER = secrets.randbits(60), itertools.count()
 
 class Weft(Packet):
     fields_desc = [
-        BitField("protocol_version", 4, 4), BitField("session", 0, 60), IntField("counter", 0),
+        BitField("protocol_version", 5, 4), BitField("session", 0, 60), IntField("counter", 0),
         BitField("key_number", 0, 2), BitField("wants_ack", 0, 1), BitField("kind", DATA, 5),
         BitField("lane", 0, 4), BitField("attempt", 0, 4), ShortField("path", 0), XLongField("stream_id", 0),
         XLongField("offset", 0), IntField("sent_at", 0), StrFixedLenField("tag", bytes(12), 12)]

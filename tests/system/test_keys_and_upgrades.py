@@ -40,7 +40,7 @@ class Machines:
         return (self.files(node) / "log").read_text()
 
     def start(self, node, protocols=None):
-        """Replaces the node's process. With `protocols`, such as "45", by one of another release."""
+        """Replaces the node's process. With `protocols`, such as "56", by one of another release."""
         if node in self.processes:
             self.processes[node].terminate()
             self.processes[node].wait(PATIENCE)
@@ -71,7 +71,7 @@ class Machines:
         assert sum(problem["subject"] == subject for problem in status["problems"]) == 1
         assert words in self.fabric.run("status", status=1).stdout
 
-    def wait_until_well(self, protocol=4):
+    def wait_until_well(self, protocol=5):
         self.wait_for(lambda status: status["controller"]["hosts_in_sync"] == 4 and
                       status["fabric"]["protocol"] == protocol and not status["problems"])
 
@@ -151,30 +151,30 @@ def test_an_upgrade_one_node_at_a_time(machines, tmp_path):
     machines.start_all()
     with Job(fabric, list(HOSTS), count=1 << 14) as job:
         for node in NODES:
-            assert {header.protocol_version for header in data_headers(fabric, job, tmp_path)} == {4}
-            machines.start(node, protocols="45")
+            assert {header.protocol_version for header in data_headers(fabric, job, tmp_path)} == {5}
+            machines.start(node, protocols="56")
             job.advance()
-        machines.wait_until_well(protocol=5)
+        machines.wait_until_well(protocol=6)
         job.advance()
-        assert {header.protocol_version for header in data_headers(fabric, job, tmp_path)} == {5}
+        assert {header.protocol_version for header in data_headers(fabric, job, tmp_path)} == {6}
 
         # It is too late to go back, and the job does not need the controller that tries.
         machines.start("controller")
         machines.wait_for_problem("idle_controller", "controller",
-                                  "speaks protocol 4, and the fabric protocol 5")
+                                  "speaks protocol 5, and the fabric protocol 6")
         job.advance()
         for node in NODES:
-            machines.start(node, protocols="55")
+            machines.start(node, protocols="66")
             job.advance()
-    machines.wait_until_well(protocol=5)
+    machines.wait_until_well(protocol=6)
     assert "malformed" not in status_of(fabric)["discards"]
 
 
 def test_a_host_that_speaks_another_protocol_is_refused(machines, library):
     fabric = machines.fabric
     machines.start_all(but="host3")
-    machines.start("host3", protocols="56")
-    words = "speaks protocol 5 to 6, and the fabric protocol 4"
+    machines.start("host3", protocols="67")
+    words = "speaks protocol 6 to 7, and the fabric protocol 5"
     machines.wait_for_problem("mismatch", "host3", words)
     wait_for(lambda: f'event=refused error="host3 {words}' in machines.log("host3"), "its log")
     assert status_of(fabric)["controller"]["members"] == 3
@@ -186,14 +186,14 @@ def test_a_host_that_speaks_another_protocol_is_refused(machines, library):
     assert failure.value.status == REFUSED
 
     for node in NODES[:-1]:
-        machines.start(node, protocols="45")
-    machines.wait_until_well(protocol=5)
+        machines.start(node, protocols="56")
+    machines.wait_until_well(protocol=6)
 
 
 def test_whoever_calls_a_host_of_another_protocol_is_told_why_it_is_silent(machines: Machines, library: Library) -> None:
     fabric = machines.fabric
     machines.start_all()
-    machines.start("host3", protocols="56")
+    machines.start("host3", protocols="67")
     words = "host3 runs a release that cannot speak the fabric's protocol"
 
     def error_of_a_send() -> str:
@@ -261,15 +261,15 @@ def test_a_planned_host_that_never_started_is_a_problem(machines):
 
 
 @pytest.mark.parametrize("first", ["controller", "host0"])
-def test_a_fabric_of_protocol_3_names_what_does_not_fit_until_all_is_upgraded(
+def test_a_fabric_of_protocol_4_names_what_does_not_fit_until_all_is_upgraded(
         machines: Machines, library: Library, first: str) -> None:
     for node in NODES:
-        machines.start(node, protocols="33")
-    machines.wait_until_well(protocol=3)
+        machines.start(node, protocols="44")
+    machines.wait_until_well(protocol=4)
     wait_for(lambda: any(machines.fabric.directory.glob("host0/state/path-set*")), "the host's record")
 
     machines.start(first)
-    words = "speaks protocol {}, and the fabric protocol {}".format(*((3, 4) if first == "controller" else (4, 3)))
+    words = "speaks protocol {}, and the fabric protocol {}".format(*((4, 5) if first == "controller" else (5, 4)))
     machines.wait_for_problem("mismatch", "host0", words)
     if first == "host0":
         wait_for(lambda: words in machines.log("host0"), "its log")
@@ -280,4 +280,4 @@ def test_a_fabric_of_protocol_3_names_what_does_not_fit_until_all_is_upgraded(
     machines.processes["host3"].kill()  # A host that stays down must not hold up the rest.
     machines.start_all(but="host3")
     with Job(machines.fabric, [0, 1, 2], count=1024):
-        assert status_of(machines.fabric)["fabric"]["protocol"] == 4
+        assert status_of(machines.fabric)["fabric"]["protocol"] == 5

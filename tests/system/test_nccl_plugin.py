@@ -19,17 +19,16 @@ HOST_MEMORY = 1
 ROOM = 600_000
 
 
-@pytest.fixture(params=[8, 10], ids=["version 8", "version 10"])
-def load(request, program, tmp_path, monkeypatch):
-    return loader(f"ncclNetPlugin_v{request.param}", program, tmp_path, monkeypatch)
+@pytest.fixture
+def load(program, tmp_path, monkeypatch):
+    return loader("ncclNetPlugin_v10", program, tmp_path, monkeypatch)
 
 
 def connect(sender, receiver):
     handle, offload = ctypes.create_string_buffer(128), [byref(c_void_p())]
     listener = receiver.obtain("listen", 0, handle)
     assert receiver.obtain("accept", listener, after=offload) is None
-    configuration = [byref(c_int(-1))] if sender.is_new else []
-    sending = spin(lambda: sender.obtain("connect", 0, *configuration, handle, after=offload))
+    sending = spin(lambda: sender.obtain("connect", 0, byref(c_int(-1)), handle, after=offload))
     receiving = spin(lambda: receiver.obtain("accept", listener, after=offload))
     receiver.call("closeListen", listener)
     return sending, receiving
@@ -66,13 +65,12 @@ def test_it_describes_one_device_for_host_memory(fabric, load):
     count, properties = c_int(), ctypes.create_string_buffer(256)
     plugin.call("devices", byref(count))
     plugin.call("getProperties", 0, properties)
-    layout = "PPQii" + ("4x" if plugin.is_new else "") + "iifii"
+    layout = "PPQii4xiifii"
     name, _, _, kinds, _, speed, _, latency, connections, grouped = struct.unpack_from(layout, properties)
     assert (plugin.name, count.value, ctypes.string_at(name)) == ("Weft", 1, b"weft0")
     assert (kinds, speed, grouped) == (HOST_MEMORY, 100, 8) and connections > 100
     assert 1 < latency < 1e6
-    if plugin.is_new:
-        assert struct.unpack_from("NN", properties, 88) == (2**31 - 1,) * 2
+    assert struct.unpack_from("NN", properties, 88) == (2**31 - 1,) * 2
 
 
 def test_without_a_daemon_it_declines(load, tmp_path):
@@ -127,8 +125,7 @@ def test_a_message_too_large_for_its_receive_fails_both_ends(fabric, load):
 
 def dial(sender, handle):
     """One call of connect."""
-    configuration = [byref(c_int(-1))] if sender.is_new else []
-    return sender.obtain("connect", 0, *configuration, handle, after=[byref(c_void_p())])
+    return sender.obtain("connect", 0, byref(c_int(-1)), handle, after=[byref(c_void_p())])
 
 
 def test_a_receive_fails_when_the_other_end_closes(fabric, load):

@@ -14,7 +14,7 @@ from operating import Job, path_states, status_of
 from stored_states import LONG, RELEASES, WHOLE, StoredFabric
 
 
-@pytest.fixture(params=["0.1", "0.2", "0.3", "0.4"])
+@pytest.fixture(params=["0.1", "0.2", "0.3", "0.4", "0.4.1"])
 def stored(request: pytest.FixtureRequest, program: Path, tmp_path: Path) -> Iterator[StoredFabric]:
     """As if the release had just been stopped. Only the address is new, so that tests can run side by side."""
     subprocess.run(["tar", "--extract", "--touch", "--no-same-owner", "--same-permissions", "--directory", tmp_path,
@@ -43,7 +43,7 @@ def test_transfers_keep_their_outcomes_and_half_sent_files_resume(stored: Stored
         "kept": WHOLE, "resumes": LONG, "sent-again": LONG}
 
 
-@pytest.mark.parametrize("stored", ["0.2", "0.3", "0.4"], indirect=True)
+@pytest.mark.parametrize("stored", ["0.2", "0.3", "0.4", "0.4.1"], indirect=True)
 def test_a_half_sent_file_fails_if_only_coarse_stamps_tie_it_to_its_call(stored: StoredFabric, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("COARSE_STAMPS", "1")
     if stored.release < "0.3":

@@ -4,7 +4,7 @@
 
 local weft = Proto("weft", "Weft")
 
-local UDP_PORT, VERSION, HEADER_BYTES, NO_PATH = 22342, 4, 48, 0xffff
+local UDP_PORT, VERSION, HEADER_BYTES, NO_PATH = 22342, 5, 48, 0xffff
 local LANES, PLANES = 16, 8
 local KINDS = { [0] = "data", "open", "ack", "abort", "message", "probe", "loss report", "notice",
                 "warning", "progress query", "progress report", "scout", "reference", "path check",

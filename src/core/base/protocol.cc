@@ -4,7 +4,7 @@ namespace weft {
 
 // docs/protocol.md, "Versions", says when and how to change these.
 ProtocolRange spoken_protocols() {
-  return {.oldest = 4, .newest = 4};
+  return {.oldest = 5, .newest = 5};
 }
 
 }  // namespace weft

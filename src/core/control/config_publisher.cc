@@ -82,7 +82,6 @@ ConfigPublisher::ConfigPublisher(const Settings& settings, const Topology& plann
       store_(store),
       protocols_(settings.protocols) {
   draft_.may_lack_members = true;
-  draft_.drain_history.emplace();
   draft_.members.resize(shape_.hosts());
   use_topology(planned);
 }
@@ -264,7 +263,7 @@ void ConfigPublisher::learn_drains(const FabricConfig& copy, const Topology* the
   keep_drains(merged.of_first, nullptr);
   keep_drains(merged.of_second, is_copy_first ? ours : theirs);
   apply_drain_requests();
-  draft_.drain_history->trim();
+  draft_.drain_history.trim();
   drains_changed_ |= draft_.drains != latest;
   has_changes_ = true;
   first_complete_version_ = kUnpublished;
@@ -283,7 +282,7 @@ void ConfigPublisher::keep_drains(const StampedDrains& drains, const Topology* n
     } else {
       draft_.drains.insert(drain);
       for (const auto& [term, number] : stamps) {
-        uint32_t& kept = draft_.drain_history->stamps[drain][term];
+        uint32_t& kept = draft_.drain_history.stamps[drain][term];
         kept = std::max(kept, number);
       }
     }
@@ -294,15 +293,15 @@ void ConfigPublisher::order(Drain drain, bool drained) {
   const uint32_t number = count_order();
   if (drained) {
     draft_.drains.insert(drain);
-    draft_.drain_history->stamps[drain] = {{term_id_, number}};
+    draft_.drain_history.stamps[drain] = {{term_id_, number}};
   } else {
     draft_.drains.erase(drain);
-    draft_.drain_history->stamps.erase(drain);
+    draft_.drain_history.stamps.erase(drain);
   }
 }
 
 uint32_t ConfigPublisher::count_order() {
-  draft_.drain_history->terms[term_id_] = {++orders_given_, kUnpublished, /*stays_listed=*/true};
+  draft_.drain_history.terms[term_id_] = {++orders_given_, kUnpublished, /*stays_listed=*/true};
   drains_changed_ = has_changes_ = true;
   return orders_given_;
 }
@@ -353,7 +352,7 @@ void ConfigPublisher::stamp_drains() {
   const uint64_t base = draft_.drains_base.value_or(draft_.drains_version);
   draft_.drains_base = has_heard_everyone_ ? std::nullopt : std::optional(base);
   draft_.drains_version = draft_.version;
-  DrainHistory& history = *draft_.drain_history;
+  DrainHistory& history = draft_.drain_history;
   for (auto& [id, term] : history.terms) term.version = std::min(term.version, draft_.version);
   // A history that began from tentative drains has taken in their orders, but cannot list them.
   if (has_heard_everyone_) history.floor = std::max(history.floor, history.began_from);
@@ -424,7 +423,7 @@ Status ConfigPublisher::set_topology(const Topology& topology) {
   cablings_.applied[draft_.cabling.number] = draft_.plan_digest;
   // Or the next switch to be given one of these numbers would be drained from the start.
   draft_.drains.clear();
-  draft_.drain_history->stamps.clear();
+  draft_.drain_history.stamps.clear();
   keep_drains(stamped_drains(before), &topology_before);
   const Status status = publish();
   if (!status) {

@@ -66,7 +66,7 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
       protocols_(settings.protocols),
       self_(NodeId::host(self)),
       key_(settings.host_keys.empty() ? self : settings.host_keys[self]),
-      fabric_(settings.identity()),
+      fabric_id_(settings.fabric_id),
       incarnation_(mix(seed, self_.bits()) | 1),
       started_(now),
       planned_(settings.planned_hosts),
@@ -82,7 +82,7 @@ ControlClient::ControlClient(const Settings& settings, HostId self, uint64_t see
 }
 
 void ControlClient::restore(std::string_view saved, Instant now) {
-  if (is_foreign_record(saved, fabric_.id)) return;
+  if (is_foreign_record(saved, fabric_id_)) return;
   std::optional<SavedRecord> record = read_record(saved, shape_);
   if (!record) return;
   const bool has_news = config_.version != 0 && has_orders_unknown_to(record->config, config_);
@@ -121,15 +121,13 @@ void ControlClient::receive(const ControlMessage& message, Reporter& reporter, I
   const bool is_from_peer = from.is_host() && shape_.contains(from);
   const std::optional<pb::Envelope> envelope = unwrap(message);
   if (!envelope || message.to != self_ || (!is_from_peer && !from.is_controller())) return;
-  if (is_from_other_fabric(*envelope, fabric_)) {
+  // A controller that names no fabric speaks an older protocol, which its poll will show.
+  if (envelope->fabric_id() != fabric_id_ && (envelope->has_fabric_id() || !envelope->has_poll())) {
     if (envelope->has_poll()) send({}, from);  // Or this host would pass for dead.
     return;
   }
-  // Only a controller can find out the fabric of a peer that names none.
-  if (is_from_peer && !envelope->has_fabric_id() && fabric_.id != 0) return;
-  // A controller that names no fabric admits any host.
   if (!is_from_peer && envelope->poll().every_host_agrees() &&
-      envelope->poll().incarnation() == incarnation_ && envelope->fabric_id() == fabric_.id) {
+      envelope->poll().incarnation() == incarnation_) {
     doubts_fabric_ = false;
   }
   if (envelope->has_dismissal()) take_dismissal(envelope->dismissal());
@@ -445,15 +443,15 @@ std::vector<PathSet> ControlClient::take_paths() {
 }
 
 std::string ControlClient::record() const {
-  if (overlooked_) return write_record(overlooked_->config, overlooked_->plan, fabric_.id);
-  return write_record(config_, plan_->bytes, fabric_.id);
+  if (overlooked_) return write_record(overlooked_->config, overlooked_->plan, fabric_id_);
+  return write_record(config_, plan_->bytes, fabric_id_);
 }
 
 void ControlClient::send(const pb::Envelope& envelope, NodeId to, bool may_be_elsewhere) {
   if (outbox_.size() >= kMostWaitingMessages) return;
   ControlMessage message = wrap(envelope, self_, to);
   message.may_be_elsewhere = may_be_elsewhere;
-  name_fabric(message, fabric_.id);
+  name_fabric(message, fabric_id_);
   outbox_.push(std::move(message));
 }
 

@@ -130,7 +130,7 @@ class ControlClient {
   const ProtocolRange protocols_;
   NodeId self_;
   HostKey key_;
-  FabricIdentity fabric_;
+  const uint64_t fabric_id_;
   const uint64_t incarnation_;
   const Instant started_;
 

@@ -8,9 +8,7 @@ namespace {
 using Stamps = DrainHistory::Stamps;
 
 DrainHistory history_without_stamps(const FabricConfig& config) {
-  DrainHistory history = config.drain_history.value_or(
-      DrainHistory{.floor = config.drains_base.value_or(config.drains_version),
-                   .began_from = config.drains_version});
+  DrainHistory history = config.drain_history;
   history.stamps.clear();
   return history;
 }
@@ -20,10 +18,10 @@ bool have_same_floor(const DrainHistory& one, const DrainHistory& other) {
   return one.floor == other.floor && one.began_from == other.began_from;
 }
 
-// The drains of `config` whose orders `other` has not seen. Both have a history.
+// The drains of `config` whose orders `other` has not seen.
 StampedDrains unseen_drains(const FabricConfig& config, const FabricConfig& other) {
-  const DrainHistory& ours = *config.drain_history;
-  const DrainHistory& theirs = *other.drain_history;
+  const DrainHistory& ours = config.drain_history;
+  const DrainHistory& theirs = other.drain_history;
   const bool has_seen_unstamped =
       have_same_floor(ours, theirs) || other.has_later_drains_than(config);
   StampedDrains unseen;
@@ -38,8 +36,8 @@ StampedDrains unseen_drains(const FabricConfig& config, const FabricConfig& othe
 
 DrainHistory joined_history(const FabricConfig& later, const FabricConfig& earlier) {
   DrainHistory history = history_without_stamps(later);
-  history.floor = std::max(history.floor, earlier.drain_history->floor);
-  for (const auto& [id, term] : earlier.drain_history->terms) {
+  history.floor = std::max(history.floor, earlier.drain_history.floor);
+  for (const auto& [id, term] : earlier.drain_history.terms) {
     DrainHistory::Term& known = history.terms[id];
     known = {std::max(known.orders, term.orders), std::max(known.version, term.version),
              known.stays_listed || term.stays_listed};
@@ -50,22 +48,19 @@ DrainHistory joined_history(const FabricConfig& later, const FabricConfig& earli
 }  // namespace
 
 StampedDrains stamped_drains(const FabricConfig& config) {
-  StampedDrains drains = config.drain_history ? config.drain_history->stamps : StampedDrains();
+  StampedDrains drains = config.drain_history.stamps;
   for (const Drain& drain : config.drains) drains.try_emplace(drain);
   return drains;
 }
 
 bool knows_drains_of(const FabricConfig& config, const FabricConfig& other) {
-  if (other.has_later_drains_than(config)) return false;
-  return !config.drain_history || !other.drain_history ||
-         config.drain_history->includes(*other.drain_history);
+  return !other.has_later_drains_than(config) && config.drain_history.includes(other.drain_history);
 }
 
 std::set<Drain> drains_presumed_seen(const FabricConfig& config, const FabricConfig& other) {
   if (other.has_later_drains_than(config)) return {};
-  if (!config.drain_history || !other.drain_history) return other.drains;
-  const DrainHistory& ours = *config.drain_history;
-  const DrainHistory& theirs = *other.drain_history;
+  const DrainHistory& ours = config.drain_history;
+  const DrainHistory& theirs = other.drain_history;
   const auto is_forgotten = [&](const auto& stamp) {
     return !ours.terms.contains(stamp.first) && theirs.terms.at(stamp.first).version <= ours.floor;
   };
@@ -79,22 +74,18 @@ std::set<Drain> drains_presumed_seen(const FabricConfig& config, const FabricCon
 }
 
 std::set<Drain> drains_never_listed(const FabricConfig& config, const FabricConfig& other) {
-  if (!other.drain_history) return {};
-  const DrainHistory ours = history_without_stamps(config);
   std::set<Drain> unlisted;
-  for (const auto& [drain, stamps] : other.drain_history->stamps) {
+  for (const auto& [drain, stamps] : other.drain_history.stamps) {
     for (const auto& [id, order] : stamps) {
-      const DrainHistory::Term& term = other.drain_history->terms.at(id);
-      if (term.stays_listed && term.version <= ours.floor) unlisted.insert(drain);
+      const DrainHistory::Term& term = other.drain_history.terms.at(id);
+      if (term.stays_listed && term.version <= config.drain_history.floor) unlisted.insert(drain);
     }
   }
   return unlisted;
 }
 
 MergedDrains merge_drains(const FabricConfig& first, const FabricConfig& second) {
-  // Of two that say the same, one may have lost its history on the way.
-  const bool prefers_second = !first.drain_history && knows_drains_of(second, first);
-  if (!prefers_second && knows_drains_of(first, second)) {
+  if (knows_drains_of(first, second)) {
     return {.of_first = stamped_drains(first), .history = history_without_stamps(first)};
   }
   if (knows_drains_of(second, first)) {

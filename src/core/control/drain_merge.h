@@ -21,8 +21,6 @@ struct MergedDrains {
 // Merges them as an observed-remove set: a drain is lifted only by a config that has seen the order
 // for it and no longer has it. So neither undoes an order that it has missed, whatever their
 // versions. If one drained what the other undrained, and neither knew of that, the drain stays.
-//
-// If either has no history, the one with the later drains wins.
 MergedDrains merge_drains(const FabricConfig& first, const FabricConfig& second);
 
 // Whether `config` has taken in all that `other` says of the drains.

@@ -36,7 +36,7 @@ std::optional<Bitmap> read_members(const pb::FabricConfig& in, size_t hosts) {
 }
 
 void write_history(const FabricConfig& config, pb::DrainHistory& out) {
-  const DrainHistory& history = *config.drain_history;
+  const DrainHistory& history = config.drain_history;
   out.set_floor(history.floor);
   out.set_began_from(history.began_from);
   for (const auto& [id, term] : history.terms) {
@@ -56,6 +56,12 @@ void write_history(const FabricConfig& config, pb::DrainHistory& out) {
 }
 
 std::optional<DrainHistory> read_history(const pb::FabricConfig& config) {
+  // Releases up to 0.3.1 stored none. It begins with their drains, which have no stamps.
+  if (!config.has_drain_history()) {
+    return DrainHistory{
+        .floor = config.has_drains_base() ? config.drains_base() : config.drains_version(),
+        .began_from = config.drains_version()};
+  }
   const pb::DrainHistory& in = config.drain_history();
   const int terms = in.term_ids_size();
   if (in.term_orders_size() != terms || in.term_versions_size() != terms) return std::nullopt;
@@ -118,10 +124,6 @@ void name_fabric(ControlMessage& message, uint64_t fabric_id) {
   message.body.insert(message.body.end(), bytes.begin(), bytes.end());
 }
 
-bool is_from_other_fabric(const pb::Envelope& envelope, FabricIdentity own) {
-  return envelope.has_fabric_id() && own.excludes(envelope.fabric_id());
-}
-
 std::string write_bitmap(const Bitmap& bits) {
   std::string bytes(bits.num_blocks(), '\0');
   boost::to_block_range(bits, reinterpret_cast<uint8_t*>(bytes.data()));
@@ -161,7 +163,7 @@ void write_config(const FabricConfig& config, pb::FabricConfig& out) {
   out.set_protocol(config.protocol);
   write_members(config.members, out);
   for (const Drain& drain : config.drains) out.add_drains(drain.bits());
-  if (config.drain_history) write_history(config, *out.mutable_drain_history());
+  write_history(config, *out.mutable_drain_history());
 }
 
 std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape& shape) {
@@ -190,10 +192,9 @@ std::optional<FabricConfig> read_config(const pb::FabricConfig& in, const Shape&
     if (!Drain::from_bits(bits).fits(widest)) return std::nullopt;
     config.drains.insert(Drain::from_bits(bits));
   }
-  if (in.has_drain_history()) {
-    config.drain_history = read_history(in);
-    if (!config.drain_history) return std::nullopt;
-  }
+  std::optional<DrainHistory> history = read_history(in);
+  if (!history) return std::nullopt;
+  config.drain_history = std::move(*history);
   return config;
 }
 

@@ -20,7 +20,6 @@ std::optional<pb::Envelope> unwrap(const ControlMessage& message);
 
 // Two fabrics may hold the same key, so hosts and controllers name theirs in every message.
 void name_fabric(ControlMessage& message, uint64_t fabric_id);
-bool is_from_other_fabric(const pb::Envelope& envelope, FabricIdentity own);
 
 inline NodeId read_node(uint32_t bits) {
   return NodeId::from_bits(static_cast<int>(bits & 0xffff));
@@ -28,7 +27,7 @@ inline NodeId read_node(uint32_t bits) {
 
 // A fabric of an earlier protocol is stopped to be upgraded. So a config that names one says
 // nothing of what the fabric speaks now, while its drains, members and cabling still hold.
-inline constexpr uint8_t kFirstRollingProtocol = 4;
+inline constexpr uint8_t kFirstRollingProtocol = 5;
 
 std::string write_bitmap(const Bitmap& bits);
 std::optional<Bitmap> read_bitmap(std::string_view bytes, size_t size);

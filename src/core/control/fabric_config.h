@@ -118,10 +118,10 @@ struct FabricConfig {
   // drains that were not, on which they build.
   std::optional<uint64_t> drains_base;
 
-  // None if the config has passed through a node of release 0.3.1 or earlier.
-  std::optional<DrainHistory> drain_history;
+  DrainHistory drain_history;
 
-  // For want of a history. Tentative drains give way to any that are later than their base.
+  // For drains from below a history's floor. Tentative drains give way to any that are later than
+  // their base.
   bool has_later_drains_than(const FabricConfig& other) const {
     return std::pair(drains_base.value_or(drains_version), drains_version) >
            std::pair(other.drains_base.value_or(other.drains_version), other.drains_version);

@@ -88,7 +88,7 @@ LeaderTerm::LeaderTerm(const Settings& settings, const Topology& topology, NodeI
                        uint64_t seed, ControlStore& store, std::string_view saved,
                        Duration telemetry_period, Instant now)
     : shape_(settings.shape),
-      fabric_(settings.identity()),
+      fabric_id_(settings.fabric_id),
       timing_(settings),
       written_settings_(settings.as_written),
       is_read_only_(self == kReadOnlyController),
@@ -134,9 +134,8 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
   std::optional<pb::Envelope> envelope = unwrap(message);
   const NodeId from = message.from;
   if (!envelope) return;
-  if (is_from_other_fabric(*envelope, fabric_)) {
-    if (from.is_host()) note_mismatch(from, kOfOtherFabric, now);
-    return;
+  if (from.is_host() && envelope->fabric_id() != fabric_id_) {
+    return note_mismatch(from, envelope->has_fabric_id() ? kOfOtherFabric : kNamesNoFabric, now);
   }
   if (from.is_host() && shape_.contains(from)) {
     const uint64_t before_search = plan_digest();
@@ -154,8 +153,7 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
     poller_.receive_page(from, envelope->page());
   } else if (envelope->has_hello()) {
     poller_.note_start(from, envelope->hello().incarnation(), now);
-  } else if (envelope->has_answer() && has_shown_fabric(from, *envelope, now) &&
-             poller_.receive_answer(from, envelope->answer(), now)) {
+  } else if (envelope->has_answer() && poller_.receive_answer(from, envelope->answer(), now)) {
     last_heard_ = now;
     cable_tests_.take_results(envelope->answer().cable_test(), shape_);
     telemetry_.take_answer(from, std::move(*envelope->mutable_answer()), now);
@@ -163,28 +161,6 @@ void LeaderTerm::receive(const ControlMessage& message, Instant now) {
     if (are_members_checked()) publisher_.set_members_in_doubt(false);
     if (publisher_.has_tentative_orders()) publisher_.set_heard_everyone(has_heard_everyone());
   }
-}
-
-// A daemon of release 0.4.0 names its fabric only in its reports, so it is heard once it has sent
-// one.
-bool LeaderTerm::has_shown_fabric(NodeId host, const pb::Envelope& envelope, Instant now) {
-  const pb::Answer& answer = envelope.answer();
-  if (envelope.has_fabric_id() || fabric_.id == 0) return true;
-  if (answer.has_telemetry()) {
-    if (!reports_other_fabric(answer.telemetry(), fabric_)) {
-      checked_incarnations_[host] = answer.incarnation();
-      return true;
-    }
-    note_mismatch(host, kOfOtherFabric, now);
-    return false;
-  }
-  if (checked_incarnations_[host] == answer.incarnation()) return true;
-  poller_.ask_for_telemetry(
-      host,
-      ReportRequest::in_turn(0, poller_.hosts().size(), poller_.hosts().size(), /*is_brief=*/true),
-      now);
-  poller_.note_start(host, answer.incarnation(), now);
-  return false;
 }
 
 void LeaderTerm::note_mismatch(NodeId host, std::string how, Instant now) {

@@ -105,7 +105,6 @@ class LeaderTerm {
   const Status& last_save() const { return last_save_; }
 
  private:
-  bool has_shown_fabric(NodeId host, const pb::Envelope& envelope, Instant now);
   bool are_members_checked() const;
   bool has_heard_everyone() const;
   Instant caught_up_at() const;
@@ -123,7 +122,7 @@ class LeaderTerm {
   Status check_hosts_remain(const Topology& next, Instant now) const;
 
   const Shape shape_;
-  const FabricIdentity fabric_;
+  const uint64_t fabric_id_;
   const ControlTiming timing_;
   const WrittenSettings written_settings_;
   const bool is_read_only_;
@@ -142,8 +141,6 @@ class LeaderTerm {
   std::deque<LinkLoads> load_history_;  // Of recent sweeps, the oldest first.
   LoadRelay loads_;
   Topology followed_;  // What the pollers and the telemetry go by.
-
-  std::map<NodeId, uint64_t> checked_incarnations_;  // See has_shown_fabric().
 
   // The hosts that this term has added since then can hold no later cabling.
   bool has_heard_whole_plan_ = false;

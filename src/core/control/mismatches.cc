@@ -29,14 +29,6 @@ std::string compare_files(const WrittenSettings& ours, const pb::Telemetry& tele
 
 }  // namespace
 
-bool reports_other_fabric(const pb::Telemetry& report, FabricIdentity own) {
-  if (report.settings().empty()) return false;  // They are the controller's.
-  const auto named = std::ranges::find_if(
-      report.settings(), [](const auto& setting) { return setting.name() == kFabricIdSetting; });
-  return own.excludes(
-      named == report.settings().end() ? 0 : strtoull(named->value().c_str(), nullptr, 16));
-}
-
 std::string describe_mismatch(const LeaderTerm& term, NodeId host, Instant now) {
   const PollState& state = term.poller().state_of(host);
   if (state.liveness.is_silent(now)) {

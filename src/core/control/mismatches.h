@@ -12,7 +12,8 @@ inline constexpr char kOfOtherFabric[] =
     "before "
     "the restart";
 
-bool reports_other_fabric(const pb::Telemetry& report, FabricIdentity own);
+inline constexpr char kNamesNoFabric[] =
+    "is refused: it runs release 0.4.0 or an earlier one. Install this release there";
 
 // If a host runs with another key, cluster file or version of the protocol than the fabric's, the
 // words that follow its name to say so. Otherwise nothing.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/files/answering_fabric.h"
 #include "core/files/offer_exchange.h"
 
 namespace weft {
@@ -54,7 +53,7 @@ void answer_offer(FileContext& context, HostId sender, const files::Offer& offer
   answer.set_id(offer.id());
   answer.set_cookie(context.cookie);
   if (context.key != context.self) answer.set_receiver(context.key);
-  name_fabric(answer, context.settings);
+  answer.set_fabric_id(context.settings.fabric_id);
   answer.set_doubts_fabric(context.doubts_fabric);
   const Duration gap = offer_gap_among(context.incoming_files, context.settings);
   if (gap > longest_offer_gap(context.settings)) answer.set_offer_gap_ticks(gap.count());

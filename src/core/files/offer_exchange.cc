@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/files/answering_fabric.h"
 #include "core/transport/transport.h"
 
 namespace weft {
@@ -200,7 +199,7 @@ bool OfferExchange::accept(HostId from, const files::Answer& answer, Instant now
   // Another host's cookie is never taken, so that host acts on none of these offers.
   const HostKey answerer = answer.has_receiver() ? answer.receiver() : from;
   if (answerer != receiver_key_.value_or(answerer) ||
-      is_from_other_fabric(answer, context_.settings.identity())) {
+      answer.fabric_id() != context_.settings.fabric_id) {
     has_met_other_host_ = true;
     offer_now(now);
     return false;

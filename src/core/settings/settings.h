@@ -86,14 +86,6 @@ struct Tuning {
 using WrittenSettings = std::map<std::string, std::string>;
 inline constexpr char kFabricIdSetting[] = "the digest of `id` and `salt`";
 
-// Whom a node deals with, by the Settings::fabric_id that the other names.
-struct FabricIdentity {
-  uint64_t id = 0;
-  bool is_required = false;
-
-  bool excludes(uint64_t other) const { return other == 0 ? is_required : id != 0 && other != id; }
-};
-
 // Everything that the nodes of one fabric agree on. All timeouts and windows follow from it.
 struct Settings {
   Shape shape;
@@ -173,11 +165,8 @@ struct Settings {
   // This node's own, which need not be the others'. Hosts report them all.
   std::string release;
   uint64_t fabric_id = 0;  // Decides whose a record is, and who may take part. 0 if unknown.
-  bool requires_fabric_id = false;  // Only a fabric from before 0.4 may have nodes without one.
   ProtocolRange protocols = spoken_protocols();
   WrittenSettings as_written;  // Empty if they come from no file.
-
-  FabricIdentity identity() const { return {fabric_id, requires_fabric_id}; }
 
   int planes_to_reckon_with() const { return planned_planes > 0 ? planned_planes : shape.planes; }
   int spines_to_reckon_with() const { return planned_spines > 0 ? planned_spines : shape.spines; }

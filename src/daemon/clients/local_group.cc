@@ -272,9 +272,6 @@ void LocalGroup::record_failure(const Error& error, Instant now) {
     failure_->message = fmt::format("\"{}\" could not begin, since the group's ranks never met: {}",
                                     first->second.operation->description(), error.message);
   }
-  if (error.code == ErrorCode::kMismatch && awaits_opening(kOpeningSequence + 1)) {
-    failure_->message += ". A job's ranks and their daemons also need one build of Weft";
-  }
   for (auto entry = operations_.begin(); entry != operations_.end();) {
     const bool is_running = entry->second.operation->is_running();
     entry = is_running ? std::next(entry) : conclude(entry, *failure_, now);

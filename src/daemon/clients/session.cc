@@ -33,14 +33,6 @@ Error unknown_rank(const Daemon& daemon) {
       fmt::format("the daemon of {} no longer knows this rank: form a new group", daemon.name())};
 }
 
-// See kRollCallOfThisLibrary. An earlier library's name stays as earlier daemons have it, if its
-// calls end as ours do, so that hosts can take turns to upgrade under its jobs.
-std::string with_builds(const Collective& call, Finish finish, std::string_view type_name) {
-  if (call.kind != CollectiveKind::kRollCall) return std::string(type_name);
-  if (finish == Finish::kAlone) return "ranks of an old library build";
-  return type_name.empty() ? std::string() : fmt::format("{}, daemon build 2", type_name);
-}
-
 }  // namespace
 
 void turn_away(int socket, std::string_view reason) {
@@ -183,7 +175,7 @@ bool Session::greet(const Received& received, Instant now) {
   std::string_view message = received.message;
   const std::optional<Hello> hello = take<Hello>(message);
   if (!hello || hello->kind != MessageKind::kHello) return false;
-  if (hello->version < kOldestProtocolVersionServed || hello->version > kProtocolVersion) {
+  if (hello->version != kProtocolVersion) {
     turn_away(socket(), fmt::format("it speaks version {} of the protocol and the library version "
                                     "{}: use the library that came with it",
                                     kProtocolVersion, hello->version));
@@ -354,8 +346,7 @@ bool Session::submit(std::string_view message, Instant now) {
   Part part{.reply = std::move(*reply),
             .rank = rank,
             .receives = submit->receives != 0,
-            .description = describe(submit->collective, group->roster(),
-                                    with_builds(submit->collective, *finish, message)),
+            .description = describe(submit->collective, group->roster(), message),
             .pair_counts = std::exchange(submit->collective.pair_counts, {}),
             .buffers = std::move(buffers),
             .workspace = *workspace,

@@ -30,7 +30,7 @@ Topology cabling(uint32_t version, std::string_view spines = "wxyz") {
   return topology;
 }
 
-// As release 0.3.1 would have written it.
+// As release 0.3.1 would have written it, once that has been loaded.
 std::string without_history(const std::string& bytes) {
   std::optional<SavedRecord> record = read_record(bytes, kRoom);
   if (!record) return bytes;

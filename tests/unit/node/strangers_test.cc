@@ -21,11 +21,8 @@ class StrangersTest : public testing::Test {
     network_.run_for(3s);
   }
 
-  // A daemon of release 0.4.0 names its fabric only in its reports, and checks nobody's.
-  void start_nameless(const std::string& fabric) {
-    pb::Telemetry::Setting& setting = *network_.nodes[kStranger].telemetry.add_settings();
-    setting.set_name(kFabricIdSetting);
-    setting.set_value(fabric);
+  // As a daemon of release 0.4.0 or earlier, which may be of any fabric.
+  void start_nameless() {
     network_.cut_off = {kStranger};
     network_.tap = [this](const ControlMessage& message) {
       if (message.from != kStranger && message.to != kStranger) return;
@@ -52,16 +49,11 @@ class StrangersTest : public testing::Test {
   ManagementNetwork network_{kShape};
 };
 
-TEST_F(StrangersTest, ANamelessDaemonOfThisFabricIsAdmitted) {
-  start_nameless("000000000000000a");
-  EXPECT_TRUE(network_.controller().state().is_up(3));
-}
-
-TEST_F(StrangersTest, ANamelessDaemonOfAnotherGetsNoPathsAndIsNamed) {
-  start_nameless("000000000000000b");
+TEST_F(StrangersTest, ANamelessDaemonGetsNoPathsAndIsNamed) {
+  start_nameless();
   EXPECT_FALSE(network_.paths(2));
   EXPECT_FALSE(network_.term().config().has_member(2));
-  EXPECT_EQ(describe_mismatch(network_.term(), kStranger, network_.now), kOfOtherFabric);
+  EXPECT_EQ(describe_mismatch(network_.term(), kStranger, network_.now), kNamesNoFabric);
 }
 
 TEST_F(StrangersTest, AHostThatNoDrainWaitsForTakesNoPathsFromAPeer) {
