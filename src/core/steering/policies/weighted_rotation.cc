@@ -6,6 +6,10 @@
 // the excess, which finds the right split for a slow link; alone it would oscillate, since a queue
 // integrates too, and the present delay damps it.
 //
+// A host with many peers comes round to each path only once in many round trips, and acts on each
+// sample for that long. So its gains count in such laps, or they would make the queues that they
+// are meant to level.
+//
 // A shallow buffer overflows at a delay that is too short to move the weights in time, above all
 // those of many slow senders. So a path that drops more than the others also gets a cap on its
 // share, which falls with each drop and rises only with packets that arrive without a long wait.
@@ -27,6 +31,9 @@ constexpr float kLeastWeight = -3.5F;  // Any lower, and it takes too long to cl
 constexpr float kLeastShare = -5.0F;
 constexpr float kMostWeight = 2.0F;
 constexpr float kReturningWeight = -1.0F;  // The foot of the ramp for a path that was out of use.
+
+// A sample is acted on for a whole lap, and so is this many laps old on average.
+constexpr double kMeanAgeInLaps = 0.5;
 
 constexpr float kBackOff = 1.0F;
 constexpr float kLongestDelay = 4.0F;  // In round trips. A longer one says nothing more.
@@ -79,6 +86,9 @@ class Uplinks {
   }
   UplinkGauge& operator[](uint32_t index) { return gauges_[index]; }
   void prefetch() const { fetch_ahead(gauges_); }
+
+  int64_t packets = 0;  // That have left by any of them,
+  int64_t leaves = 0;   // for so many leaves.
 
  private:
   using Index = std::pair<Link, uint32_t>;
@@ -161,6 +171,7 @@ class WeightedRotation final : public PathChooser {
 
   PathId choose(HostId, Instant) override {
     ++packets_since_scout_;
+    ++all_uplinks_.packets;
     while (true) {
       if (next_ == turns_.size()) start_lap();
       Turn& turn = turns_[next_++];
@@ -176,7 +187,7 @@ class WeightedRotation final : public PathChooser {
     // One sample cannot say which link it waited at. But what is laid to the uplink adds up over
     // destinations if it belongs there, and cancels if it does not.
     Gauges& gauges = gauges_[sample.path];
-    loop_ = std::max(timing_.steering_loop, sample.age);
+    loop_ = std::max({timing_.steering_loop, sample.age, scaled(lap_, kMeanAgeInLaps)});
     const auto excess = static_cast<float>(ratio(sample.excess, loop_));
     const float surprise =
         std::clamp(excess, -kLongestDelay, kLongestDelay) - delay_at(sample.path);
@@ -297,8 +308,20 @@ class WeightedRotation final : public PathChooser {
     }
   }
 
+  // By the host's packets and not by the clock, and by the shorter of two laps. A stall, or a spell
+  // of sending to other leaves alone, says nothing of how long the next lap will be. Nor does a
+  // leaf that gets only a trickle count for more than if the host sent to all alike.
+  void measure_lap() {
+    if (!std::exchange(has_lapped_, true)) ++all_uplinks_.leaves;
+    const int64_t packets = all_uplinks_.packets - std::exchange(lap_began_, all_uplinks_.packets);
+    const int64_t if_all_alike = all_uplinks_.leaves * std::ssize(turns_);
+    lap_ = std::min({packets, std::exchange(packets_in_last_lap_, packets), if_all_alike}) *
+           timing_.packet;
+  }
+
   void start_lap() {
     next_ = 0;
+    measure_lap();
     if (samples_ == 0) return;
     // Gains count in round trips' worth of samples, so a slow sender, who matters less, moves less.
     const auto round_trips = static_cast<float>(
@@ -403,6 +426,10 @@ class WeightedRotation final : public PathChooser {
   Duration
       loop_{};  // The unit of delays and of time, so that later feedback is acted on more gently.
   int samples_ = 0;  // Since the lap began.
+  bool has_lapped_ = false;
+  Duration lap_{};
+  int64_t lap_began_ = all_uplinks_.packets;
+  int64_t packets_in_last_lap_ = 0;
 
   std::vector<PathId> spares_;
   int64_t packets_since_scout_ = 0;  // Without spares it grows for as long as the daemon runs.
