@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -140,7 +141,7 @@ def test_a_sum_outlives_any_node(run, fault):
 
 
 @pytest.mark.parametrize("nodes", ["1,2", "rack1,controller"])
-def test_a_sum_outlives_starvation(run, nodes, pytestconfig):
+def test_a_sum_outlives_starvation(run: Callable[..., dict], nodes: str, pytestconfig: pytest.Config) -> None:
     if pytestconfig.getoption("--dpdk") and "rack" in nodes:
         pytest.skip("switches in memory are no processes")
     fault = {"kind": "starve", "nodes": nodes, "share": 0.01, "freeze": "500ms", "until": "2s"}

@@ -143,7 +143,7 @@ def test_faults_are_injected_listed_and_healed(running):
     all_reduce()
 
 
-def test_a_rack_is_starved_on_every_machine_until_it_is_healed(planned):
+def test_a_rack_is_starved_on_every_machine_until_it_is_healed(planned: Fabric) -> None:
     placed = ["leaf0 host0 host1 host2", "leaf1 spine0 spine1", "host3 controller"]
     machines = tomllib.loads((planned.directory / "cluster.toml").read_text())["machine"]
     place_nodes(planned.directory, zip((machine["address"] for machine in machines), placed))
