@@ -43,3 +43,24 @@ At first 15 of 450 seeds failed. Both causes were in the lab, which had relied o
 
 - A daemon died after it had logged a success, and before the lanes had let go. The real daemon looks such a call up when it is submitted again; the simulator's applications did not.
 - The checker of patience took the first host to report a timeout for the one that had given up. With a lag it now goes by the host that the error names.
+
+After that, 4,220 seeds of eight modes passed. With a lag of 30 round trips, 13 of 400 seeds reported a hang. A timeout waits for the lanes twice, for their reports and for the release,
+and the checker allows ten round trips. All 400 passed in a trial that allowed three lags more, so none was a real hang. The checker stays as it is, and the option ends at four.
+
+ThreadSanitizer found what the soak cannot. A lane now makes its slice while the others run, and it read the saved offsets of their streams, only to ignore them. It no longer does.
+
+## What it cost and gained
+
+Two hosts on kernel switches shared three cores of a busy machine, with `weft bench allreduce`. These are the median and range of nine runs, old and new in turn, in ms:
+
+| tensor | lanes | with locks | with commands |
+|---|---|---|---|
+| 1 MiB | 1 | 2.21 (1.89 to 2.41) | 2.28 (1.95 to 2.47) |
+| | 2 | 2.81 (2.23 to 3.09) | 2.77 (2.42 to 2.97) |
+| 64 MiB | 1 | 74 (70 to 82) | 80 (65 to 86) |
+| | 2 | 62 (56 to 67) | 61 (52 to 68) |
+
+No difference stands out from the noise. Five earlier runs, under three times the load, had two lanes 5 to 11% slower with commands, and one lane between 5% faster and 12% slower.
+Each outcome now waits for two wake-ups, one of a lane and one of the first. The gain should show with many busy lanes, which was not measured.
+
+The simulator takes 1.40 s of processor time where it took 1.39, for the first 700 us of `sim-tail`. An edit to `sender.h` rebuilds five batches. With the transport's unit tests that takes 21 s on three cores, or 57 core-seconds.

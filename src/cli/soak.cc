@@ -237,10 +237,11 @@ Action declare(CLI::App& command) {
   command.add_option("--lanes", options->lanes, "How many lanes each host has")
       ->check(CLI::Range(1, kMostLanes))
       ->capture_default_str();
+  // A timeout waits for the lanes twice, and more than ten round trips late it counts as a hang.
   command
       .add_option("--lane-lag", options->lane_lag,
                   "Let side lanes obey their commands up to so many round trips late")
-      ->check(CLI::Range(0.0, 1000.0));
+      ->check(CLI::Range(0.0, 4.0));
   refuse_mixed_modes(command);
   CLI::Option* one =
       command.add_option("--replay", options->replay, "Run one seed and print its events");
