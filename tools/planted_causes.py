@@ -44,7 +44,7 @@ class World:
         self.fabric = {"leaves": self.leaves, "spines": self.spines, "hosts_per_leaf": self.rack,
                        "planes": self.planes, "lanes": draw.choice([1, 1, 2, 3]),
                        "link_rate": f"{gigabits}Gbps"}
-        moved = PACKETS_IN_A_STEP * 4096 * draw.uniform(0.7, 1.5) / self.hosts * self.planes
+        self.moved = moved = PACKETS_IN_A_STEP * 4096 * draw.uniform(0.7, 1.5) / self.hosts * self.planes
         algorithm = draw.choice(["auto", "auto", "ring", "halving-doubling", None])
         if algorithm == "halving-doubling" and self.hosts & (self.hosts - 1):
             algorithm = "auto"
@@ -92,6 +92,13 @@ def ways_to_name(ends: tuple[str, str]) -> list[str]:
 
 
 def healthy(world: World) -> Planted:
+    # In these some hosts hear from few others, so their clocks are hard to compare.
+    kind = world.draw.choice([None, None, "incast", "permutation"])
+    if kind:
+        moved = world.moved / (world.hosts - 1) if kind == "incast" else world.moved
+        world.job |= {"kind": kind, "size": f"{int(moved)}B"}
+        for key in "algorithm", "ranks_per_host":
+            world.job.pop(key, None)
     world.job["skew"] = time(world.step * world.draw.choice([0, 0.03]))
     return Planted(None)
 

@@ -1,9 +1,11 @@
 #include "daemon/processor_meter.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <utility>
 
@@ -14,79 +16,97 @@ namespace weft {
 namespace {
 
 constexpr Duration kThreadPeriod = 20ms;
-constexpr Duration kLeastThreadPeriod = 2ms;  // For a reading at the end of a call.
 constexpr Duration kMachinePeriod = 250ms;
+
+// A call that is shorter is not worth a reading at its end, nor waking the worker.
+constexpr Duration kLeastThreadPeriod = 2ms;
 
 // The run queue knows nothing of a stopped process or a stolen core, but a timer that fires this
 // late shows both.
 constexpr Duration kLateTimer = 4ms;
 
-std::array<Duration, 2> read_machine() {
-  const MachineTimes times = read_machine_times();
-  static const int64_t cores = std::max(sysconf(_SC_NPROCESSORS_ONLN), 1L);
-  return {from_seconds(times.stolen_seconds / cores), from_seconds(times.disk_seconds / cores)};
-}
-
 }  // namespace
 
-ProcessorMeter::Totals::Pair ProcessorMeter::Totals::at(Instant now) const {
-  if (span_ <= 0s) return totals_;
-  const double part = std::min(ratio(now - read_at_, span_), 1.0);
-  return {totals_[0] + scaled(increase_[0], part), totals_[1] + scaled(increase_[1], part)};
+Duration ProcessorMeter::Total::at(Instant now) const {
+  if (span_ <= 0s) return total_;
+  return total_ + scaled(increase_, std::clamp(ratio(now - read_at_, span_), 0.0, 1.0));
 }
 
-ProcessorMeter::Totals::Pair ProcessorMeter::Totals::increase_to(const Pair& reading) const {
-  return {reading[0] - reading_[0], reading[1] - reading_[1]};
-}
-
-void ProcessorMeter::Totals::restart(const Pair& reading, Instant now) {
+Duration ProcessorMeter::Total::advance(Duration reading, Instant now, Instant since) {
+  // A process that is out of descriptors reads zeros.
+  const bool counts = read_at_ >= since && reading_ > 0s && reading >= reading_;
+  increase_ = counts ? reading - reading_ : Duration();
+  span_ = counts ? now - read_at_ : Duration();
+  total_ += increase_;
   reading_ = reading;
   read_at_ = now;
-  span_ = 0s;
+  return increase_;
 }
 
-void ProcessorMeter::Totals::advance(const Pair& reading, Instant now) {
-  increase_ = increase_to(reading);
-  totals_ = {totals_[0] + increase_[0], totals_[1] + increase_[1]};
-  reading_ = reading;
-  span_ = now - std::exchange(read_at_, now);
-}
+ProcessorMeter::ProcessorMeter()
+    : schedule_statistics_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
 
-ProcessorMeter::Totals::Pair ProcessorMeter::read_thread() {
-  if (!schedule_statistics_.is_open()) {
-    schedule_statistics_ = Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
-  }
+void ProcessorMeter::read_files(bool of_machine) {
+  // It would bear the name of its lane.
+  thread_local const bool is_named = pthread_setname_np(pthread_self(), "weft-meter") == 0;
+  static_cast<void>(is_named);
+
   // Nanoseconds on a core as of the last tick, and then those on the run queue.
   std::array<char, 80> text{};
   char* second = text.data();
+  const Instant now = clock_now();
   if (pread(schedule_statistics_.get(), text.data(), text.size() - 1, 0) > 0) {
     std::strtoll(text.data(), &second, 10);
   }
-  return {thread_time(), std::strtoll(second, nullptr, 10) * 1ns};
+  reading_ = {now, std::strtoll(second, nullptr, 10) * 1ns, of_machine};
+  if (of_machine) {
+    const MachineTimes times = read_machine_times();
+    const auto cores = static_cast<double>(std::max(sysconf(_SC_NPROCESSORS_ONLN), 1L));
+    reading_.stolen = from_seconds(times.stolen_seconds / cores);
+    reading_.on_disk = from_seconds(times.disk_seconds / cores);
+  }
+  errand_.store(Errand::kDone, std::memory_order_release);
+}
+
+void ProcessorMeter::take_reading() {
+  errand_.store(Errand::kNone, std::memory_order_relaxed);
+  const Duration queued = queued_.advance(reading_.queued, reading_.at, busy_since_);
+  const Duration explained = std::min(unsettled_, queued);
+  paused_ -= explained;
+  unsettled_ = reading_.at >= late_at_ ? Duration() : unsettled_ - explained;
+  if (!reading_.has_machine) return;
+  stolen_.advance(reading_.stolen, reading_.at, busy_since_ - kMachinePeriod);
+  on_disk_.advance(reading_.on_disk, reading_.at, busy_since_ - kMachinePeriod);
 }
 
 void ProcessorMeter::measure(LaneMeter& lane, Instant now, Duration overdue) {
   const bool begins = !std::exchange(was_busy_, lane.operations > 0);
-  const Duration age = now - thread_.read_at();
-  const bool was_late = overdue > kLateTimer && !begins;
-  if (begins && age > kThreadPeriod) {
-    thread_.restart(read_thread(), now);
-  } else if (was_late || age > (was_busy_ ? kThreadPeriod : kLeastThreadPeriod)) {
-    const Totals::Pair reading = read_thread();
-    const auto [computing, queued] = thread_.increase_to(reading);
-    if (was_late) paused_ += std::max(overdue - computing - queued, Duration());
-    thread_.advance(reading, now);
+  if (begins && now - kThreadPeriod > idle_since_) busy_since_ = now;
+  if (!was_busy_) idle_since_ = now;
 
-    const Duration machine_age = now - machine_.read_at();
-    if (machine_age > 2 * kMachinePeriod + age) {
-      machine_.restart(read_machine(), now);
-    } else if (machine_age > kMachinePeriod) {
-      machine_.advance(read_machine(), now);
+  const bool was_late = overdue > kLateTimer && !begins;
+  const Duration period = was_busy_ ? kThreadPeriod : kLeastThreadPeriod;
+  if (was_late || computing_.read_at() < std::max(busy_since_, now - period)) {
+    const Duration computing = computing_.advance(thread_time(), now, busy_since_);
+    if (was_late && overdue > computing) {
+      paused_ += overdue - computing;
+      unsettled_ += overdue - computing;
+      late_at_ = now;
     }
   }
-  const auto [computing, without_core] = thread_.at(now);
-  const auto [stolen, on_disk] = machine_.at(now);
-  lane.processor = {computing, without_core, paused_, stolen, on_disk};
+
+  if (errand_.load(std::memory_order_acquire) == Errand::kDone) take_reading();
+  const bool is_due = queued_.read_at() < std::max(busy_since_, now - kThreadPeriod);
+  if (is_due && was_busy_ && now > busy_since_ + kLeastThreadPeriod &&
+      errand_.load(std::memory_order_relaxed) == Errand::kNone) {
+    errand_.store(Errand::kAway, std::memory_order_relaxed);
+    worker_.run_once(
+        [this, of_machine = stolen_.read_at() < now - kMachinePeriod] { read_files(of_machine); });
+  }
+
+  // A wait that is counted as a pause for now must not be guessed at as well.
+  lane.processor = {computing_.at(now), queued_.at(unsettled_ > 0s ? queued_.read_at() : now),
+                    paused_, stolen_.at(now), on_disk_.at(now)};
 }
 
 }  // namespace weft

@@ -36,7 +36,8 @@ std::string in_words(Duration time) {
 Duration time_lost_beyond(const CallTable& table, Duration limit, double slowdown,
                           int round_trips) {
   const Duration overlap = scaled(table.took, table.shares[Activity::kOtherCalls]);
-  return table.took - scaled(limit + overlap, slowdown) - round_trips * table.round_trip;
+  return std::min(table.took, table.longest_stay) - scaled(limit + overlap, slowdown) -
+         round_trips * table.round_trip;
 }
 
 class Inquiry {
@@ -166,19 +167,23 @@ void Inquiry::look_for_late_rank() {
   const Duration lateness = table_.starts[*last];
 
   // A clock that is ahead looks the same, but nobody's own clock then shows a wait.
-  const auto saw_it = [&](const CallAccount& other) {
-    return other.gathering + other.took > late.took + lateness / 2 ||
+  const Duration half = lateness / 2;
+  const auto waited_for_it = [&](const CallAccount& other) {
+    const bool was_ended_by_it =
+        !other.phases.empty() && other.phases.back().last_peer == late.host;
+    return (was_ended_by_it && other.took > late.took + half) ||
            std::ranges::any_of(other.waits, [&](const CallAccount::Wait& wait) {
-             return wait.peer == late.host && wait.activity == Activity::kPeer &&
-                    wait.time > lateness / 2;
+             return wait.peer == late.host && wait.activity == Activity::kPeer && wait.time > half;
            });
   };
-  if (std::ranges::none_of(accounts_, saw_it)) return;
+  const bool is_shown = late.gathering > half ||
+                        quantile_of(accounts_, 50, &CallAccount::took) > late.took + half ||
+                        std::ranges::any_of(accounts_, waited_for_it);
+  if (!is_shown || table_.longest_stay < scaled(full_rate_limit_, kSoundSlowdown) + half) return;
 
   const std::string host = host_name(late.host);
   const auto others =
-      std::ranges::count_if(table_.starts, [&](Duration start) { return start > lateness / 2; }) -
-      1;
+      std::ranges::count_if(table_.starts, [&](Duration start) { return start > half; }) - 1;
   add(lateness, Cause::Kind::kLateRank, host,
       fmt::format(
           "{} entered the call {} late{}",
@@ -386,6 +391,9 @@ void Inquiry::look_for_slow_receiver() {
   const auto [peer, time] =
       *std::ranges::max_element(by_peer, {}, &std::pair<const HostId, Duration>::second);
   if (senders[peer].size() < 2 || time < all * 2 / 3 || !is_notable(time)) return;
+  // Senders also wait for a host whose ports are full.
+  const auto own = std::ranges::find(accounts_, peer, &CallAccount::host);
+  if (own == accounts_.end() || scaled(own->limit, kPromisedSlowdown) > own->took) return;
   add(lost_, Cause::Kind::kSlowCable, host_name(peer),
       fmt::format("data reached {} slowly: {} hosts waited for their windows to it, which is "
                   "{:.0f}% of all such waits",

@@ -141,6 +141,7 @@ CallTable join(std::span<const CallAccount> accounts, const Shape& shape) {
   for (const CallAccount& account : accounts) {
     if (table.job.empty()) table.job = account.job;
     if (table.error.empty()) table.error = account.error;
+    table.longest_stay = std::max(table.longest_stay, account.gathering + account.took);
     table.is_running |= account.is_running;
     table.plans = std::max(table.plans, account.plans);
     table.sent += account.sent;

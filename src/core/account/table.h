@@ -52,6 +52,7 @@ struct CallTable {
 
   Date origin;
   Duration took{};
+  Duration longest_stay{};  // Of any host in the call, which no error of a clock can lengthen.
   Duration limit{};
   std::string limit_basis;  // How that was counted.
   Duration round_trip{};
