@@ -51,8 +51,9 @@ Workload::Workload(const Scenario& scenario, int job_index)
 }
 
 Duration Workload::lateness(int step, int rank) const {
-  if (!job_.late.empty())
+  if (!job_.late.empty()) {
     return std::ranges::count(job_.late, ranks_[rank]) > 0 ? job_.skew : Duration();
+  }
   return scaled(job_.skew, Random(mix(seed_for(seed_, kLateness, step), rank)).unit());
 }
 
