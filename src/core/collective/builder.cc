@@ -1,6 +1,7 @@
 #include "core/collective/builder.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "core/base/invalid.h"
@@ -13,9 +14,28 @@ Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin, Terms terms
   if (range.length == 0) return {};
   const uint64_t start =
       append(schedule_.incoming, incoming_index_, origins_.incoming, inlet, range, origin);
+  if (is_extending_) changed_.incoming.push_back(inlet.index);
   if (!terms.empty()) schedule_.incoming[inlet.index].terms.push_back(std::move(terms));
   return Gate{
       .offset = start, .widening = range.widening, .stream = static_cast<uint64_t>(inlet.index)};
+}
+
+Outlet Builder::growing_outlet_to(HostId peer) {
+  Outlet outlet = outlet_to(peer);
+  enter(schedule_.outgoing, outgoing_index_, outlet);
+  schedule_.outgoing[outlet.index].grows = true;
+  return outlet;
+}
+
+Inlet Builder::growing_inlet_from(HostId peer, const char* phase) {
+  Inlet inlet = inlet_from(peer, phase);
+  let_grow(inlet);
+  return inlet;
+}
+
+void Builder::let_grow(Inlet& inlet) {
+  enter(schedule_.incoming, incoming_index_, inlet);
+  schedule_.incoming[inlet.index].grows = true;
 }
 
 std::vector<Gate> Builder::first_bytes_from_peers() const {
@@ -40,7 +60,49 @@ void Builder::allocate_guard_bytes(uint64_t elements) {
   has_guard_bits_ = true;
 }
 
+Place Builder::allocate_records(uint64_t bytes) {
+  WEFT_CHECK(schedule_.scratch_bytes == schedule_.record_bytes);
+  const Place place = allocate_scratch(bytes);
+  schedule_.record_bytes = schedule_.scratch_bytes;
+  return place;
+}
+
 Result<Schedule> Builder::finish() && {
+  return take_schedule();
+}
+
+Result<Schedule> Builder::finish_for_now() {
+  WEFT_CHECK(lanes() == 1);
+  schedule_.is_growing = true;
+  outgoing_index_.clear();
+  incoming_index_.clear();
+  return take_schedule();
+}
+
+// The streams themselves stay where they are, so a running operation's references to them hold.
+ChangedStreams Builder::extend(Schedule& schedule, const std::function<void()>& plan) {
+  const auto size_of = [](const Schedule& each) {
+    return std::tuple(each.scratch_bytes, each.incoming.size(), each.outgoing.size());
+  };
+  const auto before = size_of(schedule);
+  std::swap(schedule_, schedule);
+  is_extending_ = true;
+  plan();
+  std::swap(schedule_, schedule);
+  WEFT_CHECK(size_of(schedule) == before);
+  for (std::vector<int>* streams : {&changed_.incoming, &changed_.outgoing}) {
+    std::ranges::sort(*streams);
+    streams->erase(std::ranges::unique(*streams).begin(), streams->end());
+  }
+  return std::exchange(changed_, {});
+}
+
+void Builder::cut_short(const Inlet& inlet, size_t ranges) {
+  schedule_.incoming[inlet.index].ranges.resize(ranges);
+  changed_.incoming.push_back(inlet.index);
+}
+
+Result<Schedule> Builder::take_schedule() {
   if (stripes_.lanes > 1) {
     const Status sliced = slice_among_lanes(schedule_, origins_, stripes_, self_, slot_bytes_);
     if (!sliced) return sliced.error();
@@ -68,22 +130,23 @@ Result<Schedule> Builder::finish() && {
   return std::move(schedule_);
 }
 
+void Builder::enter(std::vector<Stream>& streams, StreamIndex& index, Channel& channel) const {
+  const auto [entry, is_new] = index.try_emplace({channel.peer, channel.ordinal}, streams.size());
+  channel.index = entry->second;
+  if (!is_new) return;
+  streams.push_back({.peer = channel.peer,
+                     .ordinal = channel.ordinal,
+                     .lane = channel.lane,
+                     .epoch = epoch_,
+                     .layout = channel.digest,
+                     .phase = channel.phase});
+}
+
 uint64_t Builder::append(std::vector<Stream>& streams, StreamIndex& index,
                          Origins::OfStreams& origins, Channel& channel, const Range& range,
                          uint64_t origin) const {
   if (range.length == 0) return 0;
-  if (channel.index < 0) {
-    const auto [entry, is_new] = index.try_emplace({channel.peer, channel.ordinal}, streams.size());
-    channel.index = entry->second;
-    if (is_new) {
-      streams.push_back({.peer = channel.peer,
-                         .ordinal = channel.ordinal,
-                         .lane = channel.lane,
-                         .epoch = epoch_,
-                         .layout = channel.digest,
-                         .phase = channel.phase});
-    }
-  }
+  if (channel.index < 0) enter(streams, index, channel);
   if (stripes_.lanes > 1) {
     origins.resize(streams.size());
     origins[channel.index].push_back(origin);

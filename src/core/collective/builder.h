@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <utility>
 
 #include "core/collective/slicing.h"
+#include "core/transport/growth.h"
 
 namespace weft {
 
@@ -55,6 +57,11 @@ class Builder {
   }
   Inlet local_work() { return inlet_from(self_); }
 
+  // These enter the schedule at once, with Stream::grows, and so have one index in every run.
+  Outlet growing_outlet_to(HostId peer);
+  Inlet growing_inlet_from(HostId peer, const char* phase = nullptr);
+  void let_grow(Inlet& inlet);
+
   int lanes() const { return stripes_.lanes; }
   const Stripes& stripes() const { return stripes_; }
 
@@ -97,6 +104,7 @@ class Builder {
   void add(Outlet& outlet, Range range, uint64_t origin) {
     range.turn = turn_;
     append(schedule_.outgoing, outgoing_index_, origins_.outgoing, outlet, range, origin);
+    if (is_extending_ && range.length > 0) changed_.outgoing.push_back(outlet.index);
   }
 
   // Returns the gate that opens as the range is written.
@@ -108,7 +116,18 @@ class Builder {
   // Where MemoryStorage expects them, and so before any other scratch.
   void allocate_guard_bytes(uint64_t elements);
 
+  // For Storage::records(), and so before any other scratch.
+  Place allocate_records(uint64_t bytes);
+
   Result<Schedule> finish() &&;
+
+  // For a schedule of one lane that is to grow. The builder is then good only for extend(), in
+  // which `plan` may add ranges to streams that grow, or cut one short, but must allocate nothing.
+  Result<Schedule> finish_for_now();
+  ChangedStreams extend(Schedule& schedule, const std::function<void()>& plan);
+  void cut_short(const Inlet& inlet, size_t ranges);
+  const Schedule& schedule() const { return schedule_; }
+  const ChangedStreams& changed() const { return changed_; }  // So far, and with repeats.
 
  private:
   using StreamIndex = std::map<std::pair<HostId, uint16_t>, int>;
@@ -120,6 +139,8 @@ class Builder {
     const auto first = index.lower_bound({peer, 0});
     return first != index.end() && first->first.first == peer;
   }
+  Result<Schedule> take_schedule();
+  void enter(std::vector<Stream>& streams, StreamIndex& index, Channel& channel) const;
   uint64_t append(std::vector<Stream>& streams, StreamIndex& index, Origins::OfStreams& origins,
                   Channel& channel, const Range& range, uint64_t origin) const;
 
@@ -132,6 +153,8 @@ class Builder {
   std::map<HostId, uint16_t> inlets_from_;
   StreamIndex outgoing_index_;
   StreamIndex incoming_index_;
+  ChangedStreams changed_;  // In extend().
+  bool is_extending_ = false;
   uint16_t turn_ = 0;
   uint8_t epoch_ = 0;
   bool has_guard_bits_ = false;

@@ -15,6 +15,13 @@ Collector::Collector(Builder& builder, uint64_t bytes, uint64_t ring_bytes, unsi
       alignment_(ring_bytes_ < bytes ? builder.slot_bytes() : 1),
       widening_(widening) {}
 
+void Collector::prepare_to_grow(int rings) {
+  builder_.let_grow(work_);
+  while (std::ssize(rings_) < rings) {
+    rings_.push_back(builder_.allocate_scratch(ring_bytes_, widening_));
+  }
+}
+
 Gate Collector::reduce(Extent extent, std::span<const Operand> operands, Place to) {
   Gate first;
   for (uint64_t done = 0; done < extent.length;) {

@@ -35,6 +35,9 @@ class Collector {
   // them. `widening` is that of what lands.
   Collector(Builder& builder, uint64_t bytes, uint64_t ring_bytes, unsigned widening);
 
+  // For use in Builder::extend(), with so many operands that land.
+  void prepare_to_grow(int rings);
+
   // `extent` is in the terms of Stream::append's `origin`. Returns the gate that opens as `to` is
   // written.
   Gate reduce(Extent extent, std::span<const Operand> operands, Place to);

@@ -60,6 +60,7 @@ Status check_sizes(const Collective& collective, const Roster& roster, HostId se
 void carry_over_progress(const Schedule& schedule, size_t shared_epochs, int slot_bytes,
                          std::span<uint64_t> progress) {
   for (size_t index = 0; index < schedule.incoming.size(); ++index) {
+    if (schedule.incoming[index].grows) continue;  // Its plan is never changed.
     const uint64_t most = schedule.incoming[index].most_kept(shared_epochs, slot_bytes);
     progress[index] = std::min(progress[index], most);
   }
@@ -70,6 +71,7 @@ void carry_over_deliveries(const Schedule& schedule, size_t shared_epochs,
                            std::span<uint64_t> deliveries) {
   for (size_t index = 0; index < schedule.outgoing.size(); ++index) {
     const Stream& stream = schedule.outgoing[index];
+    if (stream.grows) continue;
     if (stream.epoch >= shared_epochs || stream.ranges.empty()) deliveries[index] = 0;
   }
 }
@@ -86,7 +88,7 @@ Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& col
   for (const Stream& stream : schedule.incoming) {
     const uint64_t offset =
         std::atomic_ref(memory.progress[saved.size()]).load(std::memory_order_acquire);
-    if (offset % slot_bytes != 0 || offset > stream.length(slot_bytes)) {
+    if (offset % slot_bytes != 0 || (offset > stream.length(slot_bytes) && !stream.grows)) {
       return Error{ErrorCode::kInvalid,
                    fmt::format("the record of progress on {} has been overwritten; look for a "
                                "stray write in the application",
@@ -96,6 +98,7 @@ Result<std::unique_ptr<MemoryStorage>> MemoryStorage::make(const Collective& col
   }
   std::unique_ptr<MemoryStorage> made(
       new MemoryStorage(collective, roster, self, slot_bytes, std::move(memory), std::move(saved)));
+  made->records_ = made->memory_.scratch.first(schedule.record_bytes);
   const auto stages = [](const RankMemory& rank) { return !rank.staging.empty(); };
   if (std::ranges::any_of(made->memory_.ranks, stages)) {
     made->staging_.emplace(schedule, slot_bytes, made->memory_.ranks);

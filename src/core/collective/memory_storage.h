@@ -56,6 +56,7 @@ class MemoryStorage final : public Storage {
   void save(int stream, uint64_t offset) override;
   uint64_t saved(int stream) const override { return saved_[stream]; }
   void saved_by_receiver(int stream, uint64_t offset) override;
+  std::span<std::byte> records() override { return records_; }
   bool awaits_input() const override { return staging_ && staging_->awaits_input(); }
   uint64_t input_present(Place place, uint64_t bytes) const override;
 
@@ -89,6 +90,7 @@ class MemoryStorage final : public Storage {
   bool is_input_partial_;  // Whether the reduction of this host's ranks needs the headroom.
   Stores output_stores_;
   OperationMemory memory_;
+  std::span<std::byte> records_;
   std::optional<StagingTracker> staging_;
   std::vector<uint64_t> saved_;  // The shared words are read only once, since they are untrusted.
 };

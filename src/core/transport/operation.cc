@@ -42,6 +42,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
   ++context.meter.operations;
   // Before any stream looks, so that none can wait unpolled.
   awaits_input_ = request_.storage->awaits_input();
+  if (request_.growth != nullptr) catch_up_with_growth();
   for (const auto* each_way : {&request_.schedule.outgoing, &request_.schedule.incoming}) {
     for (const Stream& stream : *each_way) {
       bytes_in_all_ += stream.length(context.settings.slot_bytes());
@@ -83,21 +84,17 @@ void Operation::start(Instant now) {
   started_at_ = now;
   const Schedule& schedule = request_.schedule;
   for (Receiver& receiver : receivers_) {
-    if (receiver.slots() > 0 && receiver.peer() != context_.self) {
+    if ((receiver.slots() > 0 || !receiver.is_finished()) && receiver.peer() != context_.self) {
       by_origin_.push_back(receiver.index());
     }
     if (receiver.is_finished()) continue;
     ++receivers_left_;
+    if (receiver.has_all_so_far()) continue;
     if (schedule.is_incast) receiver.expect_data();
     if (receiver.peer() == context_.self) {
       local_.push_back({&receiver});
-    } else if (has_gates(schedule.incoming[receiver.index()])) {
-      gated_.push_back(&receiver);
-      for (const Range& range : schedule.incoming[receiver.index()].ranges) {
-        for (const Gate gate : range.gates) {
-          if (!gate.is_open()) receivers_[gate.stream].holds_back_others = true;
-        }
-      }
+    } else {
+      watch_gates(receiver);
     }
   }
   std::ranges::sort(by_origin_, {}, [&](int index) {
@@ -129,6 +126,17 @@ void Operation::start(Instant now) {
   start_account(now);
   has_local_work_ = !local_.empty();
   deadline_ = now;
+}
+
+void Operation::watch_gates(Receiver& receiver) {
+  const Stream& stream = request_.schedule.incoming[receiver.index()];
+  if (!has_gates(stream)) return;
+  if (!stream.grows || std::ranges::count(gated_, &receiver) == 0) gated_.push_back(&receiver);
+  for (const Range& range : stream.ranges) {
+    for (const Gate gate : range.gates) {
+      if (!gate.is_open()) receivers_[gate.stream].holds_back_others = true;
+    }
+  }
 }
 
 Status Operation::claim_success_if_due() {
@@ -279,6 +287,9 @@ void Operation::poll_input(Instant now) {
 
 void Operation::incoming_advanced(Receiver& receiver, Instant now) {
   progress_.advance(now);
+  if (request_.schedule.is_growing) {
+    request_.growth->note_saved(receiver.index(), saved_[receiver.index()]);
+  }
   if (receiver.is_finished()) {
     account_for_stream_end(receiver, now);
     --receivers_left_;
@@ -305,7 +316,7 @@ void Operation::do_local_work(Instant now) {
       const int done = receiver->work(budget);
       budget -= done;
       if (done > 0) incoming_advanced(*receiver, now);
-      if (receiver->is_finished()) {
+      if (receiver->has_all_so_far()) {
         receiver = nullptr;
       } else if (const std::optional<int> stream = receiver->blocking_stream();
                  stream && budget > 0) {
@@ -330,6 +341,15 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
     if (is_news || !is_first_answer || sender.is_finished()) progress_.advance(now);
   }
   if (!strangers_.empty() && sender.was_accepted()) std::erase(strangers_, sender.peer());
+  if (*has_advanced && request_.schedule.is_growing) {
+    request_.growth->note_delivered(sender.index(), request_.schedule.outgoing[sender.index()],
+                                    sender.slots_acknowledged() * context_.slot_bytes);
+  }
+  review(sender, now);
+  return {};
+}
+
+void Operation::review(Sender& sender, Instant now) {
   if (sender.is_finished()) {
     slots_sent_ += sender.slots_received();
     streams_.revoke(sender.stream_id());
@@ -339,7 +359,6 @@ Status Operation::receive_ack(Sender& sender, const Ack& ack, Instant now) {
     deadline_ = std::min(deadline_, std::max(now, sender.open_due_at()));
     senders_.review(sender);
   }
-  return {};
 }
 
 bool Operation::transmit(Port port, Instant now, Burst& burst, Instant& paced_until) {
@@ -496,12 +515,13 @@ AwaitedPeers Operation::awaited_peers() const {
   AwaitedPeers peers;
   if (dissenter_) peers[*dissenter_].disagrees = true;
   for (const Receiver& receiver : receivers_) {
-    if (receiver.is_finished() || receiver.awaits_requesters()) continue;
+    if (receiver.has_all_so_far() || receiver.awaits_requesters()) continue;
     peers[receiver.peer()].owes_data = true;
     peers[receiver.peer()].disagrees |= receiver.gets_other_payload();
   }
   std::optional<Instant> echoed_at;
   for (const auto& sender : senders_) {
+    if (sender->has_delivered_all_so_far()) continue;
     AwaitedPeer& peer = peers[sender->peer()];
     peer.has_forgotten |= sender->is_forgotten_there() && !sender->is_unanswered();
     peer.ignores_opens |= sender->is_unanswered() || sender->is_unknown_there();

@@ -42,6 +42,9 @@ class Operation {
   void redeem(const Ticket& ticket);
   void storage_advanced(Instant now);
 
+  // Adds to a growing schedule whatever has become due. Must follow every event.
+  Status grow(Instant now);
+
   bool transmit(Port port, Instant now, Burst& burst, Instant& paced_until);
   Use why_it_declined(Instant now);
 
@@ -155,6 +158,14 @@ class Operation {
   void account_for_idle_port(Port port, bool is_paced, Instant now);
 
   bool take_burst(Port port, Instant now, Burst& burst, Instant& paced_until);
+
+  // In operation_growth.cc.
+  void catch_up_with_growth();
+  void follow_growth(Receiver& receiver, Instant now);
+  void follow_growth_of_sender(int index, Instant now);
+
+  void watch_gates(Receiver& receiver);
+  void review(Sender& sender, Instant now);
   void open_sender(int index, Instant now);
   std::optional<uint64_t> announced_id(Receiver& receiver, uint64_t sender_id);
   void open_more_senders(Instant now);

@@ -18,6 +18,7 @@ Receiver::Receiver(Context& context, const Request& request, int index, std::spa
       index_(index),
       saved_(saved),
       map_(request.schedule.incoming[index], context.slot_bytes, request.storage),
+      may_grow_(request.schedule.is_growing && request.schedule.incoming[index].grows),
       // A stream that is empty here may be another lane's, which is saving it at this moment.
       received_(map_.slots() == 0
                     ? 0
@@ -42,6 +43,15 @@ void Receiver::review_saved() {
     if (!requesters->may_finish_streams()) --stored;
   }
   saved_[index_] = stored * context_.slot_bytes;
+}
+
+void Receiver::follow_growth() {
+  const Stream& stream = request_.schedule.incoming[index_];
+  map_.follow_growth(stream);
+  request_.storage->follow_growth(index_, stream);
+  may_grow_ = request_.schedule.is_growing;
+  granted_ = std::min(granted_, slots());
+  if (received_ == slots()) set_contending(false);
 }
 
 void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
@@ -204,7 +214,7 @@ AckNeed Receiver::review_limit() {
   const uint64_t limit = this->limit();
   if (limit <= granted_) return AckNeed::kNone;
   const uint64_t headroom = granted_ - highest_;
-  if (limit == map_.slots() ||
+  if ((limit == map_.slots() && !may_grow_) ||
       limit - granted_ >= std::max<uint64_t>(context_.ack_every, headroom)) {
     return AckNeed::kNow;
   }

@@ -70,7 +70,11 @@ class Receiver {
   // Two payloads can cut a short stream into as many slots, and then the opens do not show it.
   bool gets_other_payload() const { return gets_other_payload_; }
 
-  bool is_finished() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
+  // After Growth::extend() has changed its stream, or has ended.
+  void follow_growth();
+
+  bool has_all_so_far() const { return saved_[index_] == map_.slots() * context_.slot_bytes; }
+  bool is_finished() const { return !may_grow_ && has_all_so_far(); }
   bool awaits_requesters() const { return is_stored_ && !is_finished(); }
   int index() const { return index_; }
   HostId peer() const { return request_.schedule.incoming[index_].peer; }
@@ -129,6 +133,7 @@ class Receiver {
   PathId ack_path_ = kNoPath;
   std::optional<Timestamp> echo_;
   Instant news_sent_at_;
+  bool may_grow_;
   bool has_news_ = false;
   bool contending_ = false;
   bool sender_knows_id_ = false;

@@ -15,6 +15,7 @@
 #include "core/base/sequence.h"
 #include "core/base/time.h"
 #include "core/base/users.h"
+#include "core/transport/growth.h"
 #include "core/transport/participants.h"
 #include "core/transport/schedule.h"
 #include "core/transport/storage.h"
@@ -139,6 +140,10 @@ struct Request {
   Weight weight = kDefaultWeight;
   UserId user = kOperator;  // Whose share of the link it uses: see Turns.
   uint64_t client = 0;      // Tells applications apart, so that none waits behind another's crowd.
+
+  // For a schedule that is growing. It must live as long as the storage. Such a request may have
+  // neither side lanes nor requesters so far.
+  Growth* growth = nullptr;
 
   // Which plan the schedule is a part of, for a call that has several.
   std::optional<Relief> relief;

@@ -145,7 +145,8 @@ struct Stream {
   HostId peer = 0;       // This host itself for local work, which is listed among the incoming.
   uint16_t ordinal = 0;  // Tells apart the streams of one operation from one host to another.
   uint8_t lane = 0;  // Which of the hosts' lanes carries it. Its gates are on streams of that lane.
-  uint8_t epoch = 0;  // Of the Relief.
+  uint8_t epoch = 0;   // Of the Relief.
+  bool grows = false;  // It is not complete, even if empty, while Schedule::is_growing.
   std::vector<Range> ranges;
   std::vector<Terms> terms;  // By range, for local work of many operands. Otherwise empty.
 
@@ -191,6 +192,8 @@ struct Schedule {
   std::vector<Stream> outgoing;  // The earlier goes first when several could send.
   std::vector<Stream> incoming;
   uint64_t scratch_bytes = 0;
+  uint64_t record_bytes = 0;  // So much of it, from the start, is Storage::records().
+  bool is_growing = false;    // See Growth.
 
   // A digest of all that the host chose by its own settings, which its peers must have chosen too.
   // Zero if nothing is chosen, as for a file.

@@ -58,6 +58,10 @@ class Sender {
   // Lets the next packet go without waiting for its share of the receiver's link.
   void skip_wait() { ways_.skip_wait(); }
 
+  // After Growth::extend() has changed its stream, or has ended. That may finish it.
+  void follow_growth(Instant now);
+  bool has_delivered_all_so_far() const { return may_grow_ && acknowledged_ == map_.slots(); }
+
   bool has_data_to_send() {
     return scoreboard_.next_repeat() || (scoreboard_.next_new() < limit_ && has_new_data());
   }
@@ -79,6 +83,8 @@ class Sender {
   uint32_t opens_sent() const { return serial_; }
   int index() const { return index_; }
   HostId peer() const { return stream_.peer; }
+  uint64_t slots() const { return map_.slots(); }
+  uint64_t slots_acknowledged() const { return acknowledged_; }
   uint64_t slots_unsent() const { return map_.slots() - scoreboard_.next_new(); }
   uint64_t slots_received() const { return finished_ ? map_.slots() : scoreboard_.arrived(); }
 
@@ -173,6 +179,7 @@ class Sender {
   uint64_t acknowledged_ = 0;
   int turn_ = 0;
   bool finished_ = false;
+  bool may_grow_ = request_.schedule.is_growing && stream_.grows;
   bool has_only_a_ticket_ = false;  // The receiver has yet to confirm it.
   bool wants_tail_probes_ = false;
   bool unknown_there_ = false;
@@ -197,9 +204,10 @@ class Sender {
   Instant moved_at_;       // When a new slot last left, arrived or was granted.
 };
 
-// What two ends compare to be sure that they mean the same stream.
+// What two ends compare to be sure that they mean the same stream. Of one that grows they may know
+// different amounts, and so rely on Schedule::choices.
 inline uint64_t fingerprint_of(std::string_view description, const Stream& stream, uint64_t slots) {
-  return hash_of(description, mix(slots, stream.layout));
+  return hash_of(description, stream.grows ? 0 : mix(slots, stream.layout));
 }
 
 // What every open of an operation says, whatever its stream.

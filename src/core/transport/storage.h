@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "core/base/check.h"
 #include "core/base/prefetcher.h"
@@ -42,6 +44,12 @@ class Storage {
   // that a restart goes on from. Memory saves at once. A file lags until it has been synced, and
   // its owner then calls Transport::storage_advanced.
   virtual uint64_t saved(int stream) const = 0;
+
+  // The part of scratch that a Growth reads and writes itself. It never holds stand-ins.
+  virtual std::span<std::byte> records() { return {}; }
+
+  // An incoming stream with Stream::grows has changed its length, and its ranges may have moved.
+  virtual void follow_growth(int /*index*/, const Stream& /*stream*/) {}
 
   // Whether its payloads only stand for bytes, and so cannot be copied as bytes.
   virtual bool has_stand_ins() const { return false; }

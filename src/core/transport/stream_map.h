@@ -31,6 +31,17 @@ class StreamMap {
 
   uint64_t slots() const { return slots_; }
 
+  // The stream has gained ranges at its end, or has lost some that nothing has used.
+  void follow_growth(const Stream& stream) {
+    ranges_ = stream.ranges;
+    terms_ = stream.terms.empty() ? nullptr : stream.terms.data();
+    slots_ = stream.length(static_cast<int>(slot_bytes_)) / slot_bytes_;
+    staged_range_ = nullptr;
+    if (recent_ >= ranges_.size()) recent_ = 0;
+    frontier_range_ = std::min(frontier_range_, ranges_.size());
+    frontier_ = std::min(frontier_, slots_);
+  }
+
   Piece piece(uint64_t slot) {
     const uint64_t offset = slot * slot_bytes_;
     if (offset - ranges_[recent_].start >= ranges_[recent_].length) recent_ = find(offset);

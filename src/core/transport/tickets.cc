@@ -40,7 +40,7 @@ bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slot
     });
   };
   const Schedule& schedule = request.schedule;
-  return !request.is_file() && !schedule.sponsor &&
+  return !request.is_file() && !schedule.sponsor && request.growth == nullptr &&
          schedule.outgoing.size() <= kMostStreamsWithTickets &&
          has_bytes_with_peer(schedule.outgoing) && has_bytes_with_peer(schedule.incoming);
 }

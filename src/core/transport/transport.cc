@@ -125,6 +125,9 @@ Error Transport::refusal_of(HostId stranger) const {
 }
 
 void Transport::follow_up(Operation& operation, Instant now) {
+  if (const Status grown = operation.grow(now); !grown) {
+    return abort_group_of(operation, grown.error(), now);
+  }
   // Acknowledgements are written only as they leave, so the last one has not been yet.
   if (const Status claimed = operation.claim_success_if_due(); !claimed) {
     return abort_group_of(operation, claimed.error(), now);

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/base/result.h"
+#include "core/transport/schedule.h"
+#include "core/transport/storage.h"
+
+namespace weft {
+
+// Indices into a schedule's two lists.
+struct ChangedStreams {
+  std::vector<int> incoming;
+  std::vector<int> outgoing;
+
+  bool empty() const { return incoming.empty() && outgoing.empty(); }
+};
+
+// Plans the rest of a schedule while its operation runs. The transport knows nothing of how.
+//
+// Only streams with Stream::grows may change, and only at their ends. The two ends of one may learn
+// of a range at different times: data waits for its grant, and a grant for its data. All that is
+// added must follow from what the storage has saved, so that a restart adds the same again.
+class Growth {
+ public:
+  virtual ~Growth() = default;
+
+  // More of this incoming stream has been saved here, or of this outgoing one at its receiver.
+  virtual void note_saved(int incoming, uint64_t offset) = 0;
+  virtual void note_delivered(int outgoing, const Stream& stream, uint64_t offset) = 0;
+
+  // Called before any stream starts, and after every event until Schedule::is_growing is false.
+  // After an error it returns the same error again.
+  virtual Result<ChangedStreams> extend(Schedule& schedule, Storage& storage) = 0;
+};
+
+}  // namespace weft

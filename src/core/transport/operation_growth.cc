@@ -1,0 +1,82 @@
+// How an operation follows a schedule that is planned while it runs (growth.h).
+
+#include <algorithm>
+#include <tuple>
+
+#include "core/transport/operation.h"
+
+namespace weft {
+namespace {
+
+std::vector<int> all_that_grow(const std::vector<Stream>& streams) {
+  std::vector<int> indices;
+  for (int index = 0; index < std::ssize(streams); ++index) {
+    if (streams[index].grows) indices.push_back(index);
+  }
+  return indices;
+}
+
+}  // namespace
+
+// A stream must have all that it had before a restart by the time that its progress is read. Any
+// error is met again once the operation has started.
+void Operation::catch_up_with_growth() {
+  WEFT_CHECK(request_.requesters == nullptr && !has_side_lanes(request_.schedule));
+  Schedule& schedule = request_.schedule;
+  std::ignore = request_.growth->extend(schedule, *request_.storage);
+  for (const int index : all_that_grow(schedule.incoming)) {
+    request_.storage->follow_growth(index, schedule.incoming[index]);
+  }
+}
+
+Status Operation::grow(Instant now) {
+  Schedule& schedule = request_.schedule;
+  while (started_ && schedule.is_growing) {
+    Result<ChangedStreams> changed = request_.growth->extend(schedule, *request_.storage);
+    if (!changed) return changed.error();
+    if (!schedule.is_growing) {
+      *changed = {all_that_grow(schedule.incoming), all_that_grow(schedule.outgoing)};
+    }
+    if (changed->empty()) break;
+    for (const int index : changed->incoming) follow_growth(receivers_[index], now);
+    for (const int index : changed->outgoing) follow_growth_of_sender(index, now);
+    do_local_work(now);
+  }
+  return {};
+}
+
+void Operation::follow_growth(Receiver& receiver, Instant now) {
+  const bool had_all = receiver.has_all_so_far();
+  bytes_in_all_ -= receiver.slots() * context_.slot_bytes;
+  receiver.follow_growth();
+  bytes_in_all_ += receiver.slots() * context_.slot_bytes;
+  if (receiver.is_finished()) {
+    --receivers_left_;
+    std::erase(gated_, &receiver);
+  } else if (receiver.peer() != context_.self) {
+    watch_gates(receiver);
+    outbox_.for_acks().arrange_ack(receiver, receiver.review_limit(), now);
+  } else if (had_all && !receiver.has_all_so_far()) {
+    local_.push_back({&receiver});
+  }
+}
+
+void Operation::follow_growth_of_sender(int index, Instant now) {
+  const Stream& stream = request_.schedule.outgoing[index];
+  const auto found = std::ranges::find(senders_, index, &Sender::index);
+  if (found == senders_.end()) {
+    // A receiver that has succeeded had all that the stream will ever hold.
+    if (stream.ranges.empty() || request_.participants->delivery(index) == Delivery::kFinished) {
+      return;
+    }
+    bytes_in_all_ += stream.length(context_.settings.slot_bytes());
+    return open_sender(index, now);
+  }
+  Sender& sender = **found;
+  bytes_in_all_ -= sender.slots() * context_.slot_bytes;
+  sender.follow_growth(now);
+  bytes_in_all_ += sender.slots() * context_.slot_bytes;
+  review(sender, now);
+}
+
+}  // namespace weft
