@@ -111,12 +111,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   if (!running.relief && may_relieve(task.collective, *task.roster, settings)) {
     running.relief = advise(task, host, false);
   }
-  // Only a host whose ranks have read the roll starts the next collective, which so confirms it.
-  const bool confirms_roll =
-      running.member->has_roll_call && task.id.sequence == kOpeningSequence + 1;
-  const Finish finish = confirms_roll ? Finish::kOnceAllAgree : Finish::kAlone;
-  Result<Schedule> schedule = plan(task.collective, *task.roster, self_, settings,
-                                   running.relief.value_or(Relief()), finish);
+  Result<Schedule> schedule = plan_part(running, settings);
   if (!schedule) {
     complete(Completion{task.id, schedule.error()}, now);
     return;
@@ -133,6 +128,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
       .hosts = task.roster->hosts(),
       .schedule = std::move(*schedule),
       .timeout = task.timeout,
+      .growth = running.growth.get(),
       .relief = running.relief,
       .advise_relief = advise_relief,
       .participants = running.participants.get(),
@@ -146,6 +142,22 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   request.storage = &running.memory->attach(request.schedule, shared_epochs);
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), clock_.read(now));
+}
+
+Result<Schedule> Applications::plan_part(Running& running, const Settings& settings) const {
+  const Task& task = *running.task;
+  if (task.slicing && may_slice(task.collective, *task.roster)) {
+    Result<SlicedPlan> sliced =
+        plan_sliced(task.collective, *task.roster, self_, settings, *task.slicing);
+    if (!sliced) return sliced.error();
+    running.growth = std::move(sliced->growth);
+    return std::move(sliced->schedule);
+  }
+  // Only a host whose ranks have read the roll starts the next collective, which so confirms it.
+  const bool confirms_roll =
+      running.member->has_roll_call && task.id.sequence == kOpeningSequence + 1;
+  return plan(task.collective, *task.roster, self_, settings, running.relief.value_or(Relief()),
+              confirms_roll ? Finish::kOnceAllAgree : Finish::kAlone);
 }
 
 const Settings& Applications::settings_for(const Task& task) const {

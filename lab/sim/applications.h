@@ -60,8 +60,9 @@ class Applications {
     std::shared_ptr<Member> member;
     std::vector<uint64_t> deliveries;
     std::unique_ptr<Participants> participants;
-    std::optional<Relief> relief;  // Chosen once, and kept through restarts of the daemon.
-    size_t shared_epochs = 0;      // Of that relief and the one that the memory last ran under.
+    std::unique_ptr<Growth> growth;  // It is the daemon's, and so is made anew for each.
+    std::optional<Relief> relief;    // Chosen once, and kept through restarts of the daemon.
+    size_t shared_epochs = 0;        // Of that relief and the one that the memory last ran under.
     Instant entered;
     std::optional<LastProgress> last_progress;  // On the daemon's clock, once it has had the task.
     uint64_t call = 0;                          // Counts this host's tasks.
@@ -78,6 +79,7 @@ class Applications {
   void prepare_roll_call(Running& running, const Task& task);
   bool awaits_opening(const Running& running) const;
   void submit(Running& running, Host& host, Instant now);
+  Result<Schedule> plan_part(Running& running, const Settings& settings) const;
   const Settings& settings_for(const Task& task) const;
   Relief advise(const Task& task, const Host& host, bool has_resumed,
                 const Relief* in_force = nullptr, uint64_t bytes_reduced = 0);

@@ -54,16 +54,31 @@ Storage& CheckingStorage::attach(const Schedule& schedule, size_t shared_epochs)
     Incoming& incoming = incoming_[index];
     incoming.unsaved.clear();
     incoming.length = stream.length(slot_bytes);
-    incoming.saved = std::min(incoming.saved, stream.most_kept(shared_epochs, slot_bytes));
+    if (!stream.grows) {
+      incoming.saved = std::min(incoming.saved, stream.most_kept(shared_epochs, slot_bytes));
+    }
     if (!stream.ranges.empty()) stream_of_range_.push_back(index);
   }
   const auto first_range_of = [&](int index) { return schedule.incoming[index].ranges.data(); };
   std::ranges::sort(stream_of_range_, {}, first_range_of);
   first_ranges_.resize(stream_of_range_.size());
   std::ranges::transform(stream_of_range_, first_ranges_.begin(), first_range_of);
+  records_.resize(schedule.record_bytes);
   mixed_.clear();
   mixed_unsaved_ = 0;
   return *this;
+}
+
+void CheckingStorage::follow_growth(int index, const Stream& stream) {
+  incoming_[index].length = stream.length(static_cast<int>(slot_bytes_));
+  if (stream.ranges.empty()) return;
+  if (const auto old = std::ranges::find(stream_of_range_, index); old != stream_of_range_.end()) {
+    first_ranges_.erase(first_ranges_.begin() + (old - stream_of_range_.begin()));
+    stream_of_range_.erase(old);
+  }
+  const auto next = std::ranges::upper_bound(first_ranges_, stream.ranges.data());
+  stream_of_range_.insert(stream_of_range_.begin() + (next - first_ranges_.begin()), index);
+  first_ranges_.insert(next, stream.ranges.data());
 }
 
 uint64_t CheckingStorage::signature_of(int rank) const {
@@ -119,6 +134,9 @@ Payload CheckingStorage::read(const Range& range, uint64_t at, int length) {
     return Payload::stand_in(Provenance().word());
   }
   if (range.from.is_none()) return {};
+  if (is_record(range.from)) {
+    return Payload::copy_of(records().subspan(range.from.offset + at, length));
+  }
   const Place from = range.from + range.in_tensor(at, slot_bytes_);
   const uint64_t bytes = range.in_tensor(length, slot_bytes_);
   const Piece piece = first_piece(from, bytes, from_cursor_);
@@ -187,6 +205,12 @@ void CheckingStorage::write(const Range& range, uint64_t at, int length, const P
   if (range.to.is_none()) slot->ranks = 0;
   if (range.to.buffer == Buffer::kOutput && range.to.rank == Place::kEveryRank) {
     slot->ranks = static_cast<uint16_t>(local_ranks_.size());
+  }
+
+  if (is_record(range.to)) {
+    std::memcpy(&records_[range.to.offset + at], payload.data(), length);
+    slot->ranks = 0;
+    return;
   }
 
   Pieces pieces;

@@ -24,6 +24,8 @@ class CheckingStorage final : public TaskMemory, public Storage {
   Payload read(const Range& range, uint64_t at, int length) override;
   Payload combine(const Range& range, const Terms& terms, uint64_t at, int length) override;
   void write(const Range& range, uint64_t at, int length, const Payload& payload) override;
+  std::span<std::byte> records() override { return records_; }
+  void follow_growth(int index, const Stream& stream) override;
   bool has_stand_ins() const override { return true; }
   void save(int stream, uint64_t offset) override;
   uint64_t saved(int stream) const override { return incoming_[stream].saved; }
@@ -56,6 +58,9 @@ class CheckingStorage final : public TaskMemory, public Storage {
     ProvenanceMap::Cursor read_cursor;  // For terms that it has landed.
   };
 
+  bool is_record(Place place) const {
+    return place.buffer == Buffer::kScratch && place.offset < records_.size();
+  }
   uint64_t signature_of(int rank) const;
   uint64_t address_of(Place place) const;
   Piece first_piece(Place place, uint64_t length, ProvenanceMap::Cursor& cursor);
@@ -77,6 +82,7 @@ class CheckingStorage final : public TaskMemory, public Storage {
   std::vector<int> stream_of_range_;
 
   std::vector<Incoming> incoming_;
+  std::vector<std::byte> records_;
   ProvenanceMap memory_;
   std::vector<ProvenanceMap::Cursor> write_cursors_;  // By stream, and then by local rank.
   ProvenanceMap::Cursor from_cursor_;

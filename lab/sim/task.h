@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/collective/collective.h"
+#include "core/collective/sliced/sliced_all_reduce.h"
 #include "core/transport/request.h"
 #include "lab/sim/contents.h"
 
@@ -21,8 +22,9 @@ struct Task {
   Collective collective;
   std::shared_ptr<const Roster> roster;
   uint64_t data_seed = 0;
-  bool has_inexact_data = false;  // If it reduces: InexactData, in place of whole numbers.
-  bool is_staged = false;         // Its ranks copy while it runs: StagingRank.
+  bool has_inexact_data = false;        // If it reduces: InexactData, in place of whole numbers.
+  bool is_staged = false;               // Its ranks copy while it runs: StagingRank.
+  std::optional<SlicingRules> slicing;  // If set, an all-reduce by auto-fixed is sliced.
   Duration timeout{};
   bool durable = false;  // A file from rank 0 to rank 1.
   std::string name;      // Of that file at its receiver. If empty, it is named after its identity.

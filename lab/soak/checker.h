@@ -58,6 +58,9 @@ bool has_detour(const Shape& shape, Link link, const std::function<bool(Link)>& 
 double least_rate(const Plan& plan, Link link, Duration from, Duration until);
 inline constexpr double kTooSlow = 0.1;
 
+// The sums of a task with inexact data, if all its hosts begin it together on a sound fabric.
+Result<sim::OutputsByRank> run_without_faults(Scenario scenario, sim::Task task);
+
 // Holds the system to one promise. It sees what a user, a cable or a disk could see, and the plan.
 class Checker : public sim::Watcher {
  public:
@@ -93,6 +96,7 @@ class Checker : public sim::Watcher {
 };
 
 std::unique_ptr<Checker> check_right_answers(RunState& state);
+std::unique_ptr<Checker> check_fixed_bits(RunState& state);
 std::unique_ptr<Checker> check_participation(RunState& state);
 std::unique_ptr<Checker> check_patience(RunState& state);
 std::unique_ptr<Checker> check_completion(RunState& state);

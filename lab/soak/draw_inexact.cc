@@ -20,20 +20,6 @@ void retype(Collective& call, uint64_t seed) {
   call.count = round_up(bytes, size_of(call.element)) / size_of(call.element);
 }
 
-void make_inexact(Session& session, uint64_t seed) {
-  if (session.is_file()) return;
-  session.has_new_input = false;  // The reference knows one input for each rank.
-  for (std::shared_ptr<const sim::Task>& each : session.tasks) {
-    auto task = std::make_shared<sim::Task>(*each);
-    task->has_inexact_data = true;
-    retype(task->collective, seed);
-    each = std::move(task);
-  }
-  for (auto& [host, calls] : session.other_calls) {
-    for (Collective& call : calls) retype(call, seed);
-  }
-}
-
 // Most hosts, with several reductions in flight, some long enough for scratch to be used again.
 Session draw_reducing_group(const Plan& plan, Random& random) {
   const int hosts = between(random, plan.shape().hosts() / 2 + 1, plan.shape().hosts());
@@ -62,6 +48,20 @@ Plan draw_reducing_plan(uint64_t seed, int lanes, Random& random) {
 }
 
 }  // namespace
+
+void make_inexact(Session& session, uint64_t seed) {
+  if (session.is_file()) return;
+  session.has_new_input = false;  // The reference knows one input for each rank.
+  for (std::shared_ptr<const sim::Task>& each : session.tasks) {
+    auto task = std::make_shared<sim::Task>(*each);
+    task->has_inexact_data = true;
+    retype(task->collective, seed);
+    each = std::move(task);
+  }
+  for (auto& [host, calls] : session.other_calls) {
+    for (Collective& call : calls) retype(call, seed);
+  }
+}
 
 Plan draw_inexact_plan(uint64_t seed) {
   Random random(mix(seed, kInexactStream));

@@ -99,6 +99,9 @@ struct Plan {
   // Nothing is broken, and processors run short. The recovery phase then begins with a rest.
   bool is_only_overloaded = false;
 
+  // Each inexact all-reduce of the fault phase must give the bits that it gives with no fault.
+  bool asks_for_fixed_bits = false;
+
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
   bool has_lacked(Link link, Duration time) const;  // Whether any recabling up to then does.
@@ -157,6 +160,10 @@ Plan draw_plan_with_planes(uint64_t seed);
 // Hosts and software switches that pay for each packet, and are starved of processor time.
 Plan draw_starved_plan(uint64_t seed);
 
+// Sliced all-reduces whose hosts are late, paused, starved and slow by turns, and restart while
+// work changes hands.
+Plan draw_sliced_plan(uint64_t seed);
+
 // Where the families meet: disputed, inexact, staged, uneven or repeated calls, with bursts, with
 // planes, or with both.
 Plan draw_combined_plan(uint64_t seed);
@@ -203,6 +210,9 @@ void draw_rough_world(Plan& plan);
 // Gives some plans a spare leaf, whose hosts work only in the recovery phase, and an operator who
 // removes and adds those, spines and cables during the fault phase. It too has a stream of its own.
 void draw_recablings(Plan& plan);
+
+// Gives a group's reductions other types, and data that those cannot sum exactly.
+void make_inexact(Session& session, uint64_t seed);
 
 // A group, and one operation, that move about `packets` in all with each operation.
 Session draw_group(const Plan& plan, Random& random, int hosts, int operations, int packets);

@@ -37,6 +37,7 @@ class PlanRunner final : private sim::Watcher {
       checkers_.push_back(make(state_));
     }
     if (plan.is_only_overloaded) checkers_.push_back(check_calm(state_));
+    if (plan.asks_for_fixed_bits) checkers_.push_back(check_fixed_bits(state_));
     watchers_.add(*this);
     watchers_.add(injector_);
     watchers_.add(state_.partitions);

@@ -22,6 +22,12 @@ Status check_limits(const Scenario& scenario, bool is_shaped) {
     if (Status suits = check_fault_suits(fault, scenario.switches, is_shaped); !suits) return suits;
   }
   for (const Job& job : scenario.jobs) {
+    if (job.is_sliced) {
+      return Error{
+          ErrorCode::kInvalid,
+          fmt::format("only the simulator has the sliced all-reduce; use auto in job \"{}\"",
+                      job.name)};
+    }
     if (job.algorithm <= Algorithm::kAutoFixed) continue;
     return Error{
         ErrorCode::kInvalid,

@@ -50,6 +50,7 @@ struct SoakOptions {
   bool planes = false;
   bool combined = false;
   bool starved = false;
+  bool sliced = false;
 
   auto runner() const {
     if (elastic) return soak::run_elastic;
@@ -72,6 +73,7 @@ struct SoakOptions {
     if (overlaps) return soak::draw_plan_with_overlapping_sends(seed);
     if (survivor) return soak::draw_plan_with_one_survivor(seed, lanes, exact_verdicts);
     if (starved) return soak::draw_starved_plan(seed);
+    if (sliced) return soak::draw_sliced_plan(seed);
     if (lossy) return soak::draw_plan_with_a_lossy_link(seed);
     if (bursts) return soak::draw_plan_with_bursts(seed, lanes);
     if (planes) return soak::draw_plan_with_planes(seed);
@@ -215,6 +217,9 @@ Action declare(CLI::App& command) {
   command.add_flag("--repeats", options->repeats, "Draw groups that repeat small calls");
   command.add_flag("--bursts", options->bursts, "Draw bursts, runs and slow receivers");
   command.add_flag("--starved", options->starved, "Draw nodes that run short of processor time");
+  command.add_flag(
+      "--sliced", options->sliced,
+      "Draw sliced all-reduces whose hosts are late, paused, starved or slow by turns");
   command.add_flag("--planes", options->planes, "Draw several planes, their faults, and lanes");
   command.add_flag("--combined", options->combined,
                    "Draw bursts and planes with the work of any other mode, or of --clients");

@@ -32,6 +32,7 @@ soak 20 --slow-disks
 soak 40 --overlaps
 soak 40 --inexact
 soak 40 --staged
+soak 200 --sliced
 soak 40 --uneven
 soak 80 --bursts
 soak 40 --planes

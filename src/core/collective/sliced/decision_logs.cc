@@ -1,0 +1,63 @@
+#include "core/collective/sliced/decision_logs.h"
+
+#include <cstring>
+#include <utility>
+
+namespace weft {
+
+// A partner's stream starts as long as a log can be, so that records need not wait for grants. Each
+// record but the first decides something.
+DecisionLogs::DecisionLogs(Builder& builder, const std::vector<Partner>& partners, int own,
+                           int slices)
+    : builder_(builder), own_(own), most_records_(1 + kDuties.size() * slices) {
+  for (const Partner& partner : partners) {
+    Log& log = logs_.emplace_back(Log{builder.growing_inlet_from(partner.host, "decisions"),
+                                      builder.allocate_records(most_records_ * sizeof(Decisions))});
+    WEFT_CHECK(log.inlet.index == std::ssize(logs_) - 1);
+    if (log.inlet.index == own) continue;
+    outlets_.push_back(builder.growing_outlet_to(partner.host));
+    for (uint64_t index = 0; index < most_records_; ++index) {
+      builder.add(log.inlet,
+                  Range{.length = sizeof(Decisions), .to = log.place + index * sizeof(Decisions)});
+    }
+  }
+}
+
+std::optional<Decisions> DecisionLogs::take(int partner, Storage& storage) {
+  Log& log = logs_[partner];
+  const uint64_t saved = storage.saved(log.inlet.index) / builder_.slot_bytes();
+  if (log.taken >= std::min(saved, most_records_)) return std::nullopt;
+  const Place place = log.place + log.taken++ * sizeof(Decisions);
+  // If this daemon is not writing it, an earlier one has.
+  if (partner == own_ && !std::exchange(is_writing_, false)) save_and_send(place);
+  Decisions record;
+  std::memcpy(&record, storage.records().data() + place.offset, sizeof record);
+  return record;
+}
+
+void DecisionLogs::save_and_send(Place record) {
+  const Gate saved = builder_.add(logs_[own_].inlet, Range{.length = sizeof(Decisions)});
+  builder_.set_turn(kTurnOfRecords);
+  for (Outlet& outlet : outlets_) {
+    builder_.add(outlet, range_sending({record, saved}, sizeof(Decisions), 0), 0);
+  }
+}
+
+void DecisionLogs::close(int partner) {
+  builder_.cut_short(logs_[partner].inlet, logs_[partner].taken);
+}
+
+void DecisionLogs::write(const Decisions& record, Storage& storage) {
+  Log& log = logs_[own_];
+  WEFT_CHECK(!std::exchange(is_writing_, true) && log.taken < most_records_);
+  const Place place = log.place + log.taken * sizeof record;
+  std::memcpy(storage.records().data() + place.offset, &record, sizeof record);
+  // A late partner is still to be sent the earlier records, and must not act on old amounts.
+  for (uint64_t earlier = log.place.offset; earlier < place.offset; earlier += sizeof record) {
+    std::memcpy(storage.records().data() + earlier + offsetof(Decisions, slots_left),
+                &record.slots_left, sizeof record.slots_left);
+  }
+  save_and_send(place);
+}
+
+}  // namespace weft

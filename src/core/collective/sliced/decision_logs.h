@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/collective/sliced/deputies.h"
+
+namespace weft {
+
+// One record of a host's log, as it lies in scratch and in a packet.
+struct Decisions {
+  static constexpr int kMostBlocks = 11;
+
+  ByDuty<uint32_t> slots_left{};  // For its writer to receive, and to send.
+
+  // The writer's next so many blocks go to these workers.
+  ByDuty<uint8_t> blocks{};
+  ByDuty<std::array<uint8_t, kMostBlocks>> workers{};
+};
+static_assert(sizeof(Decisions) == 32);
+
+// This host's log and those of its partners. Each has one writer, and reaches that one's partners
+// by ordinary streams, so it is as reliable as the data and outlasts a restart in the same way.
+class DecisionLogs {
+ public:
+  // Before anything else is planned. `own` is this host's index among its `partners`.
+  DecisionLogs(Builder& builder, const std::vector<Partner>& partners, int own, int slices);
+
+  // The partner whose log an incoming stream is.
+  std::optional<int> writer_of(int incoming) const {
+    return incoming < std::ssize(logs_) ? std::optional(incoming) : std::nullopt;
+  }
+  bool is_log(const Stream& outgoing) const { return outgoing.ordinal == 0 && outgoing.grows; }
+
+  // A partner's next record, once it has been saved.
+  std::optional<Decisions> take(int partner, Storage& storage);
+
+  // The record that was taken last is that partner's last.
+  void close(int partner);
+
+  // Only when all of this host's earlier records have been taken.
+  bool may_write() const { return !is_writing_; }
+  bool has_written() const { return is_writing_ || logs_[own_].taken > 0; }
+  void write(const Decisions& record, Storage& storage);
+
+ private:
+  struct Log {
+    Inlet inlet;  // For this host's own it is local work, which only saves how long the log is.
+    Place place;
+    uint64_t taken = 0;
+  };
+
+  void save_and_send(Place record);
+
+  Builder& builder_;
+  int own_;
+  uint64_t most_records_;
+  std::vector<Log> logs_;
+  std::vector<Outlet> outlets_;
+  bool is_writing_ = false;
+};
+
+}  // namespace weft

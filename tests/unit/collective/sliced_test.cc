@@ -1,0 +1,75 @@
+#include <gmock/gmock.h>
+
+#include <cstring>
+
+#include "core/collective/memory_storage.h"
+#include "core/collective/sliced/balance.h"
+#include "core/collective/sliced/decision_logs.h"
+#include "core/collective/sliced/sliced_all_reduce.h"
+
+namespace weft::sliced_test {
+namespace {
+
+constexpr int64_t kCost = 100;
+
+int choose(Balance& balance) {
+  return balance.choose(balance.left(), kCost, [](int) { return true; });
+}
+
+TEST(Balance, HandsOverWhileBehindAndTakesItsWorkBackAfterwards) {
+  Balance balance({{0, 0}, {0, 1}, {0, 2}}, /*least_lead=*/2, /*seed=*/1);
+  balance.expect(60 * kCost);
+  EXPECT_EQ(choose(balance), kHomeItself) << "a deputy that has not been heard from may be late";
+
+  balance.hear(1, 60 * kCost);
+  balance.hear(2, 40 * kCost);
+  EXPECT_EQ(choose(balance), 2);
+
+  balance.note_done(0, 30 * kCost);
+  balance.hear(2, 30 * kCost);
+  EXPECT_EQ(choose(balance), kHomeItself);
+}
+
+TEST(Balance, CountsWhatOtherHomesHaveGivenADeputy) {
+  Balance balance({{0, 0}, {0, 1}}, /*least_lead=*/2, /*seed=*/1);
+  balance.expect(60 * kCost);
+  balance.hear(1, 50 * kCost);
+  EXPECT_EQ(choose(balance), 1);
+  balance.note_given(1, 8 * kCost);
+  EXPECT_EQ(choose(balance), kHomeItself);
+}
+
+// What host 0 of four makes of it, if it restarts and finds that host 1's log begins with `record`.
+Status resume_with(const Decisions& record) {
+  const Settings settings{.shape = {1, 1, 4}, .link_rate = Rate::from_bits_per_second(400e9)};
+  const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3}, settings.shape);
+  const Collective call{.algorithm = Algorithm::kAutoFixed, .count = 1 << 18};
+  Result<SlicedPlan> plan = plan_sliced(call, roster, 0, settings);
+  Schedule& schedule = plan->schedule;
+
+  std::vector<std::byte> input(call.count * sizeof(float));
+  std::vector<std::byte> output(input.size());
+  std::vector<std::byte> scratch(schedule.scratch_bytes);
+  std::vector<uint64_t> progress(schedule.incoming.size());
+  const auto log = std::ranges::find(schedule.incoming, 1, &Stream::peer);
+  std::memcpy(&scratch[log->ranges.front().to.offset], &record, sizeof record);
+  progress[log - schedule.incoming.begin()] = settings.slot_bytes();
+  const auto storage = MemoryStorage::make(call, roster, 0, schedule, settings.slot_bytes(),
+                                           {{{input, output}}, scratch, progress});
+  const Result<ChangedStreams> changed = plan->growth->extend(schedule, **storage);
+  return changed ? Status() : changed.error();
+}
+
+TEST(SlicedAllReduce, RefusesARecordThatNoPlanAllows) {
+  EXPECT_TRUE(resume_with({.blocks = {1, 1}, .workers = {{{3}, {2}}}}));
+  for (const Decisions& record : {Decisions{.blocks = {1, 0}, .workers = {{{4}}}},
+                                  Decisions{.blocks = {0, Decisions::kMostBlocks + 1}},
+                                  Decisions{.blocks = {Decisions::kMostBlocks, 0}}}) {
+    const Status status = resume_with(record);
+    ASSERT_FALSE(status);
+    EXPECT_THAT(status.error().message, testing::HasSubstr("host1's decisions"));
+  }
+}
+
+}  // namespace
+}  // namespace weft::sliced_test
