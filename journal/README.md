@@ -74,7 +74,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [A test whose fault met no data](a-fault-that-missed.md). A test failed one run in a hundred, because two of its faults kept data from the third.
 - [What a newcomer made of the layout](a-newcomers-reading.md). What somebody who had seen only the listing and one page got wrong.
 - [A shorter manual](a-shorter-manual.md). The manual lost two fifths of its words by dropping topics, not by compressing sentences.
-- [The account of a call](account-of-a-call.md). Every host meters every call, and a join of the accounts names why the last hosts were last. It names over 99% of planted causes, and costs 0.2 to 0.6% of a daemon's time in large calls.
+- [The account of a call](account-of-a-call.md). Every host meters every call, and a join of the accounts names why the last hosts were last. It names over 99% of planted causes, and costs 0.9% of a daemon's time in large calls.
 - [An aimed audit of what was added after `8f8b5cc`](aimed-audit.md). Where features that were written side by side meet: four defects mended, two limits stated, and the ideas that came to nothing.
 - [The black-box audit](black-box-audit.md). What real clients' records showed.
 - [Checking inexact sums](checking-inexact-sums.md). Whole numbers hid W30. What a wide reference costs each check, and what it found in the mend.

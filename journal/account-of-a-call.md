@@ -1,6 +1,6 @@
 # The account of a call
 
-> **Proof.** Every host meters every call, and a join of the accounts names why the last hosts were last. It names over 99% of planted causes, and costs 0.2 to 0.6% of a daemon's time in large calls.
+> **Proof.** Every host meters every call, and a join of the accounts names why the last hosts were last. It names over 99% of planted causes, and costs 0.9% of a daemon's time in large calls.
 
 The first table of where the time went at 2,048 real hosts needed a patched daemon, a sampler on every machine and a script. Users had none of these, and every later measurement needed them again.
 
@@ -28,6 +28,10 @@ A late rank is named only if some host's own clock also shows the wait.
 | 9: calls under 500 us did not look at links, to save time | a host caches which judged links are its own, and always looks | |
 | 1: a cable to a host ran at 8%, and probes had not marked it in 6 ms | name the peer for which several senders' windows were full | 418 of 420, with both |
 
+Healthy incasts were not among the first draws, and 17 of 60 healthy runs got a cause once they were: senders wait for a receiver whose link is simply full, and since they hear no dated packet from it, few clocks are compared.
+So slowness is judged by the longest time that any host's own clock measured, a receiver near its limit is not blamed, and a late rank must have cost the call time. Then none of 250 did.
+On 800 fresh seeds the final rules named 697 of 700 causes, and gave none to a healthy step. The three misses named nothing, in steps 1.2 to 1.3 times as long as the first.
+
 **Real processes showed what the simulator could not.** With 128 hosts on four cores and one rack stopped for 70% of the time, the verdict was "overload: the median host lacked a core for 75%". The first guess was that real queues for cores masked the rack, and a weaker margin for the rack that lagged did not help.
 Counting the run queue apart from late timers then showed 3% and 67%. The lateness was the testbed's own: its hosts sleep for a tick before each wait, and at 10 Mb/s that is over the 4 ms that counted as late. With that slack allowed for, the rack reads 67% and the median host 4%.
 So `paused` stays a share of its own. The weaker margin stays too, for machines on which all hosts do queue; only a unit test covers it.
@@ -49,5 +53,8 @@ In real daemons, by `perf`'s samples and the inlined source of each, on a machin
 | 8 bytes, back to back over switch processes, with intervals of 100 us | 3.3% |
 | over kernel switches, with one interval for a small call | 2.2% |
 | and with the ring of accounts swapped by pointer and fetched ahead | 1.9%, which is 0.7% of the calls' time |
+
+Those rows are from when the packet thread read `/proc` itself, which it may not: `test_the_packet_thread_makes_no_file_call_at_all` caught that. A worker now does, and each wake costs some 30 us.
+Woken every 20 ms it raised the first row to 1.3%. With a period that grows to 200 ms during a call, that row is 0.9%, of which 0.4 is the worker's. The other rows were not measured again.
 
 What is left in small calls is spread over a dozen functions that run once for each call, with cold caches. Dropping packets by kind for such calls would be the next step.

@@ -16,7 +16,10 @@ namespace weft {
 namespace {
 
 constexpr Duration kThreadPeriod = 20ms;
-constexpr Duration kMachinePeriod = 250ms;
+constexpr Duration kMachinePeriod = 500ms;
+
+// Waking the worker costs some 30 us, so the longer a lane is busy, the less often it does.
+constexpr Duration kLongestWorkerPeriod = 200ms;
 
 // A call that is shorter is not worth a reading at its end, nor waking the worker.
 constexpr Duration kLeastThreadPeriod = 2ms;
@@ -96,7 +99,9 @@ void ProcessorMeter::measure(LaneMeter& lane, Instant now, Duration overdue) {
   }
 
   if (errand_.load(std::memory_order_acquire) == Errand::kDone) take_reading();
-  const bool is_due = queued_.read_at() < std::max(busy_since_, now - kThreadPeriod);
+  const Duration between = std::clamp((now - busy_since_) / 2, kThreadPeriod,
+                                      unsettled_ > 0s ? 2 * kThreadPeriod : kLongestWorkerPeriod);
+  const bool is_due = queued_.read_at() < std::max(busy_since_, now - between);
   if (is_due && was_busy_ && now > busy_since_ + kLeastThreadPeriod &&
       errand_.load(std::memory_order_relaxed) == Errand::kNone) {
     errand_.store(Errand::kAway, std::memory_order_relaxed);
