@@ -333,6 +333,7 @@ TEST(Soak, DrawsEveryKindOfFaultAndOfCollective) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     const Plan plan = draw_plan(seed);
     for (const Fault& fault : plan.scenario.faults) faults.insert(fault.kind);
+    for (const Fault& fault : draw_starved_plan(seed).scenario.faults) faults.insert(fault.kind);
     for (const Session& session : plan.fault_phase) {
       collectives.insert(session.tasks[0]->collective.kind);
     }
