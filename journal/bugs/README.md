@@ -416,6 +416,10 @@ Reviews of commit 9d21989 found 90 bugs, whose letters give their kind: **W** a 
 - [In a group that had shrunk, a step with a root out of range passed the others' plain barrier](wrong-root-passes-a-barrier.md)
 - [A wrong salt on the controller's machine hid a confirmed file, and brought an older one back](wrong-salt-beside-the-controller-brings-an-older-file-back.md)
 
+## Bugs of 0.4.1
+
+- [Lossy links pass their probation](lossy-links-pass-their-probation.md). A link that still lost came back into use, between two bursts or after 32 lucky probes.
+
 ## Bugs of 9d21989: PyTorch and Python
 
 - [F12, F13: timeouts of one call, and the last work of a group](f12-timeouts-and-endings.md). A call's own timeout counts, a receive's runs from when it is asked for, and destroying a group lets its work end.

@@ -338,6 +338,9 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
   plan.settings.as_written = settings_as_written(plan);
   plan.settings.rate_is_nominal = !plan.network.shaped;
   plan.settings.management_stall = 100ms;  // Daemons and controllers share cores on any network.
+  if (plan.switches == SwitchKind::kProcess && plan.machines.size() > 1) {
+    plan.settings.spine_stall = 3s;
+  }
   cluster.plan_ = std::move(plan);
   if (cluster.settings().fabric_id != 0) {
     cluster.plan_.settings.as_written[kFabricIdSetting] = cluster.fabric_name();

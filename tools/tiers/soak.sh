@@ -44,6 +44,7 @@ batches+=('--first 7101202 --seeds 1 --elastic') # Proposers take turns beside l
 soak 200 --survivor
 soak 20 --combined
 soak 200 --lossy
+soak 320 --starved
 
 run_batch() {
   local output

@@ -17,6 +17,10 @@ constexpr int kFullWhenGray = 16;
 constexpr int kSmallPerFull = 8;
 constexpr int kSmallPerFullForBursts = 128;  // Dense enough for one burst to be proof.
 
+// An overloaded host owes no more than this at a time, so that its probes keep in proportion to the
+// losses that are reported. Once a probe is lost too, the test goes on as on any host.
+constexpr int kFullWhenOverloaded = 4;
+
 // Detours that must each lose a probe. Under heavy loss, small ones can afford twice as many.
 constexpr int kDetoursToFail = 8;
 constexpr double kHeavyLoss = 0.1;
@@ -311,6 +315,11 @@ bool CableMonitor::small_may_be_lucky(Direction direction) const {
 bool CableMonitor::small_probes_explain(double least) const {
   const LossDetector& small = detectors_[kSmall];
   const LossDetector& full = detectors_[kFull];
+  // In a short run the bound below would pass several times the small probes' loss.
+  if (full.evidence(Loops::kCable).may_have_failed() &&
+      !small.evidence(Loops::kCable).may_have_failed()) {
+    return false;
+  }
   const bool may_be_lucky = small_may_be_lucky(Loops::kUp) || small_may_be_lucky(Loops::kDown);
   const int lost = small.lost() + (may_be_lucky ? kLossesOfDoubt : 0);
   return is_whole() && (small.excess(Loops::kCable) > 0 || may_be_lucky) &&
@@ -558,6 +567,9 @@ std::vector<LinkState> CableMonitor::judge_probation(Instant now) {
     if (link.phase != LinkPhase::kProbation) continue;
     if (has_relapsed(direction)) {
       if (link.state.failed() && !link.state.is_slow()) link.ended_probation_since = link.since;
+      if (detectors_[link.state.spares_small_packets ? kFull : kSmall].is_in_burst()) {
+        lull_ = {link.state.link, now - link.since};
+      }
       apply(direction, link.state.failed() ? LinkEvent::kFailure : LinkEvent::kLoss, now);
     } else if (has_recovered(direction, now)) {
       // A link that has stopped losing probes may still be too slow to use.
@@ -575,6 +587,10 @@ std::vector<LinkState> CableMonitor::judge_probation(Instant now) {
 std::vector<LinkState> CableMonitor::advance(Instant now) {
   count_probes(now);
   if (meter_) meter_->expire(now);
+  if (timing_.is_overloaded()) {
+    full_owed_ = std::min(full_owed_, kFullWhenOverloaded);
+    small_owed_ = std::min(small_owed_, kFullWhenOverloaded * kSmallPerFull);
+  }
   if (lost_at_ < now - round_trips(kLongestWatch)) full_owed_ = std::min(full_owed_, 1);
   // What an old fault lost must not count against the link for ever.
   if (lost_at_ < now - round_trips(kMemory) && is_in(LinkPhase::kSuspect) &&

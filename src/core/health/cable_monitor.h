@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "core/health/link_phase.h"
@@ -59,6 +60,7 @@ class CableMonitor {
   // Even at the fast rate, full-size probes need no more than one part in so many of the link.
   int least_cost_of_full(Instant now) const;
 
+  bool is_on_probation() const { return is_in(LinkPhase::kProbation); }
   bool is_mid_train() const { return meter_ && meter_->is_mid_train(); }
   bool may_be_slow() const { return meter_ && meter_->may_be_slow(); }
   Packet next_probe(Instant now);
@@ -81,6 +83,14 @@ class CableMonitor {
     bool is_in_doubt;
   };
   std::optional<Doubt> review_doubt(Instant now);
+
+  // For how long a lossy link passed its probes before a burst ended its probation. Hosts try again
+  // and again, so one of them would find a lull that is long enough, unless it is many times that.
+  struct Lull {
+    Link link;
+    Duration length;
+  };
+  std::optional<Lull> take_lull() { return std::exchange(lull_, std::nullopt); }
 
   // Whether it has nothing to do, and nothing worth remembering.
   bool is_over(Instant now) const;
@@ -184,6 +194,7 @@ class CableMonitor {
 
   std::vector<LossDetector> detectors_;  // By size.
   std::optional<ReverseTest> reverse_test_;
+  std::optional<Lull> lull_;
   std::optional<RateMeter> meter_;
   Instant measured_at_ = Instant::min();
   int small_owed_ = 0;  // They go fast, since most faults show in the first few.

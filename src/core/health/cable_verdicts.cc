@@ -31,8 +31,10 @@ constexpr int kPacketsOfFreshness = 4000;
 
 // On a slow fabric the probes that rule out a loss of 1% take minutes, but a healed link is held
 // out for a minute at most. So a shorter run does after this time, if none was lost.
+// A link that was lossy needs one in which a loss of 2% would have taken eight probes.
 constexpr Duration kLongestFlawlessRun = 30s;
 constexpr int kShortestFlawlessRun = 32;
+constexpr int kShortestRunAfterLoss = 400;
 
 // The cable's own loop adds up the losses of both directions. So it may lose too much to be mild,
 // while neither direction loses enough to fail. A much longer run that has failed neither decides.
@@ -210,7 +212,8 @@ Instant CableMonitor::confirmed_at() const {
     const bool may_be_host =
         up_.touches_host() && other_port_answered_at_ < link.since + timing_.probe_return;
     const Duration stall =
-        std::max(settings_.stall_allowance, may_be_host ? timing_.host_stall : 0s);
+        std::max({settings_.stall_allowance, may_be_host ? timing_.host_stall : 0s,
+                  up_.touches_host() ? 0s : settings_.spine_stall});
     const Duration wait = std::max(patience() - timing_.probe_return, is_flowing ? 0s : stall);
     latest = std::max(latest, link.since + lateness_ + wait);
     // While answers still come out of a slow cable's queue, the probes may be behind them.
@@ -242,10 +245,12 @@ bool CableMonitor::has_recovered(Direction direction, Instant now) const {
   const OneWay& link = links_[direction];
   const LossDetector& detector = detectors_[link.state.spares_small_packets ? kFull : kSmall];
   const LossEvidence& cable = detector.evidence(Loops::kCable);
+  const int shortest_run =
+      link.state.condition == Condition::kLossy ? kShortestRunAfterLoss : kShortestFlawlessRun;
   const auto is_sound = [&](const LossEvidence& evidence) {
     return evidence.is_sound() ||
            (now >= link.since + kLongestFlawlessRun && !evidence.has_lost() &&
-            evidence.returned_in_a_row() >= kShortestFlawlessRun);
+            evidence.returned_in_a_row() >= shortest_run);
   };
   return ((is_sound(cable) && !cable.is_troubled()) || is_sound(detector.evidence(direction))) &&
          detectors_[kFull].crossed_at(direction) >= link.since && (!meter_ || meter_->is_over()) &&

@@ -26,6 +26,9 @@ constexpr int kTrainsForVerdict = 6;
 constexpr int kGapsForVerdict = 36;
 constexpr double kSameRateWithin = 1.07;
 
+// A processor takes at least this part of a full packet's time over a small one.
+constexpr double kSmallGapOfAProcessor = 0.125;
+
 // Between the trains of one test, data has the link for this many times as long as they do.
 constexpr int kPauseInTrains = 4;
 
@@ -152,6 +155,12 @@ std::optional<double> HostCableMeter::end_train(Instant now) {
   ++trains_;
   const Gaps left = std::exchange(left_, {});
   const Gaps returned = std::exchange(returned_, {});
+  // A cable that was the limit would leave the host time to read. A leaf that is short of time can
+  // space a train out just as a slow cable does, and a verdict has the whole group plan again.
+  if (known_share_ == 1 && timing_.is_behind()) {
+    rest(now);
+    return std::nullopt;
+  }
   if (spread_) return end_spread_train(now);
   // A cable that loses most probes is for the tests of loss to judge.
   if (2 * returned.probes <= left.probes) {
@@ -159,7 +168,9 @@ std::optional<double> HostCableMeter::end_train(Instant now) {
     return std::nullopt;
   }
   if (is_control_) {
-    return end_control_train((returned.last - returned.first) / (returned.probes - 1), now);
+    return end_control_train(
+        left_slowly_ ? left.shortest : (returned.last - returned.first) / (returned.probes - 1),
+        now);
   }
   // A processor that other ports keep busy may let only one probe out at each poll. Unlike a slow
   // cable, it also leaves each unread on its return, for a good part of the gap.
@@ -185,7 +196,7 @@ int HostCableMeter::probes_to_spread() const {
 }
 
 void HostCableMeter::start_spread_meter(Instant now) {
-  if (known_share_ == 1 && is_processor_busy_) return rest(now);
+  if (known_share_ == 1 && (is_processor_busy_ || timing_.is_overloaded())) return rest(now);
   dissenting_trains_ = 0;
   is_control_ = false;
   spread_.emplace(probes_to_spread(), settings_.slot_bytes(), settings_.packet_time(), known_share_,
@@ -223,18 +234,19 @@ std::optional<double> HostCableMeter::weigh(double share, Instant now, bool left
     pause(timing_.probe_train, share, now);
     return std::nullopt;
   }
-  if (left_slowly) return convict(dissenting_share_, now);
+  left_slowly_ = left_slowly;
   is_control_ = true;
   deadline_ = now;
   return std::nullopt;
 }
 
-// A kernel that takes longer over each packet than the link does makes every gap long too, but for
-// small probes as well. On a slow cable those are as much closer as they are smaller.
+// A host or leaf that takes longer over each packet than the link does makes every gap long too,
+// but for small probes as well. On a slow cable those are as much closer as they are smaller.
 std::optional<double> HostCableMeter::end_control_train(Duration gap, Instant now) {
   const Duration expected =
       scaled(settings_.link_rate.time_for(Packet().link_bytes()), 1 / dissenting_share_);
-  if (gap < std::max(settings_.packet_time() / 2, 2 * expected)) {
+  const double of_full = std::min(kSmallGapOfAProcessor / dissenting_share_, 0.5);
+  if (gap < std::max(scaled(settings_.packet_time(), of_full), 2 * expected)) {
     return convict(dissenting_share_, now);
   }
   start_spread_meter(now);

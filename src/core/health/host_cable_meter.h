@@ -128,7 +128,8 @@ class HostCableMeter {
   // Trains in a row that have shown a rate other than the known one, and the best of those rates.
   int dissenting_trains_ = 0;
   double dissenting_share_ = 0;
-  bool is_control_ = false;  // They are enough, and a train of small probes has the last word.
+  bool is_control_ = false;   // They are enough, and a train of small probes has the last word.
+  bool left_slowly_ = false;  // The last of them did, so the leaving of the small ones tells.
 
   Instant sound_since_ = kNever;  // While the cable is still held to be slow.
   Instant healed_at_ = Instant::min();

@@ -77,6 +77,22 @@ std::optional<LinkState> LinkTable::judge_rate(Link link, uint8_t percent, Insta
   return held;
 }
 
+std::optional<LinkState> LinkTable::lengthen_probation(Link link, Duration least, Instant now) {
+  LinkState state = state_of(link);
+  const Duration before = timing_.probation(state);
+  while (timing_.probation(state) < least &&
+         state.doublings_for_lulls < LinkState::kMostDoublings) {
+    ++state.doublings_for_lulls;
+  }
+  if (state.condition != Condition::kLossy || timing_.probation(state) == before) {
+    return std::nullopt;
+  }
+  ++state.version;
+  state.prober = self_;
+  merge(state, now);
+  return state;
+}
+
 std::optional<LinkState> LinkTable::set_doubt(Link link, bool is_in_doubt, Instant now) {
   LinkState reverse = state_of(link.reversed());
   if (reverse.condition != Condition::kLossy || reverse.doubts_reverse == is_in_doubt) {

@@ -45,6 +45,9 @@ class LinkTable {
   // news.
   std::optional<LinkState> judge_rate(Link link, uint8_t percent, Instant now);
 
+  // Lengthens a lossy link's probation to at least `least`. Returns its new state, if that is news.
+  std::optional<LinkState> lengthen_probation(Link link, Duration least, Instant now);
+
   // Puts a link in doubt because its reverse is lossy, or takes it out. Returns the reverse's new
   // state, or nothing if this is no news.
   std::optional<LinkState> set_doubt(Link link, bool is_in_doubt, Instant now);

@@ -132,6 +132,9 @@ void LossDetector::count(const Probe& probe, Instant now) {
   if (probe.loop == Loops::kCable) {
     note_trip(probe);
     if (probe.has_returned) note_crossing();
+    if (loop.evidence.lost_in_a_row() == 0) {
+      follows_lull_ = loop.evidence.returned_in_a_row() >= kReturnsInALull;
+    }
   }
   has_outlived_outage_ |= probe.loop == Loops::kControl && probe.has_returned &&
                           loop.evidence.lost_in_a_row() >= kLossesInAnOutage;

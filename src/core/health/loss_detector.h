@@ -90,6 +90,10 @@ class LossDetector {
   // Whether many have returned in a row since. A steady loss that is heavy leaves no such lull.
   bool has_met_lull() const { return has_met_lull_; }
 
+  // Whether the latest probes have been lost in a row after a lull. A steady loss takes single
+  // ones.
+  bool is_in_burst() const { return follows_lull_ && evidence(Loops::kCable).lost_in_a_row() >= 2; }
+
   // By how much the probes on either side of the latest lost one were slower than the quickest.
   Duration queueing_at_loss() const { return trip_at_loss_ - std::min(quickest_, trip_at_loss_); }
 
@@ -157,6 +161,7 @@ class LossDetector {
   std::optional<Duration> least_trip_at_loss_;
   bool has_met_burst_ = false;
   bool has_met_lull_ = false;
+  bool follows_lull_ = false;  // Of the latest losses in a row.
   bool has_outlived_outage_ = false;
 };
 

@@ -106,10 +106,11 @@ void ProbeBudget::probe_returned(const Packet& probe, Instant arrived_at) {
   const Link up = sent->up;
   const bool is_detour = sent->is_detour;
   away_.erase(std::next(sent).base());
-  if (settings_.rate_is_nominal) return;
 
   const Duration trip = probe.sent_at.age_at(arrived_at);
   if (trip > Timestamp::kPeriod / 2) return;  // That was a pause, and no queue.
+  if (!is_detour) timing_.note_answer(~up.bits(), trip, arrived_at);
+  if (settings_.rate_is_nominal) return;
   const Duration nominal = settings_.link_rate.time_for(probe.link_bytes());
   // Not the measured round trip, which the very queue that is looked for would lengthen.
   if (trip <= timing_.configured_round_trip()) {

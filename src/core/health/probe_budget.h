@@ -18,7 +18,7 @@ enum class ProbeRate : uint8_t { kNone, kRoutine, kFast };
 // are charged again, for the time that they really took.
 class ProbeBudget {
  public:
-  ProbeBudget(const Settings& settings, const Timing& timing, const FabricMap& map)
+  ProbeBudget(const Settings& settings, Timing& timing, const FabricMap& map)
       : settings_(settings), timing_(timing), map_(map) {}
 
   // When the next probe may leave: any at all, or one that tests the cable `up` at this rate.
@@ -67,7 +67,7 @@ class ProbeBudget {
   bool has_traffic(Instant now) const { return traffic_at_ > now - timing_.probe_return; }
 
   const Settings& settings_;
-  const Timing& timing_;
+  Timing& timing_;
   const FabricMap& map_;
 
   Instant paid_until_;

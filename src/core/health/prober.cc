@@ -6,6 +6,9 @@
 namespace weft {
 namespace {
 
+// In full-size probes. Every host may be probing then, into switches that are short of time too.
+constexpr int kWindowWhenOverloaded = 2;
+
 // Trains are up to this many times their length apart, by chance.
 constexpr int kLongestStagger = 4;
 
@@ -17,6 +20,10 @@ constexpr int kReturnsOfAnOverflow = 16;
 // Hosts start their probations of a link this many times as often as one lasts.
 constexpr int kTurnsPerProbation = 4;
 
+// Between bursts that come at random, a lull of this many times the mean comes once in nine
+// million.
+constexpr int kLullsPerProbation = 16;
+
 // A probation by full-size probes lasts at least about this many packets' time.
 constexpr int kPacketsPerFullProbation = 40'000;
 
@@ -25,8 +32,8 @@ constexpr int kTurnsWhenMarked = 64;
 
 }  // namespace
 
-Prober::Prober(const Settings& settings, const Timing& timing, const FabricMap& map,
-               LinkTable& links, Random& random)
+Prober::Prober(const Settings& settings, Timing& timing, const FabricMap& map, LinkTable& links,
+               Random& random)
     : settings_(settings),
       timing_(timing),
       map_(map),
@@ -179,16 +186,29 @@ void Prober::distrust_probes(Instant now) {
   }
 }
 
-// Monitors that may send take turns, each of a full packet's bytes. Probes are clocked by their
-// returns, so that they cannot overflow a slow link's queue. A dead cable returns none and so fills
-// the window, but each monitor may always have its part of it.
+// Probes are clocked by their returns, so that they cannot overflow a slow link's queue. A dead
+// cable returns none and so fills the window, but each monitor may always have its part of it.
+bool Prober::has_room(Link up, const CableMonitor& monitor, double all_in_flight) const {
+  // A spine that has stalled gets the probations of all hosts, which could keep it from catching
+  // up.
+  const bool may_have_stalled =
+      settings_.spine_stall > 0s && !up.touches_host() && monitor.is_on_probation();
+  if (may_have_stalled && map_.prober_of(up, 0) != map_.self().index()) {
+    return monitor.in_flight() == 0;
+  }
+  const int window =
+      timing_.is_overloaded() || may_have_stalled ? kWindowWhenOverloaded : timing_.probe_window;
+  const double as_if_all = monitor.in_flight() * static_cast<double>(monitors_.size());
+  return std::min(all_in_flight, as_if_all) < window;
+}
+
+// Monitors that may send take turns, each of a full packet's bytes.
 Prober::Monitors::iterator Prober::choose(Instant now) {
   double in_flight = 0;
   for (const auto& [up, monitor] : monitors_) in_flight += monitor.in_flight();
   const auto rate_now = [&](const Monitors::value_type& each) {
-    const double as_if_all = each.second.in_flight() * static_cast<double>(monitors_.size());
-    const bool has_room = std::min(in_flight, as_if_all) < timing_.probe_window;
-    const ProbeRate rate = has_room ? each.second.rate(now) : ProbeRate::kNone;
+    const ProbeRate rate =
+        has_room(each.first, each.second, in_flight) ? each.second.rate(now) : ProbeRate::kNone;
     return now >= budget_.opens_at(each.first, rate) ? rate : ProbeRate::kNone;
   };
   auto next = bytes_this_turn_ >= settings_.slot_bytes() ? monitors_.upper_bound(last_served_)
@@ -270,6 +290,11 @@ std::vector<LinkState> Prober::advance(Instant now) {
     }
     if (const auto doubt = monitor.review_doubt(now)) {
       const auto news = links_.set_doubt(doubt->link, doubt->is_in_doubt, now);
+      if (news) verdicts.push_back(*news);
+    }
+    if (const auto lull = monitor.take_lull()) {
+      const auto news =
+          links_.lengthen_probation(lull->link, kLullsPerProbation * lull->length, now);
       if (news) verdicts.push_back(*news);
     }
     suspects_own_cable |= monitor.in_flight() > 0 && monitor.is_control_troubled();

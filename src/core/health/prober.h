@@ -13,7 +13,7 @@ namespace weft {
 // survivor can do the work.
 class Prober {
  public:
-  Prober(const Settings& settings, const Timing& timing, const FabricMap& map, LinkTable& links,
+  Prober(const Settings& settings, Timing& timing, const FabricMap& map, LinkTable& links,
          Random& random);
 
   // Returns whether the link has been cleared since the trouble that the report tells of.
@@ -56,6 +56,7 @@ class Prober {
   using Monitors = std::map<Link, CableMonitor>;
 
   CableMonitor& monitor_of(Link up, Instant now);
+  bool has_room(Link up, const CableMonitor& monitor, double all_in_flight) const;
   Monitors::iterator choose(Instant now);
   void count_overflow(const LossReport& report, Instant now);
   void watch_for_stall(Duration trip, Instant arrived_at, Instant now);

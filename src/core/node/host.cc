@@ -101,6 +101,7 @@ void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
     case PacketKind::kLossReport:
     case PacketKind::kNotice:
     case PacketKind::kPathCheck:
+      lane_timing_.note_wait(now - arrivals.front().time, now);
       for (const auto& [time, packet] : arrivals) {
         CableTester::is_test(packet) ? cable_tester_.receive(packet)
                                      : steering_[port].receive(packet, now, time);

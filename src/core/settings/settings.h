@@ -151,6 +151,12 @@ struct Settings {
   // second or more to switches that are processes or virtual. See journal/settings-that-ship.md.
   Duration stall_allowance = 0s;
 
+  // The same for a spine, if that is longer. Nobody sets it: it follows from whether spines are
+  // processes on other machines, whose stalls no host's own clock shows. Senders leave a silent
+  // spine by themselves, so a late verdict on one costs little. See
+  // journal/lateness-is-not-loss.md.
+  Duration spine_stall = 0s;
+
   // For how long a process may take to answer on the management network. No packet waits for this.
   Duration management_stall = 0s;
 

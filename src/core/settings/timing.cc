@@ -32,6 +32,9 @@ constexpr double kShareOfProbes = 0.1;
 // Ninety-nine sleeping processes in a hundred wake within a fifth of this.
 constexpr Duration kUsualHostStall = 1ms;
 
+// Twice what senders' windows allow at a host that merely reads slower than its link delivers.
+constexpr Duration kLongestUsualWait = 3ms;
+
 // Whether packets are so long that feedback must come too late to end an overload. Where chance
 // alone can last as long as the promise allows, a margin would only cost time. So it would where
 // the round trip is to blame, since steps then have none to spare.
@@ -82,9 +85,23 @@ void Timing::set_receive_wait(Duration wait) {
   set_patience();
 }
 
+void Timing::note_wait(Duration wait, Instant now) {
+  if (whole_link_ != nullptr) whole_link_->note_wait(wait, now);
+  const Duration before = lateness();
+  lateness_.note_wait(wait, now);
+  if (lateness() != before) set_patience();
+}
+
+void Timing::note_answer(uint64_t source, Duration delay, Instant now) {
+  if (whole_link_ != nullptr) whole_link_->note_answer(source, delay, now);
+  const Duration before = lateness();
+  lateness_.note_answer(source, delay, now);
+  if (lateness() != before) set_patience();
+}
+
 // A measurement that is too short must never make a sound link look dead.
 void Timing::set_patience() {
-  probe_return = std::max(fabric_return(), 3 * receive_wait_);
+  probe_return = std::max({fabric_return(), 3 * receive_wait_, 2 * lateness_.value()});
   probe_patience = probe_return * 10 / 3 + stall_allowance_;
   host_stall = std::max(probe_return, kUsualHostStall);
 }
@@ -118,7 +135,9 @@ Timing::Timing(const Settings& settings, int lanes)
       full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
       longest_unit(scaled(full_queue, settings.tuning.buffer_part)),
       stall_allowance_(settings.stall_allowance),
-      configured_round_trip_(settings.base_round_trip() + batch) {
+      configured_round_trip_(settings.base_round_trip() + batch),
+      // Not by the measured round trip, which a lasting overload lengthens.
+      lateness_(std::max(3 * configured_round_trip_, kLongestUsualWait)) {
   set_round_trip(configured_round_trip_, 0s);
 
   // Probes return on top of data, whose senders make room for them only as fast as they hear of it.
@@ -140,7 +159,8 @@ Duration Timing::probation(const LinkState& state) const {
   // Bursts of loss come at random times, so it takes longer to be sure that they have ended.
   const Duration least = state.condition == Condition::kLossy ? first * 5 / 2 : 0s;
   // Not std::clamp, whose bounds must be in order: on the slowest fabrics `least` exceeds a minute.
-  const Duration doubled = first * (1 << std::min<int>(state.relapses, 16));
+  const int doublings = std::min<int>(std::max(state.relapses, state.doublings_for_lulls), 16);
+  const Duration doubled = first * (1 << doublings);
   return std::min<Duration>(std::max(doubled, least), 60s);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/time.h"
+#include "core/settings/lateness.h"
 #include "core/settings/settings.h"
 #include "core/topology/link_state.h"
 #include "core/topology/path_set.h"
@@ -23,6 +24,19 @@ struct Timing {
   // The same for how long packets wait for this host's own processor. Answers and probes wait too,
   // and must not be taken for lost meanwhile.
   void set_receive_wait(Duration wait);
+
+  // As in LatenessEstimate. A queue soon drains, but what is short of processor time will be late
+  // again.
+  void note_wait(Duration wait, Instant now);
+  void note_answer(uint64_t source, Duration delay, Instant now);
+
+  // Whether this host or the network is, which then loses packets with no link at fault. A search
+  // that is made on suspicion would only make that worse.
+  bool is_overloaded() const { return lateness() > 0s; }
+  Duration lateness() const { return lateness_.value(); }
+
+  // Whether this host now reads packets more slowly than its link delivers them.
+  bool is_behind() const { return 2 * receive_wait_ > configured_round_trip_; }
 
   // The same for those that follow from the cabling, which until a path set comes is the full grid.
   void set_census(const Census& counted);
@@ -97,6 +111,7 @@ struct Timing {
   Duration stall_allowance_;
   Duration configured_round_trip_;
   Duration receive_wait_{};
+  LatenessEstimate lateness_;
 };
 
 }  // namespace weft

@@ -9,6 +9,12 @@ namespace {
 constexpr int kSignsPerPathCheck = 4;
 constexpr int kMostCheckDoublings = 3;
 
+// A host that misses many peers at once is more likely starved than faced with as many faults. So
+// the checks that it starts take this many packets in each Timing::probe_return, and it may save up
+// for so many of those. On a network that keeps up, an answer gives a check's packets back.
+constexpr int kPacketsPerReturn = 8;
+constexpr int kReturnsSaved = 8;
+
 constexpr size_t kMostSteps = 1024;
 
 // Trouble that outlasts so many checks may come from a path that passes them, but drops opens and
@@ -18,9 +24,15 @@ constexpr int kControlPayloadBytes = 256;
 
 }  // namespace
 
+Duration PathChecker::cost_of_check(HostId peer) const {
+  return std::ssize(map_.paths_to(map_.leaf_of(peer))) * timing_.probe_return / kPacketsPerReturn;
+}
+
 void PathChecker::report_trouble(HostId peer, Instant now) {
   Trouble& trouble = troubles_[peer];
   if (++trouble.signs < kSignsPerPathCheck || now < trouble.next_check_at) return;
+  if (paid_until_ >= now + kReturnsSaved * timing_.probe_return) return;
+  paid_until_ = std::max(paid_until_, now) + cost_of_check(peer);
   const Duration pause = kSignsPerPathCheck * timing_.probe_return;
   const bool goes_on = now < trouble.next_check_at + pause * (1 << kMostCheckDoublings);
   const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostCheckDoublings) : 0;
@@ -74,6 +86,7 @@ bool PathChecker::is_late(const PathCheck& check, HostId peer, size_t paths, Ins
   const Duration sending = static_cast<int>(paths) * timing_.packet;
   if (!is_new) return now - first->second > timing_.probe_return + sending;
   if (check.step + 1 < PathCheck::kSteps) count_check(peer, now);
+  if (check.step == 1 && !timing_.is_overloaded()) paid_until_ -= cost_of_check(peer);
   steps_.push_back(first->first);
   if (steps_.size() > kMostSteps) {
     first_copies_.erase(steps_.front());

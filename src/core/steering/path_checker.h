@@ -39,6 +39,7 @@ class PathChecker {
     Instant due_at;
   };
 
+  Duration cost_of_check(HostId peer) const;
   void send(PathCheck check, HostId peer);
   void count_check(HostId peer, Instant now);
   bool is_late(const PathCheck& check, HostId peer, size_t paths, Instant now);
@@ -56,6 +57,7 @@ class PathChecker {
     Instant next_check_at;
   };
   std::map<HostId, Trouble> troubles_;
+  Instant paid_until_;
   std::map<std::pair<HostId, uint8_t>, Answer> answers_;  // By peer and step.
   uint32_t last_result_ = 0;
 

@@ -16,7 +16,7 @@ constexpr int kUrgentReminders = 2;
 
 }  // namespace
 
-Steering::Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
+Steering::Steering(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
                    Observer& observer, Calendar calendar, std::deque<Steering>& planes, int plane)
     : timing_(timing),
       planes_(planes),

@@ -24,8 +24,8 @@ namespace weft {
 class Steering final : public LaneSteering {
  public:
   // It is to be appended to `planes`, the host's Steering for each.
-  Steering(const Settings& settings, const Timing& timing, HostId self, uint64_t seed,
-           Observer& observer, Calendar calendar, std::deque<Steering>& planes, int plane);
+  Steering(const Settings& settings, Timing& timing, HostId self, uint64_t seed, Observer& observer,
+           Calendar calendar, std::deque<Steering>& planes, int plane);
 
   void install(PathSet paths, Instant now);
 

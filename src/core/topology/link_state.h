@@ -47,6 +47,11 @@ struct LinkState {
   // find out. That direction is not blamed.
   bool doubts_reverse = false;
 
+  // Of a link that loses in bursts: its probation is doubled at least so often, to outlast the
+  // lulls that probes have met between them.
+  static constexpr int kMostDoublings = 15;
+  uint8_t doublings_for_lulls = 0;
+
   bool failed() const { return is_failure(condition); }
   bool is_slow() const { return condition == Condition::kSlow || condition == Condition::kTooSlow; }
 

@@ -114,6 +114,9 @@ class Congestion {
   // `error` is how far a reference's delay was from what earlier ones had led to expect.
   void learn_noise(Duration error);
   void learn_round_trip(const Destination& to, Duration sample);
+  void learn_answer(HostId from, Duration delay, Instant now) {
+    timing_.note_answer(from, delay, now);
+  }
   Duration shortest_round_trip() const { return round_trip_.shortest(); }
 
   // A short stream may end before it has measured any delay, but its packets meet the same uplinks

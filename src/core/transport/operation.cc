@@ -20,6 +20,8 @@ constexpr int kLocalSlotsPerTurn = 64;
 // shortens its timeout by a random part, up to this.
 constexpr double kTimeoutSpread = 0.01;
 
+constexpr int kRepeatsPerRoundTrip = 8;  // Of opens, amid silence.
+
 // A sender that starts to wait is looked at within this time, and says when to look again.
 constexpr int kRoundTripsUntilReview = 2;
 
@@ -423,6 +425,14 @@ Instant Operation::acknowledged_at() const {
   return at;
 }
 
+// Where most streams have had no answer, the opens themselves may be what holds the answers up.
+Duration Operation::pause_amid_silence() const {
+  const auto silent = std::ranges::count_if(senders_, &Sender::awaits_answer);
+  if (silent <= 2 * kRepeatsPerRoundTrip || 2 * silent <= std::ssize(senders_)) return 0s;
+  return std::min(silent * context_.timing.round_trip / kRepeatsPerRoundTrip,
+                  timeout_ / kWaitsPerTimeout);
+}
+
 void Operation::expire(Instant now) {
   if (now < deadline_) return;
   deadline_ = kNever;
@@ -445,8 +455,14 @@ void Operation::expire(Instant now) {
       std::max(context_.timing.round_trip,
                std::min(context_.crowd.between_looks(request_.client), between_retries() / 4));
   const Instant repeat_at = outbox_.is_backlogged(now) ? now + pause : now;
+  const Duration least_pause = pause_amid_silence();
   for (const auto& sender : senders_) {
-    const auto due_at = [&] { return std::max(sender->open_due_at(), repeat_at); };
+    const auto due_at = [&] {
+      const Instant usual = std::max(sender->open_due_at(), repeat_at);
+      // It is looked at again meanwhile, since the others may have been answered by then.
+      const bool is_held = sender->awaits_answer() && now < sender->open_sent_at() + least_pause;
+      return is_held ? std::max(usual, now + context_.timing.round_trip) : usual;
+    };
     if ((is_retry && sender->pause_in_a_crowd() == 0s) || now >= due_at()) {
       ask_for_forwarding(*sender, now);
       outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id,

@@ -65,6 +65,7 @@ class Operation {
   // Copies and reductions on this host. A turn does only a part, and expire() is due while any is
   // left.
   bool has_local_work() const { return has_local_work_; }
+  Duration pause_amid_silence() const;
   void poll_input(Instant now);
   void do_local_work(Instant now);
 

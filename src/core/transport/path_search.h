@@ -21,7 +21,7 @@ class PathSearch {
   // How long a path is given to deliver. The round trips are the configured ones, since a crawling
   // path lengthens those that are measured.
   static Duration least_patience(const Timing& timing) {
-    return kRoundTripsOfPatience * timing.configured_round_trip();
+    return kRoundTripsOfPatience * std::max(timing.configured_round_trip(), timing.lateness());
   }
 
   Size size_for(PathId path) const { return crossings_.contains(path) ? kFull : kSmall; }

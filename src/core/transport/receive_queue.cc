@@ -65,7 +65,7 @@ void ReceiveQueue::measure_wait(Instant arrived_at, Instant now) {
 }
 
 uint16_t ReceiveQueue::wait_on_wire() const {
-  const int64_t units = wait_ * Ack::kWaitsInRoundTrip / timing_.configured_round_trip();
+  const int64_t units = wait() * Ack::kWaitsInRoundTrip / timing_.configured_round_trip();
   return static_cast<uint16_t>(std::min<int64_t>(units, Ack::kLongestWait));
 }
 

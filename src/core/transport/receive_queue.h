@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -22,13 +23,14 @@ class ReceiveQueue {
 
   // A batch has just left the queue, and its first packet had arrived then.
   void note_batch(size_t packets, Instant arrived_at, Instant now) {
+    timing_.note_wait(now - arrived_at, now);
     if (capacity_ == 0) return;
     measure_pace(packets, arrived_at, now);
     measure_wait(arrived_at, now);
   }
 
   // The longest of late, and the same for Ack::wait.
-  Duration wait() const { return wait_; }
+  Duration wait() const { return std::max(wait_, timing_.lateness() / 2); }
   uint16_t wait_on_wire() const;
 
   // For Ack::window, when so many hosts want to send here, and so much of the stream has been read.

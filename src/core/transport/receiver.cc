@@ -68,7 +68,10 @@ void Receiver::bind(uint64_t stream_id, uint64_t sender_id) {
 
 void Receiver::receive_open(const Open& open, bool was_answer_lost, Instant now) {
   serial_ = std::max(serial_, open.serial);
-  if (was_answer_lost) context_.steering.report_unanswered(peer(), ack_path_, now);
+  // A repeat that has crossed the answer shows only that this host or the network is late.
+  const bool has_crossed =
+      context_.arrived_at - context_.timing.lateness() < std::exchange(opened_at_, now);
+  if (was_answer_lost && !has_crossed) context_.steering.report_unanswered(peer(), ack_path_, now);
   if (open.has_data && limit() > received_) set_contending(true);
 }
 

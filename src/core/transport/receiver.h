@@ -129,6 +129,7 @@ class Receiver {
   uint64_t stream_id_ = 0;
   uint64_t sender_id_ = 0;
   uint32_t serial_ = 0;
+  Instant opened_at_ = Instant::min();  // When the latest open was read.
   uint8_t acks_sent_ = 0;
   PathId ack_path_ = kNoPath;
   std::optional<Timestamp> echo_;

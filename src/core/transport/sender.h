@@ -53,6 +53,8 @@ class Sender {
 
   // When make_open() is due again, or kNever if there is nothing to ask about.
   Instant open_due_at();
+  Instant open_sent_at() const { return open_sent_at_; }
+  bool awaits_answer() const { return unanswered_opens_ > 0; }
   Duration pause_in_a_crowd() const;  // The least between two opens.
 
   // Lets the next packet go without waiting for its share of the receiver's link.
@@ -144,6 +146,7 @@ class Sender {
   bool is_urgent_copy_due(Instant now) const;
   bool take_urgent_copy(Way& way, Packet& packet, Instant now);
   Instant search_due_at() const;
+  void time_answer(const Ack& ack, Instant now);
   void note_lost_opens(const Ack& ack, Instant now);
   Duration longest_between_opens() const;
 
@@ -199,9 +202,10 @@ class Sender {
     Instant sent_at;
   };
   std::optional<SentOpen> first_unanswered_;
-  Instant asking_since_;   // When the first open left that has brought no news.
-  Instant waiting_since_;  // The last news, or the last packet that called for some.
-  Instant moved_at_;       // When a new slot last left, arrived or was granted.
+  std::optional<SentOpen> timed_open_;  // The same, but a refusal answers it too.
+  Instant asking_since_;                // When the first open left that has brought no news.
+  Instant waiting_since_;               // The last news, or the last packet that called for some.
+  Instant moved_at_;                    // When a new slot last left, arrived or was granted.
 };
 
 // What two ends compare to be sure that they mean the same stream. Of one that grows they may know

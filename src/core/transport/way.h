@@ -119,7 +119,8 @@ class Way {
 
   // A receiver that gives a window has a queue, which may have grown since it last spoke.
   bool may_be_in_receive_queue(Duration silence) const {
-    return destination_.receive_window != INT_MAX && silence < context_.timing.host_stall;
+    return silence < 3 * processor_wait() ||
+           (destination_.receive_window != INT_MAX && silence < context_.timing.host_stall);
   }
 
   void prefetch(Prefetcher& prefetcher) const {

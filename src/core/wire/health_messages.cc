@@ -25,6 +25,7 @@ constexpr uint8_t kOverflows = 2;
 // The flags of a link state.
 constexpr uint8_t kSparesSmallPackets = 1;
 constexpr uint8_t kDoubtsReverse = 2;
+constexpr int kDoublingsShift = 4;
 
 ByteWriter start_zeroed_body(Packet& packet, PacketKind kind, size_t size) {
   std::byte* bytes = nullptr;
@@ -93,7 +94,8 @@ Packet Notice::to_packet() const {
     writer.put(state.relapses);
     writer.put(state.rate_in_percent);
     writer.put<uint8_t>((state.spares_small_packets ? kSparesSmallPackets : 0) |
-                        (state.doubts_reverse ? kDoubtsReverse : 0));
+                        (state.doubts_reverse ? kDoubtsReverse : 0) |
+                        state.doublings_for_lulls << kDoublingsShift);
     writer.put(state.version);
   }
   return packet;
@@ -123,6 +125,7 @@ std::optional<Notice> Notice::from(const Packet& packet) {
     const auto flags = reader.get<uint8_t>();
     state.spares_small_packets = (flags & kSparesSmallPackets) != 0;
     state.doubts_reverse = (flags & kDoubtsReverse) != 0;
+    state.doublings_for_lulls = flags >> kDoublingsShift;
     state.version = reader.get<uint64_t>();
     if (state.condition > Condition::kBlackholed) return std::nullopt;
   }

@@ -36,7 +36,8 @@ class UdpLink {
   // Whether the last flush() found the socket full.
   bool is_blocked() const { return is_blocked_; }
 
-  // No packet is dated further back than this: a longer stall costs link time, as an outage would.
+  // No switch dates a packet further back than this: a longer stall costs link time, as an outage
+  // would. A host must see all of its own stall, or it would take that for a queue in the network.
   static Duration oldest_age(const Settings& settings) { return settings.stall_allowance / 4; }
 
   int receive_capacity() const { return receive_capacity_; }
@@ -46,6 +47,9 @@ class UdpLink {
   }
 
  private:
+  // An older date is more likely to be another machine's clock that has been set.
+  static constexpr Duration kOldestAtHost = 10s;
+
   void drop_data_due_before(Instant time);
 
   LinkSocket socket_;
@@ -65,13 +69,14 @@ bool UdpLink::receive(EventLoop& loop, ReceivePool& pool, Visitor visit) {
   if (!datagrams) return false;
   pool.fill(datagrams->bytes.size());
   const Instant now = loop.refresh_now();
+  const Duration oldest = is_at_host_ ? kOldestAtHost : oldest_age_;
 
   const auto take_packet = [&](std::span<const std::byte> bytes, Instant sent, Duration age) {
     if (far_clock_) sent = far_clock_->translate(sent, now);
     // Ages are rounded, and a cable must keep its packets in order all the same. Only within a
     // class, though: a process hands on priority packets before data that it is still holding.
     Instant& last = last_arrivals_[has_priority(bytes)];
-    last = std::clamp(sent - age, std::max(last, now - oldest_age_), now);
+    last = std::clamp(sent - age, std::max(last, now - oldest), now);
     visit(bytes, last);
   };
   for (std::span rest = datagrams->bytes; !rest.empty();) {

@@ -197,6 +197,18 @@ TEST_F(CableMonitorTest, AHealedMtuComesBackWithinAMinuteThoughProbesAreRare) {
   EXPECT_FALSE(verdicts[0].failed());
 }
 
+TEST_F(CableMonitorTest, ALossyLinkStaysOutThoughRareProbesHaveBeenLucky) {
+  host.links.judge({.link = kUp, .condition = Condition::kLossy, .spares_small_packets = true},
+                   now);
+  monitor().start_probation(now);
+  for (const Instant end = now + 60s; now < end; now += 200ms) {
+    const Packet probe = monitor().next_probe(now);
+    now += timing.round_trip / 2;
+    monitor().probe_returned(probe, now, now);
+    ASSERT_THAT(monitor().advance(now), IsEmpty());
+  }
+}
+
 TEST_F(CableMonitorTest, AHealedDirectionComesBackThoughItsReverseAndMostDetoursAreDead) {
   label(kUp);
   label(kDown);

@@ -26,5 +26,19 @@ TEST(LinkTable, AfterACableIsRemovedItAgreesWithOneThatNeverHeardOfIt) {
   EXPECT_EQ(old.digest(), fresh.digest());
 }
 
+TEST(LinkTable, ALongerProbationIsNewsOnceAndOnlyOfALossyLink) {
+  const Settings settings{.shape = {2, 2, 1}, .link_rate = Rate::from_bits_per_second(100e9)};
+  const Timing timing(settings);
+  Observer observer;
+  LinkTable table(timing, NodeId::host(0), observer);
+  const LinkState lossy = table.judge({.link = Link::up(0, 0), .condition = Condition::kLossy}, {});
+  const Duration wanted = 5 * timing.probation(lossy);
+  const std::optional<LinkState> news = table.lengthen_probation(lossy.link, wanted, {});
+  ASSERT_TRUE(news && news->supersedes(lossy));
+  EXPECT_GE(timing.probation(*news), wanted);
+  EXPECT_FALSE(table.lengthen_probation(lossy.link, wanted, {}));
+  EXPECT_FALSE(table.lengthen_probation(Link::up(0, 1), wanted, {}));
+}
+
 }  // namespace
 }  // namespace weft::link_table_test

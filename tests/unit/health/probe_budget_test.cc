@@ -41,7 +41,7 @@ class ProbeBudgetTest : public testing::Test {
   }
 
   const Settings settings{.shape = {2, 1, 2}, .link_rate = Rate::from_bits_per_second(25e9)};
-  const Timing timing{settings};
+  Timing timing{settings};
   const GossipNetwork::Host host{timing, settings.shape, 0, 1};
   ProbeBudget budget{settings, timing, host.map};
 

@@ -13,7 +13,7 @@ TEST(ChoiceOfPlane, ThePacketAfterARepeatMayTakeTheLastSoundPlaneOrAFailedOne) {
   Settings settings;
   settings.shape = {.leaves = 2, .spines = 1, .hosts_per_leaf = 1, .planes = 2};
   settings.link_rate = Rate::from_bits_per_second(100e9);
-  const Timing timing(settings);
+  Timing timing(settings);
   Observer observer;
   const Instant now;
   std::deque<Steering> steering;

@@ -13,7 +13,7 @@ namespace {
 size_t paths_of_a_response_behind(PacketKind waiting) {
   const Settings settings{.shape = {.leaves = 2, .spines = 4, .hosts_per_leaf = 1},
                           .link_rate = Rate::from_bits_per_second(100e9)};
-  const Timing timing(settings);
+  Timing timing(settings);
   Observer observer;
   const Instant now;
   std::deque<Steering> planes;

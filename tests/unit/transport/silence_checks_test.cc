@@ -62,7 +62,7 @@ class MissingScout : public testing::Test {
  private:
   const Settings settings_{.shape = {.leaves = 2, .spines = 2, .hosts_per_leaf = 1},
                            .link_rate = Rate::from_bits_per_second(10e9)};
-  const Timing timing_{settings_};
+  Timing timing_{settings_};
   Observer observer_;
   std::deque<Steering> steering_;
   std::optional<Planes> planes_;
