@@ -92,7 +92,7 @@ ChangedStreams Builder::extend(Schedule& schedule, const std::function<void()>& 
   WEFT_CHECK(size_of(schedule) == before);
   for (std::vector<int>* streams : {&changed_.incoming, &changed_.outgoing}) {
     std::ranges::sort(*streams);
-    streams->erase(std::ranges::unique(*streams).begin(), streams->end());
+    streams->erase(std::unique(streams->begin(), streams->end()), streams->end());
   }
   return std::exchange(changed_, {});
 }
