@@ -50,3 +50,7 @@ About 250 settings were tried to find them:
 
 No seed has a storm of plans, since the first wrong verdict ends it. The last row is mostly the close watch on links under suspicion, which dies away by itself: fabrics of 30 hosts are too small for the lasting collapse of `sim-idle`.
 The quiet is measured against a second simulation of the same fabric, which has no work, faults or costs, so the limit follows the protocol's own routine checks.
+
+[With lateness learnt](lateness-is-not-loss.md), 21 of those 1,000 seeds fail, and no cable is called slow. In 534 and 909 a host still calls its own cable blackholed, behind a starved leaf that is also the bottleneck.
+The other 19 send 1.03 to 3.9 times the limit after the rest. 18 of them are hardware, nearly all with hosts 5 or 15 times slower than their links. A few reported losses buy 1,024 small probes, which such a host sends at about two a round trip, and that debt never expires.
+Cancelling it 100 round trips after the last loss mended 11 of the 19, and shortening the close watch from 400 round trips to 50 mended one. Neither was kept, since what they cost in finding faults was not measured.
