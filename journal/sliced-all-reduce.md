@@ -55,6 +55,9 @@ It draws the deputy at random, by how far each leads. A sum is decided two or th
 A new checker runs each inexact call again in a second simulation with no fault, and compares the bits. With `auto` in place of the sliced plan, 4 seeds of 100 fail it. It also catches a deputy that swaps two terms, which is now a planted bug.
 A unit test shows that the bits are also those of `auto-fixed`, on rows of unequal length.
 
+Of 2,500 fresh seeds, none had a wrong answer or hung. One broke another promise: in seed 102062 a host that has just been starved calls its own sound cable lossy. That has not been traced.
+The soak's other modes, such as planes, lanes and bursts, do not draw the sliced plan yet.
+
 ## Measured
 
 Simulated on 256 hosts, with 25 MB and one seed. Each figure is a step's time over its ideal. The first six cases have one plane of 400 Gb/s, and the rest four of 200 Gb/s.
