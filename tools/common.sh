@@ -163,6 +163,8 @@ use_torch() { use_python torch tests/requirements.txt tests/python/requirements.
 
 use_weft_with_torch() {
   use_torch
+  # The usual folder may hold a backend of the same sources that was linked to another libweft.
+  export TORCH_EXTENSIONS_DIR=$CACHE/torch-extensions
   build_in build programs
   locked build/python.lock unless_made build/python/weft install_wheel
   export PYTHONPATH=$PWD/build/python
