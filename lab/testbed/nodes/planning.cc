@@ -110,6 +110,15 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
 
   const double nodes_per_core = static_cast<double>(most_nodes) / cores;
   settings.stall_allowance = whole_microseconds(scaled(100ms, std::max(1.0, nodes_per_core / 8)));
+
+  // Between machines a datagram costs several times as much, and a crowded one stalls for seconds
+  // if it is virtual. See journal/full-size-with-shipped-settings.md.
+  constexpr double kCrowdedAbove = 2;
+  if (plan.switches == SwitchKind::kProcess && plan.machines.size() > 1 && plan.network.shaped &&
+      !has_bursts(plan) && nodes_per_core > kCrowdedAbove) {
+    set_tick(plan, std::max<Duration>(plan.network.tick, 8ms));
+    settings.stall_allowance = std::max<Duration>(settings.stall_allowance, 3s);
+  }
 }
 
 }  // namespace

@@ -74,7 +74,10 @@ uint16_t ReceiveQueue::wait_on_wire() const {
 uint16_t ReceiveQueue::window_among(int senders, uint64_t packets_read) const {
   if (capacity_ == 0) return 0;
   senders = std::max(senders, 1);
-  const double room = std::min(kPartToShare * capacity_, readable_.value_or(capacity_));
+  // A host that is kept from its processor reads nothing for long, and then much at once. A short
+  // queue would bring its news no sooner, and would leave it idle when it does run.
+  const double readable = timing_.is_overloaded() ? capacity_ : readable_.value_or(capacity_);
+  const double room = std::min(kPartToShare * capacity_, readable);
   const Duration loaded_round_trip = 2 * timing_.configured_round_trip();
   const double on_wire = ratio(loaded_round_trip, std::max(timing_.packet, kSlowestReading));
   const double in_fabric = ratio(std::max(timing_.full_queue, loaded_round_trip), timing_.packet);
