@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+RUNTIME = {"libc", "libm", "libstdc++", "libgcc_s"}
 
 
 def run(*command, **options):
@@ -17,6 +18,11 @@ def test_the_library_exports_exactly_its_header(program):
     declared = re.findall(r"WEFT_API [^(;]*?(weft_\w+)\(", (ROOT / "include/weft/weft.h").read_text())
     symbols = run("nm", "-D", "--defined-only", program.with_name("libweft.so"))
     assert sorted(re.findall(r" [B-Za-z] (\w+)", symbols)) == sorted(declared)
+
+
+def test_the_library_needs_no_more_than_the_bundle_packs_with_it(program: Path) -> None:
+    needed = re.findall(r"\(NEEDED\).*\[([a-z+_-]+)", run("readelf", "--dynamic", program.with_name("libweft.so")))
+    assert [name for name in needed if not name.startswith("ld-") and name not in RUNTIME] == ["libfmt"]
 
 
 def test_the_examples_build_and_run(program, fabric, tmp_path):
