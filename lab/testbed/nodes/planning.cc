@@ -117,7 +117,10 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
   if (plan.switches == SwitchKind::kProcess && plan.machines.size() > 1 && plan.network.shaped &&
       !has_bursts(plan) && nodes_per_core > kCrowdedAbove) {
     set_tick(plan, std::max<Duration>(plan.network.tick, 8ms));
-    settings.stall_allowance = std::max<Duration>(settings.stall_allowance, 3s);
+    // With several planes, a step waits for the verdict on a dead port.
+    if (settings.shape.planes == 1) {
+      settings.stall_allowance = std::max<Duration>(settings.stall_allowance, 3s);
+    }
   }
 }
 
