@@ -51,7 +51,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Balancing the fabric with only a few paths](few-paths.md). Eager swapping to better paths is a herd in slow motion. A balanced plan and fair windows did the work.
 - [Finding a silent fault, and blaming nothing else](finding-silent-faults.md). Guilt is decided on the shortest loop; long ones would condemn 63 innocent links.
 - [Steering's gains, for a host with many peers](gains-by-the-lap.md). A host with 31 peers samples a path once in many round trips. Its gains now count in half a lap of the rotation, if that is longer than a round trip.
-- [Lateness is not loss](lateness-is-not-loss.md). Each host learns one figure, how late things are, and waits longer and searches less by it. That ends the collapse at 2,048 hosts, and makes nothing quicker.
+- [Lateness is not loss](lateness-is-not-loss.md). Each host learns one figure, how late things are, and waits longer and searches less by it. That ends the collapse at 2,048 hosts.
 - [Losses at the tail of a burst](losses-at-the-tail.md). A header behind the last packet on each path repairs it in one round trip, and not four.
 - [Nine packets in a bin of eight](nine-packets-in-a-bin.md). Five causes of overload on slow links, and how a trace told them apart.
 - [Noise is not evidence](noise-is-not-evidence.md). Weights added up the noise of late switches. Ignoring it took a ring of processes from 1.14 to 1.06.
@@ -85,6 +85,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Collectives in detail](collectives-in-detail.md). Each collective's pattern and cost, how hosts agree on a plan for slow cables, and the vote.
 - [The control plane in detail](control-in-detail.md). Catching up, merging drains and restoring backups, case by case.
 - [Explaining a running job's calls](explaining-a-running-job.md). Accounts stay on the hosts until somebody asks. The late host keeps its own, because it saw the others' opens before it entered.
+- [The job at full size, with the settings that ship](full-size-with-shipped-settings.md). 2,048 real hosts now finish all 23 calls, with exact blame, at a median of 2.27 times the ideal. One starved rack sets the pace of every call.
 - [Fuzzing a protocol whose packets are signed](fuzzing.md). Fuzzing a protocol whose packets are signed.
 - [Link health in a million seeds](health-in-a-million-seeds.md). Twenty-one seeds in which a sound link was blamed, a healed one stayed out or news came late: nine causes mended, and one left.
 - [CI failed although all its tests had passed](kernel-message-fails-ci.md). A status that shares a console with the kernel is now and then cut in two.

@@ -1,6 +1,6 @@
 # Lateness is not loss
 
-> **Placing packets.** Each host learns one figure, how late things are, and waits longer and searches less by it. That ends the collapse at 2,048 hosts, and makes nothing quicker.
+> **Placing packets.** Each host learns one figure, how late things are, and waits longer and searches less by it. That ends the collapse at 2,048 hosts.
 
 ## The problem
 
@@ -58,7 +58,8 @@ Hence one prober of each leaf, and one probe at a time from the others. The simu
 | an answered path check always earns another | It kept 1,800 packets a second going on each host, twice what the spines carried. |
 | growth of at most 4 times for each stall, from the first | The crowd stayed at 137 ms while answers took 1 s. |
 | the spread meter for every doubtful cable | No false verdict, but 74,000 probes, which no budget limits. |
-| an overloaded host offers half of its socket as a window, and sends 16 slots a turn | Acknowledgements fell from 0.73 for each of data to 0.47. Calls took 47 and 37 s against 41, 39 and 36, so it was left out. It belongs with the cost of many peers. |
+
+Larger windows and turns for an overloaded host were first left out too: on machines that differed from run to run they seemed to gain nothing. [Beside one lastingly starved rack](full-size-with-shipped-settings.md#what-each-change-gained) they took a call from about 45 s to 29.
 
 ## What it costs
 
@@ -66,7 +67,7 @@ A verdict on a link of a rack that was starved until a second before takes 4.3 t
 
 ## What is left
 
-- The first overload is met with no lesson: `sim-crowd` sends 1.1 others for each of data, and `sim-frozen-rack` 1.4 to 1.8, against a limit of 1.
+- The first overload is met with no lesson: `sim-frozen-rack` sends 1.4 to 1.8 others for each of data, against a limit of 1, and `sim-crowd` takes 1.7 times as long as on slower links, against 1.5.
 - Hosts 5 to 15 times slower than a fast link never wait 3 ms, and pay off their probes slowly: 19 starved seeds in 1,000. Letting that debt lapse after 100 round trips mended 11, at a cost that was not measured.
 - A starved rack whose leaf is the limit can still blame a host's own cable: 2 seeds in 1,000, and once at full size.
 - This adds a mechanism and deletes none. `CableMonitor::lateness_` and `ReceiveQueue`'s wait could perhaps become this figure.

@@ -1,5 +1,6 @@
 """`weft init` gives each node the machine that was named for it."""
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -38,6 +39,15 @@ def test_packets_are_jumbo_where_the_mtu_is_known_to_allow_it(
     fabric = Fabric(program, tmp_path / "fabric")
     fabric.run("init", *options, "127.0.0.1")
     assert f'payload = "{payload}"' in (fabric.directory / "cluster.toml").read_text()
+
+
+@pytest.mark.parametrize(("cores", "is_crowded"), [(8, True), (32, False)])
+def test_crowded_machines_of_switch_processes_wake_seldom_and_may_stall(
+        program: Path, tmp_path: Path, cores: int, is_crowded: bool) -> None:
+    subprocess.run([program, "init", "--fabric", tmp_path, "--leaves", "2", "--spines", "2", "--hosts-per-leaf", "32",
+                    "--link-rate", "250Mbps", "--cores", str(cores), "127.0.0.2", "127.0.0.3"], check=True, capture_output=True)
+    written = (tmp_path / "cluster.toml").read_text()
+    assert ('tick = "8ms"' in written, 'stall_allowance = "3s"' in written) == (is_crowded, is_crowded)
 
 
 def test_an_mtu_without_room_for_data_is_refused(program: Path, tmp_path: Path) -> None:

@@ -35,6 +35,10 @@ constexpr float kReturningWeight = -1.0F;  // The foot of the ramp for a path th
 // A sample is acted on for a whole lap, and so is this many laps old on average.
 constexpr double kMeanAgeInLaps = 0.5;
 
+// Shorter laps are within the gains' margin. A host that takes its few peers one at a time, as in
+// halving-doubling, also seems to have such laps, and needs its full gains.
+constexpr int kFewestLoopsInALap = 4;
+
 constexpr float kBackOff = 1.0F;
 constexpr float kLongestDelay = 4.0F;  // In round trips. A longer one says nothing more.
 
@@ -317,6 +321,7 @@ class WeightedRotation final : public PathChooser {
     const int64_t if_all_alike = all_uplinks_.leaves * std::ssize(turns_);
     lap_ = std::min({packets, std::exchange(packets_in_last_lap_, packets), if_all_alike}) *
            timing_.packet;
+    if (lap_ < kFewestLoopsInALap * timing_.steering_loop) lap_ = {};
   }
 
   void start_lap() {
