@@ -25,11 +25,18 @@ for kind in "${kinds[@]}"; do
 done
 end_of_preparation "$@"
 
+units_under() { unit_tests "build-$1" --tests-regex "${unit_filter[$1]}"; }
+
 status=0
-for kind in "${kinds[@]}"; do
-  unit_tests "build-$kind" --tests-regex "${unit_filter[$kind]}" || status=1
-  system_tests "build-$kind" -m sanitized || status=1
-done
+if is_large_machine && [[ ${kinds[*]} == 'address thread' ]]; then # TSan's unit tests use few cores.
+  units_under thread &>build-thread/units.log &
+  units_under address || status=1
+  wait $! || status=1
+  cat build-thread/units.log
+else
+  for kind in "${kinds[@]}"; do units_under "$kind" || status=1; done
+fi
+for kind in "${kinds[@]}"; do system_tests "build-$kind" -m sanitized || status=1; done
 if compgen -G "$reports/*" >/dev/null; then
   head --lines=60 "$reports"/*
   fail "the sanitizers reported the above."
