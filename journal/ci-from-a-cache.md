@@ -26,7 +26,9 @@ clang-tidy reads the build's batches of ten files, and skips one whose files, op
 All were caught but two. `misc-unused-using-decls` looks only at the main file, so it runs by itself on the files that have such a declaration. `bugprone-dangling-handle` had never found anything, since version 14 does not know libstdc++'s `string_view`.
 
 A planted bug is compiled with its whole batch. Linking the one changed file ahead of the batch would be cheaper, but the batch's other files would keep their inlined copies of the right code.
-At `-O1` and without line tables a bug costs about 12 core-seconds.
+At `-O1` and without line tables, all 73 cost about 800 core-seconds. Lint went from 4,600 core-seconds to about 650 (part of it was cached), and takes 39 in another checkout of the same sources.
+
+One thing is lost: nothing checks any longer that a source compiles by itself. A missing include shows when its batch next changes.
 
 ## Why the audit failed by chance
 
@@ -48,7 +50,38 @@ A process that wakes every millisecond and works for half of one, on a core with
 
 No failure was traced to that, but stalls are what the first cause needed. Four causes are all that we found, which does not show that there is no fifth.
 
-The audit chose its fabric's size, rate and tick by the cores that it could see. It now goes by the machine. On only two cores the full fabric of seed 2 was clean, in 564 s and 773 core-seconds, so eight are enough for both seeds and the five further parts at once.
+In the first whole run it passed, in 764 s. The audit chose its fabric's size, rate and tick by the cores that it could see. It now goes by the machine. On only two cores the full fabric of seed 2 was clean, in 564 s and 773 core-seconds, so eight are enough for both seeds and the five further parts at once.
+
+## The first whole run
+
+**Neither aim has been met.** The run was at `7c9535e0`, with no simulation of that program cached, the plain build cached and the sanitized ones not, and some other work beside it. It was stopped after 29 minutes, with the worlds and the nine largest scenarios unfinished.
+
+| tier | from, s | took, s | core-seconds |
+|---|---|---|---|
+| builds with sanitizers, and for the fuzzers | 1 | 413 | 5,184 |
+| audit | 44 | 764 | 2,352 |
+| lint, planted, types, studies | 44 | 456 | 1,111 |
+| soak | 44 | 1,505 | 11,386 |
+| referee, service | 420 | 429 | 659 |
+| python, examples | 420 | 703 | 2,627 |
+| test, fuzz | 420 | 847 | 3,431 |
+| sanitize | 420 | 1,156 | 8,880 |
+| open bugs | 1,576 | 209 | 749 |
+
+The cores were busy whenever we looked. With about 21,000 core-seconds for the judge and the worlds, a cold run needs some 57,000, or over 30 minutes. We had hoped for 48,000: batches saved less under Clang's sanitizers than in the plain build, and new tests took much of the rest.
+
+Since then both sanitizers' unit tests run at once, which should save 200 s. By that, a warm run should take a little over 20 minutes. None has been timed. What stands in the way:
+
+- **The sanitizers' tier is the longest chain,** and the open bugs wait for it. Under ASan, 98% of the unit tests' time goes to five layers that only simulate. They could be cached under their programs as the scenarios are.
+- **Scenarios on many threads starve beside single threads.** A round waits for whichever thread has lost its core. After 20 minutes `sim-survivors` had had 653 core-seconds on twelve threads, and scenarios on one thread 260 each. They would do better after the soak and the worlds, with no more threads than cores.
+- **The 1,800 system tests take 637 s on eight workers.** More workers were not tried.
+
+The python tier failed, because PyTorch's folder of extensions held a backend of the same sources that was linked to another `libweft`. The tiers now keep a folder of their own.
+
+## Builds
+
+A clean `pip install` from a git URL, with ccache off and on a busy machine, took 1,070 core-seconds at `d498ed8a`, where `44f8f1da` took 3,780. That is the gain of batches: the wheel already built only `weft` and the library. Dropping line tables would save 3% of one batch, and was not done.
+`./dev unit LAYER` builds that layer's tests and only the layers that they include.
 
 ## Cheaper misses
 

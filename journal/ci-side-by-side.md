@@ -35,6 +35,8 @@ tests cost a minute, and a test that waits costs nothing.**
 
 ## The schedule
 
+It has since [changed](ci-from-a-cache.md).
+
 1. All downloads and builds. They write gigabytes, which would hold up a daemon's syncs.
 2. The tiers on real processes, in four queues, with as many workers as before.
 3. Beside both, from the first build on, all that is simulated, under `SCHED_IDLE`. It has two queues, so that one fills the other's tails.
