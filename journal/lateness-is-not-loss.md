@@ -65,6 +65,55 @@ Larger windows and turns for an overloaded host were first left out too: on mach
 
 A verdict on a link of a rack that was starved until a second before takes 4.3 to 5.3 s, against 0.3 to 1.9. Data leaves that link in 0.2 to 0.4 s either way.
 
+### On a quiet machine
+
+0.4.1 (44f8f1da) and 8cf08b32 took turns on an idle VM of 32 AMD EPYC cores. The later one also has the account of each call and the lanes' commands, so this is the cost of all three.
+Each cell has the three runs in order. Every result was right, and only failed links were blamed.
+
+| | 0.4.1 | 8cf08b32 |
+|---|---|---|
+| **256 hosts on four cores** sum 16 MiB: the median of four steps, s | | |
+| links of 250 Mb/s | 8.3, 8.5, 8.5 | 9.3, 8.6, 8.5 |
+| links of 2.5 Gb/s | 9.1, 9.4, 8.6 | 8.1, 7.6, 8.1 |
+| Gloo in the same two levels | 1.9, 2.1, 2.0 | 2.0, 2.0, 2.2 |
+| 250 Mb/s over Gloo; the goal is 2 | 4.37, 4.00, 4.18 | 4.74, 4.25, 3.87 |
+| 2.5 Gb/s over 250 Mb/s; the limit is 1.2 | 1.11, 1.10, 1.01 | 0.87, 0.88, 0.96 |
+| **256 idle hosts on four other cores,** meanwhile: starts of four that were not up in 45 s | 0, 0, 0 | 0, 0, 0 |
+| **`weft run scenarios/run-four-faults.toml`:** the worst step's slowdown | 1.15, 1.16, 1.14 | 1.12, 1.13, 1.20 |
+| from fault to verdict, ms: down | 170, 161, 169 | 162, 159, 163 |
+| loss | 394, 374, 417 | 319, 320, 291 |
+| blackhole | 165, 162, 167 | 161, 160, 169 |
+| corruption | 368, 322, 290 | 249, 474, 345 |
+| processor time, s | 173, 172, 168 | 167, 170, 180 |
+
+The crowd gains 12% on fast links and nothing on slow ones. **The idle fabric came up under 0.4.1 too,** so that row is no evidence for the mend.
+
+Two hosts, by `./dev datapath --nics sockets --sizes 4KiB 25MiB --cores 1 2`. Each figure is itself a median of three.
+
+| | cores of a host | 0.4.1 | Gloo beside it | 8cf08b32 | Gloo beside it |
+|---|---|---|---|---|---|
+| 4 KiB, µs | 1 | 126, 123, 125 | 456, 421, 380 | 127, 132, 151 | 450, 420, 519 |
+| | 2 | 92, 105, 86 | 409, 444, 345 | **150, 145, 148** | 426, 448, 428 |
+| 25 MiB, ms | 1 | 16.4, 16.2, 21.4 | 18.6, 21.5, 23.9 | 16.3, 17.4, 21.9 | 19.9, 26.8, 20.3 |
+| | 2 | 12.3, 11.4, 12.7 | 15.8, 13.2, 13.9 | **15.6, 16.0, 13.5** | 14.7, 17.3, 15.4 |
+| 25 MiB in ordinary memory, ms | 1 | 24.2, 23.4, 27.0 | as above | 23.5, 27.6, 28.5 | as above |
+| | 2 | 17.2, 18.1, 15.9 | | **19.7, 21.0, 20.0** | |
+
+**With two lanes, a small call takes 60% longer, and the cause is not known.** The large one takes 27% longer, but so did the floor in those runs (9.7, 10.2 and 9.1 ms, then 12.9, 12.4 and 10.2).
+That may be the machine. Yet the floor's own build changed too, and nothing here tells the two apart. The 6% and 7% on one core are no more than the runs differ by.
+
+The first guess was the lanes' commands, and it looks wrong. On another VM, with two cores a host and medians of five:
+
+| | c02f44f5, which has the account | 6bfb43fd, which adds the lanes' commands |
+|---|---|---|
+| 4 KiB, µs | 178, 212, 182 | 168, 236, 141 |
+| over Gloo | 0.31, 0.42, 0.32 | 0.31, 0.41, 0.28 |
+| 25 MiB, ms | 13.8, 15.6, 13.9 | 12.2, 16.6, 13.2 |
+| over Gloo | 0.78, 0.92, 0.86 | 0.79, 0.99, 0.73 |
+
+On the first VM the small call took 0.23 to 0.25 of Gloo's time under 0.4.1, and 0.32 to 0.35 under 8cf08b32. So c02f44f5 seems slow already, which points to the account or to compiling in batches.
+That compares two machines. The next step is to time c02f44f5 against its parent.
+
 ## What is left
 
 - The first overload is met with no lesson: `sim-frozen-rack` sends 1.4 to 1.8 others for each of data, against a limit of 1, and `sim-crowd` takes 1.7 times as long as on slower links, against 1.5.
