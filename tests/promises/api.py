@@ -102,6 +102,7 @@ def bind(path):
         is_cut_off=[Pointer, Double, Pointer],
         flush_files=[Pointer, Double],
         wait=[Pointer, Double],
+        peek=[Pointer],
         allreduce=[Pointer, Pointer, Pointer, Size, Int, Int, Int, Pointer],
         reduce_scatter=[Pointer, Pointer, Pointer, Size, Int, Int, Pointer],
         allgather=[Pointer, Pointer, Pointer, Size, Int, Pointer],

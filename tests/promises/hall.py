@@ -18,6 +18,7 @@ import subprocess
 import tempfile
 import threading
 import traceback
+from collections.abc import Callable, Iterator
 
 from fabric import CRASHES, Fabric, until
 
@@ -327,6 +328,8 @@ class Hall(Fabric):
             begun.wait()
 
     def suffering(self, kind, target, options):
+        if kind == "starve":
+            return self.starved(target.split(","), float(options["--share"]), seconds_of(options["--freeze"]))
         if target in self.running:
             return self.paused(target) if kind == "pause" else self.killed(target, options.get("--disk"))
         if dead := set(self.nodes_of(target)) & set(self.switches):
@@ -395,16 +398,24 @@ class Hall(Fabric):
         finally:
             set_rate(full)
 
-    @contextlib.contextmanager
     def flapping(self, links, period):
+        return self.recurring(lambda: [self.filtered(links, dropping())], period, period)
+
+    def starved(self, nodes: list[str], share: float, freeze: float) -> contextlib.AbstractContextManager[None]:
+        return self.recurring(lambda: [*map(self.paused, nodes)], freeze, freeze * share / (1 - share))
+
+    @contextlib.contextmanager
+    def recurring(self, faults: Callable[[], list], length: float, gap: float) -> Iterator[None]:
         is_over = threading.Event()
 
-        def flap():
-            while not is_over.wait(period):
-                with self.filtered(links, dropping()):
-                    is_over.wait(period)
+        def recur() -> None:
+            while not is_over.wait(gap):
+                with contextlib.ExitStack() as stack:
+                    for fault in faults():
+                        stack.enter_context(fault)
+                    is_over.wait(length)
 
-        thread = threading.Thread(target=flap)
+        thread = threading.Thread(target=recur)
         thread.start()
         try:
             yield
