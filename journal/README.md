@@ -79,6 +79,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [An aimed audit of what was added after `8f8b5cc`](aimed-audit.md). Where features that were written side by side meet: four defects mended, two limits stated, and the ideas that came to nothing.
 - [The black-box audit](black-box-audit.md). What real clients' records showed.
 - [Checking inexact sums](checking-inexact-sums.md). Whole numbers hid W30. What a wide reference costs each check, and what it found in the mend.
+- [Checking 0.5 from outside, at peak traffic](checking-release-0.5.md). Real clients were recorded while nodes were killed, paused, starved and cut off: the C API gave no wrong answer, and PyTorch has one hole.
 - [Long checks of 0.4.1](checks-of-0.4.1.md)
 - [CI from a cache](ci-from-a-cache.md). Simulated results are kept under the program that made them, and the audit starts first, on cores of its own.
 - [CI's tiers side by side](ci-side-by-side.md). Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle.
@@ -97,6 +98,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [The soak: what it found, and where the checkers were wrong](soak.md). What random faults in simulated time found, and what it took to make groups misbehave.
 - [Survivors, checked from outside](survivors-from-outside.md). Real clients of a job that loses hosts recorded every call: no wrong answer, but votes that wait too long.
 - [The outside check, after the first mends](the-outside-check.md). All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak.
+- [The second reading of what 0.5 changed in its tests](the-second-reading-of-0.5.md). Every test, limit, checker, promise and tier that was changed or removed since 0.4.1, and whether it is as strict as before.
 - [Four things that the soak did not check](the-soaks-excuses.md). Three excuses were taken from the soak's checkers, and a loss of 2% is now checked.
 - [Can ranks that never met give a group two successors?](votes-of-ranks-that-never-met.md). They could, in two ways that are mended. An argument and a search show that it now takes both a reused id and a host that has lost its daemon's records.
 - [What the mends cost the main job](what-the-mends-cost.md). The main job is as fast as it was, within the spread of three runs. Hooks of PyTorch lose their overlap.
