@@ -32,11 +32,15 @@ The storms' recorder is not in this repository. It draws chains of calls of ever
 | 24 | 94c07422 | switch processes | 2, 2 | starvation alone: 43 | 30 | 5,131, 19 | 0 | 0 |
 | 25 | 94c07422 | what ships | 4, 8 | ports and planes: 35 | 40 | 6,533, 249 | 0 | 1 |
 | 26 | 94c07422 | DPDK | 2, 2 | restarts: 91 | 30 | 1,719, 322 | 1,728 | 0 |
+| 31 | f81ab730 | what ships | 2, 3 | all, with starvation: 61 | 40 | 665, 650 | 654 | 0 |
 
-Calls and steps are counted on each rank. In all, 86 groups had eight ranks a host, 847 calls with outputs of 4 MB or more succeeded, 1228 files were sent, and 83 readers of a spoilt output were refused.
-Calls failed only by timeouts of 2 s or less, or by aborts, deaths and mismatches that were made on purpose. Starvation alone led to no verdict.
+Calls and steps are counted on each rank. In all, 100 groups had eight ranks a host, 933 calls with outputs of 4 MB or more succeeded, 1410 files were sent, and 106 readers of a spoilt output were refused.
+Calls failed only in groups with timeouts of 2 s or less, or by aborts, deaths and mismatches that were made on purpose. Starvation alone led to no verdict.
 
-Two parts were added to `./dev promises`, and are no part of CI. At 94c07422 both held:
+**The one objection** is to memory. With eight lanes and four planes, a daemon grew by 66 MB, where the judge allows 60 (P76, P231). On the same seed 0.4.1 grew by 60.4 MB, and drew the same objection.
+In both it came in a few jumps during the load, and stayed afterwards. It was not traced, and no longer run has shown whether it levels off. `weft explain` also exited with 2 once, in seed 31, and its text was not kept.
+
+Two parts were added to `./dev promises`, and are no part of CI. At 94c07422 both held, and the second again at f81ab730:
 
 | part | what it did |
 |---|---|
