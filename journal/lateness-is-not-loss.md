@@ -114,6 +114,8 @@ The first guess was the lanes' commands, and it looks wrong. On another VM, with
 On the first VM the small call took 0.23 to 0.25 of Gloo's time under 0.4.1, and 0.32 to 0.35 under 8cf08b32. So c02f44f5 seems slow already, which points to the account or to compiling in batches.
 That compares two machines. The next step is to time c02f44f5 against its parent.
 
+On a third machine, of Xeons that idle-priority work kept busy, the loss did not show: in turn, 0.4.1 took 79, 56 and 59 µs, and the release 96, 42 and 43.
+
 ## What is left
 
 - The first overload is met with no lesson: `sim-frozen-rack` sends 1.4 to 1.8 others for each of data, against a limit of 1, and `sim-crowd` takes 1.7 times as long as on slower links, against 1.5.

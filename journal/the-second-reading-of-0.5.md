@@ -10,11 +10,11 @@ It was read up to f81ab730. No scenario's limit, and no existing seed, workload 
 | what | before | now |
 |---|---|---|
 | P72 | nodes can be upgraded one at a time under running jobs "from 0.4 on" | "from 0.5 on". The list's own rule forbids rewording. The changelog has the step: stop everything first |
-| P336 | "from 0.4 on" any node can go back until all speak the newer protocol | The sentence stands, and is untrue from 0.4.1 to 0.5. Its tests now go from protocol 5 to 6 |
+| P336 | "from 0.4 on" any node can go back until all speak the newer protocol | It was untrue from 0.4.1 to 0.5, and was reworded like P72 after this reading. Its tests now go from protocol 5 to 6 |
 | P205, P334, `test_older_programs.py` | programs built for 0.3 ran, and each function, constant and structure was compared | Withdrawn. **No test compares the library with any release's header.** By hand: since 0.4.1 the header only gained three functions and comments, every exported function is still there, and 0.4.1's library sums and broadcasts on 0.5's daemon |
 | `test_api_builds.py`, and its row in `docs/api.md` | different builds in one job gave `WEFT_MISMATCH` | The test is gone, and the row is now removed too. By hand: a job that mixes the libraries of 0.4.1 and 0.5 still gets that error. A job on 0.4.1's library alone is served, and keeps that library's wrong answers |
 | `test_a_step_goes_on_beside_a_failed_call_that_owes_it_nothing` | the step went on after another call's error, or a refusal | only after the failed call's own error. The test is looser because the product is stricter: a program that followed 0.4.1 can now get `WEFT_ABORTED`. The changelog has the step, and `test_spoilt_outputs.py` holds the refusal |
-| `docs/promises.md`, part 2 | a link is held out for a minute at most | A lossy one also needs 400 probes, which can take longer. **P57 still says a minute**, and no known issue says otherwise |
+| `docs/promises.md`, part 2 | a link is held out for a minute at most | A lossy one also needs 400 probes, which can take longer. **P57 still says a minute**, so this has since been listed as a known issue |
 | the same | a verdict takes longer on slow links and for faint loss | also under overload, and for a minute or two after. Only `sim-faults-after-starvation` limits it, by 3 s for data to leave |
 | the NCCL tests | versions 8 and 10 of the interface | version 10, as the plugin |
 | `test_each_row_has_a_script` | each row of the known issues' tables had a script | `test_lists.py` asks for none. 11 issues of 72 had none when this was read, against 13 of 77 |
