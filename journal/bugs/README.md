@@ -8,6 +8,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 Reviews of commit 9d21989 found 90 bugs, whose letters give their kind: **W** a wrong answer or a loss, **H** a hang or a crash, **S** security,
 **F** work that failed although a path survived, **T** a promise about time or blame. **N** marks those that were found while these were being mended.
 
+## A hang
+
+- [A departed caller sets the pace](a-departed-caller-sets-the-pace.md). A send that was tried again with a timeout of 60 s neither ended nor timed out, on a busy machine.
+
 ## Bugs of 0.4.0
 
 - [`async_save` stalled an `ElasticJob` for the whole write](a-background-save-stalls-an-attempt.md)

@@ -55,8 +55,11 @@ Instant Callers::deadline(Instant last_progress) const {
 }
 
 Duration Callers::shortest_timeout() const {
+  const bool does_anyone_wait = is_awaited();
   Duration shortest = Duration::max();
-  for (const auto& [caller, call] : calls_) shortest = std::min(shortest, call.timeout);
+  for (const auto& [caller, call] : calls_) {
+    if (!does_anyone_wait || call.is_awaited()) shortest = std::min(shortest, call.timeout);
+  }
   return shortest;
 }
 

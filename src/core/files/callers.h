@@ -34,6 +34,9 @@ class Callers {
   bool contains(CallerId caller) const { return calls_.contains(caller); }
 
   Instant deadline(Instant last_progress) const;
+
+  // Of the calls that are awaited, if any is. One that has left never lapses in their place, so it
+  // would hold them for good to a pace that the hosts may be too slow for.
   Duration shortest_timeout() const;
   Duration longest_timeout() const;
 

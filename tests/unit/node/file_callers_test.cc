@@ -88,6 +88,20 @@ TEST_F(FileCallers, OneThatHasLeftDoesNotOutliveAnothersFailure) {
   EXPECT_FALSE(sender().progress(request_.id));
 }
 
+// At that pace every stream would time out, and every late wake would pass for a pause.
+TEST_F(FileCallers, OneThatHasLeftDoesNotSetThePaceOfOneThatWaits) {
+  disk(kSender).put_source(request_.source, contents_ = Contents::patterned(kMegabyte / 4, 1));
+  call(1, 2ms);
+  run_until([&] { return sender().progress(request_.id)->phase == FilePhase::kSending; });
+  sender().leave(request_.id, FileAction::kSend, 1);
+  call(2, 60s);
+  run_until([&] {
+    now_ += 3ms;  // The machine is busy.
+    return has_appeared();
+  });
+  expect_delivery();
+}
+
 TEST_F(FileCallers, ANewOneIsNotGivenAnOldFailure) {
   request_.timeout = 1s;
   disk(kReceiver).set_capacity(kMegabyte);
