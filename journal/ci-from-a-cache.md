@@ -70,7 +70,8 @@ In the first whole run it passed, in 764 s. The audit chose its fabric's size, r
 
 The cores were busy whenever we looked. With about 21,000 core-seconds for the judge and the worlds, a cold run needs some 57,000, or over 30 minutes. We had hoped for 48,000: batches saved less under Clang's sanitizers than in the plain build, and new tests took much of the rest.
 
-Since then both sanitizers' unit tests run at once, which should save 200 s. By that, a warm run should take a little over 20 minutes. None has been timed. What stands in the way:
+Since then both sanitizers' unit tests run at once. At `9d1a3cf4`, with the builds, the scenarios and most worlds cached, but not the soak, a whole run took 1,353 s. The sanitizers took 1,106 s of that, and the open bugs the next 209.
+All passed but the audit, which found [a hang](bugs/a-departed-caller-sets-the-pace.md). Filling the judge's cache had taken 1,047 s and 22,000 core-seconds. What stands in the way:
 
 - **The sanitizers' tier is the longest chain,** and the open bugs wait for it. Under ASan, 98% of the unit tests' time goes to five layers that only simulate. They could be cached under their programs as the scenarios are.
 - **Scenarios on many threads starve beside single threads.** A round waits for whichever thread has lost its core. After 20 minutes `sim-survivors` had had 653 core-seconds on twelve threads, and scenarios on one thread 260 each. They would do better after the soak and the worlds, with no more threads than cores.
