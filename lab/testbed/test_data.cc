@@ -7,16 +7,52 @@
 #include <functional>
 
 #include "core/base/random.h"
+#include "core/collective/formats.h"
 
 namespace weft::testbed {
 namespace {
 
 constexpr uint32_t kLargestExactFloat = 1 << 24;
 
-// Makes the expected values a piece at a time, so that checking needs no second copy.
+// Loops over a fixed number of words are compiled to vector instructions.
+constexpr size_t kWordsInBlock = 64;
+using Words = std::array<uint64_t, kWordsInBlock>;
+
+#if defined(__x86_64__)
+template <typename Loops>
+[[gnu::target("avx512f,avx512dq"), gnu::flatten]] void run_with_avx512(const Loops& loops) {
+  loops();
+}
+#endif
+
+// Fills `bytes` with make(0), make(kWordsInBlock) and so on, each of which is a block.
+template <typename Make>
+void fill_blocks(std::span<std::byte> bytes, const Make make) {
+  const auto loops = [bytes, make] {
+    size_t at = 0;
+    for (; at + sizeof(Words) <= bytes.size(); at += sizeof(Words)) {
+      std::memcpy(bytes.data() + at, make(at / 8).data(), sizeof(Words));
+    }
+    if (at < bytes.size()) std::memcpy(bytes.data() + at, make(at / 8).data(), bytes.size() - at);
+  };
+#if defined(__x86_64__)
+  // Only AVX-512 multiplies words of 64 bits in one instruction.
+  if (__builtin_cpu_supports("avx512dq")) return run_with_avx512(loops);
+#endif
+  run_vectorised(loops);
+}
+
+Words noise_from(uint64_t counter) {
+  Words words;
+  for (size_t index = 0; index < words.size(); ++index) words[index] = mix(counter + index);
+  return words;
+}
+
+// Makes the expected values a piece at a time, so that checking needs no second copy. With pieces
+// this small, the processor fetches the next while it makes one.
 template <typename Element, typename Fill>
 bool equals(std::span<const Element> actual, Fill fill) {
-  std::array<Element, 16384 / sizeof(Element)> expected;
+  std::array<Element, 1024 / sizeof(Element)> expected;
   for (size_t start = 0; start < actual.size(); start += expected.size()) {
     const std::span part(expected.data(), std::min(expected.size(), actual.size() - start));
     fill(part, start);
@@ -28,14 +64,8 @@ bool equals(std::span<const Element> actual, Fill fill) {
 }  // namespace
 
 void fill_bytes(std::span<std::byte> bytes, uint64_t seed, uint64_t offset) {
-  uint64_t counter = mix(seed) + offset / 8;
-  size_t at = 0;
-  for (; at + 8 <= bytes.size(); at += 8) {
-    const uint64_t word = mix(counter++);
-    std::memcpy(bytes.data() + at, &word, 8);
-  }
-  const uint64_t last = mix(counter);
-  if (at < bytes.size()) std::memcpy(bytes.data() + at, &last, bytes.size() - at);
+  fill_blocks(bytes,
+              [first = mix(seed) + offset / 8](size_t word) { return noise_from(first + word); });
 }
 
 bool holds_bytes(std::span<const std::byte> bytes, uint64_t seed, uint64_t offset) {
@@ -72,18 +102,19 @@ bool Tensors::is_sum(std::span<const float> tensor) const {
 }
 
 void Tensors::fill_sum(std::span<float> part, uint64_t start, int first, int end) const {
-  uint64_t added = mix(seed_, first) + start / 2;
-  uint64_t taken = mix(seed_, end) + start / 2;
-  const auto difference = [this](uint64_t plus, uint64_t minus) {
-    return static_cast<float>(static_cast<int32_t>(plus & noise_mask_) -
-                              static_cast<int32_t>(minus & noise_mask_));
-  };
-  for (size_t index = 0; index < part.size(); index += 2) {
-    const uint64_t plus = mix(added++);
-    const uint64_t minus = mix(taken++);
-    part[index] = difference(plus, minus);
-    if (index + 1 < part.size()) part[index + 1] = difference(plus >> 32, minus >> 32);
-  }
+  const uint64_t added = mix(seed_, first) + start / 2;
+  const uint64_t taken = mix(seed_, end) + start / 2;
+  fill_blocks(std::as_writable_bytes(part), [added, taken, mask = noise_mask_](size_t word) {
+    using Halves = std::array<uint32_t, 2 * kWordsInBlock>;
+    const auto plus = std::bit_cast<Halves>(noise_from(added + word));
+    const auto minus = std::bit_cast<Halves>(noise_from(taken + word));
+    std::array<float, 2 * kWordsInBlock> block;
+    for (size_t index = 0; index < block.size(); ++index) {
+      block[index] = static_cast<float>(static_cast<int32_t>(plus[index] & mask) -
+                                        static_cast<int32_t>(minus[index] & mask));
+    }
+    return block;
+  });
 }
 
 }  // namespace weft::testbed

@@ -41,6 +41,25 @@ TEST(Tensors, ShowEveryKindOfWrongSum) {
   EXPECT_FALSE(tensors.is_sum(sum));
 }
 
+// Machines with different vector instructions check each other's tensors.
+TEST(Tensors, HoldTheSameNoiseAtEveryLengthAndCheckEveryElement) {
+  const auto noise = [](int rank, size_t index) {
+    return static_cast<int>(mix(mix(7, rank) + index / 2) >> 32 * (index % 2) & ((1 << 22) - 1));
+  };
+  const Tensors tensors(7, 4);
+  for (size_t length = 1; length < 70; ++length) {
+    std::vector<float> input(length);
+    tensors.fill_input(input, 2);
+    for (size_t index = 0; index < length; ++index) {
+      ASSERT_EQ(input[index], noise(2, index) - noise(3, index));
+      input[index] += 1;
+      EXPECT_FALSE(tensors.is_input(input, 2));
+      input[index] -= 1;
+    }
+    EXPECT_TRUE(tensors.is_input(input, 2));
+  }
+}
+
 TEST(Bytes, ShowOneFlippedBitOrAShift) {
   std::vector<std::byte> bytes(40003);
   fill_bytes(bytes, 3);
