@@ -38,32 +38,42 @@ Ports::Ports(EventLoop& loop, const Cluster& cluster, NodeId self)
       offered_(meters_load_ ? cluster.settings().shape.ports(self) : 0) {}
 
 void Ports::expect(Port port) {
-  if (!std::exchange(ends_[port].is_readable, true)) readable_.push_back(port);
+  if (!std::exchange(ends_[port].is_readable, true)) readable_.push(port);
+}
+
+void Ports::share_under(std::mutex& mutex) {
+  for (End& end : ends_) end.link.share_under(mutex);
 }
 
 bool Ports::receive(std::vector<PortArrival>& arrivals) {
-  std::erase_if(readable_, [&](Port port) {
+  for (size_t left = readable_.size(); left > 0 && !readable_.empty(); --left) {
+    const Port port = readable_.pop();
     ends_[port].is_readable = receive(port, arrivals);
-    return !ends_[port].is_readable;
-  });
+    if (ends_[port].is_readable) readable_.push(port);
+  }
   return !readable_.empty();
 }
 
 bool Ports::receive(Port port, std::vector<PortArrival>& arrivals) {
   if (keys_) keys_->refresh(*codec_);
-  return ends_[port].link.receive(loop_, pool_,
-                                  [&](std::span<const std::byte> bytes, Instant time) {
-                                    tap_.show(port, bytes, time);
-                                    PortArrival& arrival = arrivals.emplace_back();
-                                    arrival.time = time;
-                                    arrival.port = port;
-                                    if (!read(bytes, arrival.packet)) arrivals.pop_back();
-                                  });
+  if (pools_.empty()) pools_.push_back(std::make_unique<ReceivePool>());
+  std::unique_ptr<ReceivePool> pool = std::move(pools_.back());
+  pools_.pop_back();
+  const auto take = [&](std::span<const std::byte> bytes, Instant time) {
+    tap_.show(port, bytes, time);
+    PortArrival& arrival = arrivals.emplace_back();
+    arrival.time = time;
+    arrival.port = port;
+    if (!read(bytes, pool->block(), arrival.packet)) arrivals.pop_back();
+  };
+  const bool has_read = ends_[port].link.receive(loop_, *pool, take);
+  pools_.push_back(std::move(pool));
+  return has_read;
 }
 
-bool Ports::read(std::span<const std::byte> bytes, Packet& packet) {
-  if (codec_) return codec_->decode(bytes, pool_.block(), packet) == Decoded::kAccepted;
-  if (!parse_in_transit(bytes, pool_.block(), packet)) {
+bool Ports::read(std::span<const std::byte> bytes, Block* block, Packet& packet) {
+  if (codec_) return codec_->decode(bytes, block, packet) == Decoded::kAccepted;
+  if (!parse_in_transit(bytes, block, packet)) {
     ++discards_.malformed;
     return false;
   }
@@ -104,9 +114,10 @@ Frame Ports::encode(const Packet& packet, const Passage& passage) {
 }
 
 Instant Ports::flush() {
+  for (End& end : ends_) end.link.flush(loop_);
   const Instant now = loop_.refresh_now();
   Instant next = kNever;
-  for (End& end : ends_) next = std::min(next, end.link.flush(now));
+  for (const End& end : ends_) next = std::min(next, end.link.next_flush(now));
   meter_offers();
   return next;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/key_watch.h"
+#include "core/base/ring.h"
 #include "core/wire/arrival.h"
 #include "daemon/udp/udp_link.h"
 #include "lab/network/node_links.h"
@@ -24,6 +25,10 @@ class Ports {
   static Result<std::unique_ptr<Ports>> open(EventLoop& loop, const Cluster& cluster, NodeId self);
 
   Port count() const { return static_cast<Port>(ends_.size()); }
+
+  // From now on callers hold `mutex`, which receive() and flush() let go of while the kernel copies
+  // packets. Threads that are in them at the same time share the work out, port by port.
+  void share_under(std::mutex& mutex);
 
   // Reads once from each socket that has something, and returns whether any had.
   bool receive(std::vector<PortArrival>& arrivals);
@@ -77,7 +82,7 @@ class Ports {
   Ports(EventLoop& loop, const Cluster& cluster, NodeId self);
 
   void expect(Port port);
-  bool read(std::span<const std::byte> bytes, Packet& packet);
+  bool read(std::span<const std::byte> bytes, Block* block, Packet& packet);
   Frame encode(const Packet& packet, const Passage& passage);
   void meter_offers();
 
@@ -93,11 +98,11 @@ class Ports {
   std::optional<KeyWatch> keys_;
   std::optional<Codec> codec_;  // Only at a host: a switch holds no key for packets.
   NodeLinks links_;
-  ReceivePool pool_;
+  std::vector<std::unique_ptr<ReceivePool>> pools_;  // Those that no thread is reading into.
   Tap tap_;
   std::map<std::pair<int, Port>, Discards> native_discards_;
   std::vector<End> ends_;
-  std::vector<Port> readable_;
+  Ring<Port> readable_;  // But for those that are being read.
   // By port, in order, since the horizon: an earlier packet may yet come.
   std::vector<std::deque<Offered>> offered_;
   Discards discards_;  // Besides those that the codec and the links count.

@@ -5,7 +5,9 @@
 #include "lab/network/switch.h"
 #include "lab/testbed/nodes/lateness_meter.h"
 #include "lab/testbed/nodes/node_process.h"
+#include "lab/testbed/nodes/planning.h"
 #include "lab/testbed/nodes/testbed_node.h"
+#include "lab/testbed/nodes/turn_takers.h"
 #include "lab/testbed/nodes/watermark.h"
 
 namespace weft {
@@ -13,6 +15,8 @@ namespace {
 
 // Data may come to its last hop having waited `max_lag` already, and a tick since.
 constexpr double kLastHopLag = 4.0 / 3;
+
+constexpr int kMostThreads = 4;
 
 // Replays, in the links' own time, all that has happened since it last woke. So the switch sees the
 // queues that it would have had if it never slept.
@@ -31,22 +35,14 @@ class SwitchProcess {
         has_watermarks_(max_lag > 0s) {}
 
   void run() {
-    Instant next_flush;
-    do {
-      if (node_.update_faults()) restore_light();
-      forward();
-      const Instant now = node_.loop().refresh_now();
-      while (const auto change = ports_.links().take_light_change(now)) {
-        switch_.set_light(change->link, change->lit);
-      }
-      while (const auto message = node_.take_control()) switch_.receive_control(*message, now);
-      while (const auto message = switch_.take_control()) node_.send_control(*message);
-      for (Port port = 0; port < ports_.count(); ++port) advance(port, now);
-      switch_.woken_ports().clear();
-      next_flush = ports_.flush();
-      follow_load(now);
-      node_.publish(std::numeric_limits<int>::max(), {});
-    } while (node_.wait(std::min(deadline(), next_flush)));
+    const auto wait = [this](bool may_block) {
+      return node_.wait_for_events(may_block ? deadline() : Instant());
+    };
+    TurnTakers takers(node_.wake_limiter(), {wait, [this] { turn(); }});
+    ports_.share_under(takers.mutex());
+    // The ticks of faster links are too short to pass from thread to thread.
+    const bool has_long_ticks = usual_tick_ > 0s && !has_watermarks_;
+    takers.run(has_long_ticks ? std::min(usable_cores(), kMostThreads) : 1);
   }
 
  private:
@@ -68,6 +64,26 @@ class SwitchProcess {
     return packet.segments.next().is_switch() ? to_switches_ : to_hosts_;
   }
 
+  void turn() {
+    if (node_.update_faults()) restore_light();
+    // Other turns may begin, and end, while this one is in receive() or flush().
+    for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
+    }
+    forward();
+    const Instant now = node_.loop().refresh_now();
+    while (const auto change = ports_.links().take_light_change(now)) {
+      switch_.set_light(change->link, change->lit);
+    }
+    while (const auto message = node_.take_control()) switch_.receive_control(*message, now);
+    while (const auto message = switch_.take_control()) node_.send_control(*message);
+    for (Port port = 0; port < ports_.count(); ++port) advance(port, now);
+    switch_.woken_ports().clear();
+    follow_load(now);
+    next_flush_ = ports_.flush();
+    node_.publish(std::numeric_limits<int>::max(), {});
+    node_.flush_control();
+  }
+
   // A watermark makes packets late on purpose, and counts on the usual tick.
   void follow_load(Instant now) {
     lateness_.end_wake(now);
@@ -75,10 +91,7 @@ class SwitchProcess {
   }
 
   void forward() {
-    const size_t held = arrivals_.size();
-    for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
-    }
-    for (const PortArrival& arrival : std::span(arrivals_).subspan(held)) {
+    for (const PortArrival& arrival : std::span(arrivals_).subspan(held_count_)) {
       lateness_.note_arrival(arrival.time);
       if (arrival.packet.is_urgent()) continue;
       direction_of(arrival.packet).watermark.note_data(arrival.port, arrival.time);
@@ -107,6 +120,7 @@ class SwitchProcess {
     admit_background(replay_until);
     arrivals_.clear();
     std::swap(arrivals_, held_);
+    held_count_ = arrivals_.size();
   }
 
   void admit(PortArrival& arrival) {
@@ -157,8 +171,8 @@ class SwitchProcess {
   }
 
   Instant deadline() const {
-    Instant earliest = std::min(
-        {ports_.links().next_light_change(), to_switches_.next_release, to_hosts_.next_release});
+    Instant earliest = std::min({next_flush_, ports_.links().next_light_change(),
+                                 to_switches_.next_release, to_hosts_.next_release});
     for (Port port = 0; port < ports_.count(); ++port) {
       earliest = std::min(earliest, next_start(port));
     }
@@ -185,7 +199,9 @@ class SwitchProcess {
   Duration usual_tick_;
   bool has_watermarks_;
   LatenessMeter lateness_;
-  std::vector<PortArrival> arrivals_;  // Between wakes, those beyond the watermark.
+  Instant next_flush_;
+  std::vector<PortArrival> arrivals_;  // First those beyond the last turn's watermark,
+  size_t held_count_ = 0;              // which are so many.
   std::vector<PortArrival> held_;
   std::vector<std::pair<Instant, PortArrival*>> order_;
 };

@@ -112,12 +112,20 @@ void TestbedNode::publish(int members, const TransportCounters& counters) {
 }
 
 bool TestbedNode::wait(Instant deadline) {
-  while (due_at(outbox_) <= loop_.now()) management_->send(outbox_.pop().message);
+  flush_control();
 
   // A host does not sleep while it may still be passing on news of a link.
   if (loop_.now() > recorder_->last_link_change() + settings_.hop_delay + settings_.packet_time()) {
-    wake_limiter_.sleep();
+    if (const std::optional<Instant> wake = wake_limiter_.take_wake()) sleep_until(*wake);
   }
+  return wait_for_events(deadline);
+}
+
+void TestbedNode::flush_control() {
+  while (due_at(outbox_) <= loop_.now()) management_->send(outbox_.pop().message);
+}
+
+bool TestbedNode::wait_for_events(Instant deadline) {
   loop_.run_once(std::min({deadline, due_at(inbox_), due_at(outbox_)}));
   return !loop_.is_stopped();
 }

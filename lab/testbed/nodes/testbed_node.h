@@ -40,6 +40,10 @@ class TestbedNode {
 
   // Waits for packets, messages, clients or `deadline`. Returns false when it is time to stop.
   bool wait(Instant deadline);
+
+  // The three parts of wait(), for a node whose threads must not all sleep with it.
+  void flush_control();
+  bool wait_for_events(Instant deadline);
   WakeLimiter& wake_limiter() { return wake_limiter_; }
 
  private:

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <poll.h>
-
 #include <algorithm>
+#include <optional>
 
 #include "io/clock.h"
 
@@ -17,13 +16,11 @@ class WakeLimiter {
   Duration tick() const { return tick_; }
   void set_tick(Duration tick) { tick_ = tick; }
 
-  // Call before each wait.
-  void sleep() {
+  // Call before each wait. Returns until when to sleep first, if at all.
+  std::optional<Instant> take_wake() {
     const Instant now = clock_now();
-    next_wake_ = std::clamp(next_wake_ + tick_, now - kSavedWakes * tick_, now + tick_);
-    if (next_wake_ <= now) return;
-    const timespec timeout = to_timespec(next_wake_ - now);
-    ppoll(nullptr, 0, &timeout, nullptr);
+    next_wake_ = std::max(next_wake_ + tick_, now - kSavedWakes * tick_);
+    return next_wake_ > now ? std::optional(next_wake_) : std::nullopt;
   }
 
  private:

@@ -221,7 +221,7 @@ size_t LinkSocket::send_batch(std::span<const Frame> frames, Instant now) {
   return done;
 }
 
-std::optional<Datagrams> LinkSocket::receive(std::span<std::byte> room) {
+std::optional<Datagrams> LinkSocket::receive(std::span<std::byte> room) const {
   iovec piece{room.data(), room.size()};
   alignas(cmsghdr) std::array<std::byte, 2 * CMSG_SPACE(sizeof(uint32_t))> control;
   msghdr message{.msg_iov = &piece,
@@ -237,7 +237,8 @@ std::optional<Datagrams> LinkSocket::receive(std::span<std::byte> room) {
     uint32_t value = 0;
     std::memcpy(&value, CMSG_DATA(note), sizeof(value));
     if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO) datagrams.each = value;
-    if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) overflows_ = value;
+    if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL)
+      datagrams.overflows = value;
   }
   return datagrams;
 }

@@ -29,6 +29,7 @@ struct Frame {
 struct Datagrams {
   std::span<const std::byte> bytes;
   size_t each = 0;
+  uint32_t overflows = 0;  // How many had found the socket's buffer full before these came.
 };
 
 // One end of one cable. The socket is connected, so the kernel turns away all but the neighbour,
@@ -43,12 +44,9 @@ class LinkSocket {
   // Returns how many it is done with: fewer than all only if the socket is full.
   size_t send(std::span<const Frame> frames, Instant now);
 
-  std::optional<Datagrams> receive(std::span<std::byte> room);
+  std::optional<Datagrams> receive(std::span<std::byte> room) const;
 
   int capacity(int payload_bytes) const { return packets_held_by(socket_, payload_bytes); }
-
-  // How many datagrams have found the receive buffer full.
-  uint64_t overflows() const { return overflows_; }
 
  private:
   size_t send_batch(std::span<const Frame> frames, Instant now);
@@ -57,7 +55,6 @@ class LinkSocket {
   size_t longest_datagram_ = 0;
   bool bundles_ = false;
   bool offloads_ = false;
-  uint64_t overflows_ = 0;
 };
 
 // The most data in a packet that the network between the machines carries in one piece.

@@ -42,20 +42,38 @@ void UdpLink::drop_data_due_before(Instant time) {
   });
 }
 
-Instant UdpLink::flush(Instant now) {
+void UdpLink::send_due(Instant now) {
+  const auto due = std::ranges::upper_bound(outgoing_, now, {}, &Frame::arrival);
+  leaving_.assign(std::move_iterator(outgoing_.begin()), std::move_iterator(due));
+  outgoing_.erase(outgoing_.begin(), due);
+  const size_t sent = leaving_.empty() ? 0 : unlocked([&] { return socket_.send(leaving_, now); });
+  is_blocked_ = sent < leaving_.size();
+  if (is_blocked_) {
+    std::vector<Frame> all;
+    std::ranges::merge(std::span(leaving_).subspan(sent), outgoing_, std::back_inserter(all), {},
+                       &Frame::arrival, &Frame::arrival);
+    outgoing_ = std::move(all);
+  }
+  leaving_.clear();
+}
+
+void UdpLink::flush(EventLoop& loop) {
+  if (outgoing_.empty() && !is_blocked_) return;
+  if (!leaving_.empty()) return;
+  // Read for each link, since a neighbour on another machine sets its clock by this.
+  const Instant now = loop.refresh_now();
   if (is_at_host_) drop_data_due_before(now - oldest_age_ - kLongestHold);
-  const size_t due =
-      std::ranges::upper_bound(outgoing_, now, {}, &Frame::arrival) - outgoing_.begin();
-  const size_t sent = socket_.send(std::span(outgoing_).first(due), now);
-  outgoing_.erase(outgoing_.begin(), outgoing_.begin() + static_cast<ptrdiff_t>(sent));
-  is_blocked_ = sent < due;
-  if (outgoing_.empty()) return kNever;
+  send_due(now);
 
   // A borrowed payload is an application's memory, which may be gone by the next call.
   for (Frame& frame : outgoing_) {
     if (frame.body_size == 0 || !frame.body.is_borrowed()) continue;
     frame.body = Payload::copy_of({frame.body.data(), frame.body_size});
   }
+}
+
+Instant UdpLink::next_flush(Instant now) const {
+  if (outgoing_.empty()) return kNever;
   return is_blocked_ ? now + kRetryFullSocket : outgoing_.front().arrival;
 }
 

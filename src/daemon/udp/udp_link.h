@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -22,6 +23,10 @@ class UdpLink {
 
   int descriptor() const { return socket_.descriptor(); }
 
+  // From now on callers hold `mutex`, and the link lets go of it while the kernel copies packets.
+  // Only one thread at a time may receive, and use a pool. Any number may enqueue and flush.
+  void share_under(std::mutex& mutex) { shared_under_ = &mutex; }
+
   // Reads the socket once, into `pool`, and calls visit(bytes, arrived_at) for each packet.
   // Returns false if there was nothing to read.
   template <typename Visitor>
@@ -30,8 +35,9 @@ class UdpLink {
   // The frame is sent once its time of arrival has come.
   void enqueue(Frame frame);
 
-  // Sends the frames that are due, and returns when the next will be.
-  Instant flush(Instant now);
+  // Sends the frames that are due, unless another thread is still sending earlier ones.
+  void flush(EventLoop& loop);
+  Instant next_flush(Instant now) const;
 
   // Whether the last flush() found the socket full.
   bool is_blocked() const { return is_blocked_; }
@@ -43,7 +49,7 @@ class UdpLink {
   int receive_capacity() const { return receive_capacity_; }
 
   Discards discards() const {
-    return {.malformed = malformed_datagrams_, .socket_overflows = socket_.overflows()};
+    return {.malformed = malformed_datagrams_, .socket_overflows = overflows_};
   }
 
  private:
@@ -51,6 +57,15 @@ class UdpLink {
   static constexpr Duration kOldestAtHost = 10s;
 
   void drop_data_due_before(Instant time);
+  void send_due(Instant now);
+
+  template <typename Call>
+  auto unlocked(Call call) const {
+    if (shared_under_ != nullptr) shared_under_->unlock();
+    const auto result = call();
+    if (shared_under_ != nullptr) shared_under_->lock();
+    return result;
+  }
 
   LinkSocket socket_;
   int receive_capacity_ = 0;
@@ -58,15 +73,20 @@ class UdpLink {
   Duration oldest_age_{};
   std::array<Instant, 2> last_arrivals_{};  // By class: data, then priority.
   std::vector<Frame> outgoing_;             // In order of arrival.
+  std::vector<Frame> leaving_;              // Those that are being sent.
+  std::mutex* shared_under_ = nullptr;
   bool is_at_host_ = false;
   bool is_blocked_ = false;
   uint64_t malformed_datagrams_ = 0;
+  uint32_t overflows_ = 0;
 };
 
 template <typename Visitor>
 bool UdpLink::receive(EventLoop& loop, ReceivePool& pool, Visitor visit) {
-  const std::optional<Datagrams> datagrams = socket_.receive(pool.room());
+  const std::optional<Datagrams> datagrams =
+      unlocked([this, room = pool.room()] { return socket_.receive(room); });
   if (!datagrams) return false;
+  if (datagrams->overflows != 0) overflows_ = datagrams->overflows;
   pool.fill(datagrams->bytes.size());
   const Instant now = loop.refresh_now();
   const Duration oldest = is_at_host_ ? kOldestAtHost : oldest_age_;

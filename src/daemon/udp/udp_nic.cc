@@ -43,7 +43,10 @@ class UdpNic final : public Nic {
     });
   }
 
-  Instant flush() override { return link_.flush(loop_.refresh_now()); }
+  Instant flush() override {
+    link_.flush(loop_);
+    return link_.next_flush(loop_.refresh_now());
+  }
 
   int receive_capacity() const override { return link_.receive_capacity(); }
   Discards discards() const override { return link_.discards() += codec_.discards(); }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "daemon/udp/datagram.h"
 #include "io/udp_socket.h"
 #include "lab/network/transit.h"
@@ -121,6 +123,32 @@ TEST_P(PortsTest, AHostThatWakesDropsTheDataThatItWasHolding) {
   deliver(1);
   ASSERT_EQ(arrivals_.size(), 1);
   EXPECT_EQ(arrivals_.front().packet.offset, 2);
+}
+
+TEST_P(PortsTest, ThreadsThatShareACableKeepItsPacketsWholeAndInOrder) {
+  constexpr int kPackets = 250;
+  std::mutex mutex;
+  host_->share_under(mutex);
+  leaf_->share_under(mutex);
+  const Instant since = loop_.refresh_now() - 1s;
+  const Instant patience = clock_now() + 10s;
+  int sent = 0;
+  const auto work = [&] {
+    for (; clock_now() < patience; std::this_thread::yield()) {
+      const std::lock_guard lock(mutex);
+      if (arrivals_.size() == kPackets) return;
+      if (sent < kPackets)
+        host_->send(0, numbered_packet(sent++, 200), host_->next_start(0, since));
+      host_->flush();
+      loop_.run_once(Instant());
+      leaf_->receive(arrivals_);
+    }
+  };
+  { const std::array threads{std::jthread(work), std::jthread(work), std::jthread(work)}; }
+  ASSERT_EQ(arrivals_.size(), kPackets);
+  for (int number = 0; number < kPackets; ++number) {
+    EXPECT_EQ(std::ranges::count(arrivals_[number].packet.body(), std::byte(number)), 200);
+  }
 }
 
 TEST_P(PortsTest, AStrangerWithTheKeyIsNotHeard) {
