@@ -45,11 +45,15 @@ class EgressQueue {
     const Instant arrived_at = line.first_arrival();
     Packet packet = std::move(line.pop(pool_));
     (packet.is_urgent() ? urgent_bytes_ : data_bytes_) -= packet.size();
-    ++counters_.packets_sent;
-    counters_.bytes_sent += packet.link_bytes();
+    count_sent(packet);
     counters_.backlog.count_unless_stalled(packet.link_bytes(),
                                            arrived_at <= counters_.backlog.last_start, now);
     return packet;
+  }
+
+  void count_sent(const Packet& packet) {
+    ++counters_.packets_sent;
+    counters_.bytes_sent += packet.link_bytes();
   }
 
   const PortCounters& counters() const { return counters_; }

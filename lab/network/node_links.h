@@ -52,6 +52,11 @@ class NodeLinks {
     return ports_[port].link.send(packet, start);
   }
 
+  // Only at a switch: see ShapedLink.
+  Passage send_between(Port port, const Packet& packet, Instant start, Instant end) {
+    return ports_[port].link.send_between(packet, start, end);
+  }
+
   // For a host whose link is not this object's to run.
   void note_departure(const Packet& packet, Instant time) { reaction_.note(packet, time); }
 

@@ -1,5 +1,7 @@
 #include "lab/network/shaped_link.h"
 
+#include <utility>
+
 #include "lab/network/poisson.h"
 
 namespace weft {
@@ -38,7 +40,6 @@ bool ShapedLink::is_drawn(const InjectedFault& injected, const Packet& packet, I
 
 Passage ShapedLink::send_through_faults(const Packet& packet, Instant start) {
   Passage passage;
-  double share_of_rate = 1;
   Duration held_back{};
   bool lost = is_background(packet);  // It has had its effect once it has taken the link's time.
   for (const InjectedFault& injected : faults_) {
@@ -58,8 +59,6 @@ Passage ShapedLink::send_through_faults(const Packet& packet, Instant start) {
         held_back += injected.fault.delay;
         break;
       case FaultKind::kDegrade:
-        share_of_rate *= injected.fault.share;
-        break;
       case FaultKind::kBackground:
         break;  // The harm was the wait for the link.
       case FaultKind::kKill:
@@ -69,10 +68,27 @@ Passage ShapedLink::send_through_faults(const Packet& packet, Instant start) {
         lost = true;
     }
   }
-  free_at_ = start + (rate_ * share_of_rate).time_for(packet.link_bytes());
+  free_at_ = start + time_for(packet, start);
   passage.arrival = free_at_ + held_back;
   if (lost) passage.copies = 0;
   return passage;
+}
+
+Passage ShapedLink::send_between(const Packet& packet, Instant start, Instant end) {
+  const Instant free_at = free_at_;
+  Passage passage = send(packet, start);
+  passage.arrival += end - std::exchange(free_at_, free_at);
+  return passage;
+}
+
+Duration ShapedLink::time_for(const Packet& packet, Instant start) const {
+  double share_of_rate = 1;
+  for (const InjectedFault& injected : faults_) {
+    if (injected.fault.kind == FaultKind::kDegrade && injected.is_active(start)) {
+      share_of_rate *= injected.fault.share;
+    }
+  }
+  return (rate_ * share_of_rate).time_for(packet.link_bytes());
 }
 
 double ShapedLink::capacity_between(Instant from, Instant to) const {

@@ -42,6 +42,11 @@ class ShapedLink {
     return {free_at_};
   }
 
+  // As send(), for a packet that crosses in time that the link had left idle before free_at().
+  Passage send_between(const Packet& packet, Instant start, Instant end);
+
+  Duration time_for(const Packet& packet, Instant start) const;
+
   // The mean share of its rate that it has between two times: 0 if it is failed for any of it.
   double capacity_between(Instant from, Instant to) const;
 

@@ -37,6 +37,12 @@ class Switch {
     --packet.hop_limit;
   }
 
+  // In place of receive() and transmit(), if the driver has found time for it on the link.
+  void pass(Port egress, Packet& packet) {
+    rewrite(packet);
+    queues_[egress].count_sent(packet);
+  }
+
   // Queues a packet that needs no forwarding, such as one of background traffic.
   void enqueue(Port port, Packet&& packet, Instant now);
 

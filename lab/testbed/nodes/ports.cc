@@ -97,6 +97,10 @@ void Ports::send(Port port, const Packet& packet, Instant start, Instant offered
     ends_[port].urgent_free_at = true_start + length;
     passage.arrival += true_start - start;
   }
+  deliver(port, packet, passage);
+}
+
+void Ports::deliver(Port port, const Packet& packet, const Passage& passage) {
   if (passage.copies == 0) return;
   Frame frame = encode(packet, passage);
   for (int copy = 1; copy < passage.copies; ++copy) ends_[port].link.enqueue(frame);

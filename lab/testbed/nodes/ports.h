@@ -48,6 +48,14 @@ class Ports {
   // it overtake data that is late. It is then still delivered as if it had left at its true time.
   void send(Port port, const Packet& packet, Instant start, Instant offered_at = {});
 
+  // For a packet that crosses in time that the link had left idle.
+  void send_between(Port port, const Packet& packet, Instant start, Instant end) {
+    deliver(port, packet, links_.send_between(port, packet, start, end));
+  }
+
+  // No packet can be dated earlier than this any more.
+  Instant horizon() const { return loop_.now() - oldest_age_; }
+
   // Hands the kernel the packets that have crossed their links by now, and returns when to call it
   // again. Borrowed payloads must last until this call.
   Instant flush();
@@ -83,11 +91,9 @@ class Ports {
 
   void expect(Port port);
   bool read(std::span<const std::byte> bytes, Block* block, Packet& packet);
+  void deliver(Port port, const Packet& packet, const Passage& passage);
   Frame encode(const Packet& packet, const Passage& passage);
   void meter_offers();
-
-  // No packet can be dated earlier than this any more.
-  Instant horizon() const { return loop_.now() - oldest_age_; }
 
   EventLoop& loop_;
   NodeId self_;

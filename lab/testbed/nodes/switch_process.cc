@@ -3,6 +3,7 @@
 
 #include "core/base/ring.h"
 #include "lab/network/switch.h"
+#include "lab/testbed/nodes/idle_time.h"
 #include "lab/testbed/nodes/lateness_meter.h"
 #include "lab/testbed/nodes/node_process.h"
 #include "lab/testbed/nodes/planning.h"
@@ -32,7 +33,8 @@ class SwitchProcess {
         to_hosts_{Watermark(ports_.count(), settings.packet_time(), scaled(max_lag, kLastHopLag))},
         egresses_(ports_.count()),
         usual_tick_(node.wake_limiter().tick()),
-        has_watermarks_(max_lag > 0s) {}
+        has_watermarks_(max_lag > 0s),
+        has_long_ticks_(usual_tick_ > 0s && !has_watermarks_) {}
 
   void run() {
     const auto wait = [this](bool may_block) {
@@ -40,9 +42,7 @@ class SwitchProcess {
     };
     TurnTakers takers(node_.wake_limiter(), {wait, [this] { turn(); }});
     ports_.share_under(takers.mutex());
-    // The ticks of faster links are too short to pass from thread to thread.
-    const bool has_long_ticks = usual_tick_ > 0s && !has_watermarks_;
-    takers.run(has_long_ticks ? std::min(usable_cores(), kMostThreads) : 1);
+    takers.run(has_long_ticks_ ? std::min(usable_cores(), kMostThreads) : 1);
   }
 
  private:
@@ -57,6 +57,7 @@ class SwitchProcess {
 
   struct Egress {
     Instant last_queued;
+    IdleTime idle;
     Ring<Instant> urgent_offers;  // When each packet in the priority queue truly came.
   };
 
@@ -130,11 +131,25 @@ class SwitchProcess {
     const bool is_urgent = arrival.packet.is_urgent();
     const Instant latest = is_urgent ? direction_of(arrival.packet).reported : kNever;
     const Instant time = reach(egress, std::min(arrival.time, latest));
+    if (!is_urgent && send_in_idle_time(egress, arrival)) return;
     const uint64_t drops = switch_.counters(egress).packets_dropped;
     switch_.receive(std::move(arrival.packet), time);
     if (is_urgent && switch_.counters(egress).packets_dropped == drops) {
       egresses_[egress].urgent_offers.push(arrival.time);
     }
+  }
+
+  // Not for the priority class, whose trains measure the link's rate.
+  bool send_in_idle_time(Port port, PortArrival& arrival) {
+    IdleTime& idle = egresses_[port].idle;
+    const std::optional<Instant> start = idle.first_from(std::max(arrival.time, ports_.horizon()));
+    if (!start) return false;
+    const std::optional<Instant> end =
+        idle.take(*start, ports_.links().port(port).time_for(arrival.packet, *start));
+    if (!end) return false;
+    switch_.pass(port, arrival.packet);
+    ports_.send_between(port, arrival.packet, *start, *end);
+    return true;
   }
 
   // Runs a port up to the time at which a packet that came at `time` can join its queue. That is
@@ -160,6 +175,10 @@ class SwitchProcess {
     for (Instant start; (start = next_start(port)) <= until;) {
       const Packet packet = switch_.transmit(port, start);
       const Instant offered_at = packet.is_urgent() ? egresses_[port].urgent_offers.pop() : start;
+      if (has_long_ticks_) {
+        egresses_[port].idle.forget_before(ports_.horizon());
+        egresses_[port].idle.add(ports_.links().port(port).free_at(), start);
+      }
       ports_.send(port, packet, start, offered_at);
     }
   }
@@ -198,6 +217,9 @@ class SwitchProcess {
   std::vector<Egress> egresses_;  // By port.
   Duration usual_tick_;
   bool has_watermarks_;
+  // Faster links wait for late packets instead of keeping idle time for them, and their ticks are
+  // too short to pass from thread to thread.
+  bool has_long_ticks_;
   LatenessMeter lateness_;
   Instant next_flush_;
   std::vector<PortArrival> arrivals_;  // First those beyond the last turn's watermark,

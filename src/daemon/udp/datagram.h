@@ -29,6 +29,9 @@ struct Age {
     return {static_cast<uint16_t>(shift << 10 | nanoseconds >> shift)};
   }
 
+  // What a delay() may have been before it was rounded down.
+  static constexpr Duration at_most(Duration delay) { return delay + delay / 512 + 1ns; }
+
   constexpr Duration delay() const {
     return std::chrono::nanoseconds(int64_t{bits & 0x3ff} << (bits >> 10 & 0x1f));
   }

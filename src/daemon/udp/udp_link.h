@@ -56,6 +56,11 @@ class UdpLink {
   // An older date is more likely to be another machine's clock that has been set.
   static constexpr Duration kOldestAtHost = 10s;
 
+  struct LastArrival {
+    Instant time;
+    Instant surely_after;  // On the neighbour's clock.
+  };
+
   void drop_data_due_before(Instant time);
   void send_due(Instant now);
 
@@ -71,9 +76,9 @@ class UdpLink {
   int receive_capacity_ = 0;
   std::optional<FarClock> far_clock_;  // Only for a neighbour on another machine.
   Duration oldest_age_{};
-  std::array<Instant, 2> last_arrivals_{};  // By class: data, then priority.
-  std::vector<Frame> outgoing_;             // In order of arrival.
-  std::vector<Frame> leaving_;              // Those that are being sent.
+  std::array<LastArrival, 2> last_arrivals_{};  // By class: data, then priority.
+  std::vector<Frame> outgoing_;                 // In order of arrival.
+  std::vector<Frame> leaving_;                  // Those that are being sent.
   std::mutex* shared_under_ = nullptr;
   bool is_at_host_ = false;
   bool is_blocked_ = false;
@@ -92,12 +97,15 @@ bool UdpLink::receive(EventLoop& loop, ReceivePool& pool, Visitor visit) {
   const Duration oldest = is_at_host_ ? kOldestAtHost : oldest_age_;
 
   const auto take_packet = [&](std::span<const std::byte> bytes, Instant sent, Duration age) {
+    // Ages are rounded and clocks drift, and a cable must keep its packets in order all the same.
+    // Only within a class, though: a process hands on priority packets before data that it is still
+    // holding. And a switch may go back, for a late packet, to time that it had left idle.
+    LastArrival& last = last_arrivals_[has_priority(bytes)];
+    const Instant earliest = sent - age < last.surely_after ? Instant::min() : last.time;
+    last.surely_after = sent - datagram::Age::at_most(age);
     if (far_clock_) sent = far_clock_->translate(sent, now);
-    // Ages are rounded, and a cable must keep its packets in order all the same. Only within a
-    // class, though: a process hands on priority packets before data that it is still holding.
-    Instant& last = last_arrivals_[has_priority(bytes)];
-    last = std::clamp(sent - age, std::max(last, now - oldest), now);
-    visit(bytes, last);
+    last.time = std::clamp(sent - age, std::max(earliest, now - oldest), now);
+    visit(bytes, last.time);
   };
   for (std::span rest = datagrams->bytes; !rest.empty();) {
     const size_t size = std::min(datagrams->each, rest.size());

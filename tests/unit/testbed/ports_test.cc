@@ -102,6 +102,19 @@ TEST_P(PortsTest, APriorityPacketThatGoesEarlyKeepsItsTrueTimeAndDelaysNoData) {
   EXPECT_LE(std::chrono::abs(arrivals_[1].time - since), rounding);
 }
 
+TEST_P(PortsTest, APacketThatCrossesInIdleTimeKeepsItsDateAndDelaysNoOther) {
+  const Instant since = loop_.refresh_now() - 50ms;
+  host_->send(0, numbered_packet(0, 1360), since + 40ms);
+  host_->flush();
+  const Instant free_at = host_->next_start(0, since);
+  host_->send_between(0, numbered_packet(1, 1360), since, since + 5ms);
+  EXPECT_EQ(host_->next_start(0, since), free_at);
+  deliver(2);
+
+  ASSERT_EQ(arrivals_.size(), 2);
+  EXPECT_LE(std::chrono::abs(arrivals_[1].time - (since + 5ms)), (loop_.now() - since) / 500);
+}
+
 TEST_P(PortsTest, ACorruptedPacketCostsNoneOfThoseBundledWithIt) {
   const Instant since = loop_.refresh_now() - 50ms;
   const Fault corrupt{.kind = FaultKind::kCorrupt, .links = {{kHost, kLeaf}}, .share = 1};
