@@ -138,6 +138,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 
 ## The two drivers
 
+- [A leaf that keeps up on stolen cores](a-leaf-that-keeps-up.md). A busy switch process takes its ticks on several threads, and a late packet crosses in time that its link had left idle. Both are gains of the testbed, and none of the product.
 - [A smaller simulator](a-smaller-simulator.md). Sparse tables save an eighth of a large simulation's memory. Prefetching saves no time.
 - [Across machines: what limits it, and what only real ones showed](across-machines.md). The whole topology on 96 VMs: no cost grows with the fabric, and the VMs' own network gives way first.
 - [TLS between the commands and the machine agents](agent-tls.md). TLS with a pre-shared key replaces a home-made authenticated channel.
