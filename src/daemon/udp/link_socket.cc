@@ -1,6 +1,5 @@
 #include "daemon/udp/link_socket.h"
 
-#include <fcntl.h>
 #include <netinet/udp.h>
 #include <spdlog/spdlog.h>
 
@@ -178,52 +177,6 @@ Result<LinkSocket> LinkSocket::open(const Address& local, const Address& remote,
 }
 
 size_t LinkSocket::send(std::span<const Frame> frames, Instant now) {
-  static const bool lends = getenv("LEND") != nullptr;
-  if (lends && may_lend) {
-    thread_local int pipes[2] = {-1, -1};
-    thread_local std::vector<std::byte> arena(8 << 20);
-    thread_local size_t at = 0;
-    if (pipes[0] < 0) { WEFT_CHECK(pipe(pipes) == 0); fcntl(pipes[1], F_SETPIPE_SZ, 1 << 20); }
-    std::vector<iovec> pieces; std::vector<size_t> sizes;
-    const auto pages = [](const void* p, size_t n) { return int(((uintptr_t)p + n - 1) / 4096 - (uintptr_t)p / 4096 + 1); };
-    int all = 0;
-    const auto go = [&] {
-      WEFT_CHECK(vmsplice(pipes[1], pieces.data(), pieces.size(), SPLICE_F_NONBLOCK) > 0);
-      for (size_t size : sizes) {
-        ssize_t n = splice(pipes[0], nullptr, socket_.get(), nullptr, size, 0);
-        static char junk[65536];
-        if (n < 0) WEFT_CHECK(read(pipes[0], junk, size) == ssize_t(size)); else WEFT_CHECK(n == ssize_t(size));
-      }
-      pieces.clear(); sizes.clear(); all = 0;
-    };
-    for (size_t i = 0; i < frames.size();) {
-      if (at > arena.size() - 70000) at = 0;
-      int used = 0; size_t size = 0; const size_t first = i, fp = pieces.size();
-      const auto add = [&](const std::byte* p, size_t n, bool force) {
-        const bool joins = pieces.size() > fp && (std::byte*)pieces.back().iov_base + pieces.back().iov_len == p;
-        const int more = joins ? pages(pieces.back().iov_base, pieces.back().iov_len + n) - pages(pieces.back().iov_base, pieces.back().iov_len) : pages(p, n);
-        if (!force && (used + more > 15 || size + n + 300 > longest_datagram_)) return false;
-        if (joins) pieces.back().iov_len += n; else pieces.push_back({(void*)p, n});
-        used += more; size += n; return true;
-      };
-      for (; i < frames.size() && i - first < 64; ++i) {
-        const Frame& f = frames[i];
-        std::byte* p = (std::byte*)f.body.data() - kHeaderBytes;
-        if (f.size() < 1000) { p = &arena[at]; if (f.body_size) memcpy(p + kHeaderBytes, f.body.data(), f.body_size); at += f.size(); }
-        memcpy(p, f.header.data(), kHeaderBytes);
-        if (!add(p, f.size(), false)) break;
-      }
-      if (pages(&arena[at], 300) > 1) at += 300;
-      std::byte* t = &arena[at];
-      for (size_t k = first; k < i; ++k) { auto m = datagram::marker(frames[k].size(), now - frames[k].arrival); memcpy(&arena[at], &m, 4); at += 4; }
-      auto ft = datagram::footer(now, i - first); memcpy(&arena[at], &ft, 10); at += 10;
-      add(t, &arena[at] - t, true);
-      sizes.push_back(size); all += used;
-      if (all > 230) go();
-    }
-    if (all) go();
-    return frames.size();
-  }
   size_t done = 0;
   while (done < frames.size()) {
     const size_t more =

@@ -39,7 +39,6 @@ class LinkSocket {
   static Result<LinkSocket> open(const Address& local, const Address& remote,
                                  const NetworkOptions& network);
 
-  bool may_lend = false;
   int descriptor() const { return socket_.get(); }
 
   // Returns how many it is done with: fewer than all only if the socket is full.

@@ -7,9 +7,7 @@
 
 #include "core/wire/payload.h"
 
-#include "io/clock.h"
 namespace weft {
-inline bool is_switch = false;
 
 // The memory that datagrams are received into, one behind another, and that their packets point
 // into until they have been forwarded or stored. It must outlive those packets.
@@ -33,7 +31,6 @@ class ReceivePool {
 
     ReceivePool& pool;
     size_t used = 0;
- Instant freed;
     alignas(64) std::array<std::byte, 4 * kRoom> bytes;
   };
 

@@ -23,8 +23,6 @@ Result<UdpLink> UdpLink::open(const Cluster& cluster, NodeId self, Port port) {
   link.socket_ = std::move(*socket);
   link.receive_capacity_ = link.socket_.capacity(cluster.settings().slot_bytes());
   link.oldest_age_ = oldest_age(cluster.settings());
-  link.socket_.may_lend = self.is_switch();
-  is_switch = self.is_switch();
   link.is_at_host_ = self.is_host();
   if (cluster.machine_of(neighbour) != cluster.machine_of(self)) link.far_clock_.emplace();
   return link;
