@@ -237,8 +237,9 @@ std::optional<Datagrams> LinkSocket::receive(std::span<std::byte> room) const {
     uint32_t value = 0;
     std::memcpy(&value, CMSG_DATA(note), sizeof(value));
     if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO) datagrams.each = value;
-    if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL)
+    if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SO_RXQ_OVFL) {
       datagrams.overflows = value;
+    }
   }
   return datagrams;
 }
