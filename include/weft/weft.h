@@ -319,7 +319,10 @@ typedef enum weft_algorithm {
   /* The other patterns among which WEFT_AUTO chooses. */
   WEFT_RECURSIVE_DOUBLING = 4,
   WEFT_CIRCULANT = 5,
-  WEFT_TWO_LEVEL = 6
+  WEFT_TWO_LEVEL = 6,
+  /* The bits of WEFT_AUTO_FIXED. While a large call runs, hosts that are ahead take over the work
+   * of those that are late, paused or slow. */
+  WEFT_SLICED = 7
 } weft_algorithm;
 
 /* Every rank starts the same collectives in the same order. Counts are in elements. An input and

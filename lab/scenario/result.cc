@@ -133,7 +133,7 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
     described["account"]["slowest"]["step"] = step_of_call[slowest_of(calls)];
   }
   if (job.kind == JobKind::kAllReduce) {
-    described["algorithm"] = job.name_of_algorithm();
+    described["algorithm"] = name_of(job.algorithm);
     described["type"] = name_of(job.type);
   }
   return described;

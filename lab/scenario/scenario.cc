@@ -71,12 +71,9 @@ void read_groups(TableReader& table, Job& job) {
 }
 
 void read_all_reduce(TableReader& table, Job& job) {
-  std::vector<std::string_view> algorithms(kAlgorithmNames.begin(), kAlgorithmNames.end());
-  algorithms.push_back(Job::kSliced);
   size_t algorithm = 0;
-  table.choice("algorithm", algorithm, algorithms);
-  job.is_sliced = algorithms[algorithm] == Job::kSliced;
-  job.algorithm = job.is_sliced ? Algorithm::kAutoFixed : static_cast<Algorithm>(algorithm);
+  table.choice("algorithm", algorithm, kAlgorithmNames);
+  job.algorithm = static_cast<Algorithm>(algorithm);
   size_t type = 0;
   table.choice("type", type, kTypeNames);
   job.type = kTypes[type];

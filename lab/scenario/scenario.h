@@ -28,7 +28,6 @@ struct Job {
   Placement placement = Placement::kPacked;
   int groups = 1;  // Equal runs of the hosts in rank order, which each do the job by themselves.
   Algorithm algorithm = Algorithm::kAuto;
-  bool is_sliced = false;  // Simulated only: kAutoFixed, by collective/sliced/sliced_all_reduce.h.
   Element type = Element::kFloat32;  // Or kBfloat16.
   int ranks_per_host = 1;
   bool survive = false;  // A group that loses a host ends the step without it, and goes on.
@@ -48,8 +47,6 @@ struct Job {
   int64_t min_size = 0;
   bool durable = false;
 
-  static constexpr std::string_view kSliced = "sliced";
-  std::string_view name_of_algorithm() const { return is_sliced ? kSliced : name_of(algorithm); }
   int hosts_per_group() const { return static_cast<int>(hosts.size()) / groups; }
 };
 

@@ -144,20 +144,19 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   host.submit(std::move(request), clock_.read(now));
 }
 
-Result<Schedule> Applications::plan_part(Running& running, const Settings& settings) const {
+Result<Schedule> Applications::plan_part(Running& running, const Settings& usual) const {
   const Task& task = *running.task;
-  if (task.slicing && may_slice(task.collective, *task.roster)) {
-    Result<SlicedPlan> sliced =
-        plan_sliced(task.collective, *task.roster, self_, settings, *task.slicing);
-    if (!sliced) return sliced.error();
-    running.growth = std::move(sliced->growth);
-    return std::move(sliced->schedule);
-  }
+  std::optional<Settings> own;
+  if (task.slicing) own.emplace(usual).slicing = *task.slicing;
   // Only a host whose ranks have read the roll starts the next collective, which so confirms it.
   const bool confirms_roll =
       running.member->has_roll_call && task.id.sequence == kOpeningSequence + 1;
-  return plan(task.collective, *task.roster, self_, settings, running.relief.value_or(Relief()),
-              confirms_roll ? Finish::kOnceAllAgree : Finish::kAlone);
+  Result<CallPlan> plan = plan_call(task.collective, *task.roster, self_, own ? *own : usual,
+                                    running.relief.value_or(Relief()),
+                                    confirms_roll ? Finish::kOnceAllAgree : Finish::kAlone);
+  if (!plan) return plan.error();
+  running.growth = std::move(plan->growth);
+  return std::move(plan->schedule);
 }
 
 const Settings& Applications::settings_for(const Task& task) const {

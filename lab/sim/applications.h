@@ -79,7 +79,7 @@ class Applications {
   void prepare_roll_call(Running& running, const Task& task);
   bool awaits_opening(const Running& running) const;
   void submit(Running& running, Host& host, Instant now);
-  Result<Schedule> plan_part(Running& running, const Settings& settings) const;
+  Result<Schedule> plan_part(Running& running, const Settings& usual) const;
   const Settings& settings_for(const Task& task) const;
   Relief advise(const Task& task, const Host& host, bool has_resumed,
                 const Relief* in_force = nullptr, uint64_t bytes_reduced = 0);

@@ -23,7 +23,7 @@ int most_roundings(const Task& task) {
   const Collective& call = task.collective;
   const bool is_sum = call.reduction == Reduction::kSum || call.reduction == Reduction::kAverage;
   if (size_of(call.element) != 2 || !is_sum) return INT_MAX;
-  if (call.algorithm == Algorithm::kAuto || call.algorithm == Algorithm::kAutoFixed) return 4;
+  if (chooses_by_size(call.algorithm)) return 4;
   return std::max<int>(4, std::bit_width(task.roster->ranks() - 1u));
 }
 

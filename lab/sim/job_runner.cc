@@ -62,7 +62,6 @@ Task JobRunner::task_of(int step, int group) const {
           .collective = collective_of(workload_),
           .roster = groups_[group].roster,
           .data_seed = workload_.step_seed(step, group),
-          .slicing = workload_.job().is_sliced ? std::optional(SlicingRules()) : std::nullopt,
           .timeout = workload_.job().timeout,
           .durable = workload_.job().durable};
 }

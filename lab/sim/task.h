@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "core/collective/collective.h"
-#include "core/collective/sliced/sliced_all_reduce.h"
 #include "core/transport/request.h"
 #include "lab/sim/contents.h"
 
@@ -24,7 +23,7 @@ struct Task {
   uint64_t data_seed = 0;
   bool has_inexact_data = false;        // If it reduces: InexactData, in place of whole numbers.
   bool is_staged = false;               // Its ranks copy while it runs: StagingRank.
-  std::optional<SlicingRules> slicing;  // If set, an all-reduce by auto-fixed is sliced.
+  std::optional<SlicingRules> slicing;  // In place of those of the settings.
   Duration timeout{};
   bool durable = false;  // A file from rank 0 to rank 1.
   std::string name;      // Of that file at its receiver. If empty, it is named after its identity.

@@ -10,10 +10,11 @@ namespace weft::soak {
 namespace {
 
 constexpr uint64_t kSlicedStream = 0x511ce;
+constexpr uint64_t kConversionStream = 0x511cf;
 
 // Some hosts hand over all that they may, with or without a reason.
 SlicingRules draw_slicing_rules(const Plan& plan, Random& random) {
-  SlicingRules rules;
+  SlicingRules rules{.fewest_slices = 1};
   const uint64_t slot = plan.scenario.settings.slot_bytes();
   if (random.chance(0.5)) rules.most_bytes_ahead = slot * one_of(random, {1, 16, 64, 256});
   if (random.chance(0.5)) rules.least_lead = one_of(random, {-100.0, -4.0, 0.0});
@@ -30,7 +31,7 @@ Session draw_sliced_group(const Plan& plan, Random& random) {
     auto task = std::make_shared<sim::Task>(*each);
     const uint64_t slots = one_of(random, {2, 30, 150, 150, 400, 400});
     const uint64_t most = slots * plan.scenario.settings.slot_bytes() / sizeof(float);
-    task->collective = {.algorithm = Algorithm::kAutoFixed, .count = most / 2 + random.below(most)};
+    task->collective = {.algorithm = Algorithm::kSliced, .count = most / 2 + random.below(most)};
     task->slicing = draw_slicing_rules(plan, random);
     each = std::move(task);
   }
@@ -70,7 +71,77 @@ void draw_turns(Plan& plan, Random& random, const Session& session) {
   }
 }
 
+// The other modes' tensors are small, and their hosts seldom far apart.
+SlicingRules draw_eager_rules(const Plan& plan, Random& random) {
+  SlicingRules rules = draw_slicing_rules(plan, random);
+  rules.fewest_slices = one_of(random, {1, 6, 12, 24});
+  if (random.chance(0.6)) rules.least_lead = one_of(random, {-100.0, -4.0});
+  return rules;
+}
+
+// Whether it is left with any all-reduce.
+bool slice_all_reduces(const Plan& plan, Random& random, Session& session) {
+  using enum CollectiveKind;
+  bool has_any = false;
+  for (std::shared_ptr<const sim::Task>& each : session.tasks) {
+    auto task = std::make_shared<sim::Task>(*each);
+    Collective& call = task->collective;
+    const bool may_replace = session.other_calls.empty() && session.tasks.size() < 8 &&
+                             call.kind != kSend && call.kind != kRollCall;
+    if (may_replace && call.kind != kAllReduce && random.chance(0.5)) {
+      call = {.count = 1 + random.below(60 * plan.scenario.settings.slot_bytes() / sizeof(float))};
+    }
+    task->slicing = draw_eager_rules(plan, random);  // Also for hosts that make another call.
+    if (call.kind == kAllReduce) {
+      call.algorithm = Algorithm::kSliced;
+      task->opinions.clear();
+      has_any = true;
+    }
+    each = std::move(task);
+  }
+  for (auto& [host, calls] : session.other_calls) {
+    for (size_t position = 0; position < calls.size(); ++position) {
+      if (calls[position].kind == kAllReduce) calls[position].algorithm = Algorithm::kSliced;
+    }
+  }
+  return has_any;
+}
+
+// Soon after the group has begun, when work is likely to be changing hands.
+void add_restarts(Plan& plan, Random& random, const Session& session) {
+  for (int count = between(random, 0, 3); count > 0; --count) {
+    const HostId host = session.hosts()[random.below(session.hosts().size())];
+    Fault fault{.kind = FaultKind::kKill, .node = NodeId::host(host)};
+    fault.at = session.start + up_to(random, session.pause + 20 * plan.round_trip);
+    fault.until = fault.at + spread_up_to(random, 8 * plan.round_trip);
+    if (fault.until < std::min(plan.fault_phase_ends, plan.faults_end)) {
+      plan.scenario.faults.push_back(fault);
+    }
+  }
+}
+
+bool reduces_only_by_all_reduce(const Session& session) {
+  return std::ranges::all_of(session.tasks, [](const auto& task) {
+    return !task->has_inexact_data &&
+           (task->collective.kind == CollectiveKind::kAllReduce || !sim::reduces(task->collective));
+  });
+}
+
 }  // namespace
+
+Plan with_slices(Plan plan) {
+  Random random(mix(plan.scenario.seed, kConversionStream));
+  plan.asks_for_fixed_bits = true;
+  plan.scenario.settings.slicing = draw_eager_rules(plan, random);
+  for (Session& session : plan.fault_phase) {
+    if (session.is_file() || !slice_all_reduces(plan, random, session)) continue;
+    if (!plan.is_only_overloaded) add_restarts(plan, random, session);
+    if (reduces_only_by_all_reduce(session) && random.chance(0.5)) {
+      make_inexact(session, random.next());
+    }
+  }
+  return plan;
+}
 
 Plan draw_sliced_plan(uint64_t seed) {
   Random random(mix(seed, kSlicedStream));

@@ -102,6 +102,9 @@ struct Plan {
   // Each inexact all-reduce of the fault phase must give the bits that it gives with no fault.
   bool asks_for_fixed_bits = false;
 
+  // For modes that draw their calls as they run.
+  bool slices_all_reduces() const { return scenario.settings.slicing.fewest_slices > 0; }
+
   const Shape& shape() const { return scenario.settings.shape; }
   const Session& session_of(GroupId group) const;
   bool has_lacked(Link link, Duration time) const;  // Whether any recabling up to then does.
@@ -163,6 +166,10 @@ Plan draw_starved_plan(uint64_t seed);
 // Sliced all-reduces whose hosts are late, paused, starved and slow by turns, and restart while
 // work changes hands.
 Plan draw_sliced_plan(uint64_t seed);
+
+// Makes the all-reduces of any plan sliced, and some of its other calls too, and aims restarts at
+// them. It has a random stream of its own.
+Plan with_slices(Plan plan);
 
 // Where the families meet: disputed, inexact, staged, uneven or repeated calls, with bursts, with
 // planes, or with both.

@@ -75,6 +75,10 @@ class PlanRunner final : private sim::Watcher {
  private:
   void fabric_up(Instant origin) override { state_.origin = origin; }
   void replanned(HostId, const OperationId&, Instant) override { ++outcome_.changes_of_plan; }
+  void submitted(HostId, const Request& request, Instant) override {
+    if (request.growth == nullptr) return;
+    ++(request.has_restarted() ? outcome_.sliced_parts_resumed : outcome_.sliced_parts);
+  }
 
   void drain(SpineId spine) {
     const Instant now = state_.fabric.now();

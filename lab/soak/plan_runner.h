@@ -17,6 +17,8 @@ struct Outcome {
   uint64_t data_packets = 0;
   uint64_t replays = 0;
   uint64_t changes_of_plan = 0;
+  uint64_t sliced_parts = 0;  // Of calls whose plans grow, and how many of them a daemon resumed.
+  uint64_t sliced_parts_resumed = 0;
   Duration ended_at{};
 };
 

@@ -91,8 +91,7 @@ class Reference {
   }
 
   bool is_auto() const {
-    return call_.kind != CollectiveKind::kAllReduce || call_.algorithm == Algorithm::kAuto ||
-           call_.algorithm == Algorithm::kAutoFixed;
+    return call_.kind != CollectiveKind::kAllReduce || chooses_by_size(call_.algorithm);
   }
 
   // Those of a balanced tree and a division: the factors that are drawn multiply exactly. `auto` is

@@ -51,6 +51,7 @@ struct SoakOptions {
   bool combined = false;
   bool starved = false;
   bool sliced = false;
+  bool with_slices = false;
 
   auto runner() const {
     if (elastic) return soak::run_elastic;
@@ -61,7 +62,7 @@ struct SoakOptions {
   soak::Plan draw(uint64_t seed) const {
     soak::Plan plan = draw_for_mode(seed);
     plan.scenario.delays.lane_lag = scaled(plan.round_trip, lane_lag);
-    return plan;
+    return with_slices ? soak::with_slices(std::move(plan)) : plan;
   }
 
   soak::Plan draw_for_mode(uint64_t seed) const {
@@ -130,6 +131,8 @@ class Soak {
     totals_.tasks_failed += outcome.tasks_failed;
     totals_.data_packets += outcome.data_packets;
     totals_.changes_of_plan += outcome.changes_of_plan;
+    totals_.sliced_parts += outcome.sliced_parts;
+    totals_.sliced_parts_resumed += outcome.sliced_parts_resumed;
     totals_.replays += outcome.replays;
     if (outcome.violation) {
       ++failures_;
@@ -145,6 +148,10 @@ class Soak {
   void summarise() const {
     for (const auto& [kind, count] : faults_) fmt::print("{:>9}  {}\n", count, kind);
     fmt::print("{:>9}  changes of plan\n", totals_.changes_of_plan);
+    if (totals_.sliced_parts > 0) {
+      fmt::print("{:>9}  parts of sliced calls, resumed {} times\n", totals_.sliced_parts,
+                 totals_.sliced_parts_resumed);
+    }
     fmt::print("{} tasks succeeded and {} failed explicitly; {} data packets, {} replays\n",
                totals_.tasks_succeeded, totals_.tasks_failed, totals_.data_packets,
                totals_.replays);
@@ -187,7 +194,7 @@ ExitStatus replay(const SoakOptions& options) {
 void refuse_mixed_modes(CLI::App& command) {
   const std::vector<CLI::Option*> modes = command.get_options([](CLI::Option* option) {
     return option->get_expected_max() == 0 && !option->check_lname("help") &&
-           !option->check_lname("exact-verdicts");
+           !option->check_lname("exact-verdicts") && !option->check_lname("with-slices");
   });
   for (auto one = modes.begin(); one != modes.end(); ++one) {
     for (auto other = one + 1; other != modes.end(); ++other) {
@@ -220,6 +227,8 @@ Action declare(CLI::App& command) {
   command.add_flag(
       "--sliced", options->sliced,
       "Draw sliced all-reduces whose hosts are late, paused, starved or slow by turns");
+  command.add_flag("--with-slices", options->with_slices,
+                   "In any mode, slice the all-reduces and aim restarts at them");
   command.add_flag("--planes", options->planes, "Draw several planes, their faults, and lanes");
   command.add_flag("--combined", options->combined,
                    "Draw bursts and planes with the work of any other mode, or of --clients");

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "core/collective/collector.h"
+#include "core/collective/sliced/sliced_all_reduce.h"
 #include "core/collective/summation.h"
 #include "core/wire/packet.h"
 
@@ -40,8 +41,7 @@ uint64_t scratch_for_rounds(const Collective& collective, const Roster& roster, 
     const uint64_t most = collective.counts.empty() ? own_parts(collective, roster, sizes, fabric)
                                                     : sizes.input_bytes;
     in_each_round += std::min(most, roster.members() * fabric.round_trip_bytes);
-  } else if (collective.algorithm != Algorithm::kAuto &&
-             collective.algorithm != Algorithm::kAutoFixed) {
+  } else if (!chooses_by_size(collective.algorithm)) {
     widened = sizes.input_bytes;
     if (collective.algorithm == Algorithm::kRecursiveDoubling) in_each_round = sizes.input_bytes;
   }
@@ -83,8 +83,12 @@ uint64_t workspace_bytes(const Collective& collective, const Roster& roster, Buf
   const uint64_t fixed =
       kSlack + std::max(kBytesPerMember * roster.members(), words * sizeof(uint64_t));
   if (!reduces(collective.kind) && collective.kind != CollectiveKind::kRollCall) return fixed;
-  return fixed + std::max(scratch_for_rounds(collective, roster, sizes, fabric),
-                          scratch_for_owners(collective, roster, sizes, fabric));
+  const uint64_t if_sliced =
+      kind == kAllReduce && collective.algorithm == Algorithm::kSliced
+          ? most_workspace_if_sliced(collective, roster, fabric.slot_bytes_in_all_lanes)
+          : 0;
+  return fixed + std::max({scratch_for_rounds(collective, roster, sizes, fabric),
+                           scratch_for_owners(collective, roster, sizes, fabric), if_sliced});
 }
 
 }  // namespace weft::clients

@@ -46,6 +46,14 @@ soak 20 --combined
 soak 200 --lossy
 soak 320 --starved
 
+# Every mode again with sliced all-reduces, on a few seeds each.
+for mode in '' '--lanes 3 --lane-lag 4' --repeats --mixed --uneven --bursts --planes --combined --clients \
+  '--clients --combined --lane-lag 4' --survivor --lossy; do
+  soak 640 --with-slices ${mode:+"$mode"}
+done
+soak 1600 --with-slices --starved
+soak 1600 --with-slices --elastic
+
 run_batch() {
   local output
   output=$("$WEFT_SIMULATOR" soak --threads 1 "$@" 2>&1) && return

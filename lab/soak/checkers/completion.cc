@@ -132,9 +132,10 @@ class Completes final : public Checker {
                     const Settings& other) const {
     const Roster& roster = *task.roster;
     Relief relief;
-    const auto choices_by = [&](const Settings& settings) -> uint64_t {
-      const Result<Schedule> schedule = plan(task.collective, roster, host, settings, relief);
-      return schedule ? schedule->choices : 0;
+    const auto choices_by = [&](Settings settings) -> uint64_t {
+      settings.slicing = task.slicing.value_or(settings.slicing);
+      const Result<CallPlan> plan = plan_call(task.collective, roster, host, settings, relief);
+      return plan ? plan->schedule.choices : 0;
     };
     HostRates rates(roster.members(), kFullRate);
     for (uint8_t& next : rates) {

@@ -23,7 +23,7 @@ class FixedBits final : public Checker {
     if (is_new) {
       sim::Task plain = task;
       plain.timeout = std::max(task.timeout, state_.plan.timeout);
-      if (plain.slicing) plain.slicing = SlicingRules();
+      if (plain.slicing) plain.slicing = SlicingRules{.fewest_slices = task.slicing->fewest_slices};
       Result<sim::OutputsByRank> outputs = run_without_faults(state_.plan.scenario, plain);
       if (!outputs) return report_violation("with no fault: {}", outputs.error().message);
       expected->second = std::move(*outputs);

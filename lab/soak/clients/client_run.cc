@@ -112,7 +112,7 @@ class ClientRun {
     ScriptedRank::Group& group = groups_.emplace_back();
     group = {.key = {random_.next(), 1},
              .timeout = plan_.timeout,
-             .script = draw_script(ranks, random_)};
+             .script = draw_script(ranks, plan_.slices_all_reduces(), random_)};
     if (random_.chance(0.3)) {
       group.earlier_messages = one_of(random_, {1, 2, 70'000}) * clients::kMessagesInLap;
       group.earlier_messages -= random_.below(3);

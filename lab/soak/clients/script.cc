@@ -183,12 +183,12 @@ void Layout::write(std::span<uint32_t> memory, const Words& tensor) const {
   for (size_t word = 0; word < count; ++word) write(memory, word, tensor[word]);
 }
 
-Script draw_script(int ranks, Random& random) {
+Script draw_script(int ranks, bool is_sliced, Random& random) {
   // Only large calls are copied apart from their start, and only many fill a queue.
   const bool is_large = random.chance(0.03);
-  const uint64_t most_count = is_large ? 200'000 / ranks : 1 + random.below(400);
-  const uint64_t calls = 1 + random.below(is_large ? 5 : 80);
-  const size_t common = most_count * ranks << random.below(is_large ? 2 : 7);
+  const uint64_t most_count = is_large ? 200'000 / ranks : 1 + random.below(is_sliced ? 6000 : 400);
+  const uint64_t calls = 1 + random.below(is_large ? 5 : is_sliced ? 20 : 80);
+  const size_t common = most_count * ranks << random.below(is_large || is_sliced ? 2 : 7);
   Script script{std::vector<Script::Rank>(ranks)};
   for (Script::Rank& rank : script.ranks) {
     rank.first_memory.resize(common);
@@ -196,7 +196,11 @@ Script draw_script(int ranks, Random& random) {
     rank.last_memory = rank.first_memory;
   }
   for (uint64_t made = 0; made < calls; ++made) {
-    add_call(script, draw_call_of_any_kind(ranks, most_count, random), made, common, random);
+    Collective call = draw_call_of_any_kind(ranks, most_count, random);
+    if (is_sliced && (call.kind == kAllReduce || random.chance(0.5))) {
+      call = {.algorithm = Algorithm::kSliced, .element = Element::kInt32, .count = call.count};
+    }
+    add_call(script, call, made, common, random);
   }
   return script;
 }

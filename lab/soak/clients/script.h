@@ -53,6 +53,6 @@ struct Script {
 };
 
 // All ranks' steps follow one order, so they can all end.
-Script draw_script(int ranks, Random& random);
+Script draw_script(int ranks, bool is_sliced, Random& random);
 
 }  // namespace weft::soak

@@ -238,8 +238,8 @@ Status ElasticRank::make_step() {
 }
 
 clients::Call ElasticRank::sum_of(std::span<const float> input, float* output) const {
-  return std::move(
-      *make_call({.count = input.size()}, input.data(), output, false, *group_->membership()));
+  return std::move(*make_call({.algorithm = world_.job.algorithm, .count = input.size()},
+                              input.data(), output, false, *group_->membership()));
 }
 
 // In place, and in two parts, of which one may end while the other fails.

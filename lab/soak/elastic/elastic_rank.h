@@ -19,6 +19,7 @@ struct ElasticJob {
   clients::GroupKey key{};
   std::vector<HostId> first_hosts;  // By rank.
   size_t count = 1;                 // Of a tensor's elements.
+  Algorithm algorithm = Algorithm::kAuto;
   Duration timeout{};
   Duration longest_pause{};       // Between steps.
   std::optional<Duration> grace;  // If given, ranks shrink by themselves, and not by make_step().

@@ -60,13 +60,6 @@ void Builder::allocate_guard_bytes(uint64_t elements) {
   has_guard_bits_ = true;
 }
 
-Place Builder::allocate_records(uint64_t bytes) {
-  WEFT_CHECK(schedule_.scratch_bytes == schedule_.record_bytes);
-  const Place place = allocate_scratch(bytes);
-  schedule_.record_bytes = schedule_.scratch_bytes;
-  return place;
-}
-
 Result<Schedule> Builder::finish() && {
   return take_schedule();
 }

@@ -32,9 +32,8 @@ struct Channel {
   int index = -1;
   const char* phase = nullptr;  // See Stream.
 
-  // After Builder::plan_by_pairs().
-  uint8_t lane = 0;
-  uint64_t digest = 0;  // Of the counts that the two ends must have alike.
+  uint8_t lane = 0;     // After Builder::plan_by_pairs(), or in a schedule that grows.
+  uint64_t digest = 0;  // After the first: of the counts that the two ends must have alike.
 };
 struct Outlet : Channel {};
 struct Inlet : Channel {};
@@ -44,6 +43,15 @@ class Builder {
  public:
   Builder(HostId self, int slot_bytes, Stripes stripes)
       : self_(self), slot_bytes_(slot_bytes), stripes_(std::move(stripes)) {}
+
+  // Adds one lane's streams to a schedule that is to grow, and has those of the lanes before it.
+  // No other lane exists as far as this builder's user can tell.
+  Builder(HostId self, int slot_bytes, Schedule so_far, int lane, int lanes)
+      : self_(self),
+        slot_bytes_(slot_bytes),
+        schedule_(std::move(so_far)),
+        own_lane_(static_cast<uint8_t>(lane)),
+        ordinal_step_(static_cast<uint8_t>(lanes)) {}
 
   int slot_bytes() const { return slot_bytes_; }
 
@@ -116,9 +124,6 @@ class Builder {
   // Where MemoryStorage expects them, and so before any other scratch.
   void allocate_guard_bytes(uint64_t elements);
 
-  // For Storage::records(), and so before any other scratch.
-  Place allocate_records(uint64_t bytes);
-
   Result<Schedule> finish() &&;
 
   // For a schedule of one lane that is to grow. The builder is then good only for extend(), in
@@ -132,8 +137,10 @@ class Builder {
  private:
   using StreamIndex = std::map<std::pair<HostId, uint16_t>, int>;
 
-  static Channel next_channel(std::map<HostId, uint16_t>& counts, HostId peer) {
-    return {peer, counts[peer]++};
+  Channel next_channel(std::map<HostId, uint16_t>& counts, HostId peer) const {
+    return {.peer = peer,
+            .ordinal = static_cast<uint16_t>(counts[peer]++ * ordinal_step_ + own_lane_),
+            .lane = own_lane_};
   }
   static bool has_stream_with(const StreamIndex& index, HostId peer) {
     const auto first = index.lower_bound({peer, 0});
@@ -148,6 +155,8 @@ class Builder {
   int slot_bytes_;
   Stripes stripes_;
   Schedule schedule_;
+  uint8_t own_lane_ = 0;
+  uint8_t ordinal_step_ = 1;
   Origins origins_;  // Kept only if there are lanes to slice it among.
   std::map<HostId, uint16_t> outlets_to_;
   std::map<HostId, uint16_t> inlets_from_;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,7 +13,7 @@
 #include "core/collective/reduction.h"
 #include "core/collective/roster.h"
 #include "core/settings/settings.h"
-#include "core/transport/schedule.h"
+#include "core/transport/growth.h"
 #include "core/wire/relief.h"
 
 namespace weft {
@@ -38,8 +39,8 @@ enum class CollectiveKind : uint8_t {
   kUnevenScatter,
 };
 
-// For all-reduce. Only kAuto, kAutoFixed and kTwoLevel look at the topology; the rest keep the
-// members' order.
+// For all-reduce. Only kAuto, kAutoFixed, kTwoLevel and kSliced look at the topology; the rest keep
+// the members' order.
 enum class Algorithm : uint8_t {
   kAuto,
   kRing,
@@ -48,11 +49,18 @@ enum class Algorithm : uint8_t {
   kRecursiveDoubling,
   kCirculant,
   kTwoLevel,
+  kSliced,  // The bits of kAutoFixed, by a plan that grows: see plan_call().
 };
 
-inline constexpr std::array<std::string_view, 7> kAlgorithmNames = {
-    "auto",      "ring",     "halving-doubling", "auto-fixed", "recursive-doubling",
-    "circulant", "two-level"};
+inline constexpr std::array<std::string_view, 8> kAlgorithmNames = {
+    "auto",      "ring",  "halving-doubling", "auto-fixed", "recursive-doubling", "circulant",
+    "two-level", "sliced"};
+
+// Whether the size of the tensor decides the pattern.
+constexpr bool chooses_by_size(Algorithm algorithm) {
+  return algorithm == Algorithm::kAuto || algorithm == Algorithm::kAutoFixed ||
+         algorithm == Algorithm::kSliced;
+}
 
 // Empty for an unknown value.
 std::string_view name_of(CollectiveKind kind);
@@ -141,5 +149,16 @@ enum class Finish : uint8_t { kAlone, kOnceAllAgree, kOnceAllAgreeThroughRoot };
 Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId self,
                       const Settings& settings, const Relief& relief = {},
                       Finish finish = Finish::kAlone);
+
+struct CallPlan {
+  Schedule schedule;
+  std::unique_ptr<Growth> growth;  // For Request::growth, or null. It refers to the roster.
+};
+
+// The same, but a large all-reduce by kSliced is planned only in part, and the rest while it runs.
+// A restarted daemon calls this afresh.
+Result<CallPlan> plan_call(const Collective& collective, const Roster& roster, HostId self,
+                           const Settings& settings, const Relief& relief = {},
+                           Finish finish = Finish::kAlone);
 
 }  // namespace weft

@@ -60,7 +60,8 @@ Status check_sizes(const Collective& collective, const Roster& roster, HostId se
 void carry_over_progress(const Schedule& schedule, size_t shared_epochs, int slot_bytes,
                          std::span<uint64_t> progress) {
   for (size_t index = 0; index < schedule.incoming.size(); ++index) {
-    if (schedule.incoming[index].grows) continue;  // Its plan is never changed.
+    // It may have been longer than it is so far. Its plan is never changed.
+    if (schedule.incoming[index].grows && shared_epochs > 0) continue;
     const uint64_t most = schedule.incoming[index].most_kept(shared_epochs, slot_bytes);
     progress[index] = std::min(progress[index], most);
   }
@@ -71,7 +72,7 @@ void carry_over_deliveries(const Schedule& schedule, size_t shared_epochs,
                            std::span<uint64_t> deliveries) {
   for (size_t index = 0; index < schedule.outgoing.size(); ++index) {
     const Stream& stream = schedule.outgoing[index];
-    if (stream.grows) continue;
+    if (stream.grows && shared_epochs > 0) continue;
     if (stream.epoch >= shared_epochs || stream.ranges.empty()) deliveries[index] = 0;
   }
 }
@@ -260,6 +261,10 @@ void MemoryStorage::save(int stream, uint64_t offset) {
 
 void MemoryStorage::saved_by_receiver(int stream, uint64_t offset) {
   if (staging_) staging_->note_delivered(stream, offset);
+}
+
+void MemoryStorage::follow_growth(int index, const Stream& stream) {
+  if (staging_) staging_->follow_growth(index, stream, saved_[index]);
 }
 
 uint64_t MemoryStorage::input_present(Place place, uint64_t bytes) const {

@@ -57,6 +57,7 @@ class MemoryStorage final : public Storage {
   uint64_t saved(int stream) const override { return saved_[stream]; }
   void saved_by_receiver(int stream, uint64_t offset) override;
   std::span<std::byte> records() override { return records_; }
+  void follow_growth(int index, const Stream& stream) override;
   bool awaits_input() const override { return staging_ && staging_->awaits_input(); }
   uint64_t input_present(Place place, uint64_t bytes) const override;
 

@@ -8,6 +8,7 @@
 #include "core/collective/counts.h"
 #include "core/collective/operations/operations.h"
 #include "core/collective/relief_choice.h"
+#include "core/collective/sliced/sliced_all_reduce.h"
 
 namespace weft {
 namespace {
@@ -191,6 +192,18 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
     schedule->part_between_racks = part_between_racks(*schedule, self, settings.shape);
   }
   return schedule;
+}
+
+Result<CallPlan> plan_call(const Collective& collective, const Roster& roster, HostId self,
+                           const Settings& settings, const Relief& relief, Finish finish) {
+  if (collective.kind == CollectiveKind::kAllReduce && collective.algorithm == Algorithm::kSliced &&
+      relief.empty() && validate(collective, roster) &&
+      roster.member_at(self) != Roster::kNoMember) {
+    if (auto sliced = plan_sliced(collective, roster, self, settings)) return std::move(*sliced);
+  }
+  Result<Schedule> schedule = plan(collective, roster, self, settings, relief, finish);
+  if (!schedule) return schedule.error();
+  return CallPlan{std::move(*schedule), nullptr};
 }
 
 }  // namespace weft

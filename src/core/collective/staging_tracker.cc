@@ -12,6 +12,10 @@ StagingTracker::StagingTracker(const Schedule& schedule, int slot_bytes,
   for (uint64_t index = 0; index < ranks.size(); ++index) {
     for (const Staging& staging : ranks[index].staging) track(ranks[index], index, staging);
   }
+  if (schedule.is_growing) {
+    expect_result(schedule);
+    return;
+  }
   for (const Stream& stream : schedule.incoming) incoming_.push_back(count_uses(stream));
   for (const Stream& stream : schedule.outgoing) outgoing_.push_back(count_uses(stream));
 }
@@ -21,7 +25,7 @@ void StagingTracker::track(const RankMemory& rank, uint64_t index, const Staging
   const uint32_t round = ++board.round;
   const auto add = [&](Buffer buffer, uint64_t bytes) {
     const uint64_t slice_bytes = board.slice_bytes(bytes);
-    tensors_.push_back({buffer, index, board, staging.wake, round, slice_bytes,
+    tensors_.push_back({buffer, index, board, staging.wake, round, bytes, slice_bytes,
                         std::vector<std::atomic<uint64_t>>(divide_up(bytes, slice_bytes))});
   };
   if (board.stages_input != 0) add(Buffer::kInput, rank.input.size());
@@ -31,6 +35,37 @@ void StagingTracker::track(const RankMemory& rank, uint64_t index, const Staging
     StagingBoard::Input spent = kSpent;
     state.compare_exchange_strong(spent, kPresent);
   }
+}
+
+void StagingTracker::expect_result(const Schedule& schedule) {
+  for (Tensor& tensor : tensors_) {
+    uint64_t left = tensor.bytes;
+    for (std::atomic<uint64_t>& uses : tensor.uses_left) {
+      left -= uses = std::min(left, tensor.slice_bytes);
+    }
+  }
+  outgoing_.resize(schedule.outgoing.size());
+  for (const Stream& stream : schedule.incoming) list_results(stream, incoming_.emplace_back());
+}
+
+void StagingTracker::list_results(const Stream& stream, Uses& uses) {
+  for (; uses.ranges < stream.ranges.size(); ++uses.ranges) {
+    const Range& range = stream.ranges[uses.ranges];
+    if (range.to.buffer != Buffer::kOutput || range.to.rank != Place::kEveryRank) continue;
+    Use use{range.start, range.start + range.length, {range.widening}, range.to};
+    uses.list.push_back(use);
+    use.place.buffer = Buffer::kInput;
+    uses.list.push_back(use);
+  }
+}
+
+// After a restart, more may have been saved than the stream was known to hold.
+void StagingTracker::follow_growth(int incoming, const Stream& stream, uint64_t saved) {
+  Uses& uses = incoming_[incoming];
+  if (uses.ranges >= stream.ranges.size()) return;
+  uses.offset = std::min(uses.offset, stream.ranges[uses.ranges].start);
+  list_results(stream, uses);
+  advance(uses, saved);
 }
 
 bool StagingTracker::Tensor::lacks(size_t slice) const {

@@ -29,6 +29,11 @@ class StagingTracker {
   bool awaits_input() const;
   uint64_t input_present(Place place, uint64_t bytes) const;
 
+  // For a schedule that grows, which is that of an all-reduce. Nobody can say beforehand which
+  // streams will read or write a slice. But each byte of the result is written to every rank once,
+  // and that byte of the input has then been used. So only those writes count, for both.
+  void follow_growth(int incoming, const Stream& stream, uint64_t saved);
+
   void note_saved(int stream, uint64_t offset) { advance(incoming_[stream], offset); }
   void note_delivered(int stream, uint64_t offset) { advance(outgoing_[stream], offset); }
 
@@ -40,6 +45,7 @@ class StagingTracker {
     StagingBoard& board;
     std::function<void()> wake;
     uint32_t round;
+    uint64_t bytes;
     uint64_t slice_bytes;
     std::vector<std::atomic<uint64_t>> uses_left;  // By slice: bytes yet to be read, or written.
 
@@ -61,9 +67,12 @@ class StagingTracker {
     std::vector<Use> list;  // By their starts.
     size_t first_unfinished = 0;
     uint64_t offset = 0;
+    size_t ranges = 0;  // That have been looked at, if the schedule grows.
   };
 
   void track(const RankMemory& rank, uint64_t index, const Staging& staging);
+  void expect_result(const Schedule& schedule);
+  static void list_results(const Stream& stream, Uses& uses);
   Uses count_uses(const Stream& stream);
   void advance(Uses& uses, uint64_t offset);
   template <typename Visit>

@@ -31,6 +31,7 @@ void Host::begin_account(Request& request, Instant now) {
   if (transport_->has(request.id)) return;
   const Schedule& schedule = request.schedule;
   const CallEntry& entry = request.entry;
+  const uint64_t to_come = request.growth != nullptr ? request.growth->forecast().bytes : 0;
   request.meters =
       ledger_.begin({.group = request.id.group,
                      .sequence = folded(request.id.sequence),
@@ -39,7 +40,8 @@ void Host::begin_account(Request& request, Instant now) {
                      .hosts = hosts_in(request, self_),
                      .lanes = has_side_lanes(schedule) ? settings_.lanes : 1,
                      .limit_bytes = std::max(bytes_with_peers(schedule.outgoing, self_),
-                                             bytes_with_peers(schedule.incoming, self_)),
+                                             bytes_with_peers(schedule.incoming, self_)) +
+                                    to_come,
                      .first_entered = std::min(entry.first_at, now),
                      .last_entered = std::min(entry.last_at, now),
                      .awaited_since = early_opens().awaited_since(request.id),

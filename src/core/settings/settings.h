@@ -82,6 +82,20 @@ struct Tuning {
   Status set(std::string_view name, double value);
 };
 
+// Of the sliced all-reduce. No file can set them. The soak draws them, so that small tensors reuse
+// their scratch and change hands often.
+struct SlicingRules {
+  // While a host is late, the others get this far ahead with their sums. It is also the scratch for
+  // a host's own blocks, and again for all that it sums as a deputy.
+  uint64_t most_bytes_ahead = 64 << 20;
+
+  // A host hands a duty over only if it has so many duties' worth more left than the deputy.
+  double least_lead = 3;
+
+  // Unless it is zero, even the smallest tensor is sliced, and into so many if it has the slots.
+  int fewest_slices = 0;
+};
+
 // Settings by name, as a cluster file spells them.
 using WrittenSettings = std::map<std::string, std::string>;
 inline constexpr char kFabricIdSetting[] = "the digest of `id` and `salt`";
@@ -167,6 +181,7 @@ struct Settings {
   size_t incoming_files = 1024;
 
   Tuning tuning;
+  SlicingRules slicing{};
 
   // This node's own, which need not be the others'. Hosts report them all.
   std::string release;

@@ -21,9 +21,20 @@ std::vector<int> all_that_grow(const std::vector<Stream>& streams) {
 // A stream must have all that it had before a restart by the time that its progress is read. Any
 // error is met again once the operation has started.
 void Operation::catch_up_with_growth() {
-  WEFT_CHECK(request_.requesters == nullptr && !has_side_lanes(request_.schedule));
   Schedule& schedule = request_.schedule;
-  std::ignore = request_.growth->extend(schedule, *request_.storage);
+  if (request_.is_on_side_lane) {
+    const auto own = std::ranges::find_if(schedule.incoming, &Stream::grows);
+    schedule.is_growing = own != schedule.incoming.end();
+    if (!schedule.is_growing) return;
+    for (int lane = 0; lane < own->lane; ++lane) request_.growth = request_.growth->of_next_lane();
+    std::ignore = request_.growth->extend(schedule, *request_.storage);
+  } else {
+    // It must see which side lanes were complete, before it hands them their slices.
+    for (Growth* side = request_.growth; (side = side->of_next_lane()) != nullptr;) {
+      std::ignore = side->extend(schedule, *request_.storage);
+    }
+    std::ignore = request_.growth->extend(schedule, *request_.storage);
+  }
   for (const int index : all_that_grow(schedule.incoming)) {
     request_.storage->follow_growth(index, schedule.incoming[index]);
   }
@@ -31,6 +42,10 @@ void Operation::catch_up_with_growth() {
 
 Status Operation::grow(Instant now) {
   Schedule& schedule = request_.schedule;
+  // Any acknowledgement may be the last that a peer needs, if it knows more of the decisions.
+  if (schedule.is_growing && request_.requesters != nullptr) {
+    if (Status waiting = request_.requesters->check_waiting(); !waiting) return waiting;
+  }
   while (started_ && schedule.is_growing) {
     Result<ChangedStreams> changed = request_.growth->extend(schedule, *request_.storage);
     if (!changed) return changed.error();
@@ -51,6 +66,7 @@ void Operation::follow_growth(Receiver& receiver, Instant now) {
   receiver.follow_growth();
   bytes_in_all_ += receiver.slots() * context_.slot_bytes;
   if (receiver.is_finished()) {
+    account_for_stream_end(receiver, now);
     --receivers_left_;
     std::erase(gated_, &receiver);
   } else if (receiver.peer() != context_.self) {

@@ -50,6 +50,7 @@ void Receiver::follow_growth() {
   map_.follow_growth(stream);
   request_.storage->follow_growth(index_, stream);
   may_grow_ = request_.schedule.is_growing;
+  is_stored_ = false;
   granted_ = std::min(granted_, slots());
   if (received_ == slots()) set_contending(false);
 }

@@ -159,6 +159,9 @@ Instant LocalGroup::complete(const Completion& completion, Instant now) {
     if (failure_) conclude(entry, *failure_, now);
   } else if (completion.status) {
     entry->second.operation->note_wait_for_hosts(completion.wait_for_peers);
+    if (const PendingPlan* plan = entry->second.operation->plan(); plan->growth != nullptr) {
+      log_if_changed(*plan->growth);
+    }
     conclude(entry, {}, now);
   } else {
     record_failure(name_ranks(completion.status.error()), now);

@@ -164,6 +164,7 @@ class LocalGroup {
   void ask_after(int rank, int asker, Instant now);
   Operations::iterator conclude(Operations::iterator entry, const Status& status, Instant now);
   void log_if_changed(const Collective& collective, const Relief& relief);
+  void log_if_changed(const Growth& ended);
   Error name_ranks(Error error) const;
   void record_failure(const Error& error, Instant now);
 
@@ -194,6 +195,7 @@ class LocalGroup {
   bool has_mixed_timeouts_ = false;  // Otherwise the first of a queue always times out first.
   std::optional<Error> failure_;
   Relief logged_relief_;
+  bool is_handing_over_ = false;  // As last logged.
 };
 
 }  // namespace weft::clients

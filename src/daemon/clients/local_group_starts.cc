@@ -164,6 +164,14 @@ void LocalGroup::log_if_changed(const Collective& collective, const Relief& reli
                fmt::join(hosts_relieved_by(relief, *roster_), ","), relief.epochs.size());
 }
 
+// It begins and ends at different parts, so that a host near one of them does not fill the log.
+void LocalGroup::log_if_changed(const Growth& ended) {
+  const double part = ended.part_handed_over();
+  if (share_ != kOperator || (is_handing_over_ ? part > 0 : part < 0.1)) return;
+  is_handing_over_ = !is_handing_over_;
+  spdlog::info("event=handed_over percent={:.0f}", 100 * part);
+}
+
 Result<Relief> LocalGroup::settle_relief(LocalOperation& operation) const {
   const Collective& call = operation.collective();
   if (!may_relieve(call, *roster_, daemon_.settings)) return operation.settle_relief({}, {});

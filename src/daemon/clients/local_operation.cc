@@ -263,6 +263,7 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .unreachable_timeout = unreachable_timeout(),
                  .weight = weight_,
                  .client = reinterpret_cast<uintptr_t>(&first_part().reply.account()),
+                 .growth = plan_->growth.get(),
                  .relief = advise_relief_ ? std::optional(relief_) : std::nullopt,
                  .advise_relief = advise_relief_,
                  .participants = participants_.get(),
@@ -319,6 +320,8 @@ Result<bool> LocalOperation::take_room(Claim claim) {
     if (!schedule) return schedule.error();
     refund();
     ranges_ = ranges_in(*schedule);
+    if (plan_->growth != nullptr)
+      *ranges_ += static_cast<int64_t>(plan_->growth->forecast().ranges);
   }
   if (!ranges_) return true;
   const bool fits = has_room(claim);

@@ -47,10 +47,14 @@ std::shared_ptr<PendingPlan> Planner::start(const Collective& collective,
     if (known != nullptr) {
       pending->schedule = known->schedule;
       pending->fingerprint = known->fingerprint;
-    } else if (const Result<Schedule>& schedule = pending->schedule.emplace(
-                   plan(key.collective, *roster, self, settings, key.relief, key.finish))) {
-      pending->fingerprint = fingerprint_of(*schedule, settings.slot_bytes());
-      cache_.offer(key, *schedule, pending->fingerprint);
+    } else if (Result<CallPlan> made =
+                   plan_call(key.collective, *roster, self, settings, key.relief, key.finish)) {
+      pending->fingerprint = fingerprint_of(made->schedule, settings.slot_bytes());
+      if (made->growth == nullptr) cache_.offer(key, made->schedule, pending->fingerprint);
+      pending->schedule = std::move(made->schedule);
+      pending->growth = std::move(made->growth);
+    } else {
+      pending->schedule = made.error();
     }
     pending->is_ready = true;
   };

@@ -17,6 +17,7 @@ inline constexpr Duration kPlanCheckPeriod = 200us;
 struct PendingPlan {
   std::atomic<bool> is_ready = false;
   std::optional<Result<Schedule>> schedule;
+  std::unique_ptr<Growth> growth;  // See CallPlan.
   uint64_t fingerprint = 0;  // Of the whole schedule: saved progress means nothing under another.
 };
 

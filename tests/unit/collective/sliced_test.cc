@@ -41,10 +41,12 @@ TEST(Balance, CountsWhatOtherHomesHaveGivenADeputy) {
 
 // What host 0 of four makes of it, if it restarts and finds that host 1's log begins with `record`.
 Status resume_with(const Decisions& record) {
-  const Settings settings{.shape = {1, 1, 4}, .link_rate = Rate::from_bits_per_second(400e9)};
+  const Settings settings{.shape = {1, 1, 4},
+                          .link_rate = Rate::from_bits_per_second(400e9),
+                          .slicing = {.fewest_slices = 1}};
   const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3}, settings.shape);
-  const Collective call{.algorithm = Algorithm::kAutoFixed, .count = 1 << 18};
-  Result<SlicedPlan> plan = plan_sliced(call, roster, 0, settings);
+  const Collective call{.algorithm = Algorithm::kSliced, .count = 1 << 18};
+  Result<CallPlan> plan = plan_call(call, roster, 0, settings);
   Schedule& schedule = plan->schedule;
 
   std::vector<std::byte> input(call.count * sizeof(float));
@@ -69,6 +71,58 @@ TEST(SlicedAllReduce, RefusesARecordThatNoPlanAllows) {
     ASSERT_FALSE(status);
     EXPECT_THAT(status.error().message, testing::HasSubstr("host1's decisions"));
   }
+}
+
+// Racks of very different sizes, whose hosts have any number of ranks.
+Roster draw_roster(const Shape& shape, Random& random) {
+  std::vector<HostId> hosts;
+  const uint64_t most = 1 + random.below(shape.hosts_per_leaf);
+  const bool is_even = random.chance(0.3);
+  for (int rack = 0; rack < shape.leaves; ++rack) {
+    for (auto left = static_cast<int>(is_even ? most : 1 + random.below(most)); left > 0; --left) {
+      hosts.insert(hosts.end(), 1 + random.below(2), shape.host_at(rack, left - 1));
+    }
+  }
+  return *Roster::make(hosts, shape);
+}
+
+TEST(SlicedAllReduce, FitsTheWorkspaceThatTheLibraryGivesIt) {
+  Random random(1);
+  int sliced = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    const Settings settings{.shape = {1 + static_cast<int>(random.below(20)), 1 << random.below(6),
+                                      1 << random.below(8)},
+                            .link_rate = Rate::from_bits_per_second(100e9),
+                            .payload_bytes = 1024 << random.below(4),
+                            .lanes = 1 << random.below(4)};
+    const Roster roster = draw_roster(settings.shape, random);
+    const Collective call{.algorithm = Algorithm::kSliced,
+                          .element = random.chance(0.5) ? Element::kFloat32 : Element::kByte,
+                          .reduction = Reduction::kAverage,
+                          .count = 1 + random.below(uint64_t{1} << (18 + random.below(13)))};
+    const HostId self = roster.hosts()[random.below(roster.members())];
+    const Result<CallPlan> plan = plan_call(call, roster, self, settings);
+    ASSERT_TRUE(plan) << plan.error().message;
+    if (plan->growth == nullptr) continue;
+    ++sliced;
+    const Schedule& schedule = plan->schedule;
+    const uint64_t words = schedule.incoming.size() + schedule.outgoing.size();
+    EXPECT_LE(schedule.scratch_bytes + words * sizeof(uint64_t),
+              most_workspace_if_sliced(call, roster, settings.slot_bytes() * settings.lanes))
+        << "trial " << trial;
+  }
+  EXPECT_GT(sliced, 100);
+}
+
+TEST(SlicedAllReduce, LeavesASmallTensorToThePlanOfAutoFixed) {
+  const Settings settings{.shape = {2, 2, 4}, .link_rate = Rate::from_bits_per_second(400e9)};
+  const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3, 4, 5}, settings.shape);
+  const Result<CallPlan> sliced =
+      plan_call({.algorithm = Algorithm::kSliced, .count = 1000}, roster, 0, settings);
+  EXPECT_EQ(sliced->growth, nullptr);
+  EXPECT_EQ(
+      sliced->schedule.choices,
+      plan({.algorithm = Algorithm::kAutoFixed, .count = 1000}, roster, 0, settings)->choices);
 }
 
 }  // namespace

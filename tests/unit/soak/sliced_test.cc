@@ -27,7 +27,8 @@ TEST(SlicedAllReduce, GivesTheBitsOfAutoFixedWhoeverSums) {
                    .has_inexact_data = true,
                    .timeout = 1s};
     const Result<sim::OutputsByRank> fixed = run_without_faults(fabric, task);
-    task.slicing = {.least_lead = -100};
+    task.collective.algorithm = Algorithm::kSliced;
+    task.slicing = {.least_lead = -100, .fewest_slices = 1};
     const Result<sim::OutputsByRank> sliced = run_without_faults(fabric, task);
     ASSERT_TRUE(fixed && sliced);
     ASSERT_EQ(fixed->size(), hosts.size());

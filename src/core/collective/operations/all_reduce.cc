@@ -214,8 +214,7 @@ void plan_all_reduce(const Planning& planning) {
   const Roster& roster = planning.roster;
   const Algorithm algorithm =
       roster.members() > 1 ? planning.collective.algorithm : Algorithm::kRing;
-  if (algorithm != Algorithm::kAuto && algorithm != Algorithm::kAutoFixed &&
-      algorithm != Algorithm::kTwoLevel) {
+  if (!chooses_by_size(algorithm) && algorithm != Algorithm::kTwoLevel) {
     return run_in_rounds(planning, Team::in_rank_order(roster, planning.self), {algorithm});
   }
   const std::optional<SmallPlan> small =

@@ -12,7 +12,7 @@ constexpr int kMostSharesOfDeputy = 4;
 
 BlockStreams::BlockStreams(const Planning& planning, const std::vector<Row>& rows, Columns& columns,
                            const std::vector<Slice>& slices, const std::vector<Partner>& partners,
-                           uint64_t most_bytes_ahead)
+                           uint64_t bytes_ahead)
     : planning_(planning),
       builder_(planning.builder),
       rows_(rows),
@@ -20,7 +20,6 @@ BlockStreams::BlockStreams(const Planning& planning, const std::vector<Row>& row
       slices_(slices),
       self_(columns.own_seat()),
       partials_ready_(builder_.growing_inlet_from(planning.self)) {
-  const uint64_t bytes_ahead = std::min(planning.bytes, most_bytes_ahead);
   const auto homes_served = std::ranges::count_if(partners, [&](const Partner& home) {
     return home.seat != self_ && std::ranges::count(home.workers, self_) > 0;
   });
@@ -179,9 +178,12 @@ void BlockStreams::assign_spreading(Seat home, Seat worker, Crew& crew, int slic
   const Extent block = block_of(home, slice);
   const bool is_relayed = !shares_result(home, worker);
   if (worker == self_) {
-    const Gate gate = is_relayed
-                          ? builder_.add(crew.relay_in, receiving_result(block), block.offset)
-                          : results_.by_slice[slice];
+    // The ranks get another row's block from their own row, and each byte only once (see
+    // StagingTracker).
+    Range relayed = receiving_result(block);
+    if (home.row != self_.row) relayed.to.rank = 0;
+    const Gate gate =
+        is_relayed ? builder_.add(crew.relay_in, relayed, block.offset) : results_.by_slice[slice];
     builder_.set_turn(slices_[slice].turn_of_results());
     for (Seat seat{home.row, 0}; seat.position < std::ssize(crew.results_out); ++seat.position) {
       if (seat == self_ || seat == home) continue;

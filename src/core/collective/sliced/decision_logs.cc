@@ -5,16 +5,15 @@
 
 namespace weft {
 
-// A partner's stream starts as long as a log can be, so that records need not wait for grants. Each
-// record but the first decides something.
+// A partner's stream starts as long as a log can be, so that records need not wait for grants.
 DecisionLogs::DecisionLogs(Builder& builder, const std::vector<Partner>& partners, int own,
-                           int slices)
-    : builder_(builder), own_(own), most_records_(1 + kDuties.size() * slices) {
+                           int slices, uint64_t at)
+    : builder_(builder), own_(own), most_records_(bytes_for(slices) / sizeof(Decisions)) {
   for (const Partner& partner : partners) {
     Log& log = logs_.emplace_back(Log{builder.growing_inlet_from(partner.host, "decisions"),
-                                      builder.allocate_records(most_records_ * sizeof(Decisions))});
-    WEFT_CHECK(log.inlet.index == std::ssize(logs_) - 1);
-    if (log.inlet.index == own) continue;
+                                      Place{.offset = at, .buffer = Buffer::kScratch}});
+    at += bytes_for(slices);
+    if (std::ssize(logs_) - 1 == own) continue;
     outlets_.push_back(builder.growing_outlet_to(partner.host));
     for (uint64_t index = 0; index < most_records_; ++index) {
       builder.add(log.inlet,

@@ -23,16 +23,24 @@ static_assert(sizeof(Decisions) == 32);
 
 // This host's log and those of its partners. Each has one writer, and reaches that one's partners
 // by ordinary streams, so it is as reliable as the data and outlasts a restart in the same way.
+// They are the first streams of their lane.
 class DecisionLogs {
  public:
-  // Before anything else is planned. `own` is this host's index among its `partners`.
-  DecisionLogs(Builder& builder, const std::vector<Partner>& partners, int own, int slices);
+  // Of one log. Each record but the first decides something.
+  static uint64_t bytes_for(int slices) {
+    return (1 + kDuties.size() * slices) * sizeof(Decisions);
+  }
+
+  // `own` is this host's index among its `partners`. The logs lie `at` that offset of the records.
+  DecisionLogs(Builder& builder, const std::vector<Partner>& partners, int own, int slices,
+               uint64_t at);
 
   // The partner whose log an incoming stream is.
   std::optional<int> writer_of(int incoming) const {
-    return incoming < std::ssize(logs_) ? std::optional(incoming) : std::nullopt;
+    const int writer = incoming - logs_.front().inlet.index;
+    return writer < std::ssize(logs_) ? std::optional(writer) : std::nullopt;
   }
-  bool is_log(const Stream& outgoing) const { return outgoing.ordinal == 0 && outgoing.grows; }
+  bool is_log(int outgoing) const { return outgoing <= outlets_.back().index; }
 
   // A partner's next record, once it has been saved.
   std::optional<Decisions> take(int partner, Storage& storage);

@@ -27,6 +27,10 @@ inline constexpr int kTurnOfColumns = 2;
 std::vector<Seat> workers_of(Seat home, const std::vector<Row>& rows);
 inline constexpr int kHomeItself = 0;
 
+// Bounds on what one host may be asked to do: for how many homes, and with how many of their hosts.
+inline constexpr uint64_t kMostHomesServed = 1 + 16 + 2 * 8;
+inline constexpr uint64_t kMostOperandsOfDeputy = 12 << 10;
+
 // A host that this one may work with or for, or this one itself.
 struct Partner {
   Seat seat;
@@ -36,6 +40,7 @@ struct Partner {
 
 // The hosts of this one's row, its deputies, and those whose deputy it is, in the grid's order. Two
 // hosts are each other's partners or neither's.
-std::vector<Partner> partners_of(Seat self, const std::vector<Row>& rows, const Roster& roster);
+std::vector<Partner> partners_of(HostId own_host, const std::vector<Row>& rows,
+                                 const Roster& roster);
 
 }  // namespace weft

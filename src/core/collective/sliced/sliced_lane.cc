@@ -1,0 +1,342 @@
+#include "core/collective/sliced/sliced_lane.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "core/collective/sliced/balance.h"
+#include "core/collective/sliced/block_streams.h"
+#include "core/collective/sliced/decision_logs.h"
+
+namespace weft {
+namespace {
+
+// In slices. A decision must reach the row, and a deputy's streams open, before the bytes are due.
+// But what has been decided stays so, however slow its worker then becomes.
+constexpr double kSumsAhead = 2.5;
+constexpr int kSpreadsAhead = 2;
+
+// A host decides no more spreading while it has this much of its own still to deliver.
+constexpr double kMostUnspread = 6;
+
+// A record that is due decides this much further, since each costs a packet to every partner.
+constexpr int kFurtherInRecord = 1;
+
+// A late host must hear from its deputies before it decides much. So at the start its decisions
+// run only so many times as far as its operands.
+constexpr double kQuickestStart = 4;
+
+std::vector<Slice> slices_of_lane(const SlicedCall& call, int lane) {
+  std::vector<Slice> slices;
+  for (int number = lane; number < call.slices; number += call.lanes) {
+    const uint64_t start = number * call.grid.slice_bytes;
+    slices.push_back({.extent = {start, std::min(call.grid.slice_bytes, call.bytes - start)},
+                      .number_in_lane = number / call.lanes,
+                      .phase = golden_fraction(number),
+                      .turn_of_columns = kTurnOfColumns});
+  }
+  return slices;
+}
+
+uint64_t record_bytes_of_lane(const SlicedCall& call) {
+  const auto most_slices = static_cast<int>(divide_up(call.slices, call.lanes));
+  return call.partners.size() * DecisionLogs::bytes_for(most_slices);
+}
+
+class SlicedLane final : public Growth {
+ public:
+  SlicedLane(const std::shared_ptr<SlicedCall>& call, int lane, Schedule so_far)
+      : call_(call),
+        first_incoming_(static_cast<int>(so_far.incoming.size())),
+        first_outgoing_(static_cast<int>(so_far.outgoing.size())),
+        builder_(call->self, call->slot_bytes, std::move(so_far), lane, call->lanes),
+        planning_{call->collective, call->roster, call->self, builder_, call->bytes, call->chooser},
+        slices_(slices_of_lane(*call, lane)),
+        columns_(planning_, call->grid.rows),
+        logs_(builder_, partners_, own_, slice_count(), lane * record_bytes_of_lane(*call)),
+        streams_(planning_, call->grid.rows, columns_, slices_, partners_,
+                 divide_up(std::min(call->bytes, call->rules.most_bytes_ahead), call->lanes)),
+        balances_{make_balance(lane, kSum), make_balance(lane, kSpread)},
+        with_news_(partners_.size()),
+        open_logs_(std::ssize(partners_)) {
+    std::iota(with_news_.begin(), with_news_.end(), 0);
+    for (int home = 0; home < std::ssize(partners_); ++home) {
+      for (const Duty duty : kDuties) {
+        for (int slice = 0; slice < slice_count(); ++slice) expect(home, duty, slice, 1);
+      }
+      // So that data need not wait for the first records.
+      assign(home, kSum, kHomeItself);
+    }
+    const auto undecided = static_cast<uint64_t>(balances_[kSpread].left());
+    forecast_ = {undecided * call->slot_bytes, 6 * slices_.size() * partners_.size()};
+  }
+
+  // Returns the schedule with this lane's streams.
+  Result<Schedule> begin() {
+    builder_.expect_incast();
+    end_of_incoming_ = static_cast<int>(builder_.schedule().incoming.size());
+    end_of_outgoing_ = static_cast<int>(builder_.schedule().outgoing.size());
+    return builder_.finish_for_now();
+  }
+
+  std::unique_ptr<SlicedLane> next;
+  Growth* of_next_lane() const override { return next.get(); }
+
+  Forecast forecast() const override {
+    const Forecast later = next != nullptr ? next->forecast() : Forecast();
+    return {forecast_.bytes + later.bytes, forecast_.ranges + later.ranges};
+  }
+
+  double part_handed_over() const override {
+    return static_cast<double>(duties_handed_over_) / (kDuties.size() * slice_count());
+  }
+
+  void note_saved(int incoming, uint64_t offset) override {
+    if (const std::optional<int> writer = logs_.writer_of(incoming)) {
+      with_news_.push_back(*writer);
+    } else if (is_remote_[incoming - first_incoming_]) {
+      balances_[kSum].note_done(incoming - first_incoming_, in_slots(offset));
+    }
+  }
+
+  void note_delivered(int outgoing, const Stream& stream, uint64_t offset) override {
+    if (logs_.is_log(outgoing) || offset == 0) return;
+    const int64_t news = balances_[kSpread].note_done(outgoing - first_outgoing_, in_slots(offset));
+    if (streams_.spreads_own_blocks(outgoing)) unspread_ -= news;
+    if (stream.ranges.front().from.buffer != Buffer::kInput) return;
+    const Range& range = *(std::ranges::lower_bound(stream.ranges, offset, {}, &Range::start) - 1);
+    const uint64_t slice = range.from.offset / call_->grid.slice_bytes / call_->lanes;
+    const double part = std::min(
+        1.0, static_cast<double>(offset - range.start) / static_cast<double>(range.length));
+    operands_sent_ = std::max(operands_sent_, static_cast<double>(slice) + part);
+  }
+
+  Result<ChangedStreams> extend(Schedule& schedule, Storage& storage) override {
+    if (is_remote_.empty()) take_stock(schedule, storage);
+    schedule.is_growing = open_logs_ > 0 || !status_;
+    if (!status_) return status_.error();
+    if (with_news_.empty() && !is_record_due(storage)) return ChangedStreams();
+    const ChangedStreams changed = builder_.extend(schedule, [&] {
+      read_records(storage);
+      note_lengths(builder_.schedule(), builder_.changed());
+      if (status_ && is_record_due(storage)) write_record(storage);
+    });
+    if (!status_) return status_.error();
+    schedule.is_growing = open_logs_ > 0;
+    return changed;
+  }
+
+ private:
+  int slice_count() const { return static_cast<int>(slices_.size()); }
+  std::optional<int> as_own_deputy(Seat seat) const {
+    const std::vector<Seat>& workers = partners_[own_].workers;
+    const auto found = std::find(workers.begin() + 1, workers.end(), seat);
+    return found == workers.end() ? std::nullopt : std::optional<int>(found - workers.begin());
+  }
+  int64_t in_slots(uint64_t bytes) const {
+    return static_cast<int64_t>(divide_up(bytes, builder_.slot_bytes()));
+  }
+
+  Balance make_balance(int lane, Duty duty) const {
+    return {partners_[own_].workers, call_->rules.least_lead,
+            mix(call_->self, duty + lane * kDuties.size())};
+  }
+
+  void take_stock(const Schedule& schedule, const Storage& storage) {
+    for (int index = first_incoming_; index < end_of_incoming_; ++index) {
+      is_remote_.push_back(schedule.incoming[index].peer != planning_.self);
+      note_incoming_length(schedule, index);
+      note_saved(index, storage.saved(index));
+    }
+    for (int index = first_outgoing_; index < end_of_outgoing_; ++index) {
+      note_outgoing_length(schedule, index);
+    }
+  }
+
+  void note_lengths(const Schedule& schedule, const ChangedStreams& changed) {
+    for (const int index : changed.incoming) note_incoming_length(schedule, index);
+    for (const int index : changed.outgoing) note_outgoing_length(schedule, index);
+  }
+
+  void note_incoming_length(const Schedule& schedule, int index) {
+    if (logs_.writer_of(index) || !is_remote_[index - first_incoming_]) return;
+    const uint64_t length = schedule.incoming[index].length(builder_.slot_bytes());
+    balances_[kSum].note_length(index - first_incoming_, in_slots(length));
+  }
+
+  void note_outgoing_length(const Schedule& schedule, int index) {
+    const Stream& stream = schedule.outgoing[index];
+    if (logs_.is_log(index)) return;
+    balances_[kSpread].note_length(index - first_outgoing_,
+                                   in_slots(stream.length(builder_.slot_bytes())));
+  }
+
+  // In slots, between the worker and each other host of the row.
+  int64_t load_of(int home, Duty duty, int slice) const {
+    const uint64_t bytes = streams_.block_of(partners_[home].seat, slice).length;
+    return in_slots(duty == kSum ? bytes << input_widening(planning_) : bytes);
+  }
+
+  int64_t cost_of(int home, Duty duty, int slice) const {
+    return load_of(home, duty, slice) * (call_->grid.rows[partners_[home].seat.row].owners() - 1);
+  }
+
+  // Counts what this host carries if a block stays at home, or with a `sign` of -1 ceases to.
+  void expect(int home, Duty duty, int slice, int sign) {
+    if (home == own_) {
+      balances_[duty].expect(sign * cost_of(own_, duty, slice));
+    } else if (partners_[home].seat.row == columns_.own_seat().row) {
+      balances_[duty == kSum ? kSpread : kSum].expect(sign * load_of(home, duty, slice));
+    }
+  }
+
+  void assign(int home, Duty duty, int worker) {
+    expect(home, duty, streams_.decided(home, duty), -1);
+    if (home == own_ && duty == kSpread && worker == kHomeItself) {
+      unspread_ += cost_of(own_, duty, streams_.decided(home, duty));
+    }
+    duties_handed_over_ += home == own_ && worker != kHomeItself ? 1 : 0;
+    streams_.assign(home, duty, worker);
+  }
+
+  bool has_decided_all(int home) const {
+    return std::ranges::all_of(
+        kDuties, [&](Duty duty) { return streams_.decided(home, duty) == slice_count(); });
+  }
+
+  void read_records(Storage& storage) {
+    for (const int home : std::exchange(with_news_, {})) {
+      while (const std::optional<Decisions> record = logs_.take(home, storage)) {
+        if (status_ && apply(home, *record)) continue;
+        const HostId host = partners_[home].host;
+        status_ =
+            Error{ErrorCode::kInvalid,
+                  fmt::format("{} has a record of {}'s decisions that no plan allows; look for "
+                              "a stray write in the application",
+                              host_name(planning_.self), host_name(host)),
+                  host};
+        return;
+      }
+    }
+  }
+
+  // A record comes from a peer, or from memory that an application can write.
+  bool apply(int home, const Decisions& record) {
+    if (has_decided_all(home)) return false;
+    for (const Duty duty : kDuties) {
+      if (record.blocks[duty] > Decisions::kMostBlocks) return false;
+      for (const int worker : std::span(record.workers[duty]).first(record.blocks[duty])) {
+        if (!streams_.may_assign(home, duty, worker)) return false;
+        if (const std::optional<int> deputy = as_own_deputy(partners_[home].workers[worker]);
+            deputy && home != own_ && worker != kHomeItself) {
+          balances_[duty].note_given(*deputy, cost_of(home, duty, streams_.decided(home, duty)));
+        }
+        assign(home, duty, worker);
+      }
+      if (const std::optional<int> deputy = as_own_deputy(partners_[home].seat)) {
+        balances_[duty].hear(*deputy, record.slots_left[duty]);
+      }
+    }
+    if (has_decided_all(home)) {
+      logs_.close(home);
+      --open_logs_;
+    }
+    return true;
+  }
+
+  // For how many slices this host should have decided, or may if it looks `further`. Its operands
+  // go on while a late host holds up all sums. But only the other clauses rest on nothing but
+  // earlier decisions, and so ensure that the next one is made.
+  ByDuty<int> slices_to_decide(const Storage& storage, int further) {
+    const double by_operands =
+        std::min(operands_sent_ + kSumsAhead + further, 1 + kQuickestStart * operands_sent_);
+    const int sums = std::max(static_cast<int>(by_operands), streams_.count_partials(storage) + 1);
+    const int results = streams_.count_results(storage);
+    // Results may come all at once, and then only what this host has spread shows its pace.
+    const auto unspread = static_cast<double>(unspread_) / static_cast<double>(usual_cost_);
+    const int by_backlog = streams_.decided(own_, kSpread) + further +
+                           static_cast<int>(std::floor(kMostUnspread - unspread));
+    const int spreads = std::min(
+        by_backlog, std::max(results + 1, std::min(results + kSpreadsAhead + further, sums - 1)));
+    return {std::min(sums, slice_count()),
+            sums == 1 && results == 0 ? 0 : std::min(spreads, slice_count())};
+  }
+
+  // The first decides nothing, and opens the streams for the others.
+  bool is_record_due(const Storage& storage) {
+    if (!logs_.may_write()) return false;
+    const ByDuty<int> due = slices_to_decide(storage, 0);
+    return !logs_.has_written() || std::ranges::any_of(kDuties, [&](Duty duty) {
+      return due[duty] > streams_.decided(own_, duty);
+    });
+  }
+
+  void write_record(Storage& storage) {
+    const ByDuty<int> wanted = slices_to_decide(storage, kFurtherInRecord);
+    Decisions record;
+    for (const Duty duty : kDuties) {
+      const int first = streams_.decided(own_, duty);
+      const int blocks = std::clamp(wanted[duty] - first, 0, Decisions::kMostBlocks);
+      const std::span workers(record.workers[duty]);
+      int64_t left = balances_[duty].left();
+      for (int block = 0; block < blocks; ++block) {
+        const int64_t cost = cost_of(own_, duty, first + block);
+        const int worker = balances_[duty].choose(left, cost, [&](int deputy) {
+          const auto chosen = std::ranges::count(workers.first(block), deputy);
+          return streams_.may_assign(own_, duty, deputy, static_cast<int>(chosen));
+        });
+        workers[block] = static_cast<uint8_t>(worker);
+        if (worker != kHomeItself) left -= cost;
+      }
+      record.blocks[duty] = static_cast<uint8_t>(blocks);
+      record.slots_left[duty] = static_cast<uint32_t>(std::clamp<int64_t>(left, 0, UINT32_MAX));
+    }
+    logs_.write(record, storage);
+  }
+
+  std::shared_ptr<SlicedCall> call_;
+  const std::vector<Partner>& partners_ = call_->partners;
+  const int own_ = call_->own;
+  int first_incoming_;  // Of this lane's streams. The balances count from these.
+  int first_outgoing_;
+  int end_of_incoming_ = 0;
+  int end_of_outgoing_ = 0;
+  Builder builder_;
+  Planning planning_;
+  std::vector<Slice> slices_;
+  Columns columns_;
+  DecisionLogs logs_;
+  BlockStreams streams_;
+  ByDuty<Balance> balances_;
+
+  std::vector<bool> is_remote_;  // By incoming stream.
+  std::vector<int> with_news_;   // Partners whose logs may have records that have not been taken.
+  int64_t open_logs_;
+  double operands_sent_ = 0;  // In slices, to the worker that has taken most.
+  int64_t unspread_ = 0;      // Slots of the results that it has kept to itself, and not delivered.
+  int64_t usual_cost_ = in_slots(call_->grid.slice_bytes);
+  int duties_handed_over_ = 0;
+  Forecast forecast_;
+  Status status_;
+};
+
+}  // namespace
+
+Result<CallPlan> plan_lanes(const std::shared_ptr<SlicedCall>& call) {
+  const uint64_t record_bytes = call->lanes * record_bytes_of_lane(*call);
+  Schedule schedule{.scratch_bytes = record_bytes, .record_bytes = record_bytes};
+  std::unique_ptr<SlicedLane> first;
+  std::unique_ptr<SlicedLane>* last = &first;
+  for (int lane = 0; lane < call->lanes; ++lane, last = &(*last)->next) {
+    *last = std::make_unique<SlicedLane>(call, lane, std::move(schedule));
+    Result<Schedule> with_lane = (*last)->begin();
+    if (!with_lane) return with_lane.error();
+    schedule = std::move(*with_lane);
+  }
+  return CallPlan{std::move(schedule), std::move(first)};
+}
+
+}  // namespace weft

@@ -1,0 +1,122 @@
+"""The sliced all-reduce on real daemons. Work changes hands, and no bit of the result does.
+
+A daemon logs that it has handed work over, so no test here needs to measure a time.
+"""
+import contextlib
+import os
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+from c_api import AUTO_FIXED, SLICED, SUM, Library, failure_of, wait_all
+from fabrics import Fabric, wait_for
+from namespaces import needs_root
+from scenarios import TRAIN, outcomes, run_scenario, write_scenario
+from test_api_faults import restart
+
+MakeFabric = Callable[..., Fabric]
+COUNT = 1_200_003  # Enough for the library to copy it while the call runs.
+HOSTS = [0, 1, 1, 2, 3, 4, 5]
+
+
+def sum_up(ranks: list[Any], algorithm: int = SLICED, at_once: int = 1) -> set[bytes]:
+    """Sums the same tensors every time, in place, and returns all the different results."""
+    rounds = [[np.random.default_rng(each.rank).standard_normal(COUNT, np.float32) for each in ranks]
+              for _ in range(at_once)]
+    exact = np.sum(rounds[0], axis=0, dtype=np.float64)
+    wait_all(each.allreduce(tensors[each.rank], tensors[each.rank], SUM, algorithm)
+             for tensors in rounds for each in ranks)
+    assert np.allclose(rounds[0][0], exact, atol=1e-5)
+    return {tensor.tobytes() for tensors in rounds for tensor in tensors}
+
+
+def has_handed_over(fabric: Fabric, host: int) -> bool:
+    return "event=handed_over" in (fabric.directory / f"host{host}/log").read_text()
+
+
+@contextlib.contextmanager
+def paused(fabric: Fabric, host: int) -> Iterator[None]:
+    daemon = fabric.pid(f"host{host}")
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+
+
+@pytest.fixture(params=[pytest.param([], id="one lane"), pytest.param(["--lanes", 2], id="two lanes"),
+                        pytest.param(["--lanes", 2, "--switches", "kernel"], id="threads", marks=needs_root)])
+def fabric(make_fabric: MakeFabric, request: pytest.FixtureRequest) -> Fabric:
+    return make_fabric("--link-rate", "200Mbps", *request.param, hosts_per_leaf=3)
+
+
+def test_a_host_that_pauses_hands_its_work_over(fabric: Fabric, library: Library) -> None:
+    ranks = library.form(fabric, HOSTS)
+    fixed = sum_up(ranks, AUTO_FIXED)
+    assert len(fixed) == 1
+
+    def has_been_spared() -> bool:
+        with ThreadPoolExecutor(1) as pool, paused(fabric, 1):
+            results = pool.submit(sum_up, ranks)
+            time.sleep(1)
+        assert results.result() == fixed
+        return has_handed_over(fabric, 1)
+
+    wait_for(has_been_spared, "a handover")
+
+
+def test_daemons_are_killed_and_paused_while_work_changes_hands(fabric: Fabric, library: Library) -> None:
+    ranks = library.form(fabric, HOSTS)
+    fixed = sum_up(ranks, AUTO_FIXED)
+    calm = threading.Event()
+
+    def play() -> None:
+        while not calm.is_set():
+            assert sum_up(ranks, at_once=2) == fixed
+
+    with ThreadPoolExecutor(1) as pool:
+        job = pool.submit(play)
+        chance = random.Random(1)
+        try:
+            for host in 1, 4, 0, 2, 5, 1:
+                with paused(fabric, host):
+                    calm.wait(0.4)
+                calm.wait(chance.uniform(0, 0.2))
+                # Its neighbour is one of its deputies.
+                for killed in host, host // 3 * 3 + (host + 1) % 3:
+                    restart(fabric, killed)
+                    calm.wait(chance.uniform(0, 0.2))
+        finally:
+            calm.set()
+        job.result()
+    assert any(has_handed_over(fabric, host) for host in range(6))
+
+
+def test_ranks_that_give_up_on_a_frozen_daemon_fail_the_call_everywhere(make_fabric: MakeFabric,
+                                                                        library: Library) -> None:
+    fabric = make_fabric("--link-rate", "50Mbps", hosts_per_leaf=3)
+    ranks = library.form(fabric, [0, 1, 2, 3, 4, 5], timeout=2)
+    wait_all(each.barrier() for each in ranks)
+    tensors = np.ones((len(ranks), COUNT), np.float32)
+    calls = [each.allreduce(tensors[each.rank], tensors[each.rank], SUM, SLICED) for each in ranks]
+    time.sleep(0.3)  # The links need five times as long for the call.
+    with paused(fabric, 1):
+        assert "host1" in str(failure_of(calls[1].wait))
+    for call in calls[:1] + calls[2:]:
+        assert "host1" in str(failure_of(call.wait))
+
+
+def test_weft_run_takes_it(program: Path, tmp_path: Path) -> None:
+    job = TRAIN | {"algorithm": "sliced", "size": "4MiB", "steps": 3, "ranks_per_host": 2}
+    faults = [{"kind": "pause", "node": "host1", "at": "200ms", "until": "600ms"},
+              {"kind": "kill", "node": "host2", "at": "700ms", "until": "750ms"}]
+    scenario = write_scenario(tmp_path, [job], faults, hosts_per_leaf=3, link_rate="100Mbps")
+    assert outcomes(run_scenario(program, scenario)) == ["ok"] * 3
