@@ -8,6 +8,7 @@
 #include "lab/sim/checking_storage.h"
 #include "lab/sim/real_memory.h"
 #include "lab/sim/roll_call_memory.h"
+#include "lab/sim/watched_growth.h"
 
 namespace weft::sim {
 namespace {
@@ -140,6 +141,11 @@ void Applications::submit(Running& running, Host& host, Instant now) {
       .keep_suspect = [&running](const auto& suspect) { running.suspect = suspect; },
       .entry = {.job = task.job_name, .first_at = running.entered, .last_at = running.entered}};
   request.storage = &running.memory->attach(request.schedule, shared_epochs);
+  if (context_.watcher != nullptr && request.growth != nullptr) {
+    running.watched_growth = std::make_unique<WatchedGrowth>(
+        *request.growth, std::bind_front(&Watcher::grown, context_.watcher, self_, task.id));
+    request.growth = running.watched_growth.get();
+  }
   if (context_.watcher != nullptr) context_.watcher->submitted(self_, request, now);
   host.submit(std::move(request), clock_.read(now));
 }

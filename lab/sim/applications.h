@@ -61,8 +61,9 @@ class Applications {
     std::vector<uint64_t> deliveries;
     std::unique_ptr<Participants> participants;
     std::unique_ptr<Growth> growth;  // It is the daemon's, and so is made anew for each.
-    std::optional<Relief> relief;    // Chosen once, and kept through restarts of the daemon.
-    size_t shared_epochs = 0;        // Of that relief and the one that the memory last ran under.
+    std::unique_ptr<Growth> watched_growth;
+    std::optional<Relief> relief;  // Chosen once, and kept through restarts of the daemon.
+    size_t shared_epochs = 0;      // Of that relief and the one that the memory last ran under.
     Instant entered;
     std::optional<LastProgress> last_progress;  // On the daemon's clock, once it has had the task.
     uint64_t call = 0;                          // Counts this host's tasks.

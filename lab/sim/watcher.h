@@ -47,6 +47,9 @@ class Watcher {
 
   // Again after each restart of the daemon.
   virtual void submitted(HostId /*host*/, const Request& /*request*/, Instant /*now*/) {}
+  // Streams of a submitted plan have changed their lengths.
+  virtual void grown(HostId /*host*/, const OperationId& /*operation*/,
+                     const Schedule& /*schedule*/, const ChangedStreams& /*changed*/) {}
   // The host gives up its plan for a greater one, which it is about to submit.
   virtual void replanned(HostId /*host*/, const OperationId& /*operation*/, Instant /*now*/) {}
   virtual void completed(HostId /*host*/, const Completion& /*completion*/, Instant /*now*/) {}

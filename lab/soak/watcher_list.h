@@ -42,6 +42,10 @@ class WatcherList final : public sim::Watcher {
   void file_renamed(HostId host, const MemoryDisk::Renaming& renaming, Instant now) override {
     tell(&Watcher::file_renamed, host, renaming, now);
   }
+  void grown(HostId host, const OperationId& id, const Schedule& schedule,
+             const ChangedStreams& changed) override {
+    tell(&Watcher::grown, host, id, schedule, changed);
+  }
   void replanned(HostId host, const OperationId& operation, Instant now) override {
     tell(&Watcher::replanned, host, operation, now);
   }

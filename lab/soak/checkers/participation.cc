@@ -45,6 +45,15 @@ class Participation final : public Checker {
     }
   }
 
+  void grown(HostId host, const OperationId& id, const Schedule& schedule,
+             const ChangedStreams& changed) override {
+    Part& part = parts_[{id, host}];
+    for (const int index : changed.outgoing) {
+      part.peers.insert(part.receivers[index] = schedule.outgoing[index].peer);
+    }
+    for (const int index : changed.incoming) part.peers.insert(schedule.incoming[index].peer);
+  }
+
   void stream_started(HostId host, const OperationId& id, int stream, uint64_t, Instant) override {
     parts_[{id, host}].accepted.insert(stream);
   }

@@ -29,14 +29,28 @@ class Patience final : public Checker {
     part.was_submitted = true;
     part.outgoing.clear();
     part.streams.clear();
+    part.growing.clear();
     for (const Stream& stream : request.schedule.outgoing) {
       const StreamName name{request.id, host, stream.peer, stream.ordinal};
-      part.outgoing.emplace_back(name, stream.length(state_.plan.scenario.settings.slot_bytes()));
-      if (!stream.ranges.empty()) part.streams.emplace_back(name, stream.peer);
+      part.outgoing.emplace_back(name, stream.grows ? kNoEnd : length_of(stream));
+      note_stream(part, name, stream);
     }
     for (const Stream& stream : request.schedule.incoming) {
-      const StreamName name{request.id, stream.peer, host, stream.ordinal};
-      if (!stream.ranges.empty()) part.streams.emplace_back(name, stream.peer);
+      note_stream(part, {request.id, stream.peer, host, stream.ordinal}, stream);
+    }
+  }
+
+  void grown(HostId host, const OperationId& id, const Schedule& schedule,
+             const ChangedStreams& changed) override {
+    const auto part = parts_.find({host, id});
+    if (part == parts_.end()) return;
+    for (const int index : changed.outgoing) {
+      const Stream& stream = schedule.outgoing[index];
+      note_stream(part->second, {id, host, stream.peer, stream.ordinal}, stream);
+    }
+    for (const int index : changed.incoming) {
+      const Stream& stream = schedule.incoming[index];
+      note_stream(part->second, {id, stream.peer, host, stream.ordinal}, stream);
     }
   }
 
@@ -62,6 +76,7 @@ class Patience final : public Checker {
     acknowledged = std::max(acknowledged, offset);
     const auto& [name, length] = part->second.outgoing[stream];
     if (offset == length) finished_.insert(name);
+    if (length == kNoEnd) delivered_[name] = acknowledged;
   }
 
   void task_ended(const sim::Ending& ending) override {
@@ -96,7 +111,28 @@ class Patience final : public Checker {
     std::map<int, uint64_t> acknowledged;                   // By outgoing stream.
     std::vector<std::pair<StreamName, uint64_t>> outgoing;  // With its length.
     std::vector<std::pair<StreamName, HostId>> streams;     // Both ways, with the other end.
+    std::map<StreamName, uint64_t> growing;  // Of those, the lengths that this host knows so far.
   };
+  static constexpr uint64_t kNoEnd = UINT64_MAX;
+
+  uint64_t length_of(const Stream& stream) const {
+    return stream.length(state_.plan.scenario.settings.slot_bytes());
+  }
+
+  void note_stream(Part& part, const StreamName& name, const Stream& stream) const {
+    if (stream.ranges.empty()) return;
+    if (stream.grows && !part.growing.insert_or_assign(name, length_of(stream)).second) return;
+    part.streams.emplace_back(name, stream.peer);
+  }
+
+  // Nobody waits for a stream that grows while it has delivered all that they know it to hold.
+  bool is_awaited(const Part& part, const StreamName& name) const {
+    if (finished_.contains(name)) return false;
+    const auto length = part.growing.find(name);
+    const auto delivered = delivered_.find(name);
+    return length == part.growing.end() || delivered == delivered_.end() ||
+           delivered->second < length->second;
+  }
 
   // The first host to report an error is the one that gave up, and the others only pass it on. That
   // does not hold once ranks have given up on a daemon, which may go on without them.
@@ -142,7 +178,7 @@ class Patience final : public Checker {
         latest = std::max(latest, part.moved_at - news);
         for (const auto& [name, peer] : part.streams) {
           const std::pair wait(peer, key.second);
-          if (finished_.contains(name) || std::ranges::count(awaited, wait) > 0 ||
+          if (!is_awaited(part, name) || std::ranges::count(awaited, wait) > 0 ||
               state_.partitions.were_ever_apart(host, peer, now - ending.task->timeout, now)) {
             continue;
           }
@@ -155,6 +191,7 @@ class Patience final : public Checker {
 
   std::map<std::pair<HostId, OperationId>, Part> parts_;
   std::set<StreamName> finished_;
+  std::map<StreamName, uint64_t> delivered_;  // Of streams that grow.
   std::set<std::pair<GroupId, std::string>> reported_;
   std::set<GroupId> unattended_;
 };
