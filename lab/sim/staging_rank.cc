@@ -24,17 +24,27 @@ StagingRank::StagingRank(std::span<std::byte> input, std::span<std::byte> output
       own_output_(output.size()) {
   std::ranges::fill(input, kMissing);
   board_.least_slice_bytes = std::max(input.size(), output.size()) / kSlices;
-  board_.stages_input = board_.frees_input = board_.takes_output = 1;
+  board_.stages_input = board_.takes_output = 1;
+  board_.lead_bytes = 1 + input.size() % 3 * board_.least_slice_bytes;
+  for_each_slice(board_, input.size(), [&](size_t slice, uint64_t at, uint64_t bytes) {
+    if (at + bytes < input.size()) free_frames_.push_back(slice);
+  });
 }
 
 void StagingRank::attend() {
   using enum StagingBoard::Input;
-  for_each_slice(board_, own_input_.size(), [this](size_t slice, uint64_t at, uint64_t bytes) {
+  const uint64_t frame_bytes = board_.slice_bytes(own_input_.size());
+  for_each_slice(board_, own_input_.size(), [&](size_t slice, uint64_t at, uint64_t bytes) {
+    const bool is_last = at + bytes == own_input_.size();
+    std::atomic<uint16_t>& frame = board_.frame_of[slice];
     if (board_.input[slice] == kWanted) {
-      std::copy_n(&own_input_[at], bytes, &shared_input_[at]);
+      frame = is_last ? slice : free_frames_.back();
+      if (!is_last) free_frames_.pop_back();
+      std::copy_n(&own_input_[at], bytes, &shared_input_[frame * frame_bytes]);
       board_.input[slice] = kPresent;
     } else if (board_.input[slice] == kSpent) {
-      std::fill_n(&shared_input_[at], bytes, kMissing);
+      std::fill_n(&shared_input_[frame * frame_bytes], bytes, kMissing);
+      if (!is_last) free_frames_.push_back(frame);
       board_.input[slice] = kAbsent;
     }
   });

@@ -249,21 +249,19 @@ Result<Extent> Arena::borrow(uint64_t bytes, Use use) {
   return Extent{(*block)->first, bytes};
 }
 
-Result<Arena::Mapped> Arena::borrow_mapped(uint64_t bytes) {
-  if (const std::optional<uint64_t> part = take_part(bytes)) {
+Result<Arena::Mapped> Arena::borrow_mapped(uint64_t bytes, Use use) {
+  if (const std::optional<uint64_t> part = use == Use::kWhole ? take_part(bytes) : std::nullopt) {
     return Mapped{{*part, bytes}, {address_of(*part), bytes}};
   }
-  const Result<Blocks::iterator> block = take(bytes, Use::kWhole);
+  const Result<Blocks::iterator> block = take(bytes, use);
   if (!block) return block.error();
   if (const Status mapped = map(*block); !mapped) {
     release(*block);
     return mapped.error();
   }
-  return Mapped{{(*block)->first, bytes}, {(*block)->second.address, bytes}};
-}
-
-bool Arena::is_for_one_use(Extent borrowed) const {
-  return std::prev(blocks_.upper_bound(borrowed.offset))->second.place.empty();
+  const auto& [offset, contents] = **block;
+  const bool is_new = !contents.is_spare && table().must_allocate_loans == 0;
+  return Mapped{{offset, bytes}, {contents.address, bytes}, is_new};
 }
 
 std::optional<uint64_t> Arena::take_part(uint64_t bytes) {
@@ -298,7 +296,7 @@ Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
   Spares& spares = spares_for(use);
   Spares::Place place(1);
   const std::optional<Extent> spare = withdrawn_ ? std::nullopt : spares.take(size);
-  spares.note_need(spare ? spare->bytes : size);
+  spares.note_need(spare ? spare->bytes : size, place);
   for (uint64_t freed = 0; !spare && freed <= size / 2;) {
     const std::optional<Extent> smaller = spares.take_superseded_by(size);
     if (!smaller) break;
@@ -325,8 +323,18 @@ void Arena::give_back(Extent extent) {
     spares.note_return(block->second.reserved, block->second.place);
   }
   if (block->second.place.empty() || withdrawn_ || !block->second.is_shared) return release(block);
+  block->second.is_spare = true;
   spares.keep(block->second.place);
   if (const auto surplus = spares.take_surplus()) release(blocks_.find(surplus->offset));
+}
+
+void Arena::use_threads() {
+  collapser_ = std::make_unique<PageCollapser>(descriptor());
+  copiers_ = std::make_unique<Copiers>();
+}
+
+Copiers::Team Arena::copiers_for_one_of(size_t ranks) const {
+  return copiers_ != nullptr ? copiers_->team_for_one_of(ranks) : Copiers::Team();
 }
 
 void Arena::note_lent(Extent extent) {

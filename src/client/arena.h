@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/address_space.h"
+#include "client/copiers.h"
 #include "client/mappings.h"
 #include "client/page_collapser.h"
 #include "client/spares.h"
@@ -47,24 +48,24 @@ class Arena {
   bool guard_ends(Extent extent);
   void release_ends(Extent extent);
 
-  // It may hold anything. Most of a workspace is never touched, so those have spares of their own.
-  enum class Use : uint8_t { kWhole, kWorkspace };
+  // It may hold anything. Most of a workspace is never touched, nor most of an input's frames, so
+  // those have spares of their own.
+  enum class Use : uint8_t { kWhole, kWorkspace, kFrames };
   Result<Extent> borrow(uint64_t bytes, Use use = Use::kWhole);
   void give_back(Extent extent);
-
-  // Whether its pages will be freed as soon as it is given back.
-  bool is_for_one_use(Extent borrowed) const;
 
   // The same, for bytes that this process reads or writes too.
   struct Mapped {
     Extent extent;
     std::span<std::byte> bytes;
+    bool is_new = false;  // It has no pages yet, and commit() will give it none.
   };
-  Result<Mapped> borrow_mapped(uint64_t bytes);
+  Result<Mapped> borrow_mapped(uint64_t bytes, Use use = Use::kWhole);
 
-  // From now on, what is lent to the daemon again and again is moved into huge pages. That needs a
-  // thread. Before any loan.
-  void use_huge_pages() { collapser_ = std::make_unique<PageCollapser>(descriptor()); }
+  // From now on, threads help with large copies, and move what is lent to the daemon again and
+  // again into huge pages. Before any loan.
+  void use_threads();
+  Copiers::Team copiers_for_one_of(size_t ranks) const;
   void note_lent(Extent extent);
   void note_returned(Extent extent);
 
@@ -113,6 +114,7 @@ class Arena {
     bool is_freed = false;  // By the application, but an abandoned call still has it in place.
     PrivateView reserve;    // For withdraw(), where private memory is rationed.
     bool is_shared = true;
+    bool is_spare = false;           // Or it has been one.
     std::vector<bool> is_committed;  // For each of its pages, once any has been.
   };
   using Blocks = std::map<uint64_t, Block>;
@@ -156,8 +158,9 @@ class Arena {
   std::map<uint64_t, Guard> guards_;  // By offset. Idle ones stay, to spare system calls.
   size_t idle_guards_ = 0;
   bool withdrawn_ = false;
-  std::array<Spares, 2> spares_;  // By use.
+  std::array<Spares, 3> spares_{Spares(), Spares(/*are_workspaces=*/true), Spares()};  // By use.
   std::unique_ptr<PageCollapser> collapser_;
+  std::unique_ptr<Copiers> copiers_;
 };
 
 }  // namespace weft::clients

@@ -169,10 +169,20 @@ bool Buffers::have_readable_ends() const {
   });
 }
 
-bool Buffers::are_writable(const CopyMeter& meter) const {
+bool Buffers::are_writable(const CopyMeter& meter, Copiers::Team team) const {
   return has_accessor() || std::ranges::all_of(regions_, [&](const Region& region) {
-           return region.is_skipped || region.has_usable_rows(true, meter);
+           return region.is_skipped || region.has_usable_rows(true, meter, team);
          });
+}
+
+// Of buffers that overlap, the last must be written last. Strided ones remember their checks.
+Copiers::Team Buffers::team_among(Copiers::Team team) const {
+  const auto is_strided = [](const Region& region) { return !region.axes.empty(); };
+  if (team.helpers == 0 || has_accessor() || std::ranges::any_of(regions_, is_strided)) return {};
+  std::vector<Hull> hulls = hulls_;
+  std::ranges::sort(hulls, {}, &Hull::data);
+  const auto overlap = [](Hull a, Hull b) { return a.data() + a.size() > b.data(); };
+  return std::ranges::adjacent_find(hulls, overlap) == hulls.end() ? team : Copiers::Team();
 }
 
 void Buffers::skip_if(const std::function<bool(const std::byte*)>& test) {
@@ -241,7 +251,8 @@ Footprint Buffers::Region::footprint(uint64_t slack) const {
 
 // The gaps between rows need not be usable. But one of less than a page lies in the rows' own
 // pages, so the kernel is asked about such rows together.
-bool Buffers::Region::has_usable_rows(bool for_writing, const CopyMeter& meter) const {
+bool Buffers::Region::has_usable_rows(bool for_writing, const CopyMeter& meter,
+                                      Copiers::Team team) const {
   bool& is_known = for_writing ? is_known_writable : is_known_readable;
   if (is_known) return true;
   const Footprint joined = footprint(page_bytes() - 1);
@@ -250,7 +261,8 @@ bool Buffers::Region::has_usable_rows(bool for_writing, const CopyMeter& meter) 
     return is_usable(part.data(), part.size(), for_writing);
   };
   for (uint64_t row = joined.count_rows(); row-- > 0;) {
-    if (!meter.copy_in_steps({lowest + joined.offset_of_row(row), joined.row_bytes()}, test)) {
+    if (!meter.copy_in_steps({lowest + joined.offset_of_row(row), joined.row_bytes()}, test,
+                             team)) {
       return false;
     }
   }

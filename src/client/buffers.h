@@ -59,7 +59,10 @@ class Buffers {
 
   // Memory behind an accessor is taken on trust.
   bool have_readable_ends() const;
-  bool are_writable(const CopyMeter& meter = {}) const;
+  bool are_writable(const CopyMeter& meter = {}, Copiers::Team team = {}) const;
+
+  // The team, if its threads may all copy different parts at once. Otherwise the caller alone.
+  Copiers::Team team_among(Copiers::Team team) const;
 
   // From now on, copies pass over the regions whose address passes the test.
   void skip_if(const std::function<bool(const std::byte*)>& test);
@@ -78,7 +81,7 @@ class Buffers {
   void visit_rows(const std::function<void(uint64_t, std::span<std::byte>)>& visit) const;
 
   // These return false if the memory cannot be read, or cannot be written. Only one thread may use
-  // them at a time.
+  // them at a time, or those of team_among().
   [[nodiscard]] bool read(uint64_t offset, std::span<std::byte> to) const;
   [[nodiscard]] bool write(uint64_t offset, std::span<const std::byte> from) const;
 
@@ -107,7 +110,8 @@ class Buffers {
     std::byte* row(uint64_t number) const;
     std::span<std::byte> hull() const;
     Footprint footprint(uint64_t slack = 0) const;
-    bool has_usable_rows(bool for_writing, const CopyMeter& meter = {}) const;
+    bool has_usable_rows(bool for_writing, const CopyMeter& meter = {},
+                         Copiers::Team team = {}) const;
   };
   enum class Access : uint8_t { kRead, kWrite };
 

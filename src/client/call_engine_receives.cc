@@ -48,8 +48,7 @@ void CallEngine::take_message(Operation& receive) {
     }
     for (Operation* const user : users) {
       if (!withdraw_input(*user, taken)) return wait_behind(*user, receive);
-      const bool is_unread = !user->is_input_released && !user->loan.shares_input();
-      overtaking->calls.push_back({user, is_unread || user->loan.may_read_input_again()});
+      overtaking->calls.push_back({user, !user->is_input_released && !user->loan.shares_input()});
     }
   }
   // Once the buffer is being written, the failure of its group can no longer undo the receive.

@@ -5,7 +5,9 @@
 #include <cstdint>
 #include <span>
 
+#include "client/copiers.h"
 #include "client_protocol/slot.h"
+#include "core/base/rounding.h"
 
 namespace weft::clients {
 
@@ -23,14 +25,16 @@ struct CopyMeter {
 
   // `copy` takes an offset and a part of the bytes, and returns false if it fails.
   template <typename Copy>
-  bool copy_in_steps(std::span<std::byte> bytes, Copy copy) const {
-    for (size_t offset = 0; offset < bytes.size(); offset += kStepBytes) {
+  bool copy_in_steps(std::span<std::byte> bytes, Copy copy, Copiers::Team team = {}) const {
+    const auto step = [&](size_t number) {
+      const size_t offset = number * kStepBytes;
       if (!copy(offset, bytes.subspan(offset, std::min(kStepBytes, bytes.size() - offset)))) {
         return false;
       }
       note_step();
-    }
-    return true;
+      return true;
+    };
+    return team.run(divide_up(bytes.size(), kStepBytes), bytes.size(), std::cref(step));
   }
 };
 

@@ -5,10 +5,25 @@
 #include "client/workspace.h"
 #include "core/base/invalid.h"
 #include "core/collective/counts.h"
+#include "io/huge_pages.h"
 
 namespace weft::clients {
 
 using Fault = SlicedCopies::Fault;
+
+namespace {
+
+// The bound on a workspace is several times the tensor, though a large call's plan mostly needs a
+// few slices. Where that bound cannot fit, the daemon gets what does, and says if it is too little.
+uint64_t room_beside(BufferSizes sizes) {
+  constexpr uint64_t kLeastBytes = uint64_t{1} << 30;
+  const auto with_rounding = [](uint64_t bytes) { return bytes + bytes / 8; };  // See Spares.
+  const uint64_t taken =
+      kRotatedBytes + with_rounding(sizes.input_bytes) + with_rounding(sizes.output_bytes);
+  return std::max((kClientMemoryBytes - std::min(taken, kClientMemoryBytes)) / 9 * 8, kLeastBytes);
+}
+
+}  // namespace
 
 Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
   buffers = given;
@@ -21,7 +36,7 @@ Status Loan::Piece::pin(Arena& arena, const Buffers& given) {
   return {};
 }
 
-Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage) {
+Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage, Arena::Use use) {
   if (bytes == 0) return {};
   // Buffers that touch may yet have come from two calls of weft_alloc.
   if (!must_stage && is_pinned() && buffers.diversion() == nullptr && buffers.is_one_row() &&
@@ -31,10 +46,11 @@ Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage) {
     extent = {pinned.front().offset, bytes};
     return {};
   }
-  const Result<Arena::Mapped> borrowed = arena.borrow_mapped(bytes);
+  const Result<Arena::Mapped> borrowed = arena.borrow_mapped(bytes, use);
   if (!borrowed) return borrowed.error();
   extent = borrowed->extent;
   copy = borrowed->bytes;
+  is_new = borrowed->is_new;
   return {};
 }
 
@@ -85,9 +101,9 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   defers_output_ = defers_output;
   if (call.collective.kind == CollectiveKind::kSend ||
       membership.roster.local_index_of(membership.rank) == 0) {
+    const uint64_t bytes = workspace_bytes(call.collective, membership.roster, call.sizes, fabric);
     const Result<Extent> workspace =
-        arena.borrow(workspace_bytes(call.collective, membership.roster, call.sizes, fabric),
-                     Arena::Use::kWorkspace);
+        arena.borrow(std::min(bytes, room_beside(call.sizes)), Arena::Use::kWorkspace);
     if (!workspace) return workspace.error();
     workspace_.extent = *workspace;
   }
@@ -96,17 +112,24 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   Collective collective = call.collective;
   const SlicedCopies::OwnPart own = take_own_part(collective, membership.rank);
   const std::vector<uint64_t> counts = pack_counts(collective);
+  const uint64_t input_bytes = call.sizes.input_bytes - own.from.size();
+  const uint32_t lead_bytes = lead_for(call, input_bytes, fabric);
   const auto place = [&](bool is_output) {
     return is_output ? output_.place(arena, call.sizes.output_bytes - own.to.size(),
                                      overlaps_ || defers_output)
-                     : input_.place(arena, call.sizes.input_bytes - own.from.size(), false);
+                     : input_.place(arena, input_bytes, false,
+                                    lead_bytes > 0 ? Arena::Use::kFrames : Arena::Use::kWhole);
   };
   // The larger first, or the other might take a part of the only spare that fits it.
   const bool is_output_larger = call.sizes.output_bytes > call.sizes.input_bytes;
   Status status = place(is_output_larger);
   if (status) status = place(!is_output_larger);
   if (status) status = counts_.place(arena, counts.size() * sizeof(uint64_t), true);
-  if (status) status = arrange_slices(arena, own, call.is_awaited);
+  if (std::max(call.sizes.input_bytes, call.sizes.output_bytes) > CopyMeter::kStepBytes) {
+    const Roster& roster = membership.roster;
+    team_ = arena.copiers_for_one_of(roster.ranks_of(roster.member_of(membership.rank)).size());
+  }
+  if (status) status = arrange_slices(arena, own, call.is_awaited, lead_bytes);
   for (Piece* piece : {&input_, &output_, &workspace_}) {
     if (status) status = piece->lend(arena);
   }
@@ -114,9 +137,23 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   return status;
 }
 
+// Zero if the input is to be copied whole. A send must give its input up early, or two ranks that
+// swap a buffer would wait for each other. And an accessor can fail in the middle of a delivery,
+// after which the whole copy is needed.
+uint32_t Loan::lead_for(const Call& call, uint64_t input_bytes, const Welcome& fabric) const {
+  // It lasts while a copier wakes, and the daemon next looks.
+  constexpr Duration kLead = 2ms;
+  const auto lead = static_cast<uint32_t>(
+      std::clamp<double>(fabric.link_rate.bytes_in(kLead), 8 << 20, 32 << 20));
+  const bool needs_whole = call.collective.kind == CollectiveKind::kSend ||
+                           (overlaps_ && output_.buffers.has_accessor());
+  return !needs_whole && input_bytes > 2 * uint64_t{lead} ? lead : 0;
+}
+
 // An error must leave the input intact. So an output is written over it early only if a whole copy
 // is kept, and if to restore that would touch no bytes that are not the output's.
-Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited) {
+Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited,
+                            uint32_t lead_bytes) {
   const uint64_t least = own.from.empty() ? SlicedCopies::kLeastBytes : 0;
   const auto sliced = [least](const Piece& piece) {
     const bool is_large = piece.copy.size() >= least && !piece.buffers.empty();
@@ -128,19 +165,21 @@ Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awa
   const bool stages_ahead =
       is_awaited && !input_.buffers.has_accessor() && input_.copy.size() <= kMostBytesStagedAhead;
   SlicedCopies::Tensor input = stages_ahead ? SlicedCopies::Tensor() : sliced(input_);
-  const bool is_covered = output_.buffers.cover(input_.buffers);
-  // A freed slice may be needed again, so no later call may write the input meanwhile. An accessor
-  // can fail in the middle of a delivery, after which the whole copy is needed.
-  const bool frees_input = is_covered && !input.shared.empty() && !output_.buffers.has_accessor() &&
-                           arena.is_for_one_use(input_.extent);
-  can_restore_ = is_covered && !input_.copy.empty() && !frees_input;
+  can_restore_ = output_.buffers.cover(input_.buffers) && !input_.copy.empty() && lead_bytes == 0;
   SlicedCopies::Tensor output =
       (!overlaps_ || can_restore_) && !defers_output_ ? sliced(output_) : SlicedCopies::Tensor();
   output.lies_over_input = overlaps_;
-  if (input.shared.empty() && output.shared.empty()) return {};
+  const auto if_new = [](const Piece& piece) {
+    return piece.is_new && piece.copy.size() >= kHugePageBytes ? piece.copy
+                                                               : std::span<std::byte>();
+  };
+  const bool fills_output = !if_new(output_).empty() && !defers_output_;
+  if (input.shared.empty() && output.shared.empty() && !fills_output) return {};
   if (Status placed = board_.place(arena, sizeof(StagingBoard), true); !placed) return placed;
-  slices_ = std::make_unique<SlicedCopies>(board_.copy, std::move(input), std::move(output), own,
-                                           frees_input);
+  const uint32_t lead = input.shared.empty() ? 0 : lead_bytes;
+  slices_ = std::make_unique<SlicedCopies>(
+      board_.copy, SlicedCopies::Arrangement{std::move(input), std::move(output), own, lead,
+                                             if_new(input_), if_new(output_), team_});
   return {};
 }
 
@@ -235,13 +274,17 @@ Status Loan::deliver_output() const {
 Fault Loan::write_whole_output() const {
   const Buffers& output = output_.buffers;
   const bool lies_over_input = overlaps_ || defers_output_;
-  const auto read = std::bind_front(&Buffers::read, &output);
+  const auto read = [&](uint64_t offset, std::span<std::byte> to) {
+    return output.read(offset, to);
+  };
   const auto write = std::bind_front(&Buffers::write, &output);
   if (!lies_over_input || !output.has_accessor()) {
     const bool is_one_write =
         output.count_regions() == 1 && output.bytes() <= CopyMeter::kStepBytes;
-    const bool is_safe = !lies_over_input || is_one_write || output.are_writable(meter_);
-    return is_safe && meter_.copy_in_steps(output_.copy, write) ? Fault::kNone : Fault::kOutput;
+    const Copiers::Team team = output.team_among(team_);
+    const bool is_safe = !lies_over_input || is_one_write || output.are_writable(meter_, team);
+    return is_safe && meter_.copy_in_steps(output_.copy, write, team) ? Fault::kNone
+                                                                      : Fault::kOutput;
   }
   const bool has_copy = can_restore_ && !defers_output_;
   std::vector<std::byte> former(has_copy ? 0 : output.bytes());

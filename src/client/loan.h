@@ -48,7 +48,6 @@ class Loan {
   // For a later receive that would write these bytes first.
   bool can_divert_from(const Buffers& taken) const;
   std::optional<Extent> input_in_place_among(const Buffers& taken) const;
-  bool may_read_input_again() const { return is_sliced() && slices_->frees_input(); }
   void divert(const std::shared_ptr<const Diversion>& input,
               const std::shared_ptr<const Diversion>& output);
 
@@ -59,7 +58,7 @@ class Loan {
   Status stage_input() const;
   bool has_copied_input() const {
     if (is_sliced() && !slices_->has_copied_own_part()) return false;
-    return stages_slices() ? slices_->has_staged_all() : !input_.copy.empty();
+    return stages_slices() ? slices_->has_whole_input() : !input_.copy.empty();
   }
 
   // While it runs. The daemon announces its slot when more fall due.
@@ -95,17 +94,21 @@ class Loan {
     Extent extent;
     std::span<std::byte> copy;  // The extent, if it is borrowed for a copy.
     bool is_in_place = false;   // The daemon uses the application's own bytes.
+    bool is_new = false;        // As in Arena::Mapped.
     bool is_lent = false;       // As the arena has been told.
 
     bool is_pinned() const { return pinned.size() == buffers.hulls().size(); }
     Status pin(Arena& arena, const Buffers& given);
     std::span<std::byte> cut_out(uint64_t offset, uint64_t bytes);
-    Status place(Arena& arena, uint64_t bytes, bool must_stage);
+    Status place(Arena& arena, uint64_t bytes, bool must_stage,
+                 Arena::Use use = Arena::Use::kWhole);
     Status lend(Arena& arena);
   };
 
   SlicedCopies::OwnPart take_own_part(Collective& collective, int rank);
-  Status arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited);
+  uint32_t lead_for(const Call& call, uint64_t input_bytes, const Welcome& fabric) const;
+  Status arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited,
+                        uint32_t lead_bytes);
   bool stages_slices() const { return is_sliced() && slices_->stages_input(); }
   SlicedCopies::Fault write_whole_output() const;
   Status status_of(SlicedCopies::Fault fault) const;
@@ -122,6 +125,7 @@ class Loan {
   bool has_own_part_ = false;
   std::unique_ptr<SlicedCopies> slices_;
   CopyMeter meter_;
+  Copiers::Team team_;
 };
 
 }  // namespace weft::clients

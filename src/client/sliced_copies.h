@@ -1,11 +1,11 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "client/buffers.h"
 #include "client/copy_meter.h"
+#include "client/new_pages.h"
 #include "core/collective/staging_board.h"
 
 namespace weft::clients {
@@ -29,33 +29,43 @@ class SlicedCopies {
     std::span<std::byte> to;
   };
 
-  // With `frees_input`, the pages of the input's copy are given back as the daemon is done with
-  // them. The application's input may then be read again, so the output must not overlap it.
-  SlicedCopies(std::span<std::byte> board, Tensor input, Tensor output, OwnPart own,
-               bool frees_input);
+  struct Arrangement {
+    Tensor input;
+    Tensor output;
+    OwnPart own;
+
+    // As in StagingBoard. With a lead, the application's input is read until the operation ends, so
+    // `output` must not overlap it.
+    uint32_t lead_bytes = 0;
+
+    // The room for each copy, sliced or not, if that has no pages yet.
+    std::span<std::byte> new_for_input;
+    std::span<std::byte> new_for_output;
+
+    Copiers::Team team;
+  };
+
+  SlicedCopies(std::span<std::byte> board, Arrangement arrangement);
 
   bool stages_input() const { return !input_.shared.empty(); }
   bool takes_output() const { return !output_.shared.empty(); }
-  bool has_staged_all() const { return never_staged_ == 0; }
+  bool has_whole_input() const { return !reuses_frames_ && staged_ == slices_in(input_.shared); }
   bool has_copied_own_part() const { return own_.from.empty(); }
   uint64_t own_bytes_left() const { return own_.from.size(); }
   bool has_written_output() const { return has_written_output_; }
   void note_input_restored() { has_written_output_ = false; }
 
-  bool is_due() const {
-    return next_to_stage() || next_to_free() || next_to_deliver() || !has_copied_own_part();
-  }
+  bool is_due() const;
 
   enum class Fault : uint8_t { kNone, kInput, kOutput, kRestoration };  // Which copy has failed.
 
-  // Copies what is due, but stops after a few slices so that other calls get their turn.
+  // Copies what is most urgent, but only a few slices, so that other calls get their turn.
   Fault advance();
 
   // Once the operation has succeeded.
   Fault deliver_rest();
 
   void report_to(const CopyMeter& meter) { meter_ = meter; }
-  bool frees_input() const { return frees_input_; }
   void divert(const std::shared_ptr<const Diversion>& input,
               const std::shared_ptr<const Diversion>& output) {
     input_.buffers.divert(input);
@@ -63,26 +73,43 @@ class SlicedCopies {
   }
 
  private:
+  using Slices = std::vector<size_t>;
+
   size_t slices_in(std::span<std::byte> tensor) const;
   std::span<std::byte> slice_of(std::span<std::byte> tensor, size_t slice) const;
-  std::optional<size_t> next_to_stage() const;
-  std::optional<size_t> next_to_free() const;
-  std::optional<size_t> next_to_deliver() const;
-  bool stage(size_t slice);
-  void free(size_t slice);
-  bool deliver(size_t slice);
-  Fault copy_own_slice();
+  bool must_stage(size_t slice) const;
+  bool must_deliver(size_t slice) const;
+  bool must_fill_output() const;
+  Slices list_to_stage(size_t most) const;
+  void take_back_spent_frames();
+  size_t frame_for(size_t slice);
+  bool stage(const Slices& slices);
+  bool deliver(const Slices& slices);
+  Fault copy_own_part(size_t most_slices);
+  void fill_output(size_t most_pages);
 
   StagingBoard& board_;
+  const bool reuses_frames_;
   Tensor input_;
   Tensor output_;
-  OwnPart own_;                   // What is left of it.
-  std::vector<bool> was_staged_;  // By slice.
-  size_t never_staged_;
+  OwnPart own_;  // What is left of it.
+  NewPages input_pages_;
+  NewPages output_pages_;
+  std::span<std::byte> new_output_;
+  Copiers::Team team_;
+  Copiers::Team input_team_;
+  Copiers::Team output_team_;
+
+  // The board has these too, but the daemon can write there.
+  std::vector<bool> is_present_;  // By slice.
+  std::vector<uint16_t> frame_of_;
+
+  std::vector<uint16_t> free_frames_;  // The last is the likeliest to be in a cache.
+  size_t frames_used_ = 0;
+  size_t staged_ = 0;
   size_t last_staged_;
   std::vector<uint32_t> delivered_in_;  // By slice: the board's round, or 0.
   bool has_written_output_ = false;
-  bool frees_input_;
   CopyMeter meter_;
 };
 

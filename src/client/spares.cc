@@ -67,11 +67,12 @@ bool Spares::is_worth_keeping(uint64_t size) const {
   const auto is_recent = [this](const History& history) {
     return history.returned_at >= now_ - kLongestPeriod;
   };
-  return size < kLargeBytes ||
+  return are_workspaces_ || size < kLargeBytes ||
          std::any_of(histories_.begin() + std::bit_width(size), histories_.end(), is_recent);
 }
 
-void Spares::note_need(uint64_t size) {
+void Spares::note_need(uint64_t size, Place& place) {
+  place.front().since = now_;
   History& history = histories_[std::bit_width(size)];
   const Duration pause = now_ - history.returned_at.value_or(now_);
   if (pause < kLongestIdle || pause > kLongestPeriod) return;
@@ -80,14 +81,15 @@ void Spares::note_need(uint64_t size) {
 }
 
 void Spares::note_return(uint64_t size, Place& place) {
-  if (!place.empty()) place.front().since = now_;
+  for (Entry& entry : place) entry.used_for = now_ - std::exchange(entry.since, now_);
   histories_[std::bit_width(size)].returned_at = now_;
 }
 
 Duration Spares::longest_idle(const Entry& entry) const {
   const History& history = histories_[std::bit_width(entry.block.bytes)];
   const bool is_recent = entry.since - history.pause_ended_at <= kLongestPeriod;
-  return is_recent ? std::max(kLongestIdle, 2 * history.pause) : kLongestIdle;
+  return std::max({kLongestIdle, is_recent ? 2 * history.pause : Duration(),
+                   are_workspaces_ ? std::min(entry.used_for, kLongestPeriod) : Duration()});
 }
 
 void Spares::keep(Place& place) {

@@ -15,8 +15,13 @@ class Spares {
   struct Entry {
     Extent block;
     Instant since;  // It was last used whole.
+    Duration used_for{};
   };
   using Place = std::list<Entry>;  // Of one, made beforehand so that giving back cannot fail.
+
+  // Calls touch a bounded part of a workspace, whatever its size, and its faults stop the daemon's
+  // packet thread. So it is kept from its first use on, and for as long as that use lasted.
+  explicit Spares(bool are_workspaces = false) : are_workspaces_(are_workspaces) {}
 
   // Eight sizes to each doubling.
   static uint64_t size_for(uint64_t bytes, uint64_t page_bytes);
@@ -37,7 +42,7 @@ class Spares {
   // A large block is not, unless one about as large, or larger, has been given back lately. Many a
   // job makes one call that is far larger than all that follow.
   bool is_worth_keeping(uint64_t size) const;
-  void note_need(uint64_t size);
+  void note_need(uint64_t size, Place& place);
   void note_return(uint64_t size, Place& place);
   void keep(Place& place);
 
@@ -58,6 +63,7 @@ class Spares {
   Extent take(Place::iterator entry);
   Duration longest_idle(const Entry& entry) const;
 
+  bool are_workspaces_;
   std::list<Entry> entries_;           // The latest first.
   std::array<History, 64> histories_;  // By the logarithm of the size.
   std::optional<Instant> last_set_;

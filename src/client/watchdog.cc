@@ -78,7 +78,7 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& soc
                  client->link_.refusal().value_or("the daemon has no place to spare")};
   }
   if (!met) return met.error();
-  client->arena_.use_huge_pages();
+  client->arena_.use_threads();
   client->watchdog_ = start_with_heap([self = client.get()] { self->run_watchdog(); });
   client->progress_ = start_with_heap([self = client.get()] { self->run_progress(); });
   return client;

@@ -19,6 +19,10 @@ Error too_small(std::string_view what, uint64_t has, uint64_t needs) {
           fmt::format("{} has {} bytes, but this operation needs {}", what, has, needs)};
 }
 
+size_t rank_of(Place place) {
+  return place.rank == Place::kEveryRank ? 0 : place.rank;
+}
+
 using Partials = boost::container::small_vector<Partial, 32>;
 
 // Results that would not stay in a core's own cache are better written past it.
@@ -152,7 +156,7 @@ Payload MemoryStorage::combine(const Range& range, const Terms& terms, uint64_t 
       input = operand_at(place, bytes, widening);
       partials.push_back({input.data(), weight, widening > 0});
     } else {
-      partials.push_back({source(place), weight, place.widening > 0});
+      partials.push_back({destination(place), weight, place.widening > 0});
     }
   }
   std::byte* const to = destination(range.to + skipped);
@@ -217,7 +221,7 @@ void MemoryStorage::compute(const Range& range, uint64_t at, int length, const P
 Payload MemoryStorage::read_guarded(Place from, uint64_t bytes, int length) const {
   std::byte* slot = nullptr;
   Payload payload = Payload::allocate(length, slot);
-  std::memcpy(slot, source(from), bytes);
+  std::memcpy(slot, bytes_at(from, bytes).data(), bytes);
   pack_guard_bits({guards_of(from), bytes / sizeof(float)}, from.guard_bits, slot + bytes);
   // A slot may end in a few bytes that hold no element.
   std::fill(slot + bytes + divide_up(bytes / sizeof(float) * from.guard_bits, 8), slot + length,
@@ -275,11 +279,13 @@ uint64_t MemoryStorage::input_present(Place place, uint64_t bytes) const {
 Payload MemoryStorage::operand_at(Place place, uint64_t bytes, unsigned widening) const {
   if (place.buffer != Buffer::kInput || place.rank != Place::kEveryRank ||
       (!is_input_partial_ && widening == 0)) {
-    return Payload::borrow(source(place));
+    return bytes_at(place, bytes);
   }
   Partials inputs;
+  boost::container::small_vector<Payload, 32> held;
   for (const RankMemory& rank : memory_.ranks) {
-    inputs.push_back({.bytes = rank.input.data() + place.offset, .factor = rank.factor});
+    held.push_back(input_of(held.size(), place.offset, bytes));
+    inputs.push_back({.bytes = held.back().data(), .factor = rank.factor});
   }
   std::byte* to = nullptr;
   Payload payload = Payload::allocate(bytes << widening, to);
@@ -332,18 +338,29 @@ void MemoryStorage::add_partials(const Range& range, const Payload& first, Paylo
                 range.to.is_partial ? kPartial : kElement, bytes);
 }
 
-const std::byte* MemoryStorage::source(Place place) const {
-  if (place.buffer != Buffer::kInput) return destination(place);
-  return rank_at(place).input.data() + place.offset;
+// The rare slot that spans frames is put together.
+Payload MemoryStorage::input_of(size_t rank, uint64_t offset, uint64_t bytes) const {
+  const std::byte* const memory = memory_.ranks[rank].input.data();
+  if (!staging_ || bytes == 0) return Payload::borrow(memory + offset);
+  StagingTracker::Stretch stretch = staging_->find_input(rank, offset);
+  if (stretch.bytes >= bytes) return Payload::borrow(memory + stretch.offset);
+  std::byte* to = nullptr;
+  Payload whole = Payload::allocate(bytes, to);
+  for (uint64_t done = 0; done < bytes; done += stretch.bytes) {
+    stretch = staging_->find_input(rank, offset + done);
+    std::memcpy(to + done, memory + stretch.offset, std::min(stretch.bytes, bytes - done));
+  }
+  return whole;
+}
+
+Payload MemoryStorage::bytes_at(Place place, uint64_t bytes) const {
+  if (place.buffer != Buffer::kInput) return Payload::borrow(destination(place));
+  return input_of(rank_of(place), place.offset, bytes);
 }
 
 std::byte* MemoryStorage::destination(Place place) const {
   if (place.buffer == Buffer::kScratch) return memory_.scratch.data() + place.offset;
-  return rank_at(place).output.data() + place.offset;
-}
-
-const RankMemory& MemoryStorage::rank_at(Place place) const {
-  return memory_.ranks[place.rank == Place::kEveryRank ? 0 : place.rank];
+  return memory_.ranks[rank_of(place)].output.data() + place.offset;
 }
 
 }  // namespace weft

@@ -65,6 +65,8 @@ class MemoryStorage final : public Storage {
   MemoryStorage(const Collective& collective, const Roster& roster, HostId self, int slot_bytes,
                 OperationMemory memory, std::vector<uint64_t> saved);
 
+  Payload input_of(size_t rank, uint64_t offset, uint64_t bytes) const;
+  Payload bytes_at(Place place, uint64_t bytes) const;
   Payload operand_at(Place place, uint64_t bytes, unsigned widening) const;
   void reduce_all(std::span<const Partial> partials, std::byte* to, uint64_t bytes,
                   unsigned widening, bool is_partial) const;
@@ -78,9 +80,7 @@ class MemoryStorage final : public Storage {
   Payload as_partial(Payload operand, Place place, uint64_t bytes) const;
   void add_partials(const Range& range, const Payload& first, Payload second, std::byte* to,
                     uint64_t bytes) const;
-  const std::byte* source(Place place) const;
   std::byte* destination(Place place) const;
-  const RankMemory& rank_at(Place place) const;
 
   Element element_;
   Reduction reduction_;

@@ -8,7 +8,7 @@ using enum StagingBoard::Input;
 
 StagingTracker::StagingTracker(const Schedule& schedule, int slot_bytes,
                                std::span<const RankMemory> ranks)
-    : slot_bytes_(slot_bytes) {
+    : slot_bytes_(slot_bytes), framed_input_of_(ranks.size(), -1) {
   for (uint64_t index = 0; index < ranks.size(); ++index) {
     for (const Staging& staging : ranks[index].staging) track(ranks[index], index, staging);
   }
@@ -18,6 +18,8 @@ StagingTracker::StagingTracker(const Schedule& schedule, int slot_bytes,
   }
   for (const Stream& stream : schedule.incoming) incoming_.push_back(count_uses(stream));
   for (const Stream& stream : schedule.outgoing) outgoing_.push_back(count_uses(stream));
+  for (Uses& uses : incoming_) want_ahead(uses);
+  for (Uses& uses : outgoing_) want_ahead(uses);
 }
 
 void StagingTracker::track(const RankMemory& rank, uint64_t index, const Staging& staging) {
@@ -25,16 +27,19 @@ void StagingTracker::track(const RankMemory& rank, uint64_t index, const Staging
   const uint32_t round = ++board.round;
   const auto add = [&](Buffer buffer, uint64_t bytes) {
     const uint64_t slice_bytes = board.slice_bytes(bytes);
+    const size_t slices = divide_up(bytes, slice_bytes);
     tensors_.push_back({buffer, index, board, staging.wake, round, bytes, slice_bytes,
-                        std::vector<std::atomic<uint64_t>>(divide_up(bytes, slice_bytes))});
+                        std::vector<std::atomic<uint64_t>>(slices),
+                        std::vector<std::atomic<bool>>(slices)});
   };
-  if (board.stages_input != 0) add(Buffer::kInput, rank.input.size());
-  if (board.takes_output != 0) add(Buffer::kOutput, rank.output.size());
-  if (round == 1) return;
-  for (auto& state : board.input) {
-    StagingBoard::Input spent = kSpent;
-    state.compare_exchange_strong(spent, kPresent);
+  if (board.stages_input != 0) {
+    add(Buffer::kInput, rank.input.size());
+    const uint64_t lead_bytes = board.lead_bytes;
+    lead_bytes_ = std::max(lead_bytes_, lead_bytes);
+    tensors_.back().reuses_frames = lead_bytes > 0;
+    if (lead_bytes > 0) framed_input_of_[index] = static_cast<int>(tensors_.size()) - 1;
   }
+  if (board.takes_output != 0) add(Buffer::kOutput, rank.output.size());
 }
 
 void StagingTracker::expect_result(const Schedule& schedule) {
@@ -73,10 +78,18 @@ bool StagingTracker::Tensor::lacks(size_t slice) const {
   return board.input[slice] != kPresent && uses_left[slice] > 0;
 }
 
+// In this order, since the rank may be taking a spent slice's frame back.
+void StagingTracker::Tensor::want(size_t slice) const {
+  std::atomic<StagingBoard::Input>& state = board.input[slice];
+  StagingBoard::Input seen = state;
+  if (seen == kSpent && state.compare_exchange_strong(seen, kPresent)) return;
+  if (seen == kAbsent && state.compare_exchange_strong(seen, kWanted)) wake();
+}
+
 void StagingTracker::Tensor::finish(size_t slice) const {
   if (buffer == Buffer::kOutput) {
     board.output_finished_in[slice] = round;
-  } else if (board.frees_input != 0) {
+  } else if (reuses_frames) {
     StagingBoard::Input present = kPresent;
     board.input[slice].compare_exchange_strong(present, kSpent);
   } else {
@@ -103,13 +116,24 @@ uint64_t StagingTracker::input_present(Place place, uint64_t bytes) const {
         std::min(divide_up(start + bytes, tensor.slice_bytes), tensor.uses_left.size());
     for (size_t slice = start / tensor.slice_bytes; slice < end; ++slice) {
       if (!tensor.lacks(slice)) continue;
-      StagingBoard::Input absent = kAbsent;
-      if (tensor.board.input[slice].compare_exchange_strong(absent, kWanted)) tensor.wake();
+      // A stream asks about all of a range, which may be half of the tensor, so want_ahead()
+      // decides. But one that resumes asks also about what it has passed.
+      if (!tensor.reuses_frames || readers_ == 0 || tensor.is_reached[slice]) tensor.want(slice);
       bytes = std::max(slice * tensor.slice_bytes, start) - start;
       break;
     }
   }
   return bytes;
+}
+
+StagingTracker::Stretch StagingTracker::find_input(size_t rank, uint64_t offset) const {
+  if (framed_input_of_[rank] < 0) return {offset};
+  const Tensor& tensor = tensors_[framed_input_of_[rank]];
+  const uint64_t slice = offset >> std::countr_zero(tensor.slice_bytes);
+  const uint64_t start = slice * tensor.slice_bytes;
+  const uint64_t length = std::min(tensor.slice_bytes, tensor.bytes - start);
+  const uint64_t frame = tensor.board.frame_of[slice] * tensor.slice_bytes;
+  return {std::min(frame, tensor.bytes - length) + (offset - start), length - (offset - start)};
 }
 
 // Calls visit(tensor, slice, bytes) for the part of a use between two offsets of its stream.
@@ -138,6 +162,7 @@ StagingTracker::Uses StagingTracker::count_uses(const Stream& stream) {
     const auto add = [&](Place place) {
       uses.list.push_back(
           {range.start, range.start + range.length, {range.widening, range.guard_bits}, place});
+      if (place.buffer == Buffer::kInput) uses.input_end = range.start + range.length;
     };
     for_each_input(range, stream.terms.empty() ? nullptr : &stream.terms[index], add);
     if (range.to.buffer == Buffer::kOutput) add(range.to);
@@ -147,6 +172,7 @@ StagingTracker::Uses StagingTracker::count_uses(const Stream& stream) {
       tensor.uses_left[slice] += bytes;
     });
   }
+  if (uses.input_end > 0) ++readers_;
   return uses;
 }
 
@@ -156,11 +182,37 @@ void StagingTracker::advance(Uses& uses, uint64_t offset) {
        index < uses.list.size() && uses.list[index].start < offset; ++index) {
     for_each_slice(uses.list[index], uses.offset, offset,
                    [](Tensor& tensor, size_t slice, uint64_t bytes) {
+                     tensor.is_reached[slice].store(true, std::memory_order_relaxed);
                      if ((tensor.uses_left[slice] -= bytes) == 0) tensor.finish(slice);
                    });
     if (uses.list[index].end <= offset) uses.first_unfinished = index + 1;
   }
+  const auto is_under_way = [&] { return uses.offset > 0 && uses.offset < uses.input_end; };
+  const bool was_under_way = is_under_way();
   uses.offset = offset;
+  if (is_under_way() != was_under_way) was_under_way ? --readers_under_way_ : ++readers_under_way_;
+  want_ahead(uses);
+}
+
+// The streams share the lead. Where they go a few at a time, those few come to have all of it, but
+// gradually: the first of many to be answered must not take it all. Every stream always has its
+// next slot wanted, whatever that adds up to, so none can starve another of frames.
+void StagingTracker::want_ahead(Uses& uses) {
+  if (lead_bytes_ == 0 || uses.offset >= uses.input_end) return;
+  const uint64_t most = lead_bytes_ / std::max<uint64_t>(readers_under_way_, 1);
+  const uint64_t lead =
+      std::max({lead_bytes_ / readers_, std::min(uses.offset, most), uint64_t{1}});
+  const uint64_t from = std::max(uses.wanted_until, uses.offset);
+  const uint64_t until = uses.offset + round_up(lead, slot_bytes_);
+  if (until <= from) return;
+  for (size_t index = uses.first_unwanted;
+       index < uses.list.size() && uses.list[index].start < until; ++index) {
+    for_each_slice(uses.list[index], from, until, [](Tensor& tensor, size_t slice, uint64_t) {
+      if (tensor.reuses_frames) tensor.want(slice);
+    });
+    if (uses.list[index].end <= until) uses.first_unwanted = index + 1;
+  }
+  uses.wanted_until = until;
 }
 
 }  // namespace weft

@@ -34,6 +34,14 @@ class StagingTracker {
   // and that byte of the input has then been used. So only those writes count, for both.
   void follow_growth(int incoming, const Stream& stream, uint64_t saved);
 
+  // For an input that is present: where its bytes from `offset` on lie in the rank's memory, and
+  // how many follow there without a break. The rank's word is not trusted.
+  struct Stretch {
+    uint64_t offset = 0;
+    uint64_t bytes = UINT64_MAX;
+  };
+  Stretch find_input(size_t rank, uint64_t offset) const;
+
   void note_saved(int stream, uint64_t offset) { advance(incoming_[stream], offset); }
   void note_delivered(int stream, uint64_t offset) { advance(outgoing_[stream], offset); }
 
@@ -48,11 +56,14 @@ class StagingTracker {
     uint64_t bytes;
     uint64_t slice_bytes;
     std::vector<std::atomic<uint64_t>> uses_left;  // By slice: bytes yet to be read, or written.
+    std::vector<std::atomic<bool>> is_reached;     // By any stream.
+    bool reuses_frames = false;
 
     bool holds(Place place) const {
       return place.buffer == buffer && (place.rank == rank || place.rank == Place::kEveryRank);
     }
     bool lacks(size_t slice) const;
+    void want(size_t slice) const;
     void finish(size_t slice) const;
   };
 
@@ -68,6 +79,10 @@ class StagingTracker {
     size_t first_unfinished = 0;
     uint64_t offset = 0;
     size_t ranges = 0;  // That have been looked at, if the schedule grows.
+
+    uint64_t input_end = 0;  // Of its last use of an input.
+    uint64_t wanted_until = 0;
+    size_t first_unwanted = 0;
   };
 
   void track(const RankMemory& rank, uint64_t index, const Staging& staging);
@@ -75,6 +90,7 @@ class StagingTracker {
   static void list_results(const Stream& stream, Uses& uses);
   Uses count_uses(const Stream& stream);
   void advance(Uses& uses, uint64_t offset);
+  void want_ahead(Uses& uses);
   template <typename Visit>
   void for_each_slice(const Use& use, uint64_t from, uint64_t to, Visit visit);
 
@@ -82,6 +98,12 @@ class StagingTracker {
   std::vector<Tensor> tensors_;
   std::vector<Uses> incoming_;
   std::vector<Uses> outgoing_;
+
+  // For inputs that pass through frames.
+  std::vector<int> framed_input_of_;  // By rank: an index into tensors_, or -1.
+  uint64_t lead_bytes_ = 0;
+  uint64_t readers_ = 0;  // The streams whose uses of an input are listed.
+  std::atomic<uint64_t> readers_under_way_ = 0;
 };
 
 }  // namespace weft

@@ -320,8 +320,9 @@ Result<bool> LocalOperation::take_room(Claim claim) {
     if (!schedule) return schedule.error();
     refund();
     ranges_ = ranges_in(*schedule);
-    if (plan_->growth != nullptr)
+    if (plan_->growth != nullptr) {
       *ranges_ += static_cast<int64_t>(plan_->growth->forecast().ranges);
+    }
   }
   if (!ranges_) return true;
   const bool fits = has_room(claim);
@@ -375,7 +376,7 @@ Status LocalOperation::check_workspace(size_t bytes) {
   }
   return Error{ErrorCode::kInvalid,
                fmt::format("\"{}\" needs an aligned workspace of {} bytes, and rank {} gave {}: "
-                           "use the library that came with this daemon",
+                           "pass the tensor in smaller parts, or name another algorithm",
                            description_, bytes, first.rank, first.workspace.size())};
 }
 

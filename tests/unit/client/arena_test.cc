@@ -100,6 +100,18 @@ TEST_F(ArenaTest, KeepsALargeBlockOnlyOnceItsSizeHasRecurred) {
   EXPECT_EQ(mebibytes_held(), 4);
 }
 
+TEST_F(ArenaTest, KeepsAWorkspaceFromItsFirstUseOnAndForAsLongAsThatLasted) {
+  arena_.trim(Instant());
+  const Extent workspace = *arena_.borrow(uint64_t{9} << 30, Arena::Use::kWorkspace);
+  std::ranges::fill(daemon_view_->find(workspace)->first(4 << 20), std::byte{1});
+  arena_.trim(Instant() + 12s);
+  arena_.give_back(workspace);
+  arena_.trim(Instant() + 23s);
+  EXPECT_EQ(mebibytes_held(), 4);
+  arena_.trim(Instant() + 24s);
+  EXPECT_EQ(mebibytes_held(), 0);
+}
+
 TEST_F(ArenaTest, KeepsALargeBlockThatFollowsALargerOne) {
   use_block_of(500);
   EXPECT_EQ(mebibytes_held(), 0);

@@ -42,7 +42,7 @@ class PageCollapserTest : public testing::Test {
  protected:
   void SetUp() override {
     if (!can_collapse()) GTEST_SKIP() << "this kernel gives shared memory no huge pages";
-    arena_.use_huge_pages();
+    arena_.use_threads();
   }
 
   // It begins in the middle of a huge page, and covers this many more.
