@@ -1,0 +1,5 @@
+# What a byte costs with many peers
+
+> **Placing packets.** Draft.
+
+Questions that need many machines: what holds a starved rack back, its leaf's one thread or the sum of all its processes? What do the tunnel and the column's packets cost there? How long are the hypervisor's freezes?
