@@ -80,6 +80,8 @@ class Congestion {
     return std::max(own, uplinks_[to.plane].window.opens_at(longest_pause));
   }
 
+  bool is_full(const Destination& to) const { return opens_at(to, Duration()) == kNever; }
+
   // In packets, once opens_at() has come.
   struct Room {
     int window;       // The smallest of those that apply.

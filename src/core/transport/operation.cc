@@ -374,17 +374,17 @@ bool Operation::transmit(Port port, Instant now, Burst& burst, Instant& paced_un
 
 bool Operation::take_burst(Port port, Instant now, Burst& burst, Instant& paced_until) {
   if (!strangers_.empty()) return false;
-  for (const auto& each : senders_.ready()) {
-    Sender& sender = *each;  // Opening more senders moves the list, and `each` with it.
+  bool is_tail_probe = false;
+  Sender* const sender = senders_.first_that(context_.congestion, [&](Sender& each) {
     // While there are streams yet to open, nothing waits for the last packets of this one.
-    if (unopened_.empty() && sender.take_tail_probe(burst.first())) return true;
-    if (!sender.transmit(port, now, burst, paced_until)) continue;
-    deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
-    if (sender.slots_unsent() == 0) open_more_senders(now);
-    senders_.review(sender);
-    return true;
-  }
-  return false;
+    is_tail_probe = unopened_.empty() && each.take_tail_probe(burst.first());
+    return is_tail_probe || each.transmit(port, now, burst, paced_until);
+  });
+  if (sender == nullptr || is_tail_probe) return is_tail_probe;
+  deadline_ = std::min(deadline_, now + kRoundTripsUntilReview * context_.timing.round_trip);
+  if (sender->slots_unsent() == 0) open_more_senders(now);
+  senders_.review(*sender);
+  return true;
 }
 
 Use Operation::why_it_declined(Instant now) {

@@ -77,6 +77,11 @@ class Sender {
     return map_.blocking_stream(saved_);
   }
 
+  // If not null, it has no packet while that is full, unless it is acknowledged meanwhile.
+  const Destination* held_by() const {
+    return wants_tail_probes_ || stall_.owes_copy ? nullptr : ways_.full_destination();
+  }
+
   bool lacks_grant() const { return scoreboard_.next_new() >= limit_; }
   bool is_blocked(Instant now) const { return ways_[context_.port].is_blocked(now); }
   bool has_data_outstanding() const { return scoreboard_.next_new() > scoreboard_.arrived(); }
@@ -121,6 +126,7 @@ class Sender {
     PlaceInLine place;
     bool is_ready = false;
     bool is_gated = false;
+    bool is_held = false;
   };
   Listing listing;
 

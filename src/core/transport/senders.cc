@@ -32,6 +32,9 @@ void Senders::remove(const Sender& sender) {
 }
 
 void Senders::review(Sender& sender) {
+  if (std::exchange(sender.listing.is_held, false) && sender.listing.is_ready) {
+    position_in(ready_, sender)->held_by = nullptr;
+  }
   if (sender.update_turn()) {
     set_ready(sender, false);
     sender.listing.place = {sender.turn(), ++arrivals_};

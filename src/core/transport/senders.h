@@ -17,6 +17,7 @@ class Senders {
   struct Entry {
     Sender::PlaceInLine place;
     Sender* sender;
+    const Destination* held_by = nullptr;  // See Sender::held_by.
 
     Sender& operator*() const { return *sender; }
     Sender* operator->() const { return sender; }
@@ -37,6 +38,19 @@ class Senders {
 
   // All that could send a packet, and perhaps a few more. Any call above invalidates it.
   std::span<const Entry> ready() const { return ready_; }
+
+  // The first of those for which `fill(sender)` is true, or null. With many peers, most of them have
+  // full windows, and are passed over without a look at the sender.
+  template <typename Fill>
+  Sender* first_that(const Congestion& congestion, Fill fill) {
+    for (Entry& entry : ready_) {
+      if (entry.held_by != nullptr && congestion.is_full(*entry.held_by)) continue;
+      if (fill(*entry)) return entry.sender;
+      entry.held_by = entry->held_by();
+      entry->listing.is_held = entry.held_by != nullptr;
+    }
+    return nullptr;
+  }
 
   auto begin() const { return all_.begin(); }
   auto end() const { return all_.end(); }

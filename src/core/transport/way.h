@@ -107,6 +107,11 @@ class Way {
            (paths_ != nullptr && context_.congestion.pacer(port_).opens_at() > context_.start);
   }
 
+  // Its destination, if only an acknowledgement can make room for more.
+  const Destination* full_destination() const {
+    return is_sending_ && context_.congestion.is_full(destination_) ? &destination_ : nullptr;
+  }
+
   // How much later than usual an answer may come because of queues.
   Duration queueing_allowance() const {
     return allowance_for(context_.congestion.expected_delay(destination_));
