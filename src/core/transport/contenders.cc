@@ -1,6 +1,7 @@
 #include "core/transport/contenders.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace weft {
@@ -16,20 +17,36 @@ constexpr double kBusyLoad = 0.85;
 // never win back what the lighter ones had once taken.
 constexpr float kRoomToGrow = 2;
 
+// Whole numbers, so that what is added and removed leaves nothing behind.
+constexpr int kWholeBulk = 256;
+int in_parts(float bulk) {
+  return std::max(static_cast<int>(std::lround(bulk * kWholeBulk)), 1);
+}
+
 }  // namespace
 
-void Contenders::add(Weight weight, HostId sender) {
+void Contenders::add(Weight weight, HostId sender, float bulk) {
   Level& level = levels_[weight];
   ++level.streams;
-  if (++level.streams_by_host[sender] == 1) ++all_hosts_;
+  Sending& host = level.streams_by_host[sender];
+  if (++host.streams == 1) ++all_hosts_;
+  const int more = std::max(in_parts(bulk) - host.bulk, 0);
+  host.bulk += more;
+  all_bulk_ += more;
 }
 
 void Contenders::remove(Weight weight, HostId sender) {
   Level& level = levels_[weight];
   --level.streams;
-  if (--level.streams_by_host[sender] > 0) return;
+  Sending& host = level.streams_by_host[sender];
+  if (--host.streams > 0) return;
+  all_bulk_ -= host.bulk;
   level.streams_by_host.erase(sender);
   --all_hosts_;
+}
+
+double Contenders::equals_of(float bulk) const {
+  return std::min<double>(all_hosts_, static_cast<double>(all_bulk_) / in_parts(bulk));
 }
 
 Duration Contenders::period() const {

@@ -17,8 +17,9 @@ class Contenders {
  public:
   Contenders(const Timing& timing, int ports) : timing_(timing), ports_(ports) {}
 
-  // A stream starts, or stops, having something to send here.
-  void add(Weight weight, HostId sender);
+  // A stream starts, or stops, having something to send here. `bulk` is how much its host sends in
+  // that operation, as a part of what the busiest does.
+  void add(Weight weight, HostId sender, float bulk = 1);
   void remove(Weight weight, HostId sender);
 
   void count_packets(Port port, Weight weight, int packets, Instant now);
@@ -27,8 +28,10 @@ class Contenders {
   // and do not count. Nor do further streams, since those of one host share one window.
   int hosts(Weight weight, HostId sender) const;
 
-  // Of all weights. A host counts once for each.
-  int all_hosts() const { return all_hosts_; }
+  // Among how many equals a stream of this bulk would get its due of room. Hosts of all weights
+  // share it by their bulk, since that is how an operation's streams share its time, but none gets
+  // less than an equal part.
+  double equals_of(float bulk) const;
 
   // Whether data has lately come nearly back to back. If not, none of it has queued for this link.
   // It runs at `cable_share` of its nominal rate.
@@ -38,8 +41,12 @@ class Contenders {
   float share(Weight weight, Instant now) const;
 
  private:
+  struct Sending {
+    int streams = 0;
+    int bulk = 0;  // The greatest that any has had, in parts of kWholeBulk.
+  };
   struct Level {
-    std::unordered_map<HostId, int> streams_by_host;
+    std::unordered_map<HostId, Sending> streams_by_host;
     int streams = 0;
     Instant period_began;
     int packets = 0;         // In this period...
@@ -51,7 +58,8 @@ class Contenders {
 
   const Timing& timing_;
   std::map<Weight, Level> levels_;
-  int all_hosts_ = 0;
+  int all_hosts_ = 0;  // A host counts once for each weight.
+  int all_bulk_ = 0;
 
   struct Arrivals {
     Instant last_at;

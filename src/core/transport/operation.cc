@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <unordered_map>
 
 namespace weft {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 constexpr float kRoundTripsOpenedAhead = 3;
 constexpr size_t kFewestOpenedAhead = 4;
 constexpr size_t kMostOpenedAhead = 512;
+
+// With no more incoming streams than this, equal shares of the receiver's room are ample.
+constexpr size_t kFewStreams = 8;
 
 // Local work is done in turns of this many slots, with packets in between.
 constexpr int kLocalSlotsPerTurn = 64;
@@ -85,6 +89,7 @@ void Operation::start(Instant now) {
   started_ = true;
   started_at_ = now;
   const Schedule& schedule = request_.schedule;
+  if (context_.driver.receive_capacity > 0) weigh_peers();
   for (Receiver& receiver : receivers_) {
     if ((receiver.slots() > 0 || !receiver.is_finished()) && receiver.peer() != context_.self) {
       by_origin_.push_back(receiver.index());
@@ -128,6 +133,21 @@ void Operation::start(Instant now) {
   start_account(now);
   has_local_work_ = !local_.empty();
   deadline_ = now;
+}
+
+// Nobody knows yet how much a stream that grows will carry, so that counts as the busiest.
+void Operation::weigh_peers() {
+  if (receivers_.size() <= kFewStreams) return;
+  std::unordered_map<HostId, uint64_t> slots;
+  uint64_t most = 1;
+  for (const Receiver& receiver : receivers_) {
+    if (receiver.peer() == context_.self) continue;
+    most = std::max(most, slots[receiver.peer()] += receiver.slots());
+  }
+  for (Receiver& receiver : receivers_) {
+    if (request_.schedule.incoming[receiver.index()].grows) continue;
+    receiver.bulk = static_cast<float>(slots[receiver.peer()]) / static_cast<float>(most);
+  }
 }
 
 void Operation::watch_gates(Receiver& receiver) {

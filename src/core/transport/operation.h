@@ -165,6 +165,7 @@ class Operation {
   void follow_growth(Receiver& receiver, Instant now);
   void follow_growth_of_sender(int index, Instant now);
 
+  void weigh_peers();
   void watch_gates(Receiver& receiver);
   void review(Sender& sender, Instant now);
   void open_sender(int index, Instant now);

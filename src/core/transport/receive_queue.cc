@@ -71,9 +71,9 @@ uint16_t ReceiveQueue::wait_on_wire() const {
 
 // The wait here is in the round trips that senders measure, so their own windows are far more than
 // the last switch can hold at once. This one therefore starts small, and grows as packets are read.
-uint16_t ReceiveQueue::window_among(int senders, uint64_t packets_read) const {
+uint16_t ReceiveQueue::window_among(double senders, uint64_t packets_read) const {
   if (capacity_ == 0) return 0;
-  senders = std::max(senders, 1);
+  senders = std::max(senders, 1.0);
   // A host that is kept from its processor reads nothing for long, and then much at once. A short
   // queue would bring its news no sooner, and would leave it idle when it does run.
   const double readable = timing_.is_overloaded() ? capacity_ : readable_.value_or(capacity_);

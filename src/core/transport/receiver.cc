@@ -272,7 +272,7 @@ Packet Receiver::make_ack(Instant now) {
       .received = received_,
       .limit = granted_,
       .wait = context_.receive_queue.wait_on_wire(),
-      .window = context_.receive_queue.window_among(context_.contenders.all_hosts(), slots_read_),
+      .window = context_.receive_queue.window_among(context_.contenders.equals_of(bulk), slots_read_),
       .has_overflowed = context_.receive_queue.has_overflowed(now),
       .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
       .choices = sender_knows_id_ ? 0 : request_.schedule.choices,
@@ -297,7 +297,7 @@ Packet Receiver::make_ack(Instant now) {
 void Receiver::set_contending(bool contending) {
   if (std::exchange(contending_, contending) == contending) return;
   if (contending) {
-    context_.contenders.add(request_.weight, peer());
+    context_.contenders.add(request_.weight, peer(), bulk);
   } else {
     context_.contenders.remove(request_.weight, peer());
   }
