@@ -89,8 +89,6 @@ class LinkDriver {
     return std::min(governor_.run_length(), nic.packets_per_message());
   }
 
-  int overdue_burst_length() const { return 16; }
-
   DriverState take_state() {
     const Nic& nic = *nics_.front();
     const int run = run_length();
@@ -100,7 +98,6 @@ class LinkDriver {
         .burst_length = std::max({governor_.run_length(), in_message, nic.least_burst_length()}),
         .run_length = run,
         .packets_per_message = in_message,
-        .overdue_burst_length = overdue_burst_length(),
         .is_busy = std::max(governor_.run_length(), run) > 1,
         .receive_capacity = nic.receive_capacity(),
         .has_overflowed = std::exchange(overflows_, overflows) != overflows};

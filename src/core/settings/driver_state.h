@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 namespace weft {
 
 inline constexpr int kLongestBurst = 64;
@@ -14,10 +12,6 @@ struct DriverState {
   int run_length = 1;
   int packets_per_message = 1;  // That it can send by one path for about the cost of one.
 
-  // The most that it wants in a burst of slots whose time on the link has already come, as it has
-  // for a driver that wakes seldom. Those delay nothing that is sent after them.
-  int overdue_burst_length = 1;
-
   bool is_busy = false;  // The processor, and not the link, is what spaces its packets out.
 
   // How many full packets can wait for it at one port. 0 if it never falls behind.
@@ -25,8 +19,6 @@ struct DriverState {
 
   // Whether any has been dropped for want of that room, since the driver last said.
   bool has_overflowed = false;
-
-  int longest_burst() const { return std::max(burst_length, overdue_burst_length); }
 };
 
 }  // namespace weft

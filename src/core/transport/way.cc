@@ -91,24 +91,19 @@ int Way::admit(Instant now, Instant& paced_until) {
     paced_until = std::min(paced_until, opens_at);
     return 0;
   }
-  int most = context_.driver.burst_length;
-  if (context_.driver.overdue_burst_length > most) {
-    most = static_cast<int>(std::clamp<int64_t>(1 + (now - context_.start) / context_.timing.packet,
-                                                most, context_.driver.overdue_burst_length));
-  }
-  return most > 1 ? burst_length(most) : 1;
+  return context_.driver.burst_length > 1 ? burst_length() : 1;
 }
 
 // A burst stays a small part of the windows and of a round trip, so that they work as they do
 // packet by packet.
-int Way::burst_length(int most) const {
+int Way::burst_length() const {
   const double paced = paths_ != nullptr ? context_.congestion.pacer(port_).rate() : 1;
   const double in_round_trip =
       std::min<double>(paced, share_) * ratio(context_.timing.feedback, context_.timing.packet);
   const Congestion::Room room = context_.congestion.room(destination_);
-  const int in_window = destination_.contenders > kMostStragglers ? 1 : kBurstsInWindow;
-  const int longest = std::clamp(
-      std::min(room.window / in_window, static_cast<int>(in_round_trip) / kBurstsInWindow), 1, most);
+  const int longest =
+      std::clamp(std::min(room.window, static_cast<int>(in_round_trip)) / kBurstsInWindow, 1,
+                 context_.driver.burst_length);
   // Part of a run costs the processor as much as a whole one, and acknowledgements are on the way.
   const int run = std::min(longest, context_.driver.run_length);
   if (room.at_last_hop < run) return 0;
@@ -227,7 +222,7 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
   if (destination_.packets_until_reference <= 0 || is_reference_stale(now)) {
     // A reference costs a busy processor as much as a whole burst of data.
     const int spacing = static_cast<int>(context_.settings.tuning.reference_every) *
-                        std::min(context_.driver.longest_burst(), kMostReferenceStretch);
+                        std::min(context_.driver.burst_length, kMostReferenceStretch);
     destination_.packets_until_reference =
         destination_.delays.is_settled() ? spacing : spacing / kExtraReferencesAtFirst;
     destination_.reference_sent_at = now;

@@ -144,7 +144,7 @@ class Way {
     return context_.congestion.opens_at(destination_, request_.timeout / kPausesPerTimeout);
   }
   Instant share_opens_at() const;
-  int burst_length(int most) const;
+  int burst_length() const;
   int run_length(const Slots& slots) const;
   PathId choose_path(const Slots& slots, Instant now);
   void pace(int bytes);
