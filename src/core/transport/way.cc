@@ -216,13 +216,20 @@ bool Way::is_reference_stale(Instant now) const {
          destination_.reference_sent_at;
 }
 
+// A reference costs a processor as much as a whole burst of data. Within a rack it has no lengths of
+// paths to teach, and follows only the clocks' drift.
+int Way::reference_stretch() const {
+  const DriverState& driver = context_.driver;
+  if (paths_ == nullptr && driver.receive_capacity > 0) return kMostReferenceStretch;
+  return std::min(driver.burst_length, kMostReferenceStretch);
+}
+
 bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant now) {
   // On a slow link a scout is due at every turn, so data must follow each.
   if (std::exchange(has_just_scouted_, false)) return false;
   if (destination_.packets_until_reference <= 0 || is_reference_stale(now)) {
-    // A reference costs a busy processor as much as a whole burst of data.
-    const int spacing = static_cast<int>(context_.settings.tuning.reference_every) *
-                        std::min(context_.driver.burst_length, kMostReferenceStretch);
+    const int spacing =
+        static_cast<int>(context_.settings.tuning.reference_every) * reference_stretch();
     destination_.packets_until_reference =
         destination_.delays.is_settled() ? spacing : spacing / kExtraReferencesAtFirst;
     destination_.reference_sent_at = now;

@@ -148,6 +148,7 @@ class Way {
   int run_length(const Slots& slots) const;
   PathId choose_path(const Slots& slots, Instant now);
   void pace(int bytes);
+  int reference_stretch() const;
   bool is_reference_stale(Instant now) const;
   Packet make_search_scout(PathId path, PathSearch::Size size, Instant now) const;
   void wait_for_scout(PathId path, uint64_t slots_unsent, Instant now);
