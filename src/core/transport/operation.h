@@ -160,6 +160,13 @@ class Operation {
 
   bool take_burst(Port port, Instant now, Burst& burst, Instant& paced_until);
 
+  // In operation_opens.cc.
+  void open_sender(int index, Instant now);
+  void open_more_senders(Instant now);
+  void repeat_opens(bool is_retry, Instant now);
+  void answer_opens_again(Instant now);
+  Receiver* find_receiver(HostId peer, uint16_t ordinal);
+
   // In operation_growth.cc.
   void catch_up_with_growth();
   void follow_growth(Receiver& receiver, Instant now);
@@ -168,16 +175,12 @@ class Operation {
   void weigh_peers();
   void watch_gates(Receiver& receiver);
   void review(Sender& sender, Instant now);
-  void open_sender(int index, Instant now);
   std::optional<uint64_t> announced_id(Receiver& receiver, uint64_t sender_id);
-  void open_more_senders(Instant now);
   void incoming_advanced(Receiver& receiver, Instant now);
   void ask_for_forwarding(const Sender& sender, Instant now);
-  void answer_opens_again(Instant now);
   Duration between_retries() const {
     return QueueWatch::round_for(timeout_, request_.client, context_);
   }
-  Receiver* find_receiver(HostId peer, uint16_t ordinal);
 
   Context& context_;
   StreamTable& streams_;

@@ -33,7 +33,8 @@ class ReceiveQueue {
   Duration wait() const { return std::max(wait_, timing_.lateness() / 2); }
   uint16_t wait_on_wire() const;
 
-  // For Ack::window, when so many equals want to send here, and so much of the stream has been read.
+  // For Ack::window, when so many equals want to send here, and so much of the stream has been
+  // read.
   uint16_t window_among(double senders, uint64_t packets_read) const;
 
   // Whether a packet that is missed now may well have been dropped here.

@@ -260,26 +260,26 @@ Packet Receiver::make_ack(Instant now) {
   }
   const auto contenders =
       static_cast<int>(context_.contenders.hosts(request_.weight, peer()) / cable_share);
-  const Ack ack{
-      .stream_id = stream_id_,
-      .serial = serial_,
-      .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
-      .busy_ports = busy_ports,
-      .gives_ticket = give_ticket(),
-      .number = ++acks_sent_,
-      .previous_path = ack_path_,
-      .saved = saved_[index_] / context_.slot_bytes,
-      .received = received_,
-      .limit = granted_,
-      .wait = context_.receive_queue.wait_on_wire(),
-      .window = context_.receive_queue.window_among(context_.contenders.equals_of(bulk), slots_read_),
-      .has_overflowed = context_.receive_queue.has_overflowed(now),
-      .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
-      .choices = sender_knows_id_ ? 0 : request_.schedule.choices,
-      .share = context_.contenders.share(request_.weight, now),
-      .echo = std::exchange(echo_, std::nullopt),
-      .bitmap = std::span(bitmap).first(bytes),
-      .receipts = receipts_};
+  const Ack ack{.stream_id = stream_id_,
+                .serial = serial_,
+                .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
+                .busy_ports = busy_ports,
+                .gives_ticket = give_ticket(),
+                .number = ++acks_sent_,
+                .previous_path = ack_path_,
+                .saved = saved_[index_] / context_.slot_bytes,
+                .received = received_,
+                .limit = granted_,
+                .wait = context_.receive_queue.wait_on_wire(),
+                .window = context_.receive_queue.window_among(context_.contenders.equals_of(bulk),
+                                                              slots_read_),
+                .has_overflowed = context_.receive_queue.has_overflowed(now),
+                .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
+                .choices = sender_knows_id_ ? 0 : request_.schedule.choices,
+                .share = context_.contenders.share(request_.weight, now),
+                .echo = std::exchange(echo_, std::nullopt),
+                .bitmap = std::span(bitmap).first(bytes),
+                .receipts = receipts_};
   Packet packet = ack.to_packet();
   packet.stream_id = sender_id_;
   // No later acknowledgement makes up for the last, so that takes a plane which has just delivered.

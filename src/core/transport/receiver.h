@@ -95,7 +95,7 @@ class Receiver {
   AckNeed arranged = AckNeed::kNone;
   Instant ack_due_at;
   Instant heard_at = Instant::min();
-  float bulk = 1;  // See Contenders::add.
+  float bulk = 1;                  // See Contenders::add.
   bool holds_back_others = false;  // A stream from another host has a gate on this one.
 
  private:

@@ -39,8 +39,8 @@ class Senders {
   // All that could send a packet, and perhaps a few more. Any call above invalidates it.
   std::span<const Entry> ready() const { return ready_; }
 
-  // The first of those for which `fill(sender)` is true, or null. With many peers, most of them have
-  // full windows, and are passed over without a look at the sender.
+  // The first of those for which `fill(sender)` is true, or null. With many peers, most of them
+  // have full windows, and are passed over without a look at the sender.
   template <typename Fill>
   Sender* first_that(const Congestion& congestion, Fill fill) {
     for (Entry& entry : ready_) {

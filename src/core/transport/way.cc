@@ -216,8 +216,8 @@ bool Way::is_reference_stale(Instant now) const {
          destination_.reference_sent_at;
 }
 
-// A reference costs a processor as much as a whole burst of data. Within a rack it has no lengths of
-// paths to teach, and follows only the clocks' drift.
+// A reference costs a processor as much as a whole burst of data. Within a rack it has no lengths
+// of paths to teach, and follows only the clocks' drift.
 int Way::reference_stretch() const {
   const DriverState& driver = context_.driver;
   if (paths_ == nullptr && driver.receive_capacity > 0) return kMostReferenceStretch;

@@ -52,6 +52,18 @@ TEST(Processors, StarvationEndsAndSparesOtherNodes) {
   EXPECT_NEAR(starving("nodes = 'host2', at = '1ms', until = '3ms'"), usual + 0.002, 0.0005);
 }
 
+// Were the room shared equally, each of a row's 7 would get what each of a column's 15 does, and
+// hosts would send 73 acknowledgements for 100 packets of data.
+TEST(Processors, PeersThatSendLittleLeaveTheRoomToTheOthers) {
+  const ScenarioResult result = simulate(
+      "fabric = {leaves = 16, spines = 8, hosts_per_leaf = 8, link_rate = '25Gbps', "
+      "receive_cost = '100ns', receive_ring = 128}\n"
+      "job = [{kind = 'allreduce', size = '4MiB'}]");
+  expect_every_step_ok(result);
+  EXPECT_EQ(result["retransmitted_packets"], 0);
+  EXPECT_LT(result["packets_sent"]["ack"], 0.55 * result["data_packets"].get<double>());
+}
+
 TEST(Processors, ThreadsChangeNoResult) {
   const char* const costs = "send_cost = '1us', receive_cost = '1us', switch_cost = '500ns'";
   const char* const faults =
