@@ -75,6 +75,7 @@ void ProcessorMeter::take_reading() {
   errand_.store(Errand::kNone, std::memory_order_relaxed);
   const Duration queued = queued_.advance(reading_.queued, reading_.at, busy_since_);
   const Duration explained = std::min(unsettled_, queued);
+  part_queued_ = unsettled_ > 0s ? std::optional(ratio(explained, unsettled_)) : std::nullopt;
   paused_ -= explained;
   unsettled_ = reading_.at >= late_at_ ? Duration() : unsettled_ - explained;
   if (!reading_.has_machine) return;
@@ -84,7 +85,10 @@ void ProcessorMeter::take_reading() {
 
 void ProcessorMeter::measure(LaneMeter& lane, Instant now, Duration overdue) {
   const bool begins = !std::exchange(was_busy_, lane.operations > 0);
-  if (begins && now - kThreadPeriod > idle_since_) busy_since_ = now;
+  if (begins && now - kThreadPeriod > idle_since_) {
+    busy_since_ = now;
+    part_queued_.reset();
+  }
   if (!was_busy_) idle_since_ = now;
 
   const bool was_late = overdue > kLateTimer && !begins;
@@ -99,8 +103,11 @@ void ProcessorMeter::measure(LaneMeter& lane, Instant now, Duration overdue) {
   }
 
   if (errand_.load(std::memory_order_acquire) == Errand::kDone) take_reading();
+  // A thread that is late again and again has the least time to spare, and the same cause as
+  // before.
+  const bool needs_cause = unsettled_ > 0s && !part_queued_;
   const Duration between = std::clamp((now - busy_since_) / 2, kThreadPeriod,
-                                      unsettled_ > 0s ? 2 * kThreadPeriod : kLongestWorkerPeriod);
+                                      needs_cause ? 2 * kThreadPeriod : kLongestWorkerPeriod);
   const bool is_due = queued_.read_at() < std::max(busy_since_, now - between);
   if (is_due && was_busy_ && now > busy_since_ + kLeastThreadPeriod &&
       errand_.load(std::memory_order_relaxed) == Errand::kNone) {
@@ -109,9 +116,11 @@ void ProcessorMeter::measure(LaneMeter& lane, Instant now, Duration overdue) {
         [this, of_machine = stolen_.read_at() < now - kMachinePeriod] { read_files(of_machine); });
   }
 
-  // A wait that is counted as a pause for now must not be guessed at as well.
-  lane.processor = {computing_.at(now), queued_.at(unsettled_ > 0s ? queued_.read_at() : now),
-                    paused_, stolen_.at(now), on_disk_.at(now)};
+  // A wait that has been seen must not be guessed at as well.
+  const Duration likely_queued = scaled(unsettled_, part_queued_.value_or(0));
+  lane.processor = {computing_.at(now),
+                    queued_.at(unsettled_ > 0s ? queued_.read_at() : now) + likely_queued,
+                    paused_ - likely_queued, stolen_.at(now), on_disk_.at(now)};
 }
 
 }  // namespace weft

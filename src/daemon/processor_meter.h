@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 
 #include "core/account/lane_meter.h"
 #include "io/descriptor.h"
@@ -61,6 +62,7 @@ class ProcessorMeter {
   Total on_disk_;
   Duration paused_{};
   Duration unsettled_{};  // Of that, what the next reading may yet put down to the run queue.
+  std::optional<double> part_queued_;  // What the last reading did put down to it, if any was.
   Instant late_at_;
 
   Descriptor schedule_statistics_;

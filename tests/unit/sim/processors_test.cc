@@ -60,7 +60,7 @@ TEST(Processors, PeersThatSendLittleLeaveTheRoomToTheOthers) {
       "receive_cost = '100ns', receive_ring = 128}\n"
       "job = [{kind = 'allreduce', size = '4MiB'}]");
   expect_every_step_ok(result);
-  EXPECT_EQ(result["retransmitted_packets"], 0);
+  EXPECT_EQ(result["dropped_packets"], 0);
   EXPECT_LT(result["packets_sent"]["ack"], 0.55 * result["data_packets"].get<double>());
 }
 

@@ -10,7 +10,7 @@ namespace {
 class ContendersTest : public testing::Test {
  protected:
   Settings settings_{.shape = {.leaves = 8, .spines = 2, .hosts_per_leaf = 8},
-                     .link_rate = parse_rate("100Gbps").value()};
+                     .link_rate = Rate::from_bits_per_second(100'000'000'000)};
   Timing timing_{settings_};
   Contenders contenders_{timing_, 1};
 };
