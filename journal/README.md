@@ -46,6 +46,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 ## Placing packets
 
 - [Sensing congestion with the hosts' clocks alone](congestion-from-host-clocks.md). One-way delays against references in the priority class replace the switches' stamps, and win in a rough world.
+- [What a byte costs with many peers](cost-with-many-peers.md). Draft.
 - [Findings that later designs replaced](earlier-findings.md). What plain switches cost, and the figures for drawn worlds and slow cables under earlier designs.
 - [Finding failures from the hosts' evidence alone](failure-from-hosts-alone.md). The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host.
 - [Balancing the fabric with only a few paths](few-paths.md). Eager swapping to better paths is a herd in slow motion. A balanced plan and fair windows did the work.
