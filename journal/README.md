@@ -43,6 +43,10 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [What is left to delete](what-is-left-to-delete.md). The transport and the service to clients held 175 lines of duplicates, and what the real client's soak draws.
 - [An answer holds only for the ranks that took part](who-took-part.md). Ranks have incarnations, and a sender believes "completed" only of a stream that was accepted from it.
 
+## Files
+
+- [One rule for a restored copy](one-rule-for-restored-copies.md). In a copy, a receipt stands only if its bytes are there, or if the original has noted that its name was empty. Nothing depends on the order in which a tool reads.
+
 ## Placing packets
 
 - [Sensing congestion with the hosts' clocks alone](congestion-from-host-clocks.md). One-way delays against references in the priority class replace the switches' stamps, and win in a rough world.

@@ -2,6 +2,8 @@
 
 > **Bugs of 0.4.0.**
 
+[One rule](../one-rule-for-restored-copies.md) has since replaced these proofs.
+
 **Found by** reading [the check of restored receipts](live-backup-confirms-a-missing-file.md), and shown by `days_long_backup_confirms_a_missing_file.py`. It breaks P330.
 
 **How it showed.** A backup read `received/`, missed a file, and read `transfers/` when that file's receipt was in the archive. Sending it again exited 0.

@@ -2,6 +2,8 @@
 
 > **Bugs of 0.4.0.**
 
+[One rule](../one-rule-for-restored-copies.md) has since replaced these proofs, and mended what was left.
+
 **Found by** an outside test of [restores](live-backup-confirms-a-missing-file.md). It breaks the meaning of *saved*.
 
 **How it showed.** A running receiver's state directory was copied or restored by `cp -r`. A file had arrived between the reading of `received/` and that of `transfers/`, and sending it again exited 0.

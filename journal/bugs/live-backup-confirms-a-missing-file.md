@@ -2,6 +2,8 @@
 
 > **Bugs of 0.4.0.**
 
+[One rule](../one-rule-for-restored-copies.md) has since replaced these proofs.
+
 **Found by** an outside test of the operator's tools, as a lead. It breaks P330, and the meaning of *saved*.
 
 **How it showed.** A running receiver's state directory was copied by `cp -a` or `tar`. A file arrived after `received/` had been read and before `transfers/`.

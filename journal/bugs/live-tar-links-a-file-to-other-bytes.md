@@ -30,10 +30,10 @@ The cost: a consumer's own link from one received name to another that gets a fi
 
 ## What is left
 
+The check now goes by [one rule](../one-rule-for-restored-copies.md), which also reads the archive.
 `tests/open_bugs/live_tar_links_a_file_to_other_bytes.py` shows the first.
 
 - A false link keeps its name if the backup has missed its record, or a consumer has renamed it. The archive is then that of a consumer's `ln old new` from before the backup, with the same bytes and names, and those links must stay. Sending the file again replaces it.
-- So does one whose record is only in the archive of a backup that took days. It is in doubt.
-- So does a link to a file that no record describes under its present name, such as one that is over two days old. It is in doubt.
+- So does a link to a file that no record describes under its present name. It is in doubt.
 - A wrong file can be read until the daemon has started. A tenant has its access back a moment before the check.
-- By reading, a record can be stored as such a link too. It then counts as damaged.
+- By reading, a record can be stored as such a link too. It is then set aside.

@@ -2,6 +2,8 @@
 
 > **Bugs of 0.4.0.**
 
+[One rule](../one-rule-for-restored-copies.md) has since replaced these proofs.
+
 **Found by** an outside test of [the proofs of restored receipts](live-backup-confirms-a-missing-file.md). Each case is a price of mending a wrong answer, and gives an explicit error.
 
 | case | reproducer | state |

@@ -5,7 +5,7 @@
 #include "daemon/bypass/dpdk_ports.h"
 #include "daemon/host_daemon.h"
 #include "daemon/native/native_nic.h"
-#include "daemon/restored_receipts.h"
+#include "daemon/restore/inventory.h"
 #include "daemon/sharing.h"
 #include "daemon/udp/udp_nic.h"
 #include "daemon/verdict_logger.h"
@@ -83,9 +83,10 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   if (!daemon) return daemon.error();
   receiver = daemon->get();
 
+  InventoryKeeper inventory(loop, cluster.state_directory(self));
   while (!loop.is_stopped()) loop.run_once((*daemon)->poll());
   if (outcome) (*daemon)->prepare_to_end();
-  note_clean_stop(*disk->disk, cluster.state_directory(self));
+  write_last_inventory(cluster.state_directory(self));
   return outcome;
 }
 

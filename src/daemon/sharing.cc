@@ -12,7 +12,7 @@
 #include "daemon/clients/closer_process.h"
 #include "daemon/clients/lasting_watches.h"
 #include "daemon/clients/memory_ledger.h"
-#include "daemon/restored_receipts.h"
+#include "daemon/restore/restored_receipts.h"
 #include "io/descriptor.h"
 #include "io/disk/directory_disk.h"
 
@@ -103,7 +103,8 @@ Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
   const auto claim = std::make_shared<std::promise<Status>>();
   std::future<Status> claimed = claim->get_future();
   auto disk = open_directory_disk(
-      cluster.state_directory(host), [&cluster, host, await_fabric, claim, on_refusal] {
+      cluster.state_directory(host),
+      [&cluster, host, await_fabric, claim, on_refusal](const auto& note_progress) {
         Status prepared = prepare_state_directory(cluster, host);
         const auto read_owner = [&] { return read_hosts_fabric_id(cluster.state_directory(host)); };
         if (prepared) prepared = claim_state_directory(cluster, host, read_owner, await_fabric);
@@ -111,7 +112,9 @@ Result<HostDisk> open_disk_of(const Cluster& cluster, NodeId host,
         if (prepared && cluster.plan().is_shared) {
           prepared = share_state_directory(cluster.state_directory(host));
         }
-        if (prepared) prepared = check_restored_receipts(cluster.state_directory(host));
+        if (prepared) {
+          prepared = check_restored_receipts(cluster.state_directory(host), note_progress);
+        }
         if (!prepared && on_refusal) on_refusal(prepared.error());
         return prepared;
       });

@@ -1,7 +1,7 @@
 """Promised: a delivered file is still called saved after a consumer has replaced it.
 
 host1 gets two versions of one name and size, and a consumer puts the first back. The daemon is stopped, and its state directory is
-copied. In the control the consumer writes other bytes."""
+copied. In the control the consumer writes the second's bytes again."""
 import shutil
 import subprocess
 import time
@@ -20,7 +20,7 @@ def trial(checkout: str, rolls_back: bool) -> bool:
         s.bring_up([f"host{n}" for n in range(4)])
         state = s.state("host1")
         assert send("one") == 0 and send("two") == 0
-        Path(state, "received/latest").write_text("one" if rolls_back else "own")
+        Path(state, "received/latest").write_text("one" if rolls_back else "two")
         s.stop("host1")
         subprocess.run(["cp", "-a", shutil.move(state, s.root + "/old-disk"), state], check=True)
         s.start("host1")

@@ -20,13 +20,13 @@ def trial(checkout: str, has_two_paths: bool) -> bool:
             assert s.send("host0", "host1", name, data, name[0]).returncode == 0
         (state.parent / "notes").touch()
         tar = subprocess.Popen(["tar", "c", "--sort=name", "-C", state.parent, *["notes"] * has_two_paths, state.name], stdout=subprocess.PIPE)
-        records = set(state.glob("transfers/records/*"))
+        records = set(state.glob("transfers/*/*"))
         head = tar.stdout.read(1 << 19)
         assert s.send("host0", "host1", "c/new", b"new", "new").returncode == 0
         old, new = state / "received/a/old", state / "received/c/new"
         old.write_bytes(new.read_bytes())
         old.rename(new)
-        for record in set(state.glob("transfers/records/*")) - records:  # As in an order in which transfers/ comes first.
+        for record in set(state.glob("transfers/*/*")) - records:  # As in an order in which transfers/ comes first.
             record.unlink()
         packed = head + tar.stdout.read()
         tar.wait()

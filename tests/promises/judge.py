@@ -311,6 +311,7 @@ def judge_file(event, tally, faults, during, brief):
                     tally.hold(45, i >= max(saved, taken), text("an earlier send has the name"))
             elif saved > taken:
                 tally.hold(41, False, text("saved, and not there"))
+        may_doubt_consumed = wiped and taken >= 0  # A live copy cannot tell it from one that it missed (docs/files.md).
         said = "SAVED" if step.get("st") == "OK" else step.get("state") if step["what"] in ("ask", "cancel") else None
         if said == "SAVED":
             if not wiped:
@@ -327,6 +328,7 @@ def judge_file(event, tally, faults, during, brief):
                     for fault in during(event["began"], step["t"])
                 )
             )
+            is_in_doubt |= step["state"] == "STORAGE" and may_doubt_consumed
             if step["timeout"] == PATIENT:
                 tally.hold(
                     47,
@@ -357,7 +359,8 @@ def judge_file(event, tally, faults, during, brief):
                     text("a patient send failed"),
                 )
             elif step["timeout"] == PATIENT and event["style"] == "plain":
-                tally.hold(50, step["st"] == "OK", text("a patient send to a lost disk failed"))
+                is_answered = step["st"] == "OK" or (step["st"] == "STORAGE" and may_doubt_consumed)
+                tally.hold(50, is_answered, text("a patient send to a lost disk failed"))
             elif step["st"] == "TIMED_OUT" and step["timeout"] >= 1 and not failed_cancel:
                 tally.hold(
                     49, bool(during(step["t"] - step["timeout"] * 1.2 - 1, step["t"])), text("timed out with no fault")

@@ -10,6 +10,7 @@ import pytest
 
 from c_api import OK, Failure, Library
 from fabrics import PATIENCE, Fabric, wait_for
+from test_live_backups import take_inventory
 from test_tenants import ALICE, acting_as, file_of, folder, pytestmark  # A fixture, and marks.
 
 OPERATOR = 0
@@ -42,6 +43,9 @@ class Receiver(Fabric):
         subprocess.run(["tar", "x", "-C", self.state], input=packed.stdout, check=True)
         shutil.rmtree(old)
 
+    def records(self) -> list[Path]:
+        return [*self.state.glob("transfers/records/*"), *self.state.glob("transfers/archive/*")]
+
     def set_aside(self) -> set[bytes]:
         return {path.read_bytes() for path in self.state.glob("transfers/set-aside/**/*") if path.is_file()}
 
@@ -73,7 +77,7 @@ def test_a_stump_loses_its_name(receiver: Receiver, user: int, is_recorded: bool
     partial.write_bytes(stump := bytes_of("weights")[:100])
     os.utime(partial, ns=(0, weights.stat().st_mtime_ns))
     link_all_names(weights, receiver.state, partial)
-    for record in [] if is_recorded else records:
+    for record in [] if is_recorded else records + list(receiver.state.glob("transfers/archive/*")):
         record.unlink()
     receiver.restore()
     receiver.run("fault", "heal")
@@ -93,8 +97,23 @@ def test_no_file_with_a_removed_ones_bytes_is_called_saved_or_left_to_another_us
     receiver.restore()
     receiver.run("fault", "heal")
     assert not receiver.send(ALICE, "hers") and not hers.exists()
-    assert not receiver.send(OPERATOR, "next") and following.exists()  # A consumer may have linked it.
+    assert not receiver.send(OPERATOR, "next") and not following.exists()
     assert receiver.send(OPERATOR, "secret") and secret.read_bytes() == bytes_of("secret")
+
+
+def test_the_daemon_writes_into_no_file_that_its_own_are_linked_to(receiver: Receiver) -> None:
+    assert receiver.send(OPERATOR, "old")
+    earlier = receiver.records()
+    assert receiver.send(OPERATOR, "new")
+    receiver.run("fault", "kill", "host1")
+    home = receiver.home(OPERATOR)
+    [bucket] = set(receiver.state.glob("transfers/archive/*")) - set(earlier)
+    link_all_names(bucket, receiver.state, home / "old")
+    (home / "new").unlink()
+    receiver.restore()
+    receiver.run("fault", "heal")
+    assert not receiver.send(OPERATOR, "new")
+    assert (home / "old").read_bytes() == bytes_of("old")
 
 
 @pytest.mark.parametrize("copy", ["none", "stopped", "killed"])
@@ -111,6 +130,8 @@ def test_consumers_links_are_left_alone(receiver: Receiver, copy: str) -> None:
         replaced.unlink()
         os.link(home / "old", replaced)
     before = {path: path.read_bytes() for path in [*home.iterdir(), *her_home.iterdir()]}
+    if copy == "killed":
+        take_inventory(receiver)
     receiver.run(*(["down"] if copy == "stopped" else ["fault", "kill", "host1"]))
     if copy != "none":
         receiver.restore()
@@ -119,16 +140,16 @@ def test_consumers_links_are_left_alone(receiver: Receiver, copy: str) -> None:
     else:
         receiver.run("fault", "heal")
     for user, name in sent:
-        assert receiver.send(user, name) or (copy == "killed" and name not in ("old", "hers"))
+        assert receiver.send(user, name) or (copy != "none" and name not in ("old", "hers"))
     assert {path: path.read_bytes() for path in before} == before and not receiver.set_aside()
 
 
 def test_a_tenants_old_file_stays_though_another_user_has_just_had_its_bytes(receiver: Receiver) -> None:
     assert receiver.send(ALICE, "base")
-    records = list(receiver.state.glob("transfers/records/*"))
+    records = receiver.records()
     assert receiver.send(OPERATOR, "base") and receiver.send(ALICE, "latest")
     receiver.run("fault", "kill", "host1")
-    for record in records:  # As two days later.
+    for record in records:  # As for a file that 0.4.0 has archived.
         record.unlink()
     base, latest = receiver.home(ALICE) / "base", receiver.home(ALICE) / "latest"
     latest.unlink()
@@ -161,7 +182,7 @@ def test_a_file_that_came_during_the_backup_keeps_no_name_with_other_bytes(recei
 def test_a_linked_file_keeps_its_name_if_the_backup_missed_its_replacement(receiver: Receiver, held: str) -> None:
     assert receiver.send(OPERATOR, "latest")
     latest, kept = receiver.home(OPERATOR) / "latest", receiver.home(OPERATOR) / "kept"
-    records, source = list(receiver.state.glob("transfers/records/*")), receiver.folder / "next"
+    records, source = receiver.records(), receiver.folder / "next"
     if held == "a twin's":  # The consumer then stores equal files once.
         source.write_bytes(bytes_of("latest"))
         receiver.run("send", source, "--as", "kept", "--from", "host0", "--to", "host1")

@@ -24,6 +24,12 @@ def stop_receiver(fabric: Fabric) -> None:
     wait_for(lambda: fabric.pid("host1") != daemon, "its end")
 
 
+def take_inventory(fabric: Fabric) -> None:
+    """A daemon does so every ten minutes, and as it stops."""
+    stop_receiver(fabric)
+    wait_for(lambda: fabric.pid("host1"), "the launcher to start it again")
+
+
 def copy(tool: str, entries: list[Path], to: Path) -> None:
     to.mkdir(0o700, exist_ok=True)
     if tool.startswith("cp"):
@@ -39,8 +45,8 @@ def test_a_restored_receiver_confirms_no_file_that_its_backup_missed(fabric: Fab
     kept, missed = {"step1": "weights", "step2": "own/last", "step3": "queue/next"}, {"step4": "weights", "step5": "new/deep", "step6": "plain"}
     for step, name in kept.items():
         send(fabric, step, name)
-    time.sleep(1.1)  # tar keeps only seconds.
     fabric.received(1, "queue/next").unlink()
+    take_inventory(fabric)
     copy(tool, [state / "received"], backup)
     for step, name in missed.items():
         send(fabric, step, name)
@@ -102,7 +108,7 @@ def test_a_file_on_its_way_replaces_the_copy_of_an_older_one_and_no_other(fabric
 
 
 @pytest.mark.parametrize("twist", ["times come before bytes", "touched and copied on", "touched and given away", "stopped midway",
-                                   "touched after a stop midway", pytest.param("no times", marks=pytest.mark.xfail(reason="a known issue of a copy in pieces", raises=AssertionError))])
+                                   "touched after a stop midway", "no times"])
 def test_no_times_of_files_make_a_restored_receiver_confirm_a_missed_file(fabric: Fabric, tmp_path: Path, twist: str) -> None:
     state, backup = fabric.directory / "host1/state", tmp_path / "backup"
     send(fabric, "step1", "kept")
@@ -138,7 +144,7 @@ def test_no_times_of_files_make_a_restored_receiver_confirm_a_missed_file(fabric
 
 @pytest.mark.parametrize("tool, is_touched, is_down", [("cp", True, False), ("tar", True, False), ("cp -r", False, False), ("tar", False, True),
                                                        ("cp", True, True)])
-def test_a_stopped_receiver_is_moved_without_a_doubt(fabric: Fabric, tmp_path: Path, tool: str, is_touched: bool, is_down: bool) -> None:
+def test_a_stopped_receivers_copy_doubts_only_what_has_gone_since(fabric: Fabric, tmp_path: Path, tool: str, is_touched: bool, is_down: bool) -> None:
     state = fabric.directory / "host1/state"
     for step in "early", "late":
         send(fabric, step, step)
@@ -151,8 +157,8 @@ def test_a_stopped_receiver_is_moved_without_a_doubt(fabric: Fabric, tmp_path: P
         time.sleep(0.05)
         fabric.received(1, "late").unlink()
     fabric.up()
-    for step in "early", "late":
-        send(fabric, step, step)
+    send(fabric, "early", "early")
+    send(fabric, "late", "late", status=int(is_touched))  # A copy that had missed it would look the same.
     assert not fabric.received(1, "early").exists()
 
 
@@ -179,19 +185,30 @@ def test_the_time_that_rsync_leaves_on_a_folder_confirms_no_missed_file(fabric: 
     send(fabric, "step1", "kept")
 
 
-def test_rsync_in_the_second_of_a_stop_leaves_no_doubt(fabric: Fabric, tmp_path: Path) -> None:
+def test_a_running_receiver_notes_what_has_been_consumed(fabric: Fabric, tmp_path: Path) -> None:
     state = fabric.directory / "host1/state"
     send(fabric, "step1", "taken")
+    fabric.run("fault", "kill", "host1")
     fabric.received(1, "taken").unlink()
-    stop_receiver(fabric)
-    fabric.run("down")
-    copy("cp", [state.rename(tmp_path / "state")], state.parent)
-    [mark] = state.glob("stopped-*")
-    for folder in state, state / "received":
-        leave_time_as_rsync_does(folder, mark.stat().st_mtime_ns + 1)
-    fabric.up()
+    (state / "transfers/inventory").unlink(missing_ok=True)
+    fabric.run("fault", "heal")
+    wait_for((state / "transfers/inventory").exists, "the inventory")
+    fabric.run("fault", "kill", "host1")
+    copy("cp -r", [state.rename(tmp_path / "state")], state.parent)
+    fabric.run("fault", "heal")
     send(fabric, "step1", "taken")
     assert not fabric.received(1, "taken").exists()
+
+
+def test_a_damaged_inventory_vouches_for_nothing(fabric: Fabric, tmp_path: Path) -> None:
+    state = fabric.directory / "host1/state"
+    send(fabric, "step1", "missed")
+    fabric.run("down")
+    copy("cp", [state.rename(tmp_path / "state")], state.parent)
+    fabric.received(1, "missed").unlink()
+    os.truncate(state / "transfers/inventory", 16)  # It would list no name.
+    fabric.up()
+    assert "new identity" in send(fabric, "step1", "missed", status=1)
 
 
 @pytest.mark.parametrize("is_skipped", [False, True])

@@ -8,7 +8,7 @@ from typing import Callable
 import pytest
 
 from fabrics import Fabric, wait_for
-from test_live_backups import copy, send, stop_receiver
+from test_live_backups import copy, send, stop_receiver, take_inventory
 
 
 class Backup:
@@ -58,6 +58,7 @@ def archive(fabric: Fabric, deliveries: int, keeps_records: bool = False) -> Non
 def test_a_copy_without_times_doubts_only_what_it_missed(fabric: Fabric, tmp_path: Path, tool: str, restoring_tool: str) -> None:
     send(fabric, "step1", "weights")
     deliver_and_consume(fabric, "step2")
+    take_inventory(fabric)
     backup = Backup(fabric, tool, tmp_path / "backup")
     missed = {"step3": "weights", "step4": "new/deep"}
     for step, name in missed.items():
@@ -68,6 +69,7 @@ def test_a_copy_without_times_doubts_only_what_it_missed(fabric: Fabric, tmp_pat
     for is_copied_on in False, True:
         if is_copied_on:
             fabric.received(1, "caught").unlink()
+            take_inventory(fabric)
             fabric.run("fault", "kill", "host1")
             copy("cp -r", [backup.state.rename(tmp_path / "state")], backup.state.parent)
             fabric.run("fault", "heal")
@@ -87,24 +89,10 @@ def test_the_times_that_a_copy_gave_its_folders_confirm_nothing_after_a_restore_
     send(fabric, "step1", "kept")
 
 
-def test_a_copy_that_outlasts_many_marks_confirms_no_file_that_it_missed(fabric: Fabric, tmp_path: Path) -> None:
-    deliver_and_consume(fabric, "early")
-    backup = Backup(fabric, "cp -r", tmp_path / "backup")
-    fabric.run("fault", "kill", "host1")
-    now = time.time_ns()
-    for number in range(200):  # As by as many deliveries.
-        (backup.state / f"as-of-{now + number:019}").touch()
-    fabric.run("fault", "heal")
-    send(fabric, "late", "missed")
-    assert len(list(backup.state.glob("as-of-*"))) < 20
-    backup.finish_and_restore("cp -r")
-    assert "new identity" in send(fabric, "late", "missed", status=1)
-
-
 @pytest.mark.parametrize("tool, keeps_records, is_in_pieces", [("cp -r", False, False), ("tar", True, False), ("tar", False, True)])
 def test_a_backup_of_days_confirms_no_file_that_it_missed(fabric: Fabric, tmp_path: Path, tool: str, keeps_records: bool, is_in_pieces: bool) -> None:
     deliver_and_consume(fabric, "step1")
-    time.sleep(1.1)  # tar keeps only seconds.
+    take_inventory(fabric)
     send(fabric, "step2", "weights")
     backup = Backup(fabric, tool, tmp_path / "backup")
     missed = {"step3": "weights", "step4": "queue/missed"}
@@ -122,9 +110,10 @@ def test_a_backup_of_days_confirms_no_file_that_it_missed(fabric: Fabric, tmp_pa
 
 def test_a_killed_receivers_copy_doubts_nothing_in_its_archive(fabric: Fabric, tmp_path: Path) -> None:
     state = fabric.directory / "host1/state"
-    for step in "step1", "step2":  # The second leaves the time of received/ as it is.
+    for step in "step1", "step2":
         deliver_and_consume(fabric, step)
     archive(fabric, 2)
+    wait_for((state / "transfers/inventory").exists, "the inventory")
     for tool in "tar", "cp -r":
         fabric.run("fault", "kill", "host1")
         (tmp_path / tool).mkdir()
@@ -133,16 +122,6 @@ def test_a_killed_receivers_copy_doubts_nothing_in_its_archive(fabric: Fabric, t
         for step in "step1", "step2":
             send(fabric, step, f"queue/{step}")
         assert not any(fabric.received(1, "queue").iterdir())
-
-
-def test_marks_change_neither_the_time_that_proves_a_stop_nor_what_consumers_list(fabric: Fabric) -> None:
-    state = fabric.directory / "host1/state"
-    send(fabric, "step1", "first")
-    before = set(os.listdir(state))
-    os.utime(state, ns=(1, 1))
-    send(fabric, "step2", "second")
-    assert state.stat().st_mtime_ns == 1 or not all(name.startswith("as-of-") for name in before ^ set(os.listdir(state)))
-    assert sorted(os.listdir(state / "received")) == ["first", "second"]
 
 
 def test_a_copy_that_took_half_of_a_record_before_its_receipt_confirms_no_missed_file(fabric: Fabric, tmp_path: Path) -> None:
@@ -177,7 +156,6 @@ def test_a_daemon_that_stops_after_a_restore_does_not_vouch_for_it(fabric: Fabri
     copy("cp", list(backup.folder.iterdir()), backup.state)
     if old_one == "moved":
         send(fabric, "step3", "into the old one")
-        assert len(list(backup.state.glob("as-of-*"))) == len(list(backup.folder.glob("as-of-*")))
     if stop == "its service":
         stop_receiver(fabric)
     fabric.run("down")

@@ -1,4 +1,5 @@
 """A disk that is slow costs only time, and each call has its own timeout. See slow_disk.c for the means."""
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -33,6 +34,16 @@ def send(fabric, *options, timeout):
 def test_a_file_arrives_faster_than_the_disk_can_sync_it(slow_fabric, tmp_path):
     source = make_source(tmp_path / "source", 72_000_000)  # Nine seconds of writing.
     sending = send(slow_fabric, source, timeout="5s")
+    assert sending.wait(PATIENCE) == 0, sending.stderr.read()
+
+
+def test_sends_wait_while_a_restored_copy_is_checked(slow_fabric: Fabric, tmp_path: Path) -> None:
+    state, source = slow_fabric.directory / "host3/state", make_source(tmp_path / "source", 4_000_000)  # Six seconds of hashing.
+    assert send(slow_fabric, source, "--as", "crawling/weights", timeout="100s").wait(PATIENCE) == 0
+    slow_fabric.run("fault", "kill", "host3")
+    shutil.copytree(state.rename(tmp_path / "original"), state)
+    slow_fabric.run("fault", "heal")
+    sending = send(slow_fabric, __file__, timeout="3s")
     assert sending.wait(PATIENCE) == 0, sending.stderr.read()
 
 

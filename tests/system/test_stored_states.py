@@ -3,6 +3,7 @@ import contextlib
 import os
 import re
 import subprocess
+import time
 from pathlib import Path
 from typing import Iterator
 
@@ -41,6 +42,18 @@ def test_transfers_keep_their_outcomes_and_half_sent_files_resume(stored: Stored
     assert stored.send("cancelled", WHOLE).wait(PATIENCE) == 1
     assert {file.name: file.read_bytes() for file in stored.inbox.iterdir()} == {
         "kept": WHOLE, "resumes": LONG, "sent-again": LONG}
+
+
+@pytest.mark.parametrize("stored", ["0.3", "0.4", "0.4.1"], indirect=True)
+def test_a_live_copy_of_an_earlier_release_confirms_no_file_that_it_missed(stored: StoredFabric) -> None:
+    state = stored.inbox.parent
+    (stored.inbox / "kept").unlink()
+    for mark in [*state.glob("as-of-*"), *state.glob("stopped-*")]:
+        mark.unlink()
+    for path in stored.inbox, *state.glob("transfers/records/*"):  # The copy has kept their times.
+        os.utime(path, (0, time.time() - 60))
+    stored.up()
+    assert "new identity" in stored.run(*stored.transfer("kept"), "--ask", status=1).stderr
 
 
 @pytest.mark.parametrize("stored", ["0.2", "0.3", "0.4", "0.4.1"], indirect=True)

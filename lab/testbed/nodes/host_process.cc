@@ -1,6 +1,6 @@
 #include "daemon/bypass/dpdk_ports.h"
 #include "daemon/host_daemon.h"
-#include "daemon/restored_receipts.h"
+#include "daemon/restore/inventory.h"
 #include "daemon/sharing.h"
 #include "lab/testbed/kernel/kernel_fabric.h"
 #include "lab/testbed/nodes/metered_nic.h"
@@ -125,6 +125,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
   if (!started) return started.error();
   HostDaemon& daemon = **started;
   const Host& host = daemon.host();
+  InventoryKeeper inventory(node.loop(), cluster.state_directory(self));
 
   Instant deadline;
   uint64_t version_seen = 0;
@@ -150,7 +151,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
     node.publish(host.is_ready() ? host.members() : 0, host.counters());
   } while (node.wait(deadline));
   daemon.prepare_to_end();
-  note_clean_stop(*state->disk, cluster.state_directory(self));
+  write_last_inventory(cluster.state_directory(self));
   return {};
 }
 

@@ -5,12 +5,10 @@
 
 #include <algorithm>
 #include <fstream>
-#include <future>
-#include <thread>
 
 #include "config/node_directory.h"
 #include "core/wire/control_codec.h"
-#include "daemon/restored_receipts.h"
+#include "daemon/restore/inventory.h"
 #include "daemon/udp/link_socket.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
@@ -93,17 +91,6 @@ void amend(FaultTable& table, Change change) {
   ++table.version;
 }
 
-// Does for killed daemons what they do when they are stopped. A disk that hangs is left behind.
-void mark_stopped_hosts(const std::vector<std::filesystem::path>& states) {
-  for (const std::filesystem::path& state : states) {
-    std::packaged_task<void()> task([state] { mark_as_stopped(state); });
-    const std::future<void> done = task.get_future();
-    std::thread marking(std::move(task));
-    if (done.wait_for(3s) != std::future_status::ready) return marking.detach();
-    marking.join();
-  }
-}
-
 }  // namespace
 
 std::vector<NodeId> processes_of(const Cluster& cluster, int machine) {
@@ -180,7 +167,10 @@ Launcher::~Launcher() {
     child.process.reset();
     if (tables_ && node.is_host()) unlink(cluster_.client_socket(node.index()).c_str());
   }
-  mark_stopped_hosts(stopped);
+  // As daemons do that are stopped, and not killed.
+  for (const std::filesystem::path& state : stopped) {
+    if (!write_last_inventory(state)) break;
+  }
 }
 
 Status Launcher::start_all(const std::vector<NodeId>& except) {

@@ -139,10 +139,6 @@ class Directory {
   // For a tenant's transfer that leaves a record, but no file that was assigned. With `may_refuse`
   // it fails if that tenant's records have taken its share of the disk.
   virtual Status charge_record(UserId /*tenant*/, bool /*may_refuse*/) { return {}; }
-
-  // Sees to it that the folder's time of modification is no earlier, even in a copy that rounds it.
-  // A disk that nobody copies does nothing.
-  virtual void date_folder(const std::string& /*folder*/, CalendarTime /*time*/) {}
 };
 
 // Applications' files anywhere on the machine, as a job sees them. Every call may block.
@@ -184,10 +180,6 @@ class Disk {
   virtual SyncTask sync(Instant now) = 0;
 
   virtual CalendarTime calendar_time(Instant now) = 0;
-
-  // Before any later job runs, leaves a sign that only a copy which is begun after `time` can have.
-  // A disk that nobody copies does nothing.
-  virtual void mark_time(CalendarTime /*time*/) {}
 
   // Whether a source can change and keep its version, as with coarse time stamps.
   virtual bool may_hide_changes() const { return true; }

@@ -20,9 +20,8 @@ constexpr uint64_t kBuckets = 4096;
 // Turns are filed under this sender, which is no host's number.
 constexpr uint16_t kTurns = 0xffff;
 
-// So is the date that comes just before a delivery's entry. It has one of these as its outcome.
-constexpr uint16_t kOperatorsDate = 1;
-constexpr uint16_t kTenantsDate = 2;
+// So is the date that comes just before a delivery's entry. Unlike a turn, it has an outcome.
+constexpr uint16_t kDate = 1;
 
 struct Entry {
   TransferId id = 0;  // For a turn, the hash of its name.
@@ -103,8 +102,12 @@ Status append(Directory& directory, const Entry& entry) {
 }  // namespace
 
 uint64_t hash_of(const files::Manifest& manifest) {
-  return hash_of(manifest.name(),
-                 mix(mix(manifest.digest_low(), manifest.digest_high()), manifest.size()));
+  return hash_of_manifest(manifest.name(), manifest.size(),
+                          {manifest.digest_low(), manifest.digest_high()});
+}
+
+uint64_t hash_of_manifest(const std::string& full_name, uint64_t size, Digest digest) {
+  return hash_of(full_name, mix(mix(digest.low, digest.high), size));
 }
 
 Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, TransferKey key) {
@@ -127,14 +130,10 @@ Status add_to_archive(Directory& directory, TransferKey key, const files::Receiv
   if (record.outcome() != files::ReceiverJournal::SAVED || record.saved_at() == 0) {
     return append(directory, entry);
   }
-  const bool is_tenants = split_full_name(manifest.name()).first != kOperator;
-  // A copy that holds this entry and an earlier time of that folder may have missed the file.
-  directory.date_folder(is_tenants ? kTenantsFolder : kReceivedFolder,
-                        CalendarTime(std::chrono::nanoseconds(record.saved_at())));
   const Entry date{id_of_date(filed),
                    {static_cast<uint64_t>(record.saved_at()), hash_of_name(manifest.name())},
                    kTurns,
-                   is_tenants ? kTenantsDate : kOperatorsDate};
+                   kDate};
   return append(directory, std::vector{date, entry});
 }
 
@@ -154,8 +153,18 @@ Status rewrite_in_archive(Directory& directory, TransferKey key) {
   return {};
 }
 
-Result<std::vector<DatedReceipt>> find_dated_receipts(
-    Directory& directory, const std::function<bool(const DatedReceipt&)>& is_wanted) {
+DatedReceipt receipt_in(TransferKey key, const files::ReceiverJournal& record) {
+  const Key filed = key_of(key);
+  const files::Manifest& manifest = record.manifest();
+  return {filed.sender,
+          filed.id,
+          manifest.size(),
+          hash_of(manifest),
+          hash_of_name(manifest.name()),
+          CalendarTime(std::chrono::nanoseconds(record.saved_at()))};
+}
+
+std::vector<DatedReceipt> find_dated_receipts(Directory& directory) {
   std::vector<DatedReceipt> found;
   for (const std::string& bucket : directory.browse(kArchiveFolder)(2 * kBuckets)) {
     const Result<std::vector<Entry>> entries =
@@ -167,14 +176,10 @@ Result<std::vector<DatedReceipt>> find_dated_receipts(
       const Entry date = std::exchange(before, entry);
       latest.erase({entry.sender, entry.id});
       if (!is_date_of(date, {entry.sender, entry.id})) continue;
-      const DatedReceipt receipt{entry.sender,
-                                 entry.id,
-                                 entry.words[0],
-                                 entry.words[1],
-                                 date.words[1],
-                                 CalendarTime(std::chrono::nanoseconds(date.words[0])),
-                                 date.outcome == kTenantsDate};
-      if (entry.outcome == files::ReceiverJournal::SAVED && is_wanted(receipt)) {
+      const DatedReceipt receipt{
+          entry.sender,   entry.id,      entry.words[0],
+          entry.words[1], date.words[1], CalendarTime(std::chrono::nanoseconds(date.words[0]))};
+      if (entry.outcome == files::ReceiverJournal::SAVED) {
         latest.emplace(std::pair(entry.sender, entry.id), receipt);
       }
     }

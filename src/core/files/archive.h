@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -22,6 +21,7 @@ struct ArchivedTransfer {
 };
 
 uint64_t hash_of(const files::Manifest& manifest);
+uint64_t hash_of_manifest(const std::string& full_name, uint64_t size, Digest digest);
 
 Result<std::optional<ArchivedTransfer>> find_in_archive(Directory& directory, TransferKey key);
 
@@ -39,12 +39,11 @@ struct DatedReceipt {
   uint64_t manifest_hash = 0;
   uint64_t name_hash = 0;
   CalendarTime saved_at;
-  bool is_tenants = false;
 };
+DatedReceipt receipt_in(TransferKey key, const files::ReceiverJournal& record);
 
 // Of those that still say "saved". It reads the whole archive, but for what cannot be read.
-Result<std::vector<DatedReceipt>> find_dated_receipts(
-    Directory& directory, const std::function<bool(const DatedReceipt&)>& is_wanted);
+std::vector<DatedReceipt> find_dated_receipts(Directory& directory);
 Status doubt_in_archive(Directory& directory, const DatedReceipt& receipt);
 
 Result<std::optional<TurnNote>> find_turn_in_archive(Directory& directory, uint64_t name_hash);

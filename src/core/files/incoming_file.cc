@@ -29,11 +29,12 @@ files::Answer failure(ErrorCode code, const std::string& message) {
 // For any outcome but SAVED.
 files::Answer explain(Journal::Outcome outcome, HostId self) {
   if (outcome == Journal::IN_DOUBT) {
-    return failure(ErrorCode::kStorage,
-                   fmt::format("{} was interrupted as it gave the file its name, and the file "
-                               "is gone: it may or may not have been delivered; if it is still "
-                               "wanted, send it under a new identity",
-                               host_name(self)));
+    return failure(
+        ErrorCode::kStorage,
+        fmt::format("{} was interrupted as it gave the file its name, or restored from a "
+                    "backup, and the file is gone: it may or may not have been delivered; if it is "
+                    "still wanted, send it under a new identity",
+                    host_name(self)));
   }
   const char* const reason = outcome == Journal::CANCELLED
                                  ? "the transfer was cancelled"

@@ -189,12 +189,19 @@ Status PartialFile::resume(Instant now) {
 
 // The entry before the outcome says "checked". If it stayed in the journal's other file, the loss
 // of the newer file would put a settled outcome in doubt again.
+//
+// A delivery enters the archive at once. A backup that reads the archive first and the records days
+// later would otherwise have it in neither, and the file could be delivered twice.
 Status PartialFile::tidy_up(Instant now) {
   context_.renames.forget(key_);
-  const auto tidy = [key = key_, is_new = stage_ == Stage::kConcluding,
+  const auto tidy = [key = key_, is_new = stage_ == Stage::kConcluding, journal = journal_,
                      copy = record_.copy_job(journal_.SerializeAsString())](Directory& directory) {
-    if (is_new) std::ignore = copy(directory);          // The outcome is durable without it.
-    std::ignore = directory.remove(partial_path(key));  // Or else the garbage collector will.
+    // The outcome is durable without any of these, and the garbage collector does the last two.
+    if (is_new) std::ignore = copy(directory);
+    if (is_new && journal.outcome() == Journal::SAVED) {
+      std::ignore = add_to_archive(directory, key, journal);
+    }
+    std::ignore = directory.remove(partial_path(key));
     return Status();
   };
   return take_step(now, tidy, [this](std::monostate, Instant) {
@@ -474,9 +481,7 @@ Status PartialFile::conclude(Outcome outcome, Instant now) {
   const bool is_in_doubt = outcome != Journal::SAVED && journal_.may_have_appeared();
   journal_.set_outcome(is_in_doubt ? Journal::IN_DOUBT : outcome);
   if (outcome == Journal::SAVED) {
-    const CalendarTime saved_at = context_.disk.calendar_time(now);
-    journal_.set_saved_at(saved_at.time_since_epoch().count());
-    context_.disk.mark_time(saved_at);  // A copy that lacks the mark may lack the file.
+    journal_.set_saved_at(context_.disk.calendar_time(now).time_since_epoch().count());
   }
   stage_ = Stage::kConcluding;
   if (is_record_charged_ || user_ == kOperator) return store_journal(now);

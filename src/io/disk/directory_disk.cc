@@ -16,7 +16,6 @@
 #include "io/disk/original_mark.h"
 #include "io/disk/syncer.h"
 #include "io/disk/tenant_folders.h"
-#include "io/disk/time_marks.h"
 #include "io/disk/whole_io.h"
 #include "io/disk/worker_task.h"
 #include "io/file_version.h"
@@ -37,8 +36,7 @@ constexpr char kRenameNote[] = "transfers/renaming";
 
 // Holds the mark of an original, which must be made again if this has been removed.
 constexpr char kMarkedFolder[] = "transfers";
-
-constexpr std::chrono::seconds kCoarsestTimes{2};  // That a backup keeps.
+constexpr char kReceiptsFolder[] = "transfers/records/";
 
 FileFacts facts_in(const struct stat& facts) {
   const CalendarTime modified(facts.st_mtim.tv_sec * 1s + facts.st_mtim.tv_nsec * 1ns);
@@ -208,8 +206,8 @@ class RealDirectory final : public Directory {
   explicit RealDirectory(const fs::path& directory)
       : directory_(directory), syncer_(directory), tenants_(directory) {}
 
-  Status open_root(const std::function<Status()>& prepare) {
-    if (prepare) usable_ = prepare();
+  Status open_root(const PrepareDisk& prepare) {
+    if (prepare) usable_ = prepare([this] { ++steps()->of_jobs; });
     if (!usable_) return usable_;
     std::error_code reported_below;
     fs::create_directories(directory_, reported_below);
@@ -223,6 +221,9 @@ class RealDirectory final : public Directory {
   Result<std::unique_ptr<File>> open(const std::string& name) override {
     const Result<Entry> entry = find(name, Intent::kMake);
     if (!entry) return entry.error();
+    if (!is_marked_ && entry->folder_name == kReceiptsFolder) {
+      if (Status marked = make_original_mark(); !marked) return marked.error();
+    }
     constexpr int kFlags = O_RDWR | O_NOFOLLOW | O_CLOEXEC;
     int number = ::openat(entry->at(), entry->name.c_str(), kFlags);
     if (number < 0 && errno == ENOENT) {
@@ -348,25 +349,6 @@ class RealDirectory final : public Directory {
     return tenants_.charge_record(tenant, may_refuse);
   }
 
-  void date_folder(const std::string& folder, CalendarTime time) override {
-    struct stat facts {};
-    if (!usable_ || ::fstatat(root_->get(), folder.c_str(), &facts, 0) != 0) return;
-    if (facts_in(facts).modified >= time + kCoarsestTimes) return;
-    ::utimensat(root_->get(), folder.c_str(), nullptr, 0);
-  }
-
-  void mark_time(CalendarTime time) {
-    if (!usable_) return;
-    if (!marks_) {
-      // By now a restored copy may have the directory's name.
-      const fs::path opened = fmt::format("/proc/self/fd/{}", root_->get());
-      marks_.emplace(opened);
-      mark_as_original(opened, /*may_replace=*/false);  // For one that started without records.
-      note_original_mark();
-    }
-    marks_->pass(time);
-  }
-
   const std::shared_ptr<DiskSteps>& steps() const { return syncer_.steps(); }
 
   void start_sync(std::shared_ptr<std::promise<Status>> outcome) {
@@ -396,7 +378,7 @@ class RealDirectory final : public Directory {
       if (intent == Intent::kMake) {
         if (::mkdirat(entry.at(), part.c_str(), 0777) == 0) {
           note_folder(entry);
-          if (entry.folder_name + part == kMarkedFolder) marks_.reset();
+          if (entry.folder_name + part == kMarkedFolder) is_marked_ = false;
         } else if (errno != EEXIST) {
           return disk_error("make the folder", entry.folder_name + part);
         }
@@ -433,15 +415,19 @@ class RealDirectory final : public Directory {
                    notes->at());
   }
 
-  // Receipts that outlast it in a power cut would pass for those of a live copy.
-  void note_original_mark() {
-    const Result<Entry> entry = find(kOriginalMark, Intent::kLook);
-    if (!entry || !entry->folder) return;
+  // Receipts without it, as after a power cut, would pass for those of a copy.
+  Status make_original_mark() {
+    // By now a restored copy may have the directory's name.
+    Status marked = mark_as_original(fmt::format("/proc/self/fd/{}", root_->get()));
+    if (!marked) return marked;
+    const Result<Entry> entry = find_to_change(kOriginalMark);
     const Result<SharedDescriptor> mark =
-        open_regular_file(entry->at(), entry->name, O_NOFOLLOW, kOriginalMark);
-    if (!mark) return;
+        entry ? open_regular_file(entry->at(), entry->name, O_NOFOLLOW, kOriginalMark)
+              : entry.error();
+    if (!mark) return mark.error();
     syncer_.note_file(*mark);
-    note_folder(*entry);
+    is_marked_ = true;
+    return {};
   }
 
   void note_folder(const Entry& entry) { syncer_.note_folder(entry.folder); }
@@ -451,7 +437,7 @@ class RealDirectory final : public Directory {
   Status usable_;
   Syncer syncer_;
   TenantFolders tenants_;
-  std::optional<TimeMarks> marks_;  // From the first delivery on.
+  bool is_marked_ = false;  // As an original.
   GuardedRename guarded_rename_;
 };
 
@@ -496,11 +482,7 @@ class DirectoryDisk final : public Disk {
 
   CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
 
-  void mark_time(CalendarTime time) override {
-    worker_.run_once([&directory = directory_, time] { directory.mark_time(time); });
-  }
-
-  Status open(std::function<Status()> prepare) {
+  Status open(PrepareDisk prepare) {
     opening_ = run_at_start(Instant(), [&directory = directory_, prepare = std::move(prepare)](
                                            Directory&) { return directory.open_root(prepare); });
     return take_outcome(opening_, Instant()).value_or(Status());
@@ -554,8 +536,7 @@ class DirectoryDisk final : public Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_directory_disk(const fs::path& directory,
-                                                  std::function<Status()> prepare) {
+Result<std::unique_ptr<Disk>> open_directory_disk(const fs::path& directory, PrepareDisk prepare) {
   auto disk = std::make_unique<DirectoryDisk>(directory);
   if (Status opened = disk->open(std::move(prepare)); !opened) return opened.error();
   return std::unique_ptr<Disk>(std::move(disk));

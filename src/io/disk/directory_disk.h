@@ -14,8 +14,10 @@ namespace weft {
 //
 // Its first job calls `prepare` and opens the directory. A node must start even if that hangs, so
 // it is waited for only a moment. If it fails later than that, every job does.
+// A long `prepare` calls its argument whenever it gets a piece of work done.
+using PrepareDisk = std::function<Status(const std::function<void()>& note_progress)>;
 Result<std::unique_ptr<Disk>> open_directory_disk(const std::filesystem::path& directory,
-                                                  std::function<Status()> prepare = {});
+                                                  PrepareDisk prepare = {});
 
 // The source of a transfer, from a descriptor that a client has passed: the proof that it may read
 // the file. Refuses anything but a regular file that was opened for reading. It may block.

@@ -6,9 +6,9 @@
 #include <unistd.h>
 
 #include <array>
-#include <tuple>
 
 #include "io/descriptor.h"
+#include "io/disk/whole_io.h"
 
 namespace weft {
 
@@ -27,13 +27,14 @@ bool is_marked_as_original(const std::filesystem::path& state) {
          identity_of(mark.get()) == text.data();
 }
 
-void mark_as_original(const std::filesystem::path& state, bool may_replace) {
+Status mark_as_original(const std::filesystem::path& state) {
   const std::filesystem::path path = state / kOriginalMark;
-  if (may_replace) ::unlink(path.c_str());
   const Descriptor mark(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!mark.is_open()) return;
+  if (!mark.is_open()) return errno == EEXIST ? Status() : disk_error("make", kOriginalMark);
   const std::string identity = identity_of(mark.get());
-  std::ignore = ::write(mark.get(), identity.data(), identity.size());
+  Status written = write_whole(mark.get(), kOriginalMark, 0, std::as_bytes(std::span(identity)));
+  if (!written) ::unlink(path.c_str());
+  return written;
 }
 
 }  // namespace weft

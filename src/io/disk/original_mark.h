@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <string>
 
+#include "core/base/result.h"
+
 // A file beside a receiver's records that holds its own inode and time of birth, which no copy of
 // it has. So it says that those records were written here, or have been checked. These calls block.
 namespace weft {
@@ -14,8 +16,7 @@ std::string identity_of(int file);
 
 bool is_marked_as_original(const std::filesystem::path& state);
 
-// A mark that is there stays, even one that came with a copy, unless it may be replaced. Failures
-// are not reported, since they only make the next daemon check the records.
-void mark_as_original(const std::filesystem::path& state, bool may_replace);
+// A mark that is there stays, even one that came with a copy.
+Status mark_as_original(const std::filesystem::path& state);
 
 }  // namespace weft

@@ -78,17 +78,33 @@ Result<bool> restore_subfolders(const fs::path& folder, const fs::path& shown, U
   return is_all_tenants;
 }
 
+bool is_gone_or_out_of_reach(int error) {
+  return error == ENOENT || error == ENOTDIR || error == EACCES || error == ENAMETOOLONG ||
+         error == ELOOP;
+}
+
+bool walk(const fs::path& folder, const VisitEntry& visit, int depth) {
+  bool is_whole = true;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::end(entry);
+       entry.increment(error)) {
+    struct stat facts {};
+    if (lstat(entry->path().c_str(), &facts) != 0) {
+      is_whole &= is_gone_or_out_of_reach(errno);
+      continue;
+    }
+    visit(entry->path(), facts);
+    if (S_ISDIR(facts.st_mode) && depth < kDeepestFolder) {
+      is_whole &= walk(*entry, visit, depth + 1);
+    }
+  }
+  return is_whole && (!error || is_gone_or_out_of_reach(error.value()));
+}
+
 }  // namespace
 
-void walk_tenants_folder(const fs::path& folder, const VisitEntry& visit) {
-  std::error_code error;
-  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
-                                         error);
-  for (; !error && entry != fs::end(entry); entry.increment(error)) {
-    if (entry.depth() >= kDeepestFolder) entry.disable_recursion_pending();
-    struct stat facts {};
-    if (lstat(entry->path().c_str(), &facts) == 0) visit(entry->path(), facts);
-  }
+bool walk_tenants_folder(const fs::path& folder, const VisitEntry& visit) {
+  return walk(folder, visit, 0);
 }
 
 Status let_tenant_read(const fs::path& file, UserId tenant) {

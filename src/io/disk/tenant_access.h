@@ -19,8 +19,9 @@ Status let_tenant_read(const std::filesystem::path& file, UserId tenant);
 Status give_folder_to_tenant(const std::filesystem::path& folder,
                              const std::filesystem::path& links, UserId tenant);
 
-// The tenant decides how long this takes.
+// The tenant decides how long this takes. It passes over what has gone meanwhile, or is out of the
+// daemon's reach, and returns false if anything else could not be read.
 using VisitEntry = std::function<void(const std::filesystem::path&, const struct stat&)>;
-void walk_tenants_folder(const std::filesystem::path& folder, const VisitEntry& visit);
+bool walk_tenants_folder(const std::filesystem::path& folder, const VisitEntry& visit);
 
 }  // namespace weft

@@ -1,8 +1,8 @@
 """What is promised about failures, where the audit injects each fault and so knows it exactly."""
 import re
 
-from c_api import OK, PEER_LOST, REFUSED, TIMED_OUT, UNAVAILABLE
-from history import INJECTED
+from c_api import OK, PEER_LOST, REFUSED, STORAGE, TIMED_OUT, UNAVAILABLE
+from history import INJECTED, History
 
 from .groups import PLACE
 from .registry import checker
@@ -17,6 +17,15 @@ def names(text, node):
     return re.search(rf"(?<!progress on )\b{node}\b", text)
 
 
+def is_doubted_after_restore(history: History, send: dict) -> bool:
+    """An old disk is a live copy, which cannot tell a file that was consumed from one that it missed."""
+    if send["status"] != STORAGE or "restored from a backup" not in send["error"]:
+        return False
+    transfer = history.all("transfer", name=send["name"])[0]
+    return (any(each["time"] < send["time"] for each in history.all("consumed", name=send["name"]))
+            and history.disk_lost(transfer["receiver"], transfer["time"], send["time"]))
+
+
 @checker(INJECTED)
 def survivable_faults_cost_only_time(history):
     deaths = history.by("exit", "job", "generation")
@@ -29,6 +38,8 @@ def survivable_faults_cost_only_time(history):
     for failure in history.all("sent"):
         if failure["status"] == OK or (failure["status"] == TIMED_OUT
                                        and failure["timeout"] < history.setup["patient"]):
+            continue
+        if is_doubted_after_restore(history, failure):
             continue
         # A new client is promised an error at once while its daemon is down.
         if failure["status"] != UNAVAILABLE or not faults_before(history, failure, 0):

@@ -194,6 +194,10 @@ TEST_F(FileEnding, RecordsAndNotesOutlastTheSweepThatArchivesThem) {
     ++request_.id;
     begin(1000);
     expect_delivery();
+    // As if an earlier release had delivered it, or a power cut had undone its entry.
+    for (const std::string& path : disk(kReceiver).paths_under(kArchiveFolder)) {
+      ASSERT_TRUE(disk(kReceiver).remove(path));
+    }
     const auto is_kept = [&] {
       return !receivers_files(kRecordsFolder).empty() && !receivers_files(kTurnsFolder).empty();
     };
@@ -207,6 +211,18 @@ TEST_F(FileEnding, RecordsAndNotesOutlastTheSweepThatArchivesThem) {
     EXPECT_THAT(receivers_files(kTurnsFolder), IsEmpty());
     ASSERT_TRUE(disk(kReceiver).remove(kReceivedName));
   }
+}
+
+// As for a backup that read the archive just after the delivery, and the records days later.
+TEST_F(FileEnding, TheArchiveAloneTellsOfADeliveryFromTheStart) {
+  begin(1000);
+  expect_delivery();
+  kill(kReceiver);
+  for (const std::string& path : disk(kReceiver).paths_under(kRecordsFolder)) {
+    ASSERT_TRUE(disk(kReceiver).remove(path));
+  }
+  start(kReceiver);
+  EXPECT_EQ(ask(), FilePhase::kSaved);
 }
 
 // Or a disk that has gone read-only could not tell the outcome.

@@ -83,9 +83,6 @@ class LoggedDirectory final : public Directory {
   Status charge_record(UserId tenant, bool may_refuse) override {
     return real_.charge_record(tenant, may_refuse);
   }
-  void date_folder(const std::string& folder, CalendarTime time) override {
-    real_.date_folder(folder, time);
-  }
 
  private:
   Status before_removing(const std::string& name) {
@@ -143,7 +140,6 @@ class LoggedDisk final : public Disk {
 
   SyncTask sync(Instant now) override { return std::make_unique<LoggedSync>(*real_, log_, now); }
   CalendarTime calendar_time(Instant now) override { return real_->calendar_time(now); }
-  void mark_time(CalendarTime time) override { real_->mark_time(time); }
 
  private:
   std::function<Status(Directory&)> logged(std::function<void(Directory&)> job) {

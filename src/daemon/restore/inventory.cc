@@ -1,0 +1,140 @@
+#include "daemon/restore/inventory.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "core/base/hash.h"
+#include "core/files/receiver_layout.h"
+#include "io/disk/original_mark.h"
+#include "io/disk/tenant_access.h"
+#include "io/disk/whole_io.h"
+#include "io/thread.h"
+
+namespace weft {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kFirstRenewal = 10s;
+constexpr Duration kBetweenRenewals = 10min;
+constexpr std::chrono::seconds kLongestStandstill{2};
+
+struct Header {
+  int64_t unix_nanoseconds = 0;
+  uint64_t checksum = 0;
+};
+
+uint64_t checksum_of(std::span<const std::byte> entries, int64_t unix_nanoseconds) {
+  return hash_of({reinterpret_cast<const char*>(entries.data()), entries.size()}, unix_nanoseconds);
+}
+
+// A backup may be restored here at any time. It must have been checked before it is listed, or the
+// files that it lacks would pass for consumed.
+void renew_inventory(const fs::path& state, const std::function<void()>& note_progress) {
+  if (!is_marked_as_original(state)) return;
+  const std::optional<Inventory> inventory =
+      Inventory::take(state, std::chrono::system_clock::now(), note_progress);
+  if (inventory && is_marked_as_original(state)) inventory->write(state);
+}
+
+std::future<void> start_renewal(fs::path state, std::function<void()> note_progress) {
+  std::packaged_task<void()> task(
+      [state = std::move(state), note_progress = std::move(note_progress)] {
+        renew_inventory(state, note_progress);
+      });
+  std::future<void> done = task.get_future();
+  try {
+    start_without_signals(std::move(task)).detach();
+  } catch (const std::system_error&) {
+    return done;  // The system has no thread to give, so the last inventory stays.
+  }
+  return done;
+}
+
+}  // namespace
+
+std::optional<std::string> full_name_at(const std::string& path) {
+  const size_t slash = path.find('/');
+  if (slash == std::string::npos) return std::nullopt;
+  std::string name = path.substr(path.starts_with(kTenantsFolder) ? slash : slash + 1);
+  return received_path(name) == path ? std::optional(std::move(name)) : std::nullopt;
+}
+
+std::optional<Inventory> Inventory::read(const fs::path& state) {
+  const Descriptor file(::open((state / kInventoryFile).c_str(), O_RDONLY | O_CLOEXEC));
+  Header header;
+  if (!read_whole(file.get(), kInventoryFile, 0, std::as_writable_bytes(std::span(&header, 1)))) {
+    return std::nullopt;
+  }
+  Inventory inventory;
+  inventory.time_ = CalendarTime(std::chrono::nanoseconds(header.unix_nanoseconds));
+  inventory.entries_.resize((::lseek(file.get(), 0, SEEK_END) - sizeof header) / sizeof(Entry));
+  const auto entries = std::as_writable_bytes(std::span(inventory.entries_));
+  const bool is_whole = read_whole(file.get(), kInventoryFile, sizeof header, entries) &&
+                        checksum_of(entries, header.unix_nanoseconds) == header.checksum;
+  return is_whole ? std::optional(std::move(inventory)) : std::nullopt;
+}
+
+std::optional<Inventory> Inventory::take(const fs::path& state, CalendarTime time,
+                                         const std::function<void()>& note_progress) {
+  Inventory inventory;
+  inventory.time_ = time;
+  const auto visit = [&](const fs::path& path, const struct stat& facts) {
+    note_progress();
+    const std::optional<std::string> name = full_name_at(path.lexically_relative(state));
+    if (name && S_ISREG(facts.st_mode)) {
+      inventory.entries_.push_back({hash_of_name(*name), facts.st_ino});
+    }
+  };
+  for (const char* folder : {kReceivedFolder, kTenantsFolder}) {
+    if (!walk_tenants_folder(state / folder, visit)) return std::nullopt;
+  }
+  std::ranges::sort(inventory.entries_, {}, &Entry::name_hash);
+  return inventory;
+}
+
+void Inventory::write(const fs::path& state) const {
+  const auto entries = std::as_bytes(std::span(entries_));
+  const int64_t time = time_.time_since_epoch().count();
+  const Header header{time, checksum_of(entries, time)};
+  // Never through an old name, which a copy may have linked to another file.
+  const fs::path next = fs::path(state / kInventoryFile) += ".next";
+  ::unlink(next.c_str());
+  const Descriptor file(::open(next.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (write_whole(file.get(), next, 0, std::as_bytes(std::span(&header, 1))) &&
+      write_whole(file.get(), next, sizeof header, entries)) {
+    ::rename(next.c_str(), (state / kInventoryFile).c_str());
+  }
+}
+
+std::optional<uint64_t> Inventory::inode_under(uint64_t name_hash) const {
+  const auto found = std::ranges::lower_bound(entries_, name_hash, {}, &Entry::name_hash);
+  if (found == entries_.end() || found->name_hash != name_hash) return std::nullopt;
+  return found->inode;
+}
+
+InventoryKeeper::InventoryKeeper(EventLoop& loop, fs::path state)
+    : state_(std::move(state)), timer_(loop, [this] { renew(); }) {
+  timer_.set(loop.now() + kFirstRenewal);
+}
+
+void InventoryKeeper::renew() {
+  if (!renewal_.valid() || renewal_.wait_for(0s) == std::future_status::ready) {
+    renewal_ = start_renewal(state_, [] {});
+  }
+  timer_.set(clock_now() + kBetweenRenewals);
+}
+
+bool write_last_inventory(const fs::path& state) {
+  const auto has_advanced = std::make_shared<std::atomic<bool>>();
+  const std::future<void> done = start_renewal(state, [has_advanced] { *has_advanced = true; });
+  while (done.wait_for(kLongestStandstill) != std::future_status::ready) {
+    if (!has_advanced->exchange(false)) return false;
+  }
+  return true;
+}
+
+}  // namespace weft
