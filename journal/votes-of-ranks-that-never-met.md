@@ -1,6 +1,6 @@
 # Can ranks that never met give a group two successors?
 
-> **Proof.** They could, in two ways that are mended. An argument and a search show that it now takes both a reused id and a host that has lost its daemon's records.
+> **Proof.** They could, in two ways that are mended. An argument and a search show that it now takes both a reused id and a host that has lost both its memory and its disk.
 
 **The problem.** Since 0.4.1 [ranks may vote before their first collective](bugs/loss-before-the-first-collective.md). The walk of all states covers `Agreement` alone, and assumes that no voter forgets. Nothing checked that assumption.
 
@@ -46,14 +46,20 @@ CI runs the control, and 20,000 of each of the others, in 5 s. Six bugs were pla
 
 The search leaves out newcomers, and the `Service` that routes messages and answers for parent groups. `weft soak --elastic` has those.
 
+## A reboot
+
+A daemon's records of its ranks are in memory, so a reboot hid a reused id. Syncing each join had been ruled out, since every group would wait for a disk. But by step 5 only a rank that has *called* can have voted, and calls are rare.
+A daemon now writes each such rank to `past-voters` in its state directory, and takes a later join of that rank for a replacement. It keeps the last 1,024 at least.
+
+The vote does not wait for that sync, or a hung disk would cost a host its place in a job that keeps the rules. The case `reboots` of `test_a_rank_that_rejoins_gives_no_second_successor_to_one_that_met_nobody` fails without it.
+
 ## What is left
 
-Let ranks 0 and 1 go on without 2, which has met nobody. Host 1 reboots, a new process joins there under the old id, and it reaches only rank 2. Those two see just what they would if rank 0 had been lost at the start, when they must go on.
+Let ranks 0 and 1 go on without 2, which has met nobody. Host 1 reboots with an empty or old disk, or before that sync, or with a disk that takes over a second to answer. A new process joins there under the old id, and it reaches only rank 2. Those two see just what they would if rank 0 had been lost at the start, when they must go on.
 `tests/open_bugs/reused_id_splits_a_new_group.py` shows it. None of these mends was built:
 
 | mend | why not |
 |---|---|
 | No vote before the roll call | A loss in the first step would end the job again |
-| Sync each join to the state directory | Every group would wait for a disk, and an empty or restored one still forgets |
 | A date in the id, and no vote without a roll on a daemon that is younger | Safety would rest on clocks, and milliseconds take 32 of the id's 96 secret bits |
 | Every majority without a roll must hold the process that drew the id | Losing that one host would end the job, and a launcher may draw the id |

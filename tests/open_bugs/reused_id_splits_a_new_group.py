@@ -1,9 +1,10 @@
 """Promised (P110, P30): no restart gives a group two successors, and a rank that comes back with the old group id is refused.
 
 Ranks 0 and 1 go on without rank 2, which is late. Host 0 is paused, and rank 1 is lost with its daemon and that one's
-records, as in a reboot. A new process
+records, as in a reboot that loses the disk. A new process
 takes its place under the old id, which weft.h forbids, and goes on with rank 2. In the control rank 2 has met the others."""
 import ctypes as C
+import glob
 import os
 import signal
 import subprocess
@@ -41,6 +42,8 @@ def second_outcome(checkout: str, meets: bool) -> str:
             assert shrink(first) == "OK" and old.stdout is not None and old.stdout.readline() == "OK\n"
             fabric.signal("host0", signal.SIGSTOP)
             os.unlink(f"{fabric.dir}/host1/memberships")
+            for record in glob.glob(f"{fabric.dir}/host1/state/past-voters.*"):
+                os.unlink(record)
             fabric.signal("host1", signal.SIGKILL)
             old.kill()
         fabric.run("fault", "heal")

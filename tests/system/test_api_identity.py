@@ -67,9 +67,9 @@ def test_a_rank_that_rejoins_in_mid_sum_is_refused(make_fabric, library, second_
     assert {status_of(request.wait) for request in requests} <= {PEER_LOST, MISMATCH}
 
 
-@pytest.mark.parametrize("restarts", [1, 2])
+@pytest.mark.parametrize("restarts, reboots", [(1, False), (2, False), (1, True)])
 def test_a_rank_that_rejoins_gives_no_second_successor_to_one_that_met_nobody(
-        fabric: Fabric, library: Library, second_library: Library, restarts: int) -> None:
+        fabric: Fabric, library: Library, second_library: Library, restarts: int, reboots: bool) -> None:
     def shrink(rank: Rank) -> int:
         return status_of(lambda: rank.library.call("group_shrink", rank.handle, 0, 2.0, None, ctypes.byref(ctypes.c_void_p())))
 
@@ -80,6 +80,8 @@ def test_a_rank_that_rejoins_gives_no_second_successor_to_one_that_met_nobody(
     fabric.run("fault", "kill", "host1")
     wait_for(lambda: fabric.pid("host1") is None)
     second.client.close()
+    if reboots:
+        (fabric.directory / "host1/memberships").unlink()
     fabric.run("fault", "heal", "host1")
     fabric.run("fault", "heal", "host2-leaf1")
     wait_for(lambda: status_of(lambda: library.connect(fabric.socket(1)).close() or OK) == OK)

@@ -32,7 +32,8 @@ GroupTable::GroupTable(const Daemon& daemon, RecordTable& records,
                        std::unique_ptr<PresenceWatch> presences, Instant now)
     : daemon_(daemon),
       memberships_(records, std::move(presences), now),
-      failures_(daemon.host, records, memberships_) {
+      failures_(daemon.host, records, memberships_),
+      votes_(daemon, now) {
   failures_.read_table(now);
   daemon_.host.on_failure([this](GroupId id) { note_failure(id); });
   daemon_.host.set_rank_service(this);

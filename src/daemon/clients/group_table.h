@@ -25,7 +25,9 @@ class GroupTable : public RankDirectory, private RankService {
   // The group stays for as long as the rank is present.
   Result<LocalGroup*> join(const User& user, const Owner& owner, const Join& join,
                            std::span<const HostId> hosts, Instant now);
-  bool has_been_here(const GroupRank& rank) const { return memberships_.has_been_here(rank); }
+  bool has_been_here(const GroupRank& rank) const {
+    return memberships_.has_been_here(rank) || votes_.has_called(rank);
+  }
   void depart(const GroupRank& rank, UserId user, Departure how, Instant now);
 
   VoteRequests& votes() { return votes_; }
@@ -89,7 +91,7 @@ class GroupTable : public RankDirectory, private RankService {
   const Daemon& daemon_;
   MembershipTable memberships_;
   GroupFailures failures_;
-  VoteRequests votes_{daemon_};
+  VoteRequests votes_;
   std::map<UserId, UserState> users_;
   std::map<GroupId, Entry> groups_;  // Up to a million, so nothing may walk them all.
   std::set<GroupId> busy_;           // All that have operations, and some that had.

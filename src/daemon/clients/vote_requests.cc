@@ -20,6 +20,9 @@ Status status_of(const membership::Outcome& outcome) {
 
 }  // namespace
 
+VoteRequests::VoteRequests(const Daemon& daemon, Instant now)
+    : daemon_(daemon), past_voters_(daemon.host.files().disk(), now) {}
+
 void VoteRequests::attach(const LocalGroup& group, const MemberRecord& record, Instant now) {
   daemon_.host.membership().attach(group.for_votes(), record.voter);
   voters_[{group.id(), record.voter.record.rank}] = {record.standing_call};
@@ -75,6 +78,7 @@ Status VoteRequests::make_call(const GroupRank& rank, Voter& voter, membership::
   voter.open_timeout = call.timeout;
   Status made = daemon_.host.membership().call(rank.group, rank.rank, std::move(call), now);
   voter.has_open_call = made.ok();
+  if (made) past_voters_.add(rank);
   return made;
 }
 
@@ -143,6 +147,7 @@ void VoteRequests::make_standing_calls(Instant now) {
 }
 
 void VoteRequests::hand_out_outcomes(Instant now) {
+  past_voters_.advance(now);
   while (const auto outcome = daemon_.host.membership().take_outcome()) {
     const auto found = voters_.find({outcome->group, outcome->rank});
     if (found == voters_.end()) continue;

@@ -6,6 +6,7 @@
 
 #include "client_protocol/member_record.h"
 #include "daemon/clients/local_group.h"
+#include "daemon/clients/past_voters.h"
 
 namespace weft::clients {
 
@@ -13,7 +14,10 @@ namespace weft::clients {
 // rules, and its outcomes back to their slots.
 class VoteRequests {
  public:
-  explicit VoteRequests(const Daemon& daemon) : daemon_(daemon) {}
+  VoteRequests(const Daemon& daemon, Instant now);
+
+  // Even before a reboot.
+  bool has_called(const GroupRank& rank) const { return past_voters_.contains(rank); }
 
   // The record's memory must last until detach().
   void attach(const LocalGroup& group, const MemberRecord& record, Instant now);
@@ -50,6 +54,7 @@ class VoteRequests {
   void note_round(const GroupRank& rank, const membership::Round& round, Instant now);
 
   const Daemon& daemon_;
+  PastVoters past_voters_;
   std::map<GroupRank, Voter> voters_;
   std::vector<GroupRank> newly_failed_;
 };
