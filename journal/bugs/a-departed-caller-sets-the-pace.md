@@ -10,7 +10,16 @@ And a wake that is late by half that timeout passes for a pause of the daemon, s
 Now only those who wait set the pace, if any does. `OneThatHasLeftDoesNotSetThePaceOfOneThatWaits` hangs without that.
 The audit's daemons were gone before anyone looked, so the cause rests on its history and on that test. The rule is as in 0.4.1, which was not tried.
 
-## What is left
+## A second reading
 
-A send that has only such a hasty caller still goes at that pace. If nobody waits, it may get no further until the machine is quicker, or another call joins it.
-If its caller waits, the timeout can come late: the first call had lasted 1.6 s when its daemon was paused.
+It found three more cases, each of which hung a test in `file_callers_test.cc` for its 10 s.
+
+| case | cause | mend |
+|---|---|---|
+| The hasty caller leaves after the patient one has joined | Offers took their timeout only when a call joined or lapsed, so the receiver's stream kept the short one | They take it at every step |
+| Nobody waits | The send had a day's patience, and streams that gave up in 9 ms | Both ends of its stream get a second at least |
+| A hasty caller waits | Each late wake passed for a pause, and began every caller's timeout anew | Only eight pauses are excused without progress between them |
+
+**What failed.** At first the offers of a send that nobody waits for slowed down too. A late send then learnt too slowly that it had lost its name, which `StalledFile` caught. They keep their rate.
+
+So a daemon that is really paused nine times, while a send gets no further, now counts the ninth against its timeout.

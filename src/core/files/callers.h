@@ -25,6 +25,7 @@ class Callers {
 
   // A call that nobody waits for lasts at least so long without progress.
   void set_patience(Duration patience) { patience_ = patience; }
+  bool is_patient() const { return patience_ > Duration() && !is_awaited(); }
 
   // Removes a call whose time has run out. Those that nobody waits for go with it: they must not
   // act later for a request that an application has been told has failed.

@@ -153,7 +153,7 @@ Status OfferExchange::offer(files::Offer content, Instant now) {
   offer.mutable_nonce()->set_serial(++last_offered_);
   offer.set_is_repeat(last_offered_ > last_answered_ + 2);
   offer.set_cookie(cookie_);
-  offer.set_timeout_ticks(timeout_.count());
+  offer.set_timeout_ticks(std::max(offer.timeout_ticks(), timeout_.count()));
   if (transport.is_ready()) {
     send_datagram(context_, receiver_, datagram, user_, offer.is_repeat(), now);
   }

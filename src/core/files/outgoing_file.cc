@@ -21,6 +21,12 @@ constexpr int kMostRedos = 4;
 // Of a send that nobody waits for. The receiver keeps its bytes for as long.
 constexpr Duration kPatience = GarbageCollector::kRetention;
 
+// Nor is such a send hurried more than this, since a busy host may be too slow for its timeout.
+constexpr Duration kQuickestUnawaitedPace = 1s;
+
+// On a busy host every wake can look like a pause, and would put a short timeout off for ever.
+constexpr int kMostPausesWithoutProgress = 8;
+
 // A send that has no turn by then is journaled without, since its application may end with the
 // host. One that is answered sooner is spared that sync.
 constexpr Duration kLongestUnjournaled = 10ms;
@@ -114,6 +120,7 @@ bool OutgoingFile::join(const FileRequest& request, Instant now) {
   if (!is_same || !exchange_.join(request)) return false;
   take_source(request, now);
   callers_.add(request, now);
+  pauses_ = 0;
   note_journaled_ = request.note_journaled;
   position_.note_call(*request.called_at);
   if (request.turn_deadline->at() > turn_deadline_.at()) turn_deadline_ = *request.turn_deadline;
@@ -239,8 +246,7 @@ void OutgoingFile::stream_ended(const Completion& completion, Instant now) {
 
 void OutgoingFile::advance(Instant now) {
   if (completion_) return;
-  // Time during which this daemon was paused does not count towards the timeout.
-  if (now > deadline() + timeout() / 2) last_progress_ = last_answer_ = now;
+  excuse_pause(now);
   // A busy disk may take in many bytes before it gets round to the journal that says so.
   // The bytes arrived at some time since the last call, and the earliest keeps the timeout's bound.
   if (std::exchange(has_delivered_more_, false)) {
@@ -255,6 +261,15 @@ void OutgoingFile::advance(Instant now) {
   }
   last_advanced_ = now;
   if (Status stepped = step(now); !stepped) finish(stepped, now);
+}
+
+// Time during which this daemon was paused does not count towards the timeout.
+void OutgoingFile::excuse_pause(Instant now) {
+  if (now <= deadline() + pace() / 2) return;
+  if (last_progress_ != woke_at_) pauses_ = 0;
+  if (pauses_ == kMostPausesWithoutProgress) return;
+  ++pauses_;
+  woke_at_ = last_progress_ = last_answer_ = now;
 }
 
 Instant OutgoingFile::deadline() const {
@@ -318,6 +333,7 @@ Status OutgoingFile::step(Instant now) {
   callers_.set_patience(is_given_up() || (needs_application_ && !opened_) ? Duration() : kPatience);
   if (Status awaited = fail_lapsed_callers(now); !awaited) return awaited;
   report_headway(now);
+  exchange_.set_timeout(timeout());  // Callers may have left.
   Status offered = offer_if_due(now);
   if (is_overdue(now)) go_on_alone(now);
   return offered;
@@ -325,7 +341,7 @@ Status OutgoingFile::step(Instant now) {
 
 // A receiver may be away for hours, in which the send should cost other sends little.
 void OutgoingFile::go_on_alone(Instant now) {
-  if (now - last_answer_ < timeout()) return;
+  if (now - last_answer_ < pace()) return;
   stream_.stop();
   buffer_.reset();
   exchange_.offer_rarely();
@@ -345,6 +361,7 @@ Status OutgoingFile::offer_if_due(Instant now) {
   if (journal_.has_turn()) {
     *content.mutable_manifest() = journal_.manifest();
     *content.mutable_turn() = journal_.turn();
+    content.set_timeout_ticks(pace().count());
   } else {
     content.set_turn_wanted_for(journal_.manifest().name());
     if (turn_deadline_.has_passed(now)) content.mutable_turn()->set_is_late(true);
@@ -435,8 +452,8 @@ void OutgoingFile::follow(const files::Answer& answer, Instant now) {
   progress_.phase = FilePhase::kSending;
   if (stream_.is_running(answer.group()) || source_step_.is_pending()) return;
   if (!source_) return open_source(now);
-  if (!buffer_) buffer_.emplace(context_, *source_, timeout());
-  stream_.start(answer.group(), progress_.bytes_in_all, scaled(timeout(), kStreamsShareOfTimeout),
+  if (!buffer_) buffer_.emplace(context_, *source_, pace());
+  stream_.start(answer.group(), progress_.bytes_in_all, scaled(pace(), kStreamsShareOfTimeout),
                 user(), now, journal_.id());
 }
 
@@ -483,10 +500,15 @@ void OutgoingFile::report_headway(Instant now) {
                 now);
 }
 
+// The timeout that both ends of its stream go by.
+Duration OutgoingFile::pace() const {
+  return callers_.is_patient() ? std::max(timeout(), kQuickestUnawaitedPace) : timeout();
+}
+
 // Offers must come often enough for the hastiest caller. After a restart the transfer waits by
 // itself for as long as the most patient would.
 void OutgoingFile::follow_callers() {
-  exchange_.set_timeout(callers_.shortest_timeout());
+  exchange_.set_timeout(timeout());
   journal_.set_timeout_ticks(callers_.longest_timeout().count());
 }
 

@@ -126,6 +126,8 @@ class OutgoingFile final : private Storage {
   void report_headway(Instant now);
 
   Duration timeout() const { return callers_.shortest_timeout(); }
+  Duration pace() const;
+  void excuse_pause(Instant now);
   void follow_callers();
   void go_on_alone(Instant now);
   Status fail_lapsed_callers(Instant now);
@@ -159,6 +161,8 @@ class OutgoingFile final : private Storage {
   bool is_journaled_ = false;        // With its turn and its digest.
   Instant last_progress_;
   Instant last_answer_;
+  Instant woke_at_;  // From the last pause of the daemon that was excused.
+  int pauses_ = 0;   // Since the last progress.
   Instant receiver_waits_for_disk_since_ = kNever;
   ReceiversWork receivers_work_;
   uint64_t furthest_read_ = 0;          // Since the receiver last lost bytes.

@@ -17,6 +17,19 @@ class FileCallers : public FileTransfer {
     ASSERT_TRUE(sender().send(request_, now_));
   }
 
+  void begin_hastily() {
+    disk(kSender).put_source(request_.source, contents_ = Contents::patterned(kMegabyte / 4, 1));
+    call(1, 2ms);
+    run_until([&] { return sender().progress(request_.id)->phase == FilePhase::kSending; });
+  }
+
+  template <typename Condition>
+  void run_on_a_busy_machine_until(Condition is_done) {
+    const Instant end = now_ + 30s;
+    run_until([&] { return (now_ += 3ms) > end || is_done(); });
+    ASSERT_LE(now_, end);
+  }
+
   void expect_timeout(Duration after, std::optional<CallerId> only_for) {
     const FileCompletion completion = finish();
     ASSERT_FALSE(completion.status);
@@ -90,16 +103,37 @@ TEST_F(FileCallers, OneThatHasLeftDoesNotOutliveAnothersFailure) {
 
 // At that pace every stream would time out, and every late wake would pass for a pause.
 TEST_F(FileCallers, OneThatHasLeftDoesNotSetThePaceOfOneThatWaits) {
-  disk(kSender).put_source(request_.source, contents_ = Contents::patterned(kMegabyte / 4, 1));
-  call(1, 2ms);
-  run_until([&] { return sender().progress(request_.id)->phase == FilePhase::kSending; });
+  begin_hastily();
   sender().leave(request_.id, FileAction::kSend, 1);
   call(2, 60s);
-  run_until([&] {
-    now_ += 3ms;  // The machine is busy.
-    return has_appeared();
-  });
+  run_on_a_busy_machine_until([&] { return has_appeared(); });
   expect_delivery();
+}
+
+TEST_F(FileCallers, NorDoesOneThatLeavesLater) {
+  begin_hastily();
+  call(2, 60s);
+  sender().leave(request_.id, FileAction::kSend, 1);
+  run_on_a_busy_machine_until([&] { return has_appeared(); });
+  expect_delivery();
+}
+
+TEST_F(FileCallers, AHastySendThatNobodyWaitsForArrivesOnABusyMachine) {
+  begin_hastily();
+  sender().leave(request_.id, FileAction::kSend, 1);
+  run_on_a_busy_machine_until([&] { return has_appeared(); });
+  expect_delivery();
+}
+
+// Each late wake looks like a pause of the daemon, which does not count towards a timeout.
+TEST_F(FileCallers, AHastyOneTimesOutOnABusyMachine) {
+  begin_hastily();
+  kill(kReceiver);
+  std::optional<FileCompletion> completion;
+  run_on_a_busy_machine_until(
+      [&] { return (completion = sender().take_completion()).has_value(); });
+  ASSERT_TRUE(completion);
+  EXPECT_EQ(completion->status.error().code, ErrorCode::kTimedOut);
 }
 
 TEST_F(FileCallers, ANewOneIsNotGivenAnOldFailure) {
