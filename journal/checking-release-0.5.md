@@ -38,7 +38,7 @@ Calls and steps are counted on each rank. In all, 100 groups had eight ranks a h
 Calls failed only in groups with timeouts of 2 s or less, or by aborts, deaths and mismatches that were made on purpose. Starvation alone led to no verdict.
 
 **The one objection** is to memory. With eight lanes and four planes, a daemon grew by 66 MB, where the judge allows 60 (P76, P231). On the same seed 0.4.1 grew by 60.4 MB, and drew the same objection.
-In both it came in a few jumps during the load, and stayed afterwards. It was not traced, and no longer run has shown whether it levels off. `weft explain` also exited with 2 once, in seed 31, and its text was not kept.
+In both it came in a few jumps during the load, and stayed afterwards. It was [the sockets' buffers](bugs/receive-buffers-fill-slowly.md). `weft explain` also exited with 2 once, in seed 31, and its text was not kept.
 
 Two parts were added to `./dev promises`, and are no part of CI. At 94c07422 both held, and the second again at f81ab730:
 

@@ -130,9 +130,11 @@ NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int 
       pacer_(std::move(pacer)) {}
 
 void NativeNic::receive(const Receiver& receiver) {
+  // Its 2 MiB stay in memory once bursts have filled them, so a lane's planes share one.
+  thread_local ReceiveBatch incoming;
   keys_.refresh(codec_);
   for (size_t packets = 0; packets < kMostPacketsAtOnce;) {
-    const std::span messages = incoming_.read(socket_);
+    const std::span messages = incoming.read(socket_);
     if (!messages.empty()) loop_.refresh_now();
     for (const ReceiveBatch::Message& message : messages) {
       packets += decode(message);
@@ -147,6 +149,7 @@ size_t NativeNic::decode(const ReceiveBatch::Message& message) {
   const std::optional<NodeId> source = srv6::node_at(message.from);
   // Packets that different processors took in may be stamped a little out of order.
   last_arrival_ = std::max(last_arrival_, message.arrived_at);
+  overflows_ = message.overflows;
   size_t packets = 0;
   std::span rest = message.bytes;
   do {
@@ -191,7 +194,7 @@ Instant NativeNic::flush() {
 }
 
 Discards NativeNic::discards() const {
-  return Discards{.malformed = from_strangers_, .socket_overflows = incoming_.overflows()} +=
+  return Discards{.malformed = from_strangers_, .socket_overflows = overflows_} +=
          codec_.discards();
 }
 

@@ -68,7 +68,7 @@ class NativeNic final : public Nic {
   Descriptor socket_;
   srv6::InterfaceBinding binding_;
   Watch wake_on_arrival_;
-  ReceiveBatch incoming_;
+  uint64_t overflows_ = 0;
   ArrivalBatch arrivals_;
   SendQueue outgoing_;
   int packets_per_message_;

@@ -83,7 +83,7 @@ ReceiveBatch::Message ReceiveBatch::describe(size_t index, Instant now, Duration
     };
     if (is(SOL_UDP, UDP_GRO)) message.each = load<int>(value);
     if (is(SOL_IPV6, IPV6_HOPLIMIT)) message.hop_limit = load<int>(value);
-    if (is(SOL_SOCKET, SO_RXQ_OVFL)) overflows_ = load<uint32_t>(value);
+    if (is(SOL_SOCKET, SO_RXQ_OVFL)) message.overflows = load<uint32_t>(value);
     if (is(SOL_SOCKET, SCM_TIMESTAMPNS)) {
       const Duration age = calendar_time - within_period(load<timespec>(value));
       if (age > 0s && age < kOldestStamp) message.arrived_at = now - age;

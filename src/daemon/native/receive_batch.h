@@ -24,6 +24,9 @@ class ReceiveBatch {
     in6_addr from{};
     int hop_limit = 0;
     Instant arrived_at;  // When the kernel took it from the interface.
+
+    // How many datagrams had found the socket's buffer full by then.
+    uint32_t overflows = 0;
   };
 
   // Asks the kernel for what read() needs to know.
@@ -34,9 +37,6 @@ class ReceiveBatch {
 
   // The messages last until the next call.
   std::span<const Message> read(const Descriptor& socket);
-
-  // How many datagrams have found the socket's buffer full.
-  uint64_t overflows() const { return overflows_; }
 
  private:
   struct Slot {
@@ -52,7 +52,6 @@ class ReceiveBatch {
   std::unique_ptr<Slot[]> slots_;  // Left uninitialised, so that unused room costs no memory.
   std::array<mmsghdr, kMostMessages> headers_;
   std::array<Message, kMostMessages> messages_;
-  uint64_t overflows_ = 0;
 };
 
 }  // namespace weft
