@@ -105,7 +105,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [The outside check, after the first mends](the-outside-check.md). All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak.
 - [The second reading of what 0.5 changed in its tests](the-second-reading-of-0.5.md). Every test, limit, checker, promise and tier that was changed or removed since 0.4.1, and whether it is as strict as before.
 - [Four things that the soak did not check](the-soaks-excuses.md). Three excuses were taken from the soak's checkers, and a loss of 2% is now checked.
-- [Can ranks that never met give a group two successors?](votes-of-ranks-that-never-met.md). They could, in two ways that are mended. An argument and a search show that it now takes both a reused id and a host that has lost its daemon's records.
+- [Can ranks that never met give a group two successors?](votes-of-ranks-that-never-met.md). They could, in two ways that are mended. An argument and a search show that it now takes both a reused id and a host that has lost both its memory and its disk.
 - [What the mends cost the main job](what-the-mends-cost.md). The main job is as fast as it was, within the spread of three runs. Hooks of PyTorch lose their overlap.
 - [What the soak draws](what-the-soak-draws.md). Each family of seeds, and the exact rule of each checker.
 

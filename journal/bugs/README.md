@@ -423,6 +423,7 @@ Reviews of commit 9d21989 found 90 bugs, whose letters give their kind: **W** a 
 ## Bugs of 0.4.1
 
 - [Lossy links pass their probation](lossy-links-pass-their-probation.md). A link that still lost came back into use, between two bursts or after 32 lucky probes.
+- [A daemon with eight lanes and four planes grew by 66 MB](receive-buffers-fill-slowly.md). It was no leak: bursts were filling 32 buffers of 2 MiB for the first time.
 
 ## Bugs of 9d21989: PyTorch and Python
 
