@@ -246,17 +246,16 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
                      format_size(kLeastPayload));
     }
   }
-  ClusterPlan plan = plan_cluster(settings, addresses, cores_.value_or(usable_cores()),
-                                  scenario.switches, *cabling);
+  const int cores = cores_.value_or(usable_cores());
+  ClusterPlan plan = plan_cluster(settings, addresses, cores, scenario.switches, *cabling);
   plan.tuning = scenario.tuning;
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
   const NicKind usual_nic = std::exchange(plan.network, network_).nic;
   plan.network.nic = !nic_ ? usual_nic : nic_ == "dpdk" ? NicKind::kDpdk : NicKind::kSockets;
-  plan.network.run_length =
-      run_length_.value_or(suitable_run_length(plan, cores_.value_or(usable_cores())));
-  plan.settings.lanes = lanes_.value_or(
-      settings.lanes > 1 ? settings.lanes : suitable_lanes(plan, cores_.value_or(usable_cores())));
+  plan.network.run_length = run_length_.value_or(suitable_run_length(plan, cores));
+  plan.settings.lanes =
+      lanes_.value_or(settings.lanes > 1 ? settings.lanes : suitable_lanes(plan, cores));
   plan.etcd = etcd_;
   plan.state_root = state_root_;
   plan.is_shared = is_shared_;
@@ -266,6 +265,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   if (status) status = apply(stall_allowance_, parse_duration, plan.settings.stall_allowance);
   if (status) status = apply(telemetry_, parse_duration, plan.telemetry_period);
   if (!status) return status.error();
+  plan.network.far_tick = suitable_far_tick(plan);
   if (!network_.shaped && plan.network.nic == NicKind::kSockets) fit_window_to_sockets(plan);
   return plan;
 }

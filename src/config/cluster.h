@@ -41,7 +41,7 @@ enum class NicKind : uint8_t { kSockets, kDpdk };
 inline constexpr std::string_view kNicKindNames[] = {"sockets", "dpdk"};
 
 // How packets cross the real network. The protocol never sees these, and `weftd` ignores
-// the two that concern emulated links: tick and max_lag.
+// those that concern emulated links: tick, far_tick and max_lag.
 struct NetworkOptions {
   bool shaped = true;     // If not, link_rate only sizes the windows.
   bool offload = true;    // Use GSO and GRO where the kernel has them.
@@ -55,6 +55,11 @@ struct NetworkOptions {
   // so the gain itself was not measured. Off, since it made rings that are bound by latency 20 to
   // 22% slower. The planner sets it on fast links, which have bursts. See journal/one-watermark.md.
   Duration max_lag{};
+
+  // How often a switch sends a part-filled datagram on a busy link to another machine. Off, since
+  // it delays packets. The planner sets it on crowded machines, where a datagram costs more than
+  // its bytes. See journal/a-leaf-that-keeps-up.md.
+  Duration far_tick{};
 
   // Over shared memory, DPDK moves half as much again on each core. Off, since it needs huge
   // pages, privileges and a ConnectX, and has met no physical adapter. Turn it on where the

@@ -22,6 +22,10 @@ constexpr Duration kUsualShortestTick = 400us;
 // (journal/overload-on-real-processes.md).
 constexpr Duration kShortestTickOnFastLinks = 200us;
 
+// For switch processes on several crowded machines.
+constexpr Duration kCrowdedTick = 8ms;
+constexpr Duration kCrowdedStallAllowance = 3s;
+
 // Whether the links are so fast that even a short tick holds a burst of packets.
 bool has_bursts(const ClusterPlan& plan) {
   return plan.network.shaped && kUsualShortestTick > 6 * plan.settings.packet_time();
@@ -116,10 +120,10 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
   constexpr double kCrowdedAbove = 2;
   if (plan.switches == SwitchKind::kProcess && plan.machines.size() > 1 && plan.network.shaped &&
       !has_bursts(plan) && nodes_per_core > kCrowdedAbove) {
-    set_tick(plan, std::max<Duration>(plan.network.tick, 8ms));
+    set_tick(plan, std::max(plan.network.tick, kCrowdedTick));
     // With several planes, a step waits for the verdict on a dead port.
     if (settings.shape.planes == 1) {
-      settings.stall_allowance = std::max<Duration>(settings.stall_allowance, 3s);
+      settings.stall_allowance = std::max(settings.stall_allowance, kCrowdedStallAllowance);
     }
   }
 }
@@ -188,6 +192,14 @@ int suitable_run_length(const ClusterPlan& plan, int cores) {
                               ratio(kCostOfAMessage, plan.settings.packet_time());
   const auto length = static_cast<int>(std::ceil(cores_needed / (kShareOfCores * cores)));
   return length > 1 ? std::min(length, kLongestHarmlessRun) : 0;
+}
+
+// Packets that wait keep their dates only if the allowance for stalls is far longer.
+Duration suitable_far_tick(const ClusterPlan& plan) {
+  const bool is_crowded = plan.switches == SwitchKind::kProcess && plan.machines.size() > 1 &&
+                          plan.network.shaped && plan.network.tick >= kCrowdedTick &&
+                          plan.settings.stall_allowance >= kCrowdedStallAllowance;
+  return is_crowded ? 4 * kCrowdedTick : 0s;
 }
 
 void fit_window_to_sockets(ClusterPlan& plan) {

@@ -77,7 +77,7 @@ bool Ports::read(std::span<const std::byte> bytes, Block* block, Packet& packet)
     ++discards_.malformed;
     return false;
   }
-  // For the faults' meters, which count data apart. The Switch never looks at it.
+  // For the faults' meters, which count data apart, and for encode(). The Switch never looks at it.
   packet.kind = claimed_kind(bytes.first<kHeaderBytes>());
   return true;
 }
@@ -110,6 +110,10 @@ void Ports::deliver(Port port, const Packet& packet, const Passage& passage) {
 Frame Ports::encode(const Packet& packet, const Passage& passage) {
   Frame frame = Frame::of(codec_ ? codec_->encode_header(packet) : header_in_transit(packet),
                           packet, passage.arrival);
+  // A real link holds nothing back. This one must not slow the finding of faults, or news of them.
+  frame.may_wait =
+      self_.is_switch() && (packet.is_for_a_receiver() || packet.kind == PacketKind::kAck ||
+                            packet.kind == PacketKind::kOpen);
   if (passage.flipped_bit) {
     frame.body = join(frame.header, packet.body(), passage.flipped_bit);
     frame.header = load<HeaderBytes>(frame.body.data() - kHeaderBytes);

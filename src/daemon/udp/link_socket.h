@@ -14,10 +14,12 @@ namespace weft {
 // An encoded packet: its header, and then its body.
 struct Frame {
   static Frame of(const HeaderBytes& header, const Packet& packet, Instant arrival) {
-    return {arrival, packet.length, packet.payload, header};
+    return {
+        .arrival = arrival, .body_size = packet.length, .body = packet.payload, .header = header};
   }
 
-  Instant arrival;  // When its last bit reaches the far end.
+  Instant arrival;        // When its last bit reaches the far end.
+  bool may_wait = false;  // For others, to fill a datagram.
   uint16_t body_size = 0;
   Payload body;
   HeaderBytes header;
@@ -46,6 +48,7 @@ class LinkSocket {
 
   std::optional<Datagrams> receive(std::span<std::byte> room) const;
 
+  size_t longest_datagram() const { return longest_datagram_; }
   int capacity(int payload_bytes) const { return packets_held_by(socket_, payload_bytes); }
 
  private:

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMostOutgoing = 8192;  // Further frames are dropped, as by a full queue.
 constexpr Duration kRetryFullSocket = 100us;
 
+// A link that has been quiet sends so many datagrams at once.
+constexpr int kSavedFarTicks = 16;
+
 }  // namespace
 
 Result<UdpLink> UdpLink::open(const Cluster& cluster, NodeId self, Port port) {
@@ -24,7 +27,10 @@ Result<UdpLink> UdpLink::open(const Cluster& cluster, NodeId self, Port port) {
   link.receive_capacity_ = link.socket_.capacity(cluster.settings().slot_bytes());
   link.oldest_age_ = oldest_age(cluster.settings());
   link.is_at_host_ = self.is_host();
-  if (cluster.machine_of(neighbour) != cluster.machine_of(self)) link.far_clock_.emplace();
+  if (cluster.machine_of(neighbour) != cluster.machine_of(self)) {
+    link.far_clock_.emplace();
+    link.far_tick_ = cluster.plan().network.far_tick;
+  }
   return link;
 }
 
@@ -42,11 +48,28 @@ void UdpLink::drop_data_due_before(Instant time) {
   });
 }
 
+// Of the first frame. There must be one.
+Instant UdpLink::due_at() const {
+  const Instant first = outgoing_.front().arrival;
+  if (next_far_tick_ <= first || far_tick_ == 0s) return first;
+  size_t bytes = 0;
+  for (const Frame& frame : outgoing_) {
+    bytes += frame.size();
+    const bool leaves_no_room = bytes + frame.size() > socket_.longest_datagram();
+    if (!frame.may_wait || leaves_no_room) return std::min(frame.arrival, next_far_tick_);
+  }
+  return next_far_tick_;
+}
+
 void UdpLink::send_due(Instant now) {
+  is_blocked_ = false;
+  if (outgoing_.empty() || due_at() > now) return;
+  next_far_tick_ =
+      std::clamp(next_far_tick_ + far_tick_, now - kSavedFarTicks * far_tick_, now + far_tick_);
   const auto due = std::ranges::upper_bound(outgoing_, now, {}, &Frame::arrival);
   leaving_.assign(std::move_iterator(outgoing_.begin()), std::move_iterator(due));
   outgoing_.erase(outgoing_.begin(), due);
-  const size_t sent = leaving_.empty() ? 0 : unlocked([&] { return socket_.send(leaving_, now); });
+  const size_t sent = unlocked([&] { return socket_.send(leaving_, now); });
   is_blocked_ = sent < leaving_.size();
   if (is_blocked_) {
     std::vector<Frame> all;
@@ -58,8 +81,7 @@ void UdpLink::send_due(Instant now) {
 }
 
 void UdpLink::flush(EventLoop& loop) {
-  if (outgoing_.empty() && !is_blocked_) return;
-  if (!leaving_.empty()) return;
+  if (outgoing_.empty() || !leaving_.empty()) return;
   // Read for each link, since a neighbour on another machine sets its clock by this.
   const Instant now = loop.refresh_now();
   if (is_at_host_) drop_data_due_before(now - oldest_age_ - kLongestHold);
@@ -74,7 +96,7 @@ void UdpLink::flush(EventLoop& loop) {
 
 Instant UdpLink::next_flush(Instant now) const {
   if (outgoing_.empty()) return kNever;
-  return is_blocked_ ? now + kRetryFullSocket : outgoing_.front().arrival;
+  return is_blocked_ ? now + kRetryFullSocket : due_at();
 }
 
 }  // namespace weft

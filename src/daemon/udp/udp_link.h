@@ -32,7 +32,8 @@ class UdpLink {
   template <typename Visitor>
   bool receive(EventLoop& loop, ReceivePool& pool, Visitor visit);
 
-  // The frame is sent once its time of arrival has come.
+  // The frame is sent once its time of arrival has come. If it may wait, that can be up to the
+  // cluster's `far_tick` later.
   void enqueue(Frame frame);
 
   // Sends the frames that are due, unless another thread is still sending earlier ones.
@@ -62,6 +63,7 @@ class UdpLink {
   };
 
   void drop_data_due_before(Instant time);
+  Instant due_at() const;
   void send_due(Instant now);
 
   template <typename Call>
@@ -76,6 +78,8 @@ class UdpLink {
   int receive_capacity_ = 0;
   std::optional<FarClock> far_clock_;  // Only for a neighbour on another machine.
   Duration oldest_age_{};
+  Duration far_tick_{};
+  Instant next_far_tick_{};
   std::array<LastArrival, 2> last_arrivals_{};  // By class: data, then priority.
   std::vector<Frame> outgoing_;                 // In order of arrival.
   std::vector<Frame> leaving_;                  // Those that are being sent.

@@ -187,6 +187,51 @@ INSTANTIATE_TEST_SUITE_P(Networks, PortsTest,
                                   std::to_string(test.param.mtu);
                          });
 
+// A leaf's and a spine's ends of a cable between two machines.
+TEST(FarPortsTest, ABusyLinkSendsOnlyFullDatagramsAndNews) {
+  const Address address = draw_loopback_address(kDefaultPort);
+  ClusterPlan plan = plan_cluster({.shape = {1, 1, 2}, .link_rate = kRate},
+                                  {address, address.with_port(kDefaultPort + 100)}, 1);
+  plan.settings.stall_allowance = 100s;
+  plan.network.mtu = 6000;
+  plan.network.far_tick = 10s;
+  const Cluster cluster = *Cluster::create(
+      std::filesystem::temp_directory_path() / ("weft-" + std::to_string(fresh_seed())), plan);
+  EventLoop loop;
+  const std::unique_ptr<Ports> leaf = std::move(*Ports::open(loop, cluster, kLeaf));
+  const std::unique_ptr<Ports> spine = std::move(*Ports::open(loop, cluster, NodeId::spine(0)));
+  Codec codec(*cluster.read_keys(), kHost, fresh_seed());
+  std::filesystem::remove_all(cluster.directory());
+
+  constexpr Port kUplink = 2;
+  const Instant since = loop.refresh_now() - 1s;
+  Instant next_flush;
+  const auto arrivals_after = [&](PacketKind kind) {
+    Packet packet = numbered_packet(0, 1360);
+    packet.kind = kind;
+    packet.payload = join(codec.encode_header(packet), packet.body());
+    leaf->send(kUplink, packet, leaf->next_start(kUplink, since));
+    next_flush = leaf->flush();
+    loop.run_once(clock_now() + 20ms);
+    std::vector<PortArrival> arrivals;
+    while (spine->receive(0, arrivals)) {
+    }
+    return arrivals.size();
+  };
+
+  int prompt = 0;
+  while (prompt < 100 && arrivals_after(PacketKind::kData) == 1) ++prompt;
+  EXPECT_GT(prompt, 1);
+  EXPECT_LT(prompt, 100);
+  EXPECT_LE(next_flush, clock_now() + plan.network.far_tick);
+  EXPECT_EQ(arrivals_after(PacketKind::kAck), 0);
+  EXPECT_EQ(arrivals_after(PacketKind::kData), 0);
+  EXPECT_EQ(arrivals_after(PacketKind::kData), 4);
+  EXPECT_EQ(arrivals_after(PacketKind::kData), 0);
+  EXPECT_EQ(arrivals_after(PacketKind::kNotice), 2);
+  EXPECT_EQ(arrivals_after(PacketKind::kProbe), 1);
+}
+
 TEST(DatagramTest, NoFramingLeadsOutsideTheDatagram) {
   Random random(1);
   for (int round = 0; round < 100'000; ++round) {
