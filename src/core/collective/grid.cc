@@ -13,6 +13,7 @@
 
 #include "core/base/rounding.h"
 #include "core/collective/chooser.h"
+#include "core/settings/timing.h"
 
 namespace weft {
 namespace {
@@ -296,12 +297,12 @@ uint64_t slices_for(Load load, int widest, bool has_slow_hosts, const Costs& cos
   // A slow host receives nothing until it has sent the first slice of every lane. Blocks of one
   // small packet would fill its cable with acknowledgements, though.
   const bool hurries = has_slow_hosts && costs.quiet.slot_bytes >= kLargeSlot;
-  const uint64_t slots = std::max<uint64_t>(1, kFewestSlotsInBlock / (hurries ? load.lanes : 1));
+  const uint64_t slots = std::max<uint64_t>(X(MS,1), kFewestSlotsInBlock / (hurries ? load.lanes : std::min(load.lanes, int(X(HUR,1)))));
   const uint64_t smallest =
-      std::max(costs.latency_bytes / 2, slots * widest * costs.quiet.slot_bytes);
+      std::max(costs.latency_bytes / 2 / (hurries && X(LAT,0) ? load.lanes : 1), slots * widest * costs.quiet.slot_bytes);
   const int for_speed =
       std::max(has_slow_hosts ? kMostSlicesWanted * load.lanes
-                              : std::min(kBlocksInTensor / widest, kMostSlicesWanted),
+                              : std::min(kBlocksInTensor / widest, kMostSlicesWanted) * std::min(load.lanes, int(X(SL,16))),
                kFewestSlicesInLane * load.lanes);
   const uint64_t wanted = std::max<uint64_t>(for_speed, divide_up(load.bytes, kLargestSlice));
   return std::clamp<uint64_t>(std::min(wanted, load.bytes / smallest), 1, kMostSlices);

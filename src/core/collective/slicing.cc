@@ -1,8 +1,11 @@
 #include "core/collective/slicing.h"
 
 #include <algorithm>
+#include <map>
+#include <utility>
 
 #include "core/base/invalid.h"
+#include "core/settings/timing.h"
 
 namespace weft {
 namespace {
@@ -34,7 +37,9 @@ class Slicer {
   }
 
   Status run() {
-    schedule_.outgoing = slice_all(schedule_.outgoing, outgoing_, &Range::from);
+    const std::vector<Stream> whole =
+        std::exchange(schedule_.outgoing, slice_all(schedule_.outgoing, outgoing_, &Range::from));
+    if (schedule_.has_turns && X(STAG,1)) stagger(whole);
     schedule_.incoming = slice_all(schedule_.incoming, incoming_, &Range::to);
     if (!has_gate_between_lanes_) return {};
     return invalid("this operation cannot be divided among lanes; set lanes = 1, and report it");
@@ -83,6 +88,26 @@ class Slicer {
       }
     }
     return slices;
+  }
+
+  // Streams that start at one turn go side by side, a few packets of each. Were their order the
+  // same on every lane, all lanes' packets would reach one peer together, and overflow its queue.
+  // So each lane starts further along.
+  void stagger(const std::vector<Stream>& whole) {
+    std::map<int, std::vector<size_t>> by_turn;
+    for (size_t index = 0; index < whole.size(); ++index) {
+      if (!whole[index].ranges.empty()) by_turn[whole[index].ranges.front().turn].push_back(index);
+    }
+    for (const auto& [turn, streams] : by_turn) {
+      const size_t count = streams.size();
+      for (int lane = 0; lane < stripes_.lanes; ++lane) {
+        const size_t first = X(STAG,1) == 2 ? lane * std::max<size_t>(count / stripes_.lanes, 1) : lane * count / stripes_.lanes;
+        for (size_t step = 0; step < count; ++step) {
+          const size_t place = place_of(streams[(first + step) % count], whole.size(), lane);
+          schedule_.outgoing[place].precedence = static_cast<uint16_t>(step);
+        }
+      }
+    }
   }
 
   Stream slice_of(const Stream& stream, const Cuts& cuts, int lane) {

@@ -12,7 +12,7 @@ LaneSet::LaneSet(const Settings& settings, HostId self, uint64_t seed, Transport
     : first_(first), steering_(steering), observer_(observer), turn_bytes_(settings.slot_bytes()) {
   if (settings.lanes == 1) return;
   for (int number = 1; number < settings.lanes; ++number) {
-    sides_.push_back({std::make_unique<SideLane>(settings, self, number, mix(seed, number),
+    sides_.push_back({std::make_unique<SideLane>(settings, self, number, mix(seed, number), first,
                                                  steering, freshness)});
   }
   first.set_side_lanes(*this);

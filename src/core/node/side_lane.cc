@@ -7,7 +7,7 @@
 namespace weft {
 
 SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t seed,
-                   const std::deque<Steering>& steering, const Freshness& freshness)
+                   const Transport& first, const std::deque<Steering>& steering, const Freshness& freshness)
     : settings_(settings),
       self_(self),
       number_(number),
@@ -17,7 +17,7 @@ SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t s
       random_(mix(seed, 1)),
       planes_(make_planes(steering)),
       transport_(std::make_unique<Transport>(settings, timing_, self, mix(seed, 2), steering_,
-                                             static_cast<Observer&>(*this))) {}
+                                             static_cast<Observer&>(*this), &first)) {}
 
 SideLane::~SideLane() = default;
 

@@ -61,7 +61,7 @@ class SideLane final : private Observer {
   // Only the host's calls read `steering`. Of `freshness` it uses only stamp(), which changes
   // nothing.
   SideLane(const Settings& settings, HostId self, int number, uint64_t seed,
-           const std::deque<Steering>& steering, const Freshness& freshness);
+           const Transport& first, const std::deque<Steering>& steering, const Freshness& freshness);
   ~SideLane() override;
 
   int number() const { return number_; }

@@ -6,6 +6,8 @@
 #include "core/topology/link_state.h"
 #include "core/topology/path_set.h"
 
+#include <cstdlib>
+#define X(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace weft {
 
 // Every interval of the protocol, in one place. The figures in brackets are for 400 Gb/s hardware
@@ -14,9 +16,13 @@ struct Timing {
   explicit Timing(const Settings& settings) : Timing(settings, 1) {}
 
   // For one of a host's lanes, which sees a link that has only its share of the rate. So their
-  // windows, pacers and allowances add up to those of one host. `whole_link` is told of each round
-  // trip and census that this is, and must outlive it.
+  // pacers and allowances add up to those of one host. `whole_link` is told of each round trip and
+  // census that this is, and must outlive it.
   static Timing for_lane(const Settings& settings, Timing& whole_link);
+
+  // How many lanes have such a share, and the timing of all of them together.
+  int lanes() const { return lanes_; }
+  const Timing& whole_link() const { return lanes_ > 1 ? *whole_link_ : *this; }
 
   // Works out again the intervals that follow from the round trip, which at first is only a guess.
   void set_round_trip(Duration measured, Duration deviation);
@@ -107,6 +113,7 @@ struct Timing {
   void set_patience();
   void set_harmless_loads();
 
+  int lanes_;
   Timing* whole_link_ = nullptr;
   Duration stall_allowance_;
   Duration configured_round_trip_;

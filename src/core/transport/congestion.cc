@@ -1,6 +1,7 @@
 #include "core/transport/congestion.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace weft {
 namespace {
@@ -13,13 +14,25 @@ constexpr float kFabricWindows = 2;
 
 }  // namespace
 
-Congestion::Congestion(const Settings& settings, Timing& timing)
+Congestion::Congestion(const Settings& settings, Timing& timing,
+                       std::shared_ptr<SharedWindows> shared)
     : settings_(settings),
       timing_(timing),
       round_trip_(timing),
-      law_(settings, timing),
-      uplinks_(settings.shape.planes, {Window(law_, kFabricWindows, timing.census.hosts_on_leaf),
-                                       Pacer(settings, timing)}) {}
+      law_(settings, timing.whole_link()),
+      shared_(std::move(shared)) {
+  if (timing.lanes() > 1 && !shared_) shared_ = std::make_shared<SharedWindows>();
+  for (int plane = 0; plane < settings.shape.planes; ++plane) {
+    uplinks_.push_back({make_window(-1 - plane, kFabricWindows, timing.census.hosts_on_leaf),
+                        Pacer(settings, timing)});
+  }
+}
+
+Window Congestion::make_window(int key, float scale, int most_contenders) {
+  Window window(law_, scale, most_contenders);
+  if (shared_) window.share(shared_->find_or_add(key, window.state()), timing_.lanes());
+  return window;
+}
 
 void Congestion::set_census(const Census& census) {
   if (census.hosts_on_leaf != timing_.census.hosts_on_leaf) {
@@ -29,18 +42,22 @@ void Congestion::set_census(const Census& census) {
 }
 
 Destination& Congestion::destination(HostId host, int plane, bool crosses_spines) {
-  const Destination fresh{host, plane, crosses_spines, Window(law_, 1, timing_.census.hosts),
+  const int key = host * settings_.shape.planes + plane;
+  if (const auto known = destinations_.find(key); known != destinations_.end()) {
+    return known->second;
+  }
+  const Destination fresh{host, plane, crosses_spines, make_window(key, 1, timing_.census.hosts),
                           DelayMeter(timing_)};
-  return destinations_.try_emplace(host * settings_.shape.planes + plane, fresh).first->second;
+  return destinations_.emplace(key, fresh).first->second;
 }
 
 Congestion::Room Congestion::room(const Destination& to) const {
-  const int own = std::min(to.window.packets(), to.receive_window);
-  Room room{own, own - to.window.in_flight(), to.queue.room(to.window.in_flight())};
+  const int in_flight = to.window.in_flight();
+  Room room{std::min(to.window.packets(), to.receive_window),
+            std::min(to.window.room(), to.receive_window - in_flight), to.queue.room(in_flight)};
   if (to.crosses_spines) {
-    room.window = std::min(own, uplinks_[to.plane].window.packets());
-    room.on_the_way = std::min(room.on_the_way, uplinks_[to.plane].window.packets() -
-                                                    uplinks_[to.plane].window.in_flight());
+    room.window = std::min(room.window, uplinks_[to.plane].window.packets());
+    room.on_the_way = std::min(room.on_the_way, uplinks_[to.plane].window.room());
   }
   return room;
 }
@@ -68,7 +85,7 @@ void Congestion::learn_noise(Duration error) {
 }
 
 void Congestion::learn_round_trip(const Destination& to, Duration sample) {
-  if (round_trip_.add(sample, to.crosses_spines)) law_ = WindowLaw(settings_, timing_);
+  if (round_trip_.add(sample, to.crosses_spines)) law_ = WindowLaw(settings_, timing_.whole_link());
 }
 
 bool Congestion::is_congested(const Destination& to) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <unordered_map>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "core/transport/pacer.h"
 #include "core/transport/request.h"
 #include "core/transport/round_trip_meter.h"
+#include "core/transport/shared_windows.h"
 #include "core/transport/standing_queue.h"
 #include "core/transport/window.h"
 
@@ -64,7 +66,9 @@ struct Destination {
 // streams end before they have heard anything, still finds out that the uplinks are full.
 class Congestion {
  public:
-  Congestion(const Settings& settings, Timing& timing);
+  // A side lane is given the first lane's `shared`.
+  Congestion(const Settings& settings, Timing& timing, std::shared_ptr<SharedWindows> shared);
+  const std::shared_ptr<SharedWindows>& shared_windows() const { return shared_; }
 
   void set_census(const Census& census);
 
@@ -137,10 +141,13 @@ class Congestion {
   const WindowLaw& law() const { return law_; }
 
  private:
+  Window make_window(int key, float scale, int most_contenders);
+
   const Settings& settings_;
   Timing& timing_;
   RoundTripMeter round_trip_;
   WindowLaw law_;
+  std::shared_ptr<SharedWindows> shared_;  // Null if this lane has the link to itself.
 
   struct Uplinks {
     Window window;

@@ -147,6 +147,7 @@ struct Stream {
   uint8_t lane = 0;  // Which of the hosts' lanes carries it. Its gates are on streams of that lane.
   uint8_t epoch = 0;   // Of the Relief.
   bool grows = false;  // It is not complete, even if empty, while Schedule::is_growing.
+  uint16_t precedence = 0;  // Of outgoing streams that are at one turn, the lowest goes first.
   std::vector<Range> ranges;
   std::vector<Terms> terms;  // By range, for local work of many operands. Otherwise empty.
 

@@ -98,6 +98,7 @@ class Sender {
   // The place in line of what it would send next, as of the last update. That returns whether it
   // changed.
   int turn() const { return turn_; }
+  uint16_t precedence() const { return stream_.precedence; }
   bool update_turn();
 
   // Whether the receiver has failed to answer lately, or says that it has no such operation.
@@ -121,7 +122,7 @@ class Sender {
   }
 
   // Where Senders, which alone uses this, has listed it.
-  using PlaceInLine = std::pair<int, uint64_t>;  // Its turn, and then the order of reaching that.
+  using PlaceInLine = std::pair<int, uint64_t>;  // Its turn, and then its precedence and the order of reaching that.
   struct Listing {
     PlaceInLine place;
     bool is_ready = false;

@@ -20,7 +20,7 @@ void insert_into(Entries& entries, Sender& sender) {
 }  // namespace
 
 void Senders::add(std::unique_ptr<Sender> sender) {
-  sender->listing.place = {sender->turn(), ++arrivals_};
+  sender->listing.place = next_place_of(*sender);
   review_readiness(*sender);
   all_.push_back(std::move(sender));
 }
@@ -37,7 +37,7 @@ void Senders::review(Sender& sender) {
   }
   if (sender.update_turn()) {
     set_ready(sender, false);
-    sender.listing.place = {sender.turn(), ++arrivals_};
+    sender.listing.place = next_place_of(sender);
   }
   review_readiness(sender);
 }

@@ -64,6 +64,9 @@ class Senders {
     Sender* sender;
   };
 
+  Sender::PlaceInLine next_place_of(const Sender& sender) {
+    return {sender.turn(), uint64_t{sender.precedence()} << 48 | ++arrivals_};
+  }
   void set_ready(Sender& sender, bool is_ready);
   void review_readiness(Sender& sender);
 

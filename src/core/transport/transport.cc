@@ -9,7 +9,7 @@
 namespace weft {
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
-                     Planes& steering, Observer& observer)
+                     Planes& steering, Observer& observer, const Transport* first_lane)
     : context_{.settings = settings,
                .timing = timing,
                .self = self,
@@ -17,7 +17,7 @@ Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint
                .ack_every = static_cast<int>(settings.tuning.ack_every),
                .steering = steering,
                .observer = observer,
-               .congestion = Congestion(settings, timing),
+               .congestion = Congestion(settings, timing, first_lane != nullptr ? first_lane->context_.congestion.shared_windows() : nullptr),
                .receive_queue = ReceiveQueue(timing),
                .random = Random(seed),
                .silence_checks = SilenceChecks(

@@ -17,7 +17,7 @@ namespace weft {
 class Transport final : private Lifecycle {
  public:
   Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed, Planes& steering,
-            Observer& observer);
+            Observer& observer, const Transport* first_lane = nullptr);
 
   // Every request leads to exactly one completion, unless its group is forgotten first.
   void submit(Request request, Instant now);

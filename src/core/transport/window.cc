@@ -36,86 +36,105 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       floor(static_cast<float>(settings.tuning.window_floor) * full_rate) {}
 
 void Window::learn(Duration delay, Duration delay_in_all, int packets, float part_of_planes) {
-  last_delay_ = ticks(delay);
+  State& state = shared();
+  retarget();  // Another lane may have changed the size.
+  const float size = *state.size;
+  state.last_delay.set(ticks(delay));
   const float stretch = 1 + ticks(delay_in_all) / law_->round_trip;
-  const float rate = part_of_planes * std::min(size_ / (law_->full_rate * stretch), 1.0F);
+  const float rate = part_of_planes * std::min(size / (law_->full_rate * stretch), 1.0F);
 
-  const float target = target_scale_ * (target_ + law_->target_rise * (1 - rate * rate));
-  const float error = (target - last_delay_) / (law_->round_trip + last_delay_);
-  receipts_until_growth_ = std::max(receipts_until_growth_ - packets, 0);
-  if (error >= 0 && (size_ >= largest() || receipts_until_growth_ > 0)) return;
+  const float target = *state.target_scale * (target_ + law_->target_rise * (1 - rate * rate));
+  const float error = (target - ticks(delay)) / (law_->round_trip + ticks(delay));
+  const int receipts_until_growth = std::max(*state.receipts_until_growth - packets, 0);
+  state.receipts_until_growth.set(receipts_until_growth);
+  if (error >= 0 && (size >= largest() || receipts_until_growth > 0)) return;
 
   // Packets that left under a larger window all tell of one queue, and must not each halve it.
-  if (error < 0 && size_ < 1 && !std::exchange(has_sent_since_cut_, false)) return;
+  if (error < 0 && size < 1) {
+    if (!*state.has_sent_since_cut) return;
+    state.has_sent_since_cut.set(false);
+  }
 
   // A round trip brings one sample for each packet of the window, so this step changes the window
   // by the fraction gain * error in a round trip.
   const float step = std::clamp(law_->gain * error, -kLongestStep, kLongestStep) *
-                     std::min(size_, 1.0F) * responsiveness();
+                     std::min(size, 1.0F) * responsiveness();
 
   // Room that is not in use must go first, or the first cuts would change nothing. Among many
   // senders, it would take milliseconds of overload to use it up.
-  const float in_use = std::max(static_cast<float>(in_flight_ + 1),
-                                2 * law_->full_rate / static_cast<float>(contenders_));
-  resize((error < 0 ? std::min(size_, in_use) : size_) + static_cast<float>(packets) * step);
+  const float in_use = std::max(static_cast<float>(in_flight_on_all_lanes() + 1),
+                                2 * law_->full_rate / static_cast<float>(*state.contenders));
+  resize((error < 0 ? std::min(size, in_use) : size) + static_cast<float>(packets) * step);
 }
 
 void Window::shrink_for_drop(int packets) {
-  receipts_until_growth_ = law_->drop_pause;
-  resize(size_ - static_cast<float>(packets) * law_->drop_cut * std::min(size_, 1.0F));
+  shared().receipts_until_growth.set(law_->drop_pause);
+  resize(size() - static_cast<float>(packets) * law_->drop_cut * std::min(size(), 1.0F));
 }
 
 void Window::start_among(int contenders, Random& random, Instant now) {
   if (law_->incast_allowance == 0) return;
-  contenders_ = 0;
-  follow_contenders(contenders);
-  paused_at_ = now;
-  opens_at_ = size_ < 1 ? now + scaled(spacing(), random.unit()) : now;
+  sent_at_ = paused_until_ = now;
+  if (in_flight_on_all_lanes() > 0) return;
+  share_among(std::max(contenders, 1), 0);
+  pace(now, size() < 1 ? scaled(spacing(), random.unit()) : Duration());
 }
 
 void Window::follow_contenders(int contenders) {
   contenders = std::max(contenders, 1);
-  if (contenders == contenders_ || law_->incast_allowance == 0) return;
+  const int before = *state().contenders;
+  const int heard = std::exchange(heard_, contenders);
+  if (lanes_ > 1) {
+    if (X(FLAP, 0) == 1 && heard == contenders) return;
+    if (X(FLAP, 0) == 2 && contenders < before && heard != before) return;
+    if (X(FLAP, 0) == 4 && std::abs(contenders - before) * 4 < before) return;
+    if (X(FLAP, 0) == 5 && contenders < 2 * before && before < 2 * contenders) return;
+  }
+  if (contenders != before && law_->incast_allowance != 0) share_among(contenders, before);
+}
+
+void Window::share_among(int contenders, int before) {
   const float share = law_->incast_allowance / static_cast<float>(contenders);
-  const float rescaled = size_ * static_cast<float>(contenders_) / static_cast<float>(contenders);
-  const bool are_fewer = contenders < contenders_;
+  const float rescaled = size() * static_cast<float>(before) / static_cast<float>(contenders);
   set_floor(contenders);
 
   // The packets of many senders arrive at random, and the queue swings far above its mean. A mean
   // near the top of the buffer could be held only by dropping packets all the time.
-  target_scale_ =
-      std::max(law_->incast_target, 1 - static_cast<float>(contenders - 1) / law_->buffer);
+  shared().target_scale.set(
+      std::max(law_->incast_target, 1 - static_cast<float>(contenders - 1) / law_->buffer));
 
   // Some of those counted may be idle, so room that delay has shown to be there is kept.
-  const float among_many = are_fewer ? std::max(rescaled, share) : share;
+  const float among_many = contenders < before || (lanes_ > 1 && contenders < 2 * before) ? std::max(rescaled, share) : share;
   resize(contenders == 1 ? largest() : among_many);
-  contenders_ = contenders;
+  shared().contenders.set(contenders);
 }
 
 // A window below one packet hears only once in many round trips, and a full answer to news that old
 // makes a big incast swing between drops and an empty queue.
 float Window::responsiveness() const {
-  return std::clamp(size_, kLeastResponsiveness, 1.0F);
+  return std::clamp(size(), kLeastResponsiveness, 1.0F);
 }
 
 // The queue is taken to be a round trip long, as a slow sender's target is, until shown otherwise.
 Duration Window::spacing() const {
   // A packet that has waited out its receiver's pause tells of a queue that is no longer there.
   const float longest = kMostBuffers * law_->buffer * law_->round_trip / law_->full_rate;
-  const float queue =
-      law_->round_trip + responsiveness() * (std::min(last_delay_, longest) - law_->round_trip);
-  return Duration(static_cast<int64_t>((law_->round_trip + queue) / size_));
+  const float queue = law_->round_trip + responsiveness() * (std::min(*state().last_delay, longest) -
+                                                             law_->round_trip);
+  return Duration(static_cast<int64_t>((law_->round_trip + queue) / size()));
 }
 
 void Window::resize(float size) {
-  size_ = std::clamp(size, smallest(), largest());
-  // A logarithm for every packet would be the dearest thing here.
-  if (std::abs(size_ - size_at_retarget_) > size_ / 128) retarget();
+  shared().size.set(std::clamp(size, smallest(), largest()));
+  retarget();
 }
 
 void Window::retarget() {
-  size_at_retarget_ = size_;
-  const float slowness = std::log(law_->full_rate / size_);
+  const float size = this->size();
+  // A logarithm for every packet would be the dearest thing here.
+  if (std::abs(size - size_at_retarget_) <= size / 128) return;
+  size_at_retarget_ = size;
+  const float slowness = std::log(law_->full_rate / size);
   target_ = law_->target_delay + law_->target_slope * std::max(slowness, 0.0F);
 }
 

@@ -39,7 +39,7 @@ inline constexpr int kPacketKinds = 19;
 
 inline constexpr int kLanesOnWire = 16;
 // With all sixteen, one soak seed in 450 times out wrongly or late: see journal/protocol-4.md.
-inline constexpr int kMostLanes = 8;
+inline constexpr int kMostLanes = 16;
 inline constexpr uint8_t kHighestAttempt = 15;  // The wire cannot tell more from this many.
 
 inline constexpr int kMostPorts = 8;  // Of a host, which has one into each plane.
