@@ -179,6 +179,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [The promises, as measured up to 0.3](promises-measured-up-to-0.3.md). How each promise is kept, and the runs that kept or broke it.
 - [A rough world for the simulator](rough-world.md). Unequal cables, jitter, drifting clocks, background traffic, and faults that small packets hardly feel.
 - [The transport's seams, and commands for lanes](seams-of-the-transport.md). One class of 85 methods became several, and the first lane posts commands to the others in place of locking them.
+- [Why lanes cost the network, and windows that they share](shared-windows.md). Eight lanes took a simulated all-reduce from 1.03 of its ideal to 1.27. Divided windows were only one of four causes.
 - [A simulator that can do three billion packets](simulator-speed.md). Three billion packets, each checked.
 - [Receivers that are slower than their links](slow-receivers.md). Flow control for a host that is slower than its link.
 - [Small tensors: a charge for packets, and a measured round trip](small-tensors.md). The cost model charges for packets, and a group's id carries a measured round trip.

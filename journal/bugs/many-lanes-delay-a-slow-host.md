@@ -2,8 +2,8 @@
 
 > **Bugs of 0.4.0.**
 
-It is **open**.
+It is **mended** in 0.5.
 
-**How it shows.** With jumbo packets, 4 MiB on 8 hosts take 1.4 times their ideal on 8 lanes, and 1.2 on up to three. No cause is recorded. [Slices for a slow host](../shares-and-epochs.md) are already counted by the lane.
+**How it shows.** With jumbo packets, 4 MiB on 8 hosts take 1.4 times their ideal on 8 lanes, and 1.2 on up to three. [Slices for a slow host](../shares-and-epochs.md) are already counted by the lane.
 
-**Test.** `tests/open_bugs/many_lanes_delay_a_slow_host.py`, expected to fail.
+**The mend** is [shared windows, and inputs that go less far ahead](../shared-windows.md). **Test.** `Lanes.DoNotDelayASlowHost`.

@@ -54,18 +54,19 @@ def fabric(make_lanes, request):
 def test_the_bits_of_a_sum_do_not_depend_on_the_lanes(make_lanes, library, switches):
     inputs = np.random.default_rng(1).standard_normal((6, 100_003)).astype(np.float32)
     sums = []
-    for lanes in 1, 4:
+    for lanes in 1, 4, 16:
         ranks = library.form(make_lanes(lanes, "--switches", switches), [0, 0, 1, 2, 3, 3])
         sums.append(np.zeros((2, *inputs.shape), np.float32))
         for outputs, algorithm in zip(sums[-1], (AUTO, RING)):
             wait_all(each.allreduce(inputs[each.rank], outputs[each.rank], SUM, algorithm)
                      for each in ranks)
     assert np.allclose(sums[0], inputs.sum(axis=0), atol=1e-4)
-    assert sums[0].tobytes() == sums[1].tobytes()
+    assert sums[0].tobytes() == sums[1].tobytes() == sums[2].tobytes()
 
 
 @pytest.mark.parametrize("rate, cores, lanes", [
-    ("10Gbps", 64, 1), ("25Gbps", 64, 2), ("400Gbps", 64, 4), ("400Gbps", 6, 3), ("400Gbps", 1, 1)])
+    ("10Gbps", 64, 1), ("25Gbps", 64, 2), ("100Gbps", 64, 8), ("400Gbps", 64, 16),
+    ("400Gbps", 6, 3), ("400Gbps", 1, 1)])
 def test_init_picks_the_lanes_from_the_rate_and_the_cores(program, tmp_path, rate, cores, lanes):
     Fabric(program, tmp_path / "fabric").run(
         "init", "--switches", "external", "--leaves", 2, "--hosts-per-leaf", 1, "--link-rate", rate,
@@ -92,11 +93,14 @@ def test_lanes_share_no_core_if_there_are_enough(fabric, library):
         assert all(cores) and sorted(core for share in cores for core in share) == sorted(allowed)
 
 
-def test_success_needs_every_lane(fabric, library):
+@needs_root
+@pytest.mark.parametrize("lanes", [3, 16])
+def test_success_needs_every_lane(make_lanes, library, lanes):
     """This also shows that each lane really has a port of its own."""
+    fabric = make_lanes(lanes, "--switches", "kernel")
     ranks = library.form(fabric, [0, 2], timeout=2)
     check_sum(ranks)
-    namespace_of(fabric, "host0").run(f"ip -6 rule add ipproto udp dport {FIRST_PORT + 2} blackhole")
+    namespace_of(fabric, "host0").run(f"ip -6 rule add ipproto udp dport {FIRST_PORT + lanes - 1} blackhole")
     check_sum(ranks, count=1)
     arrays = np.ones((2, 50_000), np.int64)
     for request in [each.allreduce(arrays[each.rank], arrays[each.rank]) for each in ranks]:

@@ -23,6 +23,8 @@ soak() {
 soak 1
 soak 8 --lanes 3
 soak 40 --lanes 3 --lane-lag 4
+soak 160 --lanes 16
+soak 320 --lanes 8 --lane-lag 4
 soak 20 --disputes
 soak 80 --disputes --lanes 2 --lane-lag 4
 soak 20 --repeats

@@ -163,8 +163,8 @@ void set_tick(ClusterPlan& plan, Duration tick) {
 
 int suitable_lanes(const ClusterPlan& plan, int cores) {
   constexpr double kBitsPerSecondOfALane = 12.5e9;
-  constexpr int kMostWorthHaving = 4;  // More have not been measured (docs/performance.md).
-  constexpr int kCoresPerLane = 2;     // The applications need some too.
+  constexpr int kMostIfUnshaped = 4;  // Hosts that share a machine gain little from more.
+  constexpr int kCoresPerLane = 2;    // The applications need some too.
   if (!plan.is_native()) return 1;
   int64_t hosts = 1;
   for (const Machine& machine : plan.machines) {
@@ -173,9 +173,9 @@ int suitable_lanes(const ClusterPlan& plan, int cores) {
   const double wanted = plan.network.shaped
                             ? 8 * plan.settings.shape.planes *
                                   plan.settings.link_rate.bytes_in(1s) / kBitsPerSecondOfALane
-                            : kMostWorthHaving;
+                            : kMostIfUnshaped;
   const auto affordable = static_cast<int>(cores / kCoresPerLane / hosts);
-  return std::clamp(std::min(static_cast<int>(wanted), affordable), 1, kMostWorthHaving);
+  return std::clamp(std::min(static_cast<int>(wanted), affordable), 1, kMostLanes);
 }
 
 // The kernel's shapers do their work in timers, so no daemon's thread is busy although the machine

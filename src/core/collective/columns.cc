@@ -5,12 +5,16 @@
 namespace weft {
 
 std::vector<Slice> cut_into_slices(Builder& builder, const EpochPlan& epoch) {
+  // A slow host receives nothing until every lane is that far ahead, so many lanes go less far.
+  constexpr int kAheadInAllLanes = 8;
+  const int ahead =
+      std::min(Slice::kInputsAhead, static_cast<int>(divide_up(kAheadInAllLanes, builder.lanes())));
   std::vector<Slice> slices;
   for (uint64_t start = epoch.start; start < epoch.end; start += epoch.grid.slice_bytes) {
     const Extent extent{start, std::min(epoch.grid.slice_bytes, epoch.end - start)};
     const auto number = static_cast<int>(builder.stripes().ends.size());
     slices.push_back({extent, builder.add_stripe_until(extent.end()), number / builder.lanes(),
-                      golden_fraction(number)});
+                      golden_fraction(number), ahead});
   }
   return slices;
 }

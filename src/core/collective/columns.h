@@ -25,9 +25,10 @@ struct Slice {
   // As Range::turn. Inputs are sent some slices ahead of results, so that links stay busy while
   // columns work. Those come first: they carry few bytes, and whole rows wait for them.
   static constexpr int kInputsAhead = 3;
+  int inputs_ahead = kInputsAhead;
   int turn_of_columns = 0;
   int turn_of_inputs() const { return turn_of_columns + 1 + 2 * number_in_lane; }
-  int turn_of_results() const { return turn_of_inputs() + 1 + 2 * kInputsAhead; }
+  int turn_of_results() const { return turn_of_inputs() + 1 + 2 * inputs_ahead; }
 };
 
 // Lanes take whole slices in turn, so that each can reuse scratch of its own.

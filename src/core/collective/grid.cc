@@ -13,7 +13,6 @@
 
 #include "core/base/rounding.h"
 #include "core/collective/chooser.h"
-#include "core/settings/timing.h"
 
 namespace weft {
 namespace {
@@ -297,13 +296,15 @@ uint64_t slices_for(Load load, int widest, bool has_slow_hosts, const Costs& cos
   // A slow host receives nothing until it has sent the first slice of every lane. Blocks of one
   // small packet would fill its cable with acknowledgements, though.
   const bool hurries = has_slow_hosts && costs.quiet.slot_bytes >= kLargeSlot;
-  const uint64_t slots = std::max<uint64_t>(X(MS,1), kFewestSlotsInBlock / (hurries ? load.lanes : std::min(load.lanes, int(X(HUR,1)))));
+  const int shorter = hurries ? load.lanes : 1;
+  const uint64_t slots = std::max<uint64_t>(1, kFewestSlotsInBlock / shorter);
   const uint64_t smallest =
-      std::max(costs.latency_bytes / 2 / (hurries && X(LAT,0) ? load.lanes : 1), slots * widest * costs.quiet.slot_bytes);
+      std::max(costs.latency_bytes / 2 / shorter, slots * widest * costs.quiet.slot_bytes);
+  // Lanes go through the stages side by side, so each needs as many slices as one alone would.
   const int for_speed =
-      std::max(has_slow_hosts ? kMostSlicesWanted * load.lanes
-                              : std::min(kBlocksInTensor / widest, kMostSlicesWanted) * std::min(load.lanes, int(X(SL,16))),
-               kFewestSlicesInLane * load.lanes);
+      load.lanes * (has_slow_hosts ? kMostSlicesWanted
+                                   : std::clamp(kBlocksInTensor / widest, kFewestSlicesInLane,
+                                                kMostSlicesWanted));
   const uint64_t wanted = std::max<uint64_t>(for_speed, divide_up(load.bytes, kLargestSlice));
   return std::clamp<uint64_t>(std::min(wanted, load.bytes / smallest), 1, kMostSlices);
 }

@@ -34,7 +34,8 @@ uint64_t mean_bytes(const Collective& collective) {
 }
 
 // Each lane gets an equal part of every block, so that all are busy in every round. A small
-// operation stays on one lane, since waking the others would cost more than they save.
+// operation stays on one lane, since waking the others would cost more than they save. One that
+// is too small for all of many lanes takes some.
 Stripes stripes_for(const Collective& collective, const Roster& roster, const Settings& settings) {
   const CollectiveKind kind = collective.kind;
   if (kind == CollectiveKind::kBarrier || kind == CollectiveKind::kRollCall) return {};
@@ -44,10 +45,12 @@ Stripes stripes_for(const Collective& collective, const Roster& roster, const Se
   const uint64_t whole = has_part_for_each ? bytes * roster.ranks() : bytes;
   const uint64_t least = static_cast<uint64_t>(settings.tuning.least_slice) * settings.slot_bytes();
   if (has_pair_counts(kind)) return {settings.lanes, least};
-  if (whole < settings.lanes * least) return {};
+  constexpr int kFewestOfManyLanes = 4;
+  const auto lanes = static_cast<int>(std::min<uint64_t>(settings.lanes, whole / least));
+  if (lanes < std::min(settings.lanes, kFewestOfManyLanes)) return {};
   const bool is_shared_out = kind == CollectiveKind::kAllReduce || kind == CollectiveKind::kReduce;
   const uint64_t block = is_shared_out ? bytes / roster.members() : bytes;
-  return {settings.lanes, std::max(least, round_up(block / settings.lanes, settings.slot_bytes()))};
+  return {lanes, std::max(least, round_up(block / lanes, settings.slot_bytes()))};
 }
 
 // A larger tensor keeps its links busy, and then takes the same time whatever the round trip.

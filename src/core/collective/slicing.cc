@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "core/base/invalid.h"
-#include "core/settings/timing.h"
 
 namespace weft {
 namespace {
@@ -39,7 +38,7 @@ class Slicer {
   Status run() {
     const std::vector<Stream> whole =
         std::exchange(schedule_.outgoing, slice_all(schedule_.outgoing, outgoing_, &Range::from));
-    if (schedule_.has_turns && X(STAG,1)) stagger(whole);
+    if (schedule_.has_turns) stagger(whole);
     schedule_.incoming = slice_all(schedule_.incoming, incoming_, &Range::to);
     if (!has_gate_between_lanes_) return {};
     return invalid("this operation cannot be divided among lanes; set lanes = 1, and report it");
@@ -101,7 +100,7 @@ class Slicer {
     for (const auto& [turn, streams] : by_turn) {
       const size_t count = streams.size();
       for (int lane = 0; lane < stripes_.lanes; ++lane) {
-        const size_t first = X(STAG,1) == 2 ? lane * std::max<size_t>(count / stripes_.lanes, 1) : lane * count / stripes_.lanes;
+        const size_t first = lane * count / stripes_.lanes;
         for (size_t step = 0; step < count; ++step) {
           const size_t place = place_of(streams[(first + step) % count], whole.size(), lane);
           schedule_.outgoing[place].precedence = static_cast<uint16_t>(step);

@@ -7,7 +7,8 @@
 namespace weft {
 
 SideLane::SideLane(const Settings& settings, HostId self, int number, uint64_t seed,
-                   const Transport& first, const std::deque<Steering>& steering, const Freshness& freshness)
+                   const Transport& first, const std::deque<Steering>& steering,
+                   const Freshness& freshness)
     : settings_(settings),
       self_(self),
       number_(number),

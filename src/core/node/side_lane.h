@@ -53,15 +53,16 @@ struct LaneNews {
   bool was_busy() const { return traffic != Traffic{} || !stream_events.empty(); }
 };
 
-// One of a host's lanes other than the first: a transport with its own streams, windows and path
+// One of a host's lanes other than the first: a transport with its own streams and path
 // weights. It is passive, and has the same calls for the link and for time as Host. Those touch
-// nothing of the host's, so a driver may make them on a thread of the lane's own.
+// nothing of the host's but the SharedWindows, so a driver may make them on a thread of the lane's
+// own.
 class SideLane final : private Observer {
  public:
   // Only the host's calls read `steering`. Of `freshness` it uses only stamp(), which changes
   // nothing.
-  SideLane(const Settings& settings, HostId self, int number, uint64_t seed,
-           const Transport& first, const std::deque<Steering>& steering, const Freshness& freshness);
+  SideLane(const Settings& settings, HostId self, int number, uint64_t seed, const Transport& first,
+           const std::deque<Steering>& steering, const Freshness& freshness);
   ~SideLane() override;
 
   int number() const { return number_; }

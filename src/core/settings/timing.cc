@@ -26,6 +26,10 @@ constexpr double kImbalancePerNeighbour = 0.02;
 // On slow links a round trip is only a few packets, fewer than meet in a queue by chance.
 constexpr int kPacketsBeyondChance = 32;
 
+// A lane's packets are further apart, and it waits longer to acknowledge several together. But they
+// hold the window of all lanes meanwhile, so the wait grows no further than with this many.
+constexpr int kMostLanesInBatch = 4;
+
 // Where feedback is slow, probes take no more of a link than this: see ProbeBudget::spend.
 constexpr double kShareOfProbes = 0.1;
 
@@ -57,7 +61,7 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   if (whole_link_ != nullptr) whole_link_->set_round_trip(measured, deviation);
   round_trip = measured;
   reordering = round_trip + kDeviationsOfReordering * deviation;
-  ack_delay = std::max(round_trip / 4, batch * 5 / 4 / std::min(lanes_, int(X(AD,1))));
+  ack_delay = std::max(round_trip / 4, batch * 5 / 4);
 
   set_patience();
   // Several hosts' probes must fit in one queue, and a link at a tenth of its rate must pass them
@@ -65,7 +69,7 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   probe_window = static_cast<int>(
       std::clamp<int64_t>(std::min(full_queue / 4, probe_return / 9) / packet, 4, 64));
 
-  feedback = std::max(round_trip, kPacketsBeyondChance * packet / (X(FEED,0) ? lanes_ : 1));
+  feedback = std::max(round_trip, kPacketsBeyondChance * packet);
   queue_unit = std::min(feedback, longest_unit);
 
   // Two periods fit in the longest overload. A pause is of use only if the sender has heard its
@@ -131,7 +135,8 @@ Timing Timing::for_lane(const Settings& settings, Timing& whole_link) {
 Timing::Timing(const Settings& settings, int lanes)
     : census{settings.shape.hosts(), settings.shape.hosts_per_leaf, settings.shape.spines},
       packet(lanes * settings.packet_time()),
-      batch(scaled(std::min(lanes, int(X(B,4))) * settings.packet_time(), settings.tuning.ack_every)),
+      batch(scaled(std::min(lanes, kMostLanesInBatch) * settings.packet_time(),
+                   settings.tuning.ack_every)),
       full_queue(settings.link_rate.time_for(settings.buffer_bytes)),
       longest_unit(scaled(full_queue, settings.tuning.buffer_part)),
       lanes_(lanes),

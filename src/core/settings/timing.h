@@ -6,8 +6,6 @@
 #include "core/topology/link_state.h"
 #include "core/topology/path_set.h"
 
-#include <cstdlib>
-#define X(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace weft {
 
 // Every interval of the protocol, in one place. The figures in brackets are for 400 Gb/s hardware

@@ -58,8 +58,8 @@ void Operation::open_more_senders(Instant now) {
   for (const auto& sender : senders_) count(*sender);
 
   const auto enough =
-      static_cast<uint64_t>(kRoundTripsOpenedAhead * context_.congestion.law().full_rate) *
-      context_.steering.size();
+      static_cast<uint64_t>(kRoundTripsOpenedAhead * context_.congestion.law().full_rate) /
+      context_.timing.lanes() * context_.steering.size();
   while (!unopened_.empty() && senders_.size() < kMostOpenedAhead &&
          (streams < kFewestOpenedAhead || slots < enough)) {
     open_sender(unopened_.pop(), now);

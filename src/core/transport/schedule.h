@@ -67,13 +67,13 @@ struct Place {
 // Holds a range back, byte for byte, behind one of the same operation's incoming streams: the
 // range's first n bytes of the tensor may be touched once that stream is complete up to gate + n.
 struct Gate {
-  static constexpr uint64_t kOpen = 0x3ffff;
-  static constexpr int kOffsetBits = 41;
+  static constexpr uint64_t kOpen = 0x7ffff;
+  static constexpr int kOffsetBits = 40;
 
   uint64_t offset : kOffsetBits = 0;
   uint64_t widening : 2 = 0;     // Of the bytes that it waits for.
   uint64_t guard_bits : 3 = 0;   // Likewise.
-  uint64_t stream : 18 = kOpen;  // An index into Schedule::incoming.
+  uint64_t stream : 19 = kOpen;  // An index into Schedule::incoming.
 
   bool is_open() const { return stream == kOpen; }
   Gate operator+(uint64_t bytes) const {
@@ -145,8 +145,8 @@ struct Stream {
   HostId peer = 0;       // This host itself for local work, which is listed among the incoming.
   uint16_t ordinal = 0;  // Tells apart the streams of one operation from one host to another.
   uint8_t lane = 0;  // Which of the hosts' lanes carries it. Its gates are on streams of that lane.
-  uint8_t epoch = 0;   // Of the Relief.
-  bool grows = false;  // It is not complete, even if empty, while Schedule::is_growing.
+  uint8_t epoch = 0;        // Of the Relief.
+  bool grows = false;       // It is not complete, even if empty, while Schedule::is_growing.
   uint16_t precedence = 0;  // Of outgoing streams that are at one turn, the lowest goes first.
   std::vector<Range> ranges;
   std::vector<Terms> terms;  // By range, for local work of many operands. Otherwise empty.

@@ -122,7 +122,8 @@ class Sender {
   }
 
   // Where Senders, which alone uses this, has listed it.
-  using PlaceInLine = std::pair<int, uint64_t>;  // Its turn, and then its precedence and the order of reaching that.
+  using PlaceInLine = std::pair<int, uint64_t>;  // Its turn, and then its precedence and the order
+                                                 // of reaching that.
   struct Listing {
     PlaceInLine place;
     bool is_ready = false;

@@ -10,18 +10,21 @@ namespace weft {
 
 Transport::Transport(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
                      Planes& steering, Observer& observer, const Transport* first_lane)
-    : context_{.settings = settings,
-               .timing = timing,
-               .self = self,
-               .slot_bytes = static_cast<uint64_t>(settings.slot_bytes()),
-               .ack_every = static_cast<int>(settings.tuning.ack_every),
-               .steering = steering,
-               .observer = observer,
-               .congestion = Congestion(settings, timing, first_lane != nullptr ? first_lane->context_.congestion.shared_windows() : nullptr),
-               .receive_queue = ReceiveQueue(timing),
-               .random = Random(seed),
-               .silence_checks = SilenceChecks(
-                   timing, steering, static_cast<uint16_t>(settings.slot_bytes()), mix(seed, 1))} {}
+    : context_{
+          .settings = settings,
+          .timing = timing,
+          .self = self,
+          .slot_bytes = static_cast<uint64_t>(settings.slot_bytes()),
+          .ack_every = static_cast<int>(settings.tuning.ack_every),
+          .steering = steering,
+          .observer = observer,
+          .congestion = Congestion(
+              settings, timing,
+              first_lane != nullptr ? first_lane->context_.congestion.shared_windows() : nullptr),
+          .receive_queue = ReceiveQueue(timing),
+          .random = Random(seed),
+          .silence_checks = SilenceChecks(
+              timing, steering, static_cast<uint16_t>(settings.slot_bytes()), mix(seed, 1))} {}
 
 Status Transport::check(const Request& request) const {
   if (const Error* failure = operations_.outcomes.failure_of(request.id.group)) return *failure;

@@ -131,7 +131,7 @@ Instant Way::share_opens_at() const {
 void Way::send(Burst& burst, const Slots& slots, Instant now) {
   const int packets = burst.size();
   burst.first().wants_ack =
-      slots.are_repeats || destination_.window.is_small() || (X(ACKFULL,0) && context_.timing.lanes() > 1 && destination_.window.room() <= packets + (1 - X(ACKFULL,0)) * destination_.window.packets()) ||
+      slots.are_repeats || destination_.window.is_small() ||
       destination_.window.in_flight() + packets >= destination_.receive_window;
   table_.address(burst.first(), peer_, paths_ != nullptr ? choose_path(slots, now) : kNoPath);
   if (paths_ != nullptr && packets > 1) {

@@ -83,13 +83,6 @@ void Window::start_among(int contenders, Random& random, Instant now) {
 void Window::follow_contenders(int contenders) {
   contenders = std::max(contenders, 1);
   const int before = *state().contenders;
-  const int heard = std::exchange(heard_, contenders);
-  if (lanes_ > 1) {
-    if (X(FLAP, 0) == 1 && heard == contenders) return;
-    if (X(FLAP, 0) == 2 && contenders < before && heard != before) return;
-    if (X(FLAP, 0) == 4 && std::abs(contenders - before) * 4 < before) return;
-    if (X(FLAP, 0) == 5 && contenders < 2 * before && before < 2 * contenders) return;
-  }
   if (contenders != before && law_->incast_allowance != 0) share_among(contenders, before);
 }
 
@@ -103,9 +96,10 @@ void Window::share_among(int contenders, int before) {
   shared().target_scale.set(
       std::max(law_->incast_target, 1 - static_cast<float>(contenders - 1) / law_->buffer));
 
-  // Some of those counted may be idle, so room that delay has shown to be there is kept.
-  const float among_many = contenders < before || (lanes_ > 1 && contenders < 2 * before) ? std::max(rescaled, share) : share;
-  resize(contenders == 1 ? largest() : among_many);
+  // Some of those counted may be idle, so room that delay has shown to be there is kept. Each of
+  // the receiver's lanes counts for itself, and their small differences must not take it away.
+  const bool keeps_room = contenders < (lanes_ > 1 ? 2 * before : before);
+  resize(contenders == 1 ? largest() : std::max(keeps_room ? rescaled : 0, share));
   shared().contenders.set(contenders);
 }
 
@@ -119,8 +113,9 @@ float Window::responsiveness() const {
 Duration Window::spacing() const {
   // A packet that has waited out its receiver's pause tells of a queue that is no longer there.
   const float longest = kMostBuffers * law_->buffer * law_->round_trip / law_->full_rate;
-  const float queue = law_->round_trip + responsiveness() * (std::min(*state().last_delay, longest) -
-                                                             law_->round_trip);
+  const float queue =
+      law_->round_trip +
+      responsiveness() * (std::min(*state().last_delay, longest) - law_->round_trip);
   return Duration(static_cast<int64_t>((law_->round_trip + queue) / size()));
 }
 

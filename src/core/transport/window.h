@@ -134,6 +134,7 @@ class Window {
 
  private:
   static constexpr float kSmall = 4;
+  static constexpr float kReserved = 0.25F;  // The part of the window that is divided among lanes.
   static constexpr double kLeastSpacing = 0.5;  // As a part of the mean.
 
   State& shared() { return lanes_ > 1 ? *shared_state_ : own_state_; }
@@ -143,7 +144,7 @@ class Window {
   // No lane is woken when another makes room, and one that is quicker could keep it all. So each
   // may have this many packets in flight however full the window is, and is paced if that is under
   // one.
-  float reserve() const { return size() * X(RESERVE, 0.25) / static_cast<float>(lanes_); }
+  float reserve() const { return size() * kReserved / static_cast<float>(lanes_); }
   Instant reserve_opens_at() const {
     return sent_at_ + (reserve() < 1 ? scaled(spacing(), size() / reserve()) : Duration());
   }
@@ -172,7 +173,6 @@ class Window {
   float target_ = 0;
   float size_at_retarget_ = 0;
   int in_flight_ = 0;
-  int heard_ = 0;
   Instant sent_at_;
   Instant paused_until_;
 };

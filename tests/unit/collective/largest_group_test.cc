@@ -38,6 +38,13 @@ TEST_F(LargestGroup, UsesEveryLane) {
   }
 }
 
+TEST_F(LargestGroup, UsesSomeLanesIfATensorIsTooSmallForAll) {
+  const auto least = static_cast<uint64_t>(settings.tuning.least_slice) * settings.slot_bytes();
+  for (const auto& [slices, lanes] : {std::pair{3, 1}, {4, 4}, {15, 15}, {17, kMostLanes}}) {
+    EXPECT_EQ(load_of({.count = slices * least / sizeof(float)}, roster, settings).lanes, lanes);
+  }
+}
+
 TEST_F(LargestGroup, HasRoomForTheStreamsOfARoot) {
   const Collective call{.kind = CollectiveKind::kReduce, .count = 4ULL << 30};
   const Result<Schedule> schedule = plan(call, roster, 0, settings);

@@ -14,6 +14,41 @@ TEST(Lanes, FillTheLinkBetweenThem) {
   EXPECT_LT(slowdown_of(on_lanes(4, ring_job(2))), 1.03 * slowdown_of(on_lanes(1, ring_job(2))));
 }
 
+// Hosts with many peers, whose lanes once had under a packet of each window, and went to the same
+// peer together.
+double slowdown_among_many(int lanes, const std::string& job) {
+  return slowdown_of(simulate(
+      fmt::format("fabric = {{leaves = 2, spines = 12, hosts_per_leaf = 12, link_rate = '400Gbps', "
+                  "payload = '8896B', lanes = {}}}\njob = [{{name = 'a', {}}}]",
+                  lanes, job)));
+}
+
+TEST(Lanes, CostAnAllReduceOnTwoLevelsLittle) {
+  const std::string job = "kind = 'allreduce', algorithm = 'auto', size = '24MiB'";
+  const double on_one = slowdown_among_many(1, job);
+  for (const int lanes : {8, kMostLanes}) {
+    EXPECT_LT(slowdown_among_many(lanes, job), 1.04 * on_one) << lanes;
+  }
+}
+
+TEST(Lanes, CostAnAllToAllLittle) {
+  const std::string job = "kind = 'alltoall', size = '64MiB'";
+  EXPECT_LT(slowdown_among_many(8, job), 1.08 * slowdown_among_many(1, job));
+}
+
+TEST(Lanes, DoNotDelayASlowHost) {
+  const auto usual_step = [](int lanes) {
+    return simulate(fmt::format(
+        "fabric = {{leaves = 4, spines = 4, hosts_per_leaf = 2, link_rate = '100Mbps', "
+        "payload = '8896B', lanes = {}}}\n"
+        "job = [{{kind = 'allreduce', placement = 'striped', size = '4MiB', steps = 5}}]\n"
+        "fault = [{{kind = 'degrade', link = 'host3-leaf1', share = 0.5}}]",
+        lanes))["jobs"][0]["p50_slowdown"]
+        .get<double>();
+  };
+  EXPECT_LT(usual_step(8), 1.04 * usual_step(1));
+}
+
 TEST(Lanes, LeaveTheLinkToAFileWhereFeedbackIsSlow) {
   EXPECT_LT(slowdown_of(simulate(R"(
     fabric = {leaves = 2, spines = 2, hosts_per_leaf = 1, link_rate = '1Gbps', lanes = 4}

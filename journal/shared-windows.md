@@ -1,0 +1,76 @@
+# Why lanes cost the network, and windows that they share
+
+> **The two drivers.** Eight lanes took a simulated all-reduce from 1.03 of its ideal to 1.27. Divided windows were only one of four causes.
+
+**The problem.** `scenarios/wider/sim-eight-lanes.toml` took 1.27 of its ideal, and 1.03 with one lane. Each lane had its own windows, for a Kth of the link. We suspected those.
+Smaller cases were worse: 1.63 for 32 MiB on 64 hosts, and 2.30 for an all-to-all. All figures here are simulated slowdowns at 400 Gb/s with jumbo packets, from one seed.
+
+## Finding the causes
+
+The 64 hosts, with eight lanes. One lane takes 1.06. No setting helped enough: the best, `buffer_part = 0.8`, gave 1.17.
+
+| tried | slowdown | packets dropped |
+|---|---|---|
+| nothing | 1.63 | 1,772 |
+| one set of windows for all lanes | 1.18 | 1,266 |
+| each lane takes the whole link for its own | 1.23 | 10,155 |
+| one packet to each peer in turn, not four | 1.23 | 97 |
+| each lane takes its peers in another order | 1.17 | 42 |
+| that, and one set of windows | 1.07 | 0 |
+| that order, and each lane starts with the host's whole window | 1.08 | 4 |
+
+So the guess was half right. The causes were:
+
+1. **Lanes marched in step.** Each sends four packets to one peer after another, in the same order. A receiver got 32 at once from each sender, and its buffer holds 117. Now each lane starts further along (`Stream::precedence`).
+2. **Windows under one packet are paced,** at just their fair share, and time that they lose is never made up. Among 34 senders, one lane had five packets, and each of eight had under one.
+3. **Lanes go through the stages side by side,** so eight slices in each are like eight in all, and hosts that fall out of step overload each other for longer. Each lane now has as many slices as one alone.
+4. **Acknowledgements waited K times as long,** for eight packets of their own lane. The wait now grows only up to four lanes.
+
+The table's last row needs nothing shared, but left an all-to-all at 1.25, an incast at 1.15 with 20 times the drops, and half the uplinks at 1.14. So windows are shared.
+
+## Sharing without a lock
+
+A window's state is one cache line of relaxed atomics. The count in flight is exact. Two lanes may undo each other's steps of the size, which only lowers the gain a little.
+Nothing wakes a lane when another makes room, so each may always use a quarter of its even share, paced if that is under a packet. A twentieth did as well, but the simulator's lanes take fair turns and threads do not.
+Pacers, delays and paths' weights are still each lane's own. Where the link's rate is only nominal, so are the windows.
+
+The commit "Try shared windows for lanes, with variants" has the first variants. With 16 lanes, on 16 leaves of 4 hosts, where a row's three peers need far more than an even share:
+
+| tried | slowdown | kept |
+|---|---|---|
+| any change in the receiver's count resets the window. Its lanes count differently, so that was all the time | 1.39 | no |
+| only a change in the same lane's count does; only the lane that raised it may lower it; small changes are ignored | 1.28; 1.34; 1.29 | no |
+| a small change rescales it | 1.24 | yes |
+| and a packet that fills half the window asks for an acknowledgement | 1.10 | no: a ring then sends 76 for 100 of data, not 27 |
+| or they wait as on one lane | 1.12 | no: links of 250 Mb/s take 1.12, not 1.07 |
+| or as on four | 1.13 | yes |
+
+Blocks of one packet, for still more slices, lost up to a quarter.
+
+## Results
+
+| | one lane | eight, before | eight | sixteen |
+|---|---|---|---|---|
+| `sim-eight-lanes` | 1.03 | 1.27 | 1.04 | 1.05 |
+| 32 MiB on 4 leaves of 16 hosts | 1.06 | 1.63 | 1.06 | 1.06 |
+| 128 MiB on 4 of 4 | 1.03 | 1.10 | 1.04 | 1.04 |
+| 32 MiB on 16 of 4 | 1.10 | 1.18 | 1.14 | 1.14 |
+| 48 MiB on 4 of 8, with half the uplinks | 1.04 | 1.12 | 1.06 | 1.06 |
+| an all-to-all of 64 MiB, on 32 hosts | 1.08 | 2.30 | 1.09 | 1.14 |
+| an incast of 8 MiB each | 1.05 | 1.17 | 1.06 | 1.07 |
+| 32 MiB beside a cable at half rate, once that is known | 1.09 | 1.17 | 1.10 | 1.20 |
+| 16 MiB at 250 Mb/s | 1.05 | 1.07 | 1.06 | 1.07 |
+
+With eight lanes, before the fourth cause was mended: without the first mend the 64 hosts took 1.20, not 1.07, and without the third the 16 hosts took 1.13, not 1.04.
+With one lane, 803 runs of `tools/same_results.py` are the same to the packet.
+
+**Beside a slow host,** lanes were each three slices ahead with their inputs, and that host received nothing meanwhile. They now go less far.
+On real processes, [4 MiB with eight lanes](bugs/many-lanes-delay-a-slow-host.md) went from 1.4 to 1.18, and one lane takes 1.19.
+
+## Sixteen lanes
+
+A reduce on 16,384 hosts has 2^18 streams at its root, so a gate has one more bit for them, and one fewer for its offset: 1 TiB.
+
+`weft soak --lanes 16` fails 6 of its first 3,600 seeds, where it failed 8. None gives a wrong answer or hangs. The soak slices even a message of 16 packets, where the usual settings ask for 512.
+Four have a cable at a tenth of its rate, which carries about 200 packets in a timeout. Sixteen times the handshakes, and the answers to their repeats, leave some operation with none of them.
+Rarer repeats would cost a lossy link its chances, and were not tried. Two blame a sound link beside buffers of 4 KiB, and were not traced.
