@@ -2,8 +2,10 @@
 // processor cannot touch its memory. Its streams run nothing until they are waited for, so a copy
 // to or from pinned memory happens at the last moment.
 //
-// $STAND_IN_IGNORES plants a bug in whoever uses the streams of the pool: with "events" it is as if
-// they never made them wait for one, and with "synchronize" as if they never waited for them.
+// It is CUDA's driver too, as far as the backend uses that, so it must be named libcuda.so.1.
+//
+// $STAND_IN_IGNORES plants a bug in the backend: with "events" it is as if it never waited for one,
+// and with "synchronize" as if it never waited for its streams.
 
 #include <ATen/EmptyTensor.h>
 #include <ATen/core/Tensor.h>
@@ -24,7 +26,8 @@ namespace {
 
 constexpr c10::DeviceType kType = c10::DeviceType::PrivateUse1;
 const c10::Device kDevice(kType, 0);
-constexpr c10::StreamId kFirstOfPool = 1000;
+constexpr c10::StreamId kPoolSize = 4;
+constexpr c10::StreamId kFirstOfDriver = 1 << 20;
 
 // Set in the device's addresses, so that to use one is a crash.
 constexpr uintptr_t kOutOfReach = uintptr_t{1} << 60;
@@ -54,14 +57,21 @@ struct Mark {
 auto& queues = *new std::map<c10::StreamId, Queue>;
 auto& pinned_blocks = *new std::set<const void*>;
 thread_local c10::StreamId current_stream = 0;
+std::atomic<c10::StreamId> captured_stream = -1;
+thread_local int capture_mode = 0;
 
 c10::Stream stream_of(c10::StreamId id) {
   return c10::Stream(c10::Stream::UNSAFE, kDevice, id);
 }
 
-bool ignores(std::string_view wait, const c10::Stream& stream) {
+bool ignores(std::string_view wait) {
   const char* const planted = std::getenv("STAND_IN_IGNORES");
-  return planted != nullptr && planted == wait && stream.id() >= kFirstOfPool;
+  return planted != nullptr && planted == wait;
+}
+
+void require_leave_to_wait() {
+  constexpr int kRelaxed = 2;
+  TORCH_CHECK(captured_stream < 0 || capture_mode == kRelaxed, "a wait has ruined a capture");
 }
 
 struct Streams final : c10::impl::DeviceGuardImplInterface {
@@ -77,17 +87,20 @@ struct Streams final : c10::impl::DeviceGuardImplInterface {
     return stream_of(std::exchange(current_stream, next.id()));
   }
   c10::Stream getNewStream(c10::Device, int) const override {
-    static std::atomic<c10::StreamId> made = 0;
-    return stream_of(++made);
-  }
-  c10::Stream getStreamFromGlobalPool(c10::Device, bool) const override {
     static std::atomic<c10::StreamId> given = 0;
-    return stream_of(kFirstOfPool + given++);
+    return stream_of(1 + given++ % kPoolSize);
+  }
+  c10::Stream getStreamFromGlobalPool(c10::Device device, bool) const override {
+    return getNewStream(device, 0);
+  }
+  void* getStreamNativeHandle(c10::Stream stream) const override {
+    return reinterpret_cast<void*>(stream.id());
   }
   void synchronizeStream(const c10::Stream& stream) const override {
+    require_leave_to_wait();
     const std::lock_guard lock(mutex);
     Queue& queue = queues[stream.id()];
-    if (!ignores("synchronize", stream)) queue.run_until(queue.end());
+    if (stream.id() < kFirstOfDriver || !ignores("synchronize")) queue.run_until(queue.end());
   }
 
   void record(void** event, const c10::Stream& stream, c10::DeviceIndex,
@@ -97,9 +110,14 @@ struct Streams final : c10::impl::DeviceGuardImplInterface {
   }
   void block(void* event, const c10::Stream& stream) const override {
     const std::lock_guard lock(mutex);
-    if (ignores("events", stream)) return;
     queues[stream.id()].jobs.emplace_back(
         [mark = *static_cast<Mark*>(event)] { queues[mark.stream].run_until(mark.place); });
+  }
+  void synchronizeEvent(void* event) const override {
+    require_leave_to_wait();
+    const std::lock_guard lock(mutex);
+    const Mark& mark = *static_cast<Mark*>(event);
+    if (!ignores("events")) queues[mark.stream].run_until(mark.place);
   }
   void destroyEvent(void* event, c10::DeviceIndex) const noexcept override {
     delete static_cast<Mark*>(event);
@@ -133,6 +151,7 @@ struct Hooks final : at::PrivateUse1HooksInterface {
   bool isBuilt() const override { return true; }
   bool isAvailable() const override { return true; }
   bool hasPrimaryContext(c10::DeviceIndex) const override { return true; }
+  bool isPinnedPtr(const void* data) const override { return pinned_blocks.contains(data); }
   c10::Allocator* getPinnedMemoryAllocator() const override { return &pinned_memory; }
 };
 
@@ -174,6 +193,56 @@ at::Tensor empty_strided(at::IntArrayRef sizes, at::IntArrayRef strides,
 }
 
 }  // namespace
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+void stand_in_capture(int is_capturing) {
+  captured_stream = is_capturing != 0 ? current_stream : -1;
+}
+
+int cuDeviceGet(int* device, int index) {
+  *device = index;
+  return 0;
+}
+
+int cuDevicePrimaryCtxRetain(void** context, int) {
+  *context = &mutex;
+  return 0;
+}
+
+thread_local std::vector<void*> contexts;
+
+int cuCtxPushCurrent_v2(void* context) {
+  contexts.push_back(context);
+  return 0;
+}
+
+int cuCtxPopCurrent_v2(void** context) {
+  *context = contexts.back();
+  contexts.pop_back();
+  return 0;
+}
+
+int cuStreamCreateWithPriority(void** stream, unsigned, int) {
+  constexpr int kInvalidContext = 201;
+  static std::atomic<c10::StreamId> made = 0;
+  *stream = reinterpret_cast<void*>(kFirstOfDriver + made++);
+  return contexts.empty() ? kInvalidContext : 0;
+}
+
+int cuStreamIsCapturing(void* stream, int* state) {
+  *state = reinterpret_cast<c10::StreamId>(stream) == captured_stream;
+  return 0;
+}
+
+int cuThreadExchangeStreamCaptureMode(int* mode) {
+  std::swap(*mode, capture_mode);
+  return 0;
+}
+
+}  // extern "C"
+#pragma GCC visibility pop
 
 C10_REGISTER_GUARD_IMPL(PrivateUse1, Streams);
 

@@ -27,7 +27,7 @@ def test_tensors_on_a_stand_in_which_notices_missing_waits(fabric: Fabric, tmp_p
                                                            monkeypatch: pytest.MonkeyPatch) -> None:
     stand_in = tmp_path / "stand_in.so"
     subprocess.run(["c++", *compiler_options(), "-O0", "-shared", HERE / "stand_in_device.cpp", "-o", stand_in,
-                    f"-L{Path(torch.__file__).parent / 'lib'}", "-lc10", "-ltorch_cpu"], check=True)
+                    "-Wl,-soname,libcuda.so.1", f"-L{Path(torch.__file__).parent / 'lib'}", "-lc10", "-ltorch_cpu"], check=True)
     assert "all well" in start(fabric, tmp_path / "job", stand_in).succeed().output(0)
 
     for wait in "events", "synchronize":

@@ -31,7 +31,7 @@ _PACKAGE = Path(__file__).parent
 
 _MODULE = "_weft_c10d"
 _TORCH = Path(torch.__file__).parent
-_OLDEST_TORCH = "2.12"
+_OLDEST_TORCH = "2.11"
 _PYTHON_HEADERS = Path(sysconfig.get_path("include"))
 _OPTIONS = ["-std=c++20", "-O2", "-DNDEBUG", "-fPIC", "-fvisibility=hidden", "-pthread"]
 _ADVICE = (

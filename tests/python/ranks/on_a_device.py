@@ -1,7 +1,10 @@
 """Collectives of tensors on a device. The argument is "cuda", or the library of the stand-in."""
+import contextlib
+import ctypes
 import sys
+import time
 import types
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 import pytest
 import torch
@@ -14,14 +17,15 @@ LARGE = 3 << 18  # Floats, which make several slices.
 
 
 def start() -> torch.device:
-    dist.init_process_group("weft")
     if sys.argv[1] == "cuda":
+        dist.init_process_group("weft")
         return torch.device("cuda", 0)
     torch.utils.rename_privateuse1_backend("standin")
     torch.ops.load_library(sys.argv[1])
     module = types.ModuleType("standin")
     vars(module).update(is_available=lambda: True, is_initialized=lambda: True, current_device=lambda: 0)
     torch._register_device_module("standin", module)
+    dist.init_process_group("weft")
     device, group = torch.device("standin", 0), dist.group.WORLD
     group._register_backend(device, group.BackendType.CUSTOM, group._get_backend(torch.device("cpu")))
     return device
@@ -101,6 +105,47 @@ def a_future_orders_its_waiter_after_its_callbacks() -> None:
     assert kept.cpu().equal(total(LARGE)), "wrong answer"
 
 
+def a_call_waits_for_no_other_stream() -> None:
+    tensor, source = numbers(LARGE).to(DEVICE), torch.ones(1).to(DEVICE)
+    signs = torch.empty(1, pin_memory=True).zero_()
+    for stream in [torch.Stream(DEVICE, priority=-1) for _ in range(32)]:  # All that PyTorch has.
+        with stream:
+            if DEVICE.type == "cuda":
+                torch.cuda._sleep(4_000_000_000)
+            signs.copy_(source, non_blocking=True)
+    dist.all_reduce(tensor)
+    assert signs.item() == 0, "it has waited for another stream"
+    assert tensor.cpu().equal(total(LARGE)), "wrong answer"
+
+
+@contextlib.contextmanager
+def capturing() -> Iterator[None]:
+    if DEVICE.type == "cuda":
+        with torch.cuda.graph(torch.cuda.CUDAGraph()):
+            yield
+    else:
+        ctypes.CDLL(sys.argv[1]).stand_in_capture(1)
+        yield
+        ctypes.CDLL(sys.argv[1]).stand_in_capture(0)
+
+
+def a_call_is_refused_in_a_capture_and_goes_on_beside_one() -> None:
+    tensor, other = produce(numbers(LARGE)), produce(numbers(LARGE))
+    time.sleep(0.5 * ME)  # So that rank 0 is capturing when its result comes.
+    work = dist.all_reduce(tensor, async_op=True)
+    with capturing():
+        with pytest.raises(weft.InvalidError, match="CUDA graph"):
+            dist.all_reduce(other)
+        work.wait()
+    dist.all_reduce(other)
+    assert tensor.cpu().equal(total(LARGE)) and other.cpu().equal(total(LARGE)), "wrong answer"
+
+
+def memory_is_offered_only_on_the_cpu() -> None:
+    backend = dist.group.WORLD._get_backend(DEVICE)
+    assert backend.supports_tensor_alloc(torch.device("cpu")) and not backend.supports_tensor_alloc(DEVICE)
+
+
 def ddp_averages_gradients() -> None:
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(LARGE, 1, bias=False).to(DEVICE))
     for _ in range(3):
@@ -120,6 +165,9 @@ every_call_gives_what_it_gives_on_the_cpu()
 a_call_follows_its_own_stream_and_its_result_is_there_for_any()
 an_output_is_written_only_after_the_stream_has_read_it()
 a_future_orders_its_waiter_after_its_callbacks()
+a_call_waits_for_no_other_stream()
+a_call_is_refused_in_a_capture_and_goes_on_beside_one()
+memory_is_offered_only_on_the_cpu()
 if DEVICE.type == "cuda":  # The stand-in cannot compute.
     ddp_averages_gradients()
 dist.all_reduce(torch.ones(1), group=dist.new_group())  # The failure must cut no rank's earlier call short.

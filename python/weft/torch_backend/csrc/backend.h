@@ -82,8 +82,9 @@ class Backend final : public c10d::Backend {
 
   std::shared_ptr<Group> group() const;
 
-  bool supportsTensorAlloc(c10::DeviceIndex) override {
-    return true;
+  // Only for the CPU, whose tensors have no index.
+  bool supportsTensorAlloc(c10::DeviceIndex device) override {
+    return device < 0;
   }
   at::Tensor allocateTensor(long count, at::TensorOptions options) override;
   at::Tensor allocate(int64_t count, at::TensorOptions options);

@@ -5,6 +5,7 @@
 
 #include <iostream>
 
+#include "cuda_streams.h"
 #include "lazy_signs.h"
 
 namespace weft::pytorch {
@@ -12,6 +13,10 @@ namespace {
 
 // PyTorch keeps pinned memory for good, so a large tensor must not ask for as much.
 constexpr int64_t kMostPinnedBytes = 2 << 20;
+
+c10::Stream current_stream_on(c10::Device device) {
+  return c10::impl::VirtualGuardImpl(device.type()).getStream(device);
+}
 
 // With one more axis, for the bytes of each element, so that a slice may end anywhere.
 at::Tensor view_as_bytes(const at::Tensor& tensor) {
@@ -51,14 +56,15 @@ void append_views(Tensors& views, const at::Tensor& tensor, int64_t first, int64
 class DeviceTensors : public weft_accessor {
  public:
   DeviceTensors(const Tensors& tensors, c10::Device device)
-      : weft_accessor{read_into, write_from, this}, device_(device), ready_(device.type()) {
+      : weft_accessor{read_into, write_from, this}, ready_(device.type()) {
     for (const at::Tensor& tensor : tensors) {
       if (tensor.numel() == 0) continue;
       const int64_t start = by_end_.empty() ? 0 : by_end_.rbegin()->first;
       by_end_.emplace(start + tensor.nbytes(), Part{view_as_bytes(tensor), lazy_sign_bits(tensor)});
     }
     if (device.is_cpu()) return;
-    ready_.record(c10::impl::VirtualGuardImpl(device.type()).getStream(device));
+    stream_ = own_stream_on(device);
+    ready_.record(current_stream_on(device));
   }
 
  private:
@@ -91,21 +97,22 @@ class DeviceTensors : public weft_accessor {
   }
 
   void copy(int64_t offset, std::span<std::byte> host, bool writes) const {
+    if (!stream_) return copy_through_staging(offset, host, writes);
+    const UnaffectedByCaptures unaffected;
+    const c10::StreamGuard apart(*stream_);
+    // This thread waits, and not the stream, which all groups share.
+    ready_.synchronize();
+    copy_through_staging(offset, host, writes);
+  }
+
+  void copy_through_staging(int64_t offset, std::span<std::byte> host, bool writes) const {
     const c10::InferenceMode whatever_the_callers_mode;
     const at::Tensor staged =
-        at::empty({std::ssize(host)}, at::dtype(at::kByte).pinned_memory(!device_.is_cpu()));
+        at::empty({std::ssize(host)}, at::dtype(at::kByte).pinned_memory(stream_.has_value()));
     const std::span bytes(static_cast<std::byte*>(staged.data_ptr()), host.size());
     if (writes) copy_with_signs(offset, host, bytes);
-    if (device_.is_cpu()) {
-      copy_views(offset, staged, writes);
-    } else {
-      const c10::Stream stream =
-          c10::impl::VirtualGuardImpl(device_.type()).getStreamFromGlobalPool(device_, true);
-      const c10::StreamGuard apart(stream);
-      ready_.block(stream);
-      copy_views(offset, staged, writes);
-      stream.synchronize();
-    }
+    copy_views(offset, staged, writes);
+    if (stream_) stream_->synchronize();
     if (!writes) copy_with_signs(offset, bytes, host);
   }
 
@@ -143,7 +150,7 @@ class DeviceTensors : public weft_accessor {
     }
   }
 
-  const c10::Device device_;
+  std::optional<c10::Stream> stream_;  // None on the CPU.
   c10::Event ready_;
   std::map<int64_t, Part> by_end_;  // The tensors, by the offset at which each ends.
 };
@@ -158,6 +165,14 @@ std::vector<c10::Device> devices_of(const Tensors& tensors) {
     }
   }
   return devices;
+}
+
+void require_no_capture(const Tensors& tensors) {
+  for (const c10::Device device : devices_of(tensors)) {
+    require(device.is_meta() || !is_being_captured(current_stream_on(device)),
+            "a call of the weft backend cannot be captured in a CUDA graph: make it outside the ",
+            "graph, or give GPU tensors to NCCL, with the backend \"cpu:weft,cuda:nccl\"");
+  }
 }
 
 std::shared_ptr<const weft_accessor> accessor_for(const Tensors& tensors) {

@@ -1,8 +1,8 @@
-// Tensors on a GPU, or on any other device that has streams.
+// Tensors on a GPU.
 //
 // The library copies them slice by slice beside the transfer, through an accessor. Each slice goes
-// through pinned memory on a stream apart, and is waited for. So once a call has ended, its output
-// is there for every stream, and no stream uses its tensors any more.
+// through pinned memory on Weft's own stream, and is waited for. So once a call has ended, its
+// output is there for every stream, and no stream uses its tensors any more.
 #pragma once
 
 #include "tensors.h"
@@ -11,6 +11,9 @@ namespace weft::pytorch {
 
 // Those that the tensors are on, but for the CPU.
 std::vector<c10::Device> devices_of(const Tensors& tensors);
+
+// Throws if this thread is capturing a graph on their device, since no replay would make the call.
+void require_no_capture(const Tensors& tensors);
 
 // Null if all are on the CPU, and none has a lazy sign. Its copies follow all that this thread's
 // stream has been given so far. It does not keep the tensors alive.
