@@ -64,7 +64,7 @@ That happened whether the `Work` was kept, dropped, or asked for its future, and
 
 By reading, `Task::advance` takes the outcome with `weft_wait_measured` on a thread apart, and `weft_notify` marks the group's failure as known. Either tells the library that the application has the error.
 Why it also happens with no flight recorder was not traced. A mend needs a notification that counts for nothing, and a failed request that is kept until the script is told.
-0.4.1 had no rule between groups, so this is no regression, though it was not run there. It is [a known issue](../docs/known-issues.md), with a test that is expected to fail.
+0.4.1 had no rule between groups, so this is no regression, though it was not run there. It has since been [mended, in another way](spoilt-outputs.md#in-pytorch).
 
 ## Not tried
 

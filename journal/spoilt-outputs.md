@@ -27,7 +27,7 @@ All were decided by argument, with a test for each in `test_spoilt_outputs.py` o
 
 **Memory.** A record goes with its request, or at the latest with its group. Beyond 4,096 without a request they are merged, with the bytes between them. If none can be allocated, the next call that reads anything fails.
 
-**PyTorch and NCCL** needed no change. Their groups never go on in place, `is_completed()` raises, and NCCL's requests are tested or go with their group. In PyTorch an output stops being spoilt once the backend has stored the error in its `Work` and future.
+**NCCL** needed no change: its requests are tested, or go with their group. We thought the same of PyTorch, and were wrong: [see below](#in-pytorch).
 
 ## Cost
 
@@ -45,3 +45,21 @@ Of the 40 new cases on real processes, 27 fail on 0.4.1, two of them only for wa
 
 **One test was replaced.** `test_a_step_goes_on_beside_a_failed_call_that_owes_it_nothing` demanded that another call's error, or a refused start, lets a step read a failed output.
 The library cannot tell that program from one that has not filled the output again, so the test demanded the bug. It now waits for the call's own error. The two old cases are demanded to fail in the same group, and to succeed in a new one.
+
+## In PyTorch
+
+[A check of the release](checking-release-0.5.md#a-hole-in-pytorch) summed a failed all-gather's output in another process group. It blamed the backend's threads, which take the error from the library before the script asks.
+That was half of it. The first eight process groups each have a connection of their own, and the library's record is a client's. So the hole was there with no flight recorder too, and the mend that the check proposed would have left it open.
+
+| option | verdict |
+|---|---|
+| a notification that counts for nothing, and failed requests kept | Not built. It reaches only groups that share a connection |
+| one record for all of a process's clients | Not built. It needs the first as well, and still knows neither when a tensor is freed, nor of what the backend reads itself (a sparse tensor, a factor), nor of receives that fail in its inbox |
+| a record in the backend, for the whole process | Chosen: `csrc/spoilt_outputs.cc` |
+
+- **When has the script learnt?** PyTorch does not tell a backend that a future's error was raised. So the error carries a receipt, which is signed when it becomes a Python exception or its text is read, as autograd does for `backward()`.
+- **A failure that nobody has taken yet.** A call that reads first tests one unfinished call of each other group, since a group fails as a whole. An index by address was not built: it is slow for thousands of calls on one buffer.
+- **Destroying the group** counts only if the script has had some error since that group was formed. If it always counted, a script that never asked would get a stale sum. If it never did, a job that starts again after one group's error would be refused for each of the others.
+- **Freed tensors** are known by weak references to their storages, so an address that is used again is not refused.
+
+Seven of the ten tests in `test_torch_spoilt.py` fail without it. The other three bound the rule.

@@ -15,7 +15,6 @@ from jobs import start_case, succeed
     "calls_that_outlast_the_profiler",
     "tensor_that_is_given_other_memory",
     "failure_that_nobody_has_waited_for",
-    pytest.param("another_group_reads_a_failed_output", marks=pytest.mark.xfail(reason="a known issue")),
     "complex_parameters_in_shared_buckets",
 ])
 def test_case(fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, case: str) -> None:

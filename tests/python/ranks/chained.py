@@ -148,16 +148,6 @@ def failure_that_nobody_has_waited_for() -> None:
             raise work.exception()
 
 
-def another_group_reads_a_failed_output() -> None:
-    output, reader = torch.zeros(2 * SIZE), dist.new_group()
-    work = dist.all_gather_into_tensor(output[:(RANK + 1) * SIZE], torch.ones(RANK + 1), group=dist.new_group(), async_op=True)
-    ended = work.get_future()
-    while not ended.done():
-        time.sleep(0.01)
-    with pytest.raises(weft.AbortedError, match="nobody has asked"):
-        dist.all_reduce(output, group=reader)
-
-
 def complex_parameters_in_shared_buckets() -> None:
     model = DistributedDataParallel(torch.nn.Linear(8, 3, bias=False, dtype=torch.complex64))
     model(torch.full([1, 8], RANK + 1j)).real.sum().backward()

@@ -36,6 +36,8 @@ def flight_recorder_tells_how_far_a_rank_got() -> None:
         tell("recorded")
     assert await_record(["completed"] * 3) > first
     assert nobody_waits.get_future_result().wait() == WorkResult.SUCCESS.value
+    message = dist.irecv(ones(), 0) if RANK else dist.isend(ones(), 1)
+    assert message.get_future_result().wait() == WorkResult.SUCCESS.value
 
 
 def result_of_a_failure() -> None:

@@ -360,6 +360,7 @@ at::Tensor Backend::allocate(int64_t count, at::TensorOptions options) {
 void Backend::abort() {
   const std::shared_ptr<Group> ending = group();
   if (ending->is_inherited()) return;
+  ending->receipt()->sign();
   ending->abort("it aborted the process group");
   ending->close();
 }

@@ -47,6 +47,24 @@ void append(Buffers& buffers, Bytes row, size_t element_bytes) {
   buffers.hulls.back() = {buffers.hulls.back().data(), buffers.row_bytes.back()};
 }
 
+// Cuts the rows where those of `taken` begin and end, and visits each piece with whether it is
+// taken.
+void for_each_piece(const std::vector<Bytes>& rows, const Buffers& taken, const auto& visit) {
+  const std::vector<Bytes> taken_rows = sorted_rows_of(taken);
+  const auto end_of = [](Bytes row) { return row.data() + row.size(); };
+  for (Bytes row : rows) {
+    auto next = std::ranges::upper_bound(taken_rows, row.data(), {}, end_of);
+    while (!row.empty()) {
+      const bool is_taken = next != taken_rows.end() && next->data() <= row.data();
+      const std::byte* end = end_of(row);
+      if (next != taken_rows.end()) end = std::min(end, is_taken ? end_of(*next++) : next->data());
+      const size_t length = std::max(end, row.data()) - row.data();
+      if (length > 0) visit(row.first(length), is_taken);
+      row = row.subspan(length);
+    }
+  }
+}
+
 }  // namespace
 
 bool may_overlap(const Buffers& first, const Buffers& second) {
@@ -65,10 +83,17 @@ bool overlap(const Buffers& first, const Buffers& second) {
   return false;
 }
 
+Buffers without(const Buffers& buffers, const Buffers& taken) {
+  Buffers rest;
+  for_each_piece(rows_of(buffers), taken, [&](Bytes piece, bool is_taken) {
+    if (!is_taken) append(rest, piece, 1);
+  });
+  return rest;
+}
+
 std::optional<Buffers> divert(const Buffers& buffers, const Buffers& taken,
                               std::vector<std::byte>& scratch) {
   const std::vector<Bytes> rows = rows_of(buffers);
-  const std::vector<Bytes> taken_rows = sorted_rows_of(taken);
   const size_t element = buffers.row_bytes.front() / buffers.list.front().count;
   size_t bytes = 0;
   for (const Bytes row : rows) bytes += row.size();
@@ -76,20 +101,13 @@ std::optional<Buffers> divert(const Buffers& buffers, const Buffers& taken,
 
   Buffers result;
   std::byte* spare = scratch.data();
-  const auto end_of = [](Bytes row) { return row.data() + row.size(); };
-  for (Bytes row : rows) {
-    auto next = std::ranges::upper_bound(taken_rows, row.data(), {}, end_of);
-    while (!row.empty()) {
-      const bool is_taken = next != taken_rows.end() && next->data() <= row.data();
-      const std::byte* end = end_of(row);
-      if (next != taken_rows.end()) end = std::min(end, is_taken ? end_of(*next++) : next->data());
-      const size_t length = end - row.data();
-      if (length % element != 0 || (!is_taken && buffers.accessor)) return std::nullopt;
-      append(result, {is_taken ? std::exchange(spare, spare + length) : row.data(), length},
-             element);
-      row = row.subspan(length);
-    }
-  }
+  bool is_possible = true;
+  for_each_piece(rows, taken, [&](Bytes piece, bool is_taken) {
+    if (piece.size() % element != 0 || (!is_taken && buffers.accessor)) is_possible = false;
+    if (is_taken) piece = {std::exchange(spare, spare + piece.size()), piece.size()};
+    append(result, piece, element);
+  });
+  if (!is_possible) return std::nullopt;
   return result;
 }
 

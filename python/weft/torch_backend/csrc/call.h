@@ -1,5 +1,7 @@
 #pragma once
 
+#include <c10/core/StorageImpl.h>
+
 #include <climits>
 #include <memory>
 #include <optional>
@@ -15,6 +17,8 @@ namespace weft::pytorch {
 constexpr int kAnyRank = -1;
 constexpr int kTagOfMonitoredBarriers = -INT_MAX;
 
+using WeakStorage = c10::weak_intrusive_ptr<c10::StorageImpl>;
+
 // The input or the output of a call.
 struct Buffers {
   std::vector<weft_buffer> list;
@@ -22,12 +26,16 @@ struct Buffers {
   std::vector<std::span<const std::byte>> hulls;  // From each tensor's first byte to its last.
   std::vector<size_t> row_bytes;                  // Of each in `list`.
   std::shared_ptr<const weft_accessor> accessor;  // If any are on a device. It owns its context.
+  std::vector<WeakStorage> storages;              // Of each in `list`, if they are tensors.
 };
 
 // Quick, but also true of tensors that only interleave, such as two columns of a matrix.
 bool may_overlap(const Buffers& first, const Buffers& second);
 
 bool overlap(const Buffers& first, const Buffers& second);
+
+// The bytes that are not among `taken`.
+Buffers without(const Buffers& buffers, const Buffers& taken);
 
 // The same elements, but those among `taken` lie in `scratch`, which is made to hold them. Nothing
 // if that would split an element, or a tensor on a device.
@@ -54,6 +62,14 @@ struct Call {
   bool is_awaited = false;  // Whoever starts it must wait for it next.
 
   bool is_message() const { return kind == WEFT_SEND || kind == WEFT_RECEIVE; }
+
+  // Some calls name their tensor on both sides, whatever the rank does with it.
+  bool is_read_by(int own_rank) const {
+    return !inputs.hulls.empty() && (kind != WEFT_BROADCAST || rank == own_rank);
+  }
+  bool is_written_by(int own_rank) const {
+    return !outputs.hulls.empty() && kind != (rank == own_rank ? WEFT_BROADCAST : WEFT_REDUCE);
+  }
 
   weft_call view() const {
     weft_call call{};

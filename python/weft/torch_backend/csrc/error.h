@@ -1,10 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <memory>
 #include <sstream>
 #include <stdexcept>
 #include <string>
+#include <vector>
 
+#include "receipt.h"
 #include "weft.h"
 
 namespace weft::pytorch {
@@ -20,6 +24,27 @@ class Error : public std::runtime_error {
   std::string name() const { return name_of(status_); }
   const std::string& message() const { return message_; }
 
+  // PyTorch reads this only to pass the error on, as from a future to the caller of backward().
+  const char* what() const noexcept override {
+    sign_receipts();
+    return std::runtime_error::what();
+  }
+
+  // For the failures of which it tells. The first is for that of its own call.
+  const std::vector<std::shared_ptr<Receipt>>& receipts() const { return receipts_; }
+  void add_receipt(const std::shared_ptr<Receipt>& receipt) {
+    if (std::ranges::count(receipts_, receipt) == 0) receipts_.push_back(receipt);
+  }
+  void sign_receipts() const noexcept {
+    for (const std::shared_ptr<Receipt>& each : receipts_) each->sign();
+  }
+
+  Error reworded(const std::string& message) const {
+    Error same(status_, message);
+    same.receipts_ = receipts_;
+    return same;
+  }
+
  private:
   static std::string name_of(weft_status status) {
     static constexpr std::array kNames = {
@@ -30,6 +55,7 @@ class Error : public std::runtime_error {
 
   weft_status status_;
   std::string message_;
+  std::vector<std::shared_ptr<Receipt>> receipts_;
 };
 
 template <typename... Parts>

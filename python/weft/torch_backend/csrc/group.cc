@@ -9,6 +9,7 @@
 
 #include "exit.h"
 #include "interruptible.h"
+#include "spoilt_outputs.h"
 
 namespace weft::pytorch {
 namespace {
@@ -235,6 +236,8 @@ std::shared_ptr<Group> Group::twin(const weft_group_id& id) {
 std::shared_ptr<Task> Group::start(Call call) {
   require_own_process();
   note_calling_thread();
+  const bool reads = call.is_read_by(rank_);
+  if (reads) spoilt_outputs::look_for_failures_outside(*this);
   // Held throughout, so that tasks are numbered in the order in which the library has them.
   std::unique_lock lock(mutex_);
   // A receive may be needed before an earlier one's send is made, so it waits in the inbox instead.
@@ -255,6 +258,9 @@ std::shared_ptr<Task> Group::start(Call call) {
   } else if (call.kind == WEFT_RECEIVE) {
     handles();  // It may have been closed.
     inbox_.hold(std::move(call), task);
+  } else if (const std::optional<Error> refusal =
+                 reads ? spoilt_outputs::refusal_to_read(call.inputs, *this) : std::nullopt) {
+    task->refuse(*refusal);
   } else {
     task->launch(call);
   }
@@ -275,6 +281,8 @@ void Group::await_writers_of(const Buffers& memory) {
     if (!task->writes(memory)) continue;
     while (!advance_in_call(*task)) continue;
   }
+  spoilt_outputs::look_for_failures_outside(*this);
+  if (const auto refusal = spoilt_outputs::refusal_to_read(memory, *this)) throw Error(*refusal);
 }
 
 void Group::begin_recording() {
@@ -410,6 +418,10 @@ void Group::abort(const std::string& reason) {
 }
 
 void Group::close() {
+  spoilt_outputs::look_for_failures_in(*this);
+  is_closed_ = true;
+  // A script that is recovering from one failure need not ask each of its groups for the same.
+  if (receipt_->is_any_signed_since()) receipt_->sign();
   std::shared_ptr<Handles> released;  // Only once the lock is, since that may disconnect.
   const std::lock_guard lock(mutex_);
   if (twin_) twin_->close();
@@ -464,7 +476,11 @@ bool Group::has_left(int rank) {
 
 void Group::throw_if_failed() {
   int unused = 0;
-  check(weft_group_has_left(handles()->group.get(), rank_, &unused));
+  const weft_status status = weft_group_has_left(handles()->group.get(), rank_, &unused);
+  if (status == WEFT_OK) return;
+  Error failure(status, weft_last_error());
+  failure.add_receipt(receipt_);
+  throw Error(failure);
 }
 
 void Group::require_own_process() const {

@@ -40,6 +40,7 @@ class Group : public std::enable_shared_from_this<Group> {
   void match_receives_before(Task& awaited) { inbox_.match_before(awaited); }
 
   // For memory that the backend reads itself, so that the library cannot put that in order.
+  // Throws if it is spoilt.
   void await_writers_of(const Buffers& memory);
 
   // The second throws the failure of any collective, of any group, that has begun since the first.
@@ -87,6 +88,9 @@ class Group : public std::enable_shared_from_this<Group> {
   Connection connection();  // Null once the group is closed.
   bool has_left(int rank);  // Also if the group has failed.
   void throw_if_failed();
+  bool is_closed() const { return is_closed_; }
+  // For its failure as a whole.
+  const std::shared_ptr<Receipt>& receipt() const { return receipt_; }
   bool is_inherited() const { return process_ != getpid(); }
   void require_own_process() const;
 
@@ -111,6 +115,8 @@ class Group : public std::enable_shared_from_this<Group> {
   const int rank_;
   const std::vector<int> hosts_;
   const Seconds unreachable_timeout_;
+  const std::shared_ptr<Receipt> receipt_ = std::make_shared<Receipt>();
+  std::atomic<bool> is_closed_ = false;
   std::atomic<Seconds> timeout_;
   std::atomic<uint64_t> called_in_period_ = UINT64_MAX;
   std::atomic<int> noted_waits_ = 0;

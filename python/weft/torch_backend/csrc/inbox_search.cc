@@ -27,6 +27,12 @@ bool is_any(const Call&) {
   return true;
 }
 
+// For receives that fail while their group goes on.
+Error apart_from_group(Error failure) {
+  failure.add_receipt(std::make_shared<Receipt>());
+  return failure;
+}
+
 }  // namespace
 
 void Inbox::begin_search() {
@@ -196,7 +202,7 @@ void Inbox::check_for_senders() {
     const Error failure(status, weft_last_error());
     if (status != WEFT_PEER_LOST) return fail_group(failure);
     // All others have left. To abort might fail a collective that only lacks an acknowledgement.
-    fail_if(failure,
+    fail_if(apart_from_group(failure),
             [&](const Call& call) { return call.tag == tag && call.rank != group_.rank(); });
   }
 }
@@ -235,7 +241,7 @@ void Inbox::fail_overdue() {
     const Error failure =
         error(WEFT_TIMED_OUT, "no rank has sent anything to rank ", group_.rank());
     if (held->second.call.rank != kAnyRank) return fail_group(failure);
-    take(held).task->finish(failure);
+    take(held).task->finish(apart_from_group(failure));
   }
   launch_those_asked_for();
 }

@@ -30,6 +30,7 @@ void set_python_error(std::exception_ptr thrown) {
     std::rethrow_exception(std::move(thrown));
   } catch (const Error& failure) {
     const pybind11::object type = pybind11::module_::import("weft").attr(failure.name().c_str());
+    failure.sign_receipts();
     PyErr_Format(type.ptr(), "%s", failure.message().c_str());
   }
 }

@@ -73,9 +73,10 @@ void monitored_barrier(Group& group, Seconds timeout, bool names_all) {
       throw Error(WEFT_TIMED_OUT, "a rank has not come in time: rank 0 names it");
     }
   } catch (const Error& failure) {
-    throw error(failure.status(), "Rank ", group.rank(),
-                " successfully reached monitoredBarrier, but received errors while waiting for ",
-                "send/recv from rank 0: ", failure.message());
+    throw failure.reworded("Rank " + std::to_string(group.rank()) +
+                           " successfully reached monitoredBarrier, but received errors while "
+                           "waiting for send/recv from rank 0: " +
+                           failure.message());
   }
 }
 

@@ -8,17 +8,18 @@ namespace weft::pytorch {
 
 // What Work::getFutureResult() gives. PyTorch's flight recorder learns from it that a call has
 // completed, and asks for one for every call.
-class ResultFuture {
+class ResultFuture : public std::enable_shared_from_this<ResultFuture> {
  public:
   const c10::intrusive_ptr<c10::ivalue::Future>& get() const { return future_; }
 
   // Once the task has ended. Whichever thread comes first runs the future's callbacks.
-  void complete(const Task& task) {
-    if (is_complete_.exchange(true)) return;
-    using enum c10d::WorkResult;
-    const c10d::WorkResult failure = task.has_timed_out() ? TIMEOUT : COMM_ERROR;
-    future_->markCompleted(static_cast<int64_t>(task.failure() ? failure : SUCCESS));
-  }
+  void complete(const Task& task);
+  bool is_complete() const { return is_complete_; }
+
+  // Both have it completed although nobody waits. The first wakes two threads at the end. The
+  // second does so only if the task lasts, and may be some 20 ms late.
+  void follow(const std::shared_ptr<Task>& task);
+  void follow_at_leisure(const std::shared_ptr<Task>& task);
 
  private:
   const c10::intrusive_ptr<c10::ivalue::Future> future_ =

@@ -4,6 +4,7 @@
 
 #include "callbacks.h"
 #include "interpreter.h"
+#include "spoilt_outputs.h"
 
 namespace weft::pytorch {
 namespace {
@@ -110,11 +111,15 @@ std::shared_ptr<Task> SparseSums::start(Group& group, const at::Tensor& given,
       if (!given.is_same(tensor)) given.copy_(at::view_as_real(total));
       tensor.copy_(total);
     } catch (const Error& ours) {
-      failure = ours;
+      failure.emplace(ours.status(), ours.message());
     } catch (const std::exception& other) {
       failure = error(WEFT_ABORTED, kSparseSum, " has failed: ", other.what());
     }
-    if (failure) whole->group().abort(failure->message());
+    if (failure) {
+      whole->group().abort(failure->message());
+      failure->add_receipt(whole->group().receipt());
+      spoilt_outputs::add(buffers_of({tensor._values()}), *failure);
+    }
     whole->finish(failure);
   });
   return whole;

@@ -6,6 +6,7 @@
 
 #include "group.h"
 #include "interpreter.h"
+#include "spoilt_outputs.h"
 
 namespace weft::pytorch {
 
@@ -16,6 +17,7 @@ Task::Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial,
       place_(Route::of(call), serial),
       timeout_(call.timeout),
       outputs_(call.outputs),
+      has_output_(call.is_written_by(group_->rank())),
       shape_(call.shape),
       earlier_(earlier),
       timed_from_(call.is_message() ? kNever : Instant()) {}
@@ -30,10 +32,9 @@ void Task::launch(const Call& call) {
   if (status != WEFT_OK) {
     const Error refusal(status, weft_last_error());
     if (status == WEFT_INVALID) throw refusal;
-    // The other ranks have started theirs, which would meet this rank's next call instead.
-    group_->abort("it could not start an operation: " + refusal.message());
-    return finish(refusal);
+    return refuse(refusal);
   }
+  if (has_output_) spoilt_outputs::note_launch(shared_from_this(), call.outputs);
   const std::lock_guard lock(mutex_);
   connection_ = handles->connection;
   reader_ = call.inputs.accessor;
@@ -43,12 +44,25 @@ void Task::launch(const Call& call) {
   changed_.notify_all();
 }
 
-void Task::finish(const std::optional<Error>& failure) {
+// The other ranks have started theirs, which would meet this rank's next call instead.
+void Task::refuse(const Error& refusal) {
+  group_->abort("it could not start an operation: " + refusal.message());
+  finish(refusal);
+}
+
+void Task::finish(std::optional<Error> failure) {
   const std::shared_ptr<Task> self = shared_from_this();
+  if (failure) {
+    failure = explain(*failure);
+    if (failure->receipts().empty()) failure->add_receipt(group_->receipt());
+    // A script that closes a group ends its calls itself.
+    if (has_output_ && !group_->is_closed()) spoilt_outputs::add(outputs_, *failure);
+  }
+  if (has_output_) spoilt_outputs::note_end(*this);
   Connection released;  // Only once the lock is, since that may disconnect.
   {
     const std::lock_guard lock(mutex_);
-    if (failure) failure_ = std::make_exception_ptr(explain(*failure));
+    if (failure) failure_ = std::make_exception_ptr(*failure);
     has_timed_out_ = failure && failure->status() == WEFT_TIMED_OUT;
     // The success of a barrier says only that the calls before it have succeeded.
     if (!failure && earlier_ && outputs_.list.empty()) failure_ = earlier_->failure();
@@ -65,12 +79,12 @@ void Task::finish(const std::optional<Error>& failure) {
 Error Task::explain(const Error& failure) const {
   switch (failure.status()) {
     case WEFT_TIMED_OUT:  // With the word that scripts look for in other backends' errors.
-      return error(WEFT_TIMED_OUT, name_,
-                   " has reached its timeout and failed: ", failure.message());
+      return failure.reworded(
+          c10::str(name_, " has reached its timeout and failed: ", failure.message()));
     case WEFT_MISMATCH:
-      return error(
-          WEFT_MISMATCH, name_, " is not what another rank has called: ", failure.message(),
-          shape_.empty() ? "" : "; in case of a mismatch of shapes, this rank's is ", shape_);
+      return failure.reworded(c10::str(
+          name_, " is not what another rank has called: ", failure.message(),
+          shape_.empty() ? "" : "; in case of a mismatch of shapes, this rank's is ", shape_));
     default:
       return failure;
   }
@@ -113,6 +127,14 @@ void Task::await(Seconds limit) {
 
 void Task::throw_if_failed() const {
   if (failure()) std::rethrow_exception(failure());
+}
+
+void Task::sign_for_failure() const {
+  try {
+    throw_if_failed();
+  } catch (const Error& failure) {
+    failure.sign_receipts();
+  }
 }
 
 bool Task::advance(Seconds time) {

@@ -29,9 +29,11 @@ class Task : public std::enable_shared_from_this<Task> {
   Task(std::shared_ptr<Group> group, const Call& call, uint64_t serial,
        const std::shared_ptr<Task>& earlier);
 
-  // Whoever has made the task calls one of these two.
+  // Whoever has made the task calls one of these three.
   void launch(const Call& call);
-  void finish(const std::optional<Error>& failure);
+  void refuse(const Error& refusal);
+  // A failure is taken for the whole group's, unless it comes with a receipt.
+  void finish(std::optional<Error> failure);
 
   // The script's own wait, which signals can interrupt. Throws the failure. A `limit` of zero is
   // none, and the first other one lengthens a message's timeout.
@@ -64,6 +66,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::exception_ptr failure() const { return has_ended_ ? failure_ : nullptr; }
   bool has_timed_out() const { return has_ended_ && has_timed_out_; }
   void throw_if_failed() const;
+  void sign_for_failure() const;  // The script learns of it without being given the error.
 
   // Nothing unless it has succeeded in the library.
   std::optional<Seconds> wait_for_peers() const {
@@ -94,6 +97,7 @@ class Task : public std::enable_shared_from_this<Task> {
   const Place place_;
   const Seconds timeout_;
   const Buffers outputs_;
+  const bool has_output_;
   const std::string shape_;
   std::atomic<int> peer_ = kAnyRank;
   std::atomic<bool> has_ended_ = false;

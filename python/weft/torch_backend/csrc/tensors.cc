@@ -101,6 +101,7 @@ void append(Buffers& buffers, const at::Tensor& tensor, size_t units_in_element)
   }
   buffers.list.push_back(buffer);
   buffers.row_bytes.push_back(run * tensor.element_size());
+  buffers.storages.push_back(tensor.storage().getWeakStorageImpl());
 }
 
 at::ScalarType common_type_of(const TensorCall& call) {
@@ -137,6 +138,8 @@ Call translate(const TensorCall& given, const char* name, Group& group) {
   require(given.rank >= lowest && given.rank < group.size(), "there is no rank ", given.rank,
           " in a group of ", group.size());
   require(given.tag > kTagOfMonitoredBarriers, "tag ", given.tag, " is reserved");
+  require_no_capture(given.inputs);
+  require_no_capture(given.outputs);
   Call call{.name = name,
             .kind = given.kind,
             .input_counts = given.input_counts,
@@ -165,10 +168,15 @@ Call translate(const TensorCall& given, const char* name, Group& group) {
   return call;
 }
 
+Buffers buffers_of(const Tensors& tensors) {
+  Buffers buffers;
+  for (const at::Tensor& tensor : tensors) append(buffers, tensor, 1);
+  return buffers;
+}
+
 void await_contents(const Tensors& tensors, Group& group) {
-  Buffers read;
-  for (const at::Tensor& tensor : tensors) append(read, tensor, 1);
-  await_turn(group, read);
+  require_no_capture(tensors);
+  await_turn(group, buffers_of(tensors));
 }
 
 Storages storages_of(const TensorCall& call) {

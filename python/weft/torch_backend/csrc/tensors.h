@@ -35,7 +35,10 @@ struct TensorCall {
 // Throws if Weft cannot take the tensors.
 Call translate(const TensorCall& call, const char* name, Group& group);
 
-// Before the backend reads the tensors itself: waits for the group's calls that write them.
+Buffers buffers_of(const Tensors& tensors);  // Only to tell what they overlap.
+
+// Before the backend reads the tensors itself: waits for the group's calls that write them, and
+// throws if they are spoilt.
 void await_contents(const Tensors& tensors, Group& group);
 
 // They keep the call's memory although the script gives a tensor another, by `tensor.data = ...`.

@@ -63,6 +63,12 @@ bool Work::isCompleted() {
   return true;
 }
 
+bool Work::isSuccess() const {
+  if (!poll()) return true;
+  task_->sign_for_failure();
+  return !task_->failure();
+}
+
 std::exception_ptr Work::exception() const {
   return poll() ? interpreter::for_caller(task_->failure()) : nullptr;
 }
@@ -91,13 +97,18 @@ c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
   return future;
 }
 
-// As with Gloo, a message's is completed only once the script has asked how that went. Thousands
-// may be posted, and the end of each would wake two threads.
+// As with Gloo, the flight recorder hears of a message only once the script has asked how that
+// went. Thousands may be posted, and the end of each would wake two threads.
 c10::intrusive_ptr<c10::ivalue::Future> Work::getFutureResult() {
+  const bool is_for_recorder = is_recorder_asking_.exchange(false);
   if (task_->has_ended()) {
     outcome_->complete(*task_);
+  } else if (!is_for_recorder) {
+    task_->group().require_own_process();
+    task_->hold_timeout(false);
+    outcome_->follow(task_);
   } else if (!task_->is_message()) {
-    task_->on_end([outcome = outcome_, task = task_] { outcome->complete(*task); });
+    outcome_->follow_at_leisure(task_);
   }
   return outcome_->get();
 }

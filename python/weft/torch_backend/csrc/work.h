@@ -19,14 +19,14 @@ class Work final : public c10d::Work {
 
   bool wait(std::chrono::milliseconds timeout = kNoTimeout) override;
   bool isCompleted() override;
-  bool isSuccess() const override { return !poll() || !task_->failure(); }
+  bool isSuccess() const override;
   std::exception_ptr exception() const override;
   int sourceRank() const override;
   Tensors result() override;
   c10::intrusive_ptr<c10::ivalue::Future> getFuture() override;
   c10::intrusive_ptr<c10::ivalue::Future> getFutureResult() override;
   // NOLINTNEXTLINE(modernize-use-override): older versions of PyTorch lack it.
-  bool hasFutureResult() const { return true; }
+  bool hasFutureResult() const { return is_recorder_asking_ = true; }
 
  private:
   bool poll() const;  // Tells whether it has ended.
@@ -35,6 +35,8 @@ class Work final : public c10d::Work {
   std::shared_ptr<Task> task_;
   std::shared_ptr<ProfilerEvent> event_;
   const std::shared_ptr<ResultFuture> outcome_ = std::make_shared<ResultFuture>();
+  // Only the flight recorder asks whether there is such a future, and it then takes it.
+  mutable std::atomic<bool> is_recorder_asking_ = false;
   Tensors results_;
   Storages used_;
 };
