@@ -40,6 +40,7 @@ class DeviceAdapter final : public EthdevAdapter {
     configuration.rxmode.mtu = options.mtu;
     configuration.rxmode.offloads = abilities.rx_offload_capa & RTE_ETH_RX_OFFLOAD_TIMESTAMP;
     configuration.intr_conf.rxq = 1;
+    configuration.intr_conf.lsc = 1;  // So that asking for the link's state takes no system call.
     has_stamps_ = configuration.rxmode.offloads != 0;
     if (status) status = start(configuration);
     for (int lane = 0; status && lane < options.lanes; ++lane) {
@@ -114,7 +115,7 @@ class DeviceQueues final : public EthdevQueues {
     }
   }
 
-  // Asking takes system calls, and a full queue has this called at every turn.
+  // A driver that could not get its interrupt for the link makes system calls for this.
   bool has_carrier() const override {
     if (polled_at_ >= next_look_at_link_) {
       next_look_at_link_ = polled_at_ + kBetweenQuestions;

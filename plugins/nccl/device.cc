@@ -16,11 +16,14 @@ Logger the_logger = nullptr;
 // As the first client found it. NCCL keeps the pointers in it, so it is never destroyed.
 const PropertiesV10* the_device = nullptr;
 
+// NCCL takes adapters with one GUID for one chip, and has them share its bandwidth. A machine, or a
+// domain of NVLink, may have many daemons.
 PropertiesV10 device_of(const weft_client* client) {
   const auto megabits = static_cast<int>(weft_link_rate(client) / 1e6);
   const char* const path = weft_link_device(client);
   return {.identity = {.name = "weft0",
                        .pci_path = path != nullptr ? strdup(path) : nullptr,
+                       .guid = static_cast<uint64_t>(weft_host(client)) + 1,
                        .memory_kinds = kHostMemory},
           .abilities = {.megabits_per_second = std::max(1, megabits),
                         .latency_microseconds = static_cast<float>(weft_link_latency(client) * 1e6),

@@ -44,6 +44,22 @@ void confine_thread(CoreShare share) {
   if (const auto cores = share.of(all); cores && run_on(*cores)) confinement = {all, *cores};
 }
 
+cpu_set_t cores_near(std::span<const std::filesystem::path> devices, const cpu_set_t& cores,
+                     int fewest) {
+  cpu_set_t near{};
+  for (const std::filesystem::path& device : devices) {
+    std::ifstream list(device / "local_cpulist");  // Such as "0-15,32-47".
+    if (device.empty() || !list) return cores;
+    for (int first = 0; list >> first; list.ignore()) {
+      int last = first;
+      if (list.peek() == '-') list.ignore() >> last;
+      for (int core = first; core <= last; ++core) CPU_SET(core, &near);
+    }
+  }
+  CPU_AND(&near, &near, &cores);
+  return CPU_COUNT(&near) >= fewest ? near : cores;
+}
+
 MachineTimes read_machine_times() {
   constexpr int kDiskColumn = 4;
   constexpr int kStealColumn = 7;

@@ -2,7 +2,9 @@
 
 #include <sched.h>
 
+#include <filesystem>
 #include <optional>
+#include <span>
 
 namespace weft {
 
@@ -20,6 +22,11 @@ struct CoreShare {
 // Keeps the calling thread to its share of the cores that it could use at first. This is only for
 // speed, so where the cores are too few or the system refuses, the thread stays as it is.
 void confine_thread(CoreShare share);
+
+// Those of `cores` that are on the memory node of any of `devices`, which are folders under
+// /sys/devices. All of them if that leaves fewer than `fewest`, or if a device does not say.
+cpu_set_t cores_near(std::span<const std::filesystem::path> devices, const cpu_set_t& cores,
+                     int fewest);
 
 // Since the machine started, summed over its cores. Zero if the kernel does not say.
 struct MachineTimes {

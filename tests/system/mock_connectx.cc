@@ -1,7 +1,8 @@
 // Preloaded into a daemon, this makes DPDK's null device "net_null_NAME" act as a ConnectX whose
 // interface is NAME, by way of packet sockets. It holds its caller to that driver's rules:
 // isolation comes before configuration and flows after the start, only a flow brings frames to a
-// queue, an interrupt fires once for each request, and stamps count the adapter's own ticks.
+// queue, an interrupt fires once for each request, stamps count the adapter's own ticks, and frames
+// for a pulled cable are discarded.
 #include <dlfcn.h>
 #include <linux/filter.h>
 #include <linux/if_packet.h>
@@ -29,6 +30,7 @@ struct Queue {
 struct Device {
   bool is_isolated;
   bool is_started;
+  bool follows_link;
   int sender;
   Queue queues[16];
 } devices[RTE_MAX_ETHPORTS];
@@ -97,7 +99,18 @@ int rte_flow_isolate(uint16_t port, int is_on, rte_flow_error* /*error*/) {
 int rte_eth_dev_configure(uint16_t port, uint16_t receiving, uint16_t sending,
                           const rte_eth_conf* configuration) {
   REQUIRE(devices[port].is_isolated && configuration->intr_conf.rxq == 1);
-  return REAL(rte_eth_dev_configure)(port, receiving, sending, configuration);
+  rte_eth_conf for_null_device = *configuration;
+  for_null_device.intr_conf.lsc = 0;
+  devices[port].follows_link = configuration->intr_conf.lsc != 0;
+  return REAL(rte_eth_dev_configure)(port, receiving, sending, &for_null_device);
+}
+
+int rte_eth_link_get_nowait(uint16_t port, rte_eth_link* link) {
+  REQUIRE(devices[port].follows_link);  // Or each question would go to the adapter's firmware.
+  ifreq request = interface_of(port);
+  REQUIRE(ioctl(devices[port].sender, SIOCGIFFLAGS, &request) == 0);
+  link->link_status = (request.ifr_flags & IFF_RUNNING) != 0 ? RTE_ETH_LINK_UP : RTE_ETH_LINK_DOWN;
+  return 0;
 }
 
 int rte_eth_dev_info_get(uint16_t port, rte_eth_dev_info* info) {

@@ -73,6 +73,14 @@ def test_it_describes_one_device_for_host_memory(fabric, load):
     assert struct.unpack_from("NN", properties, 88) == (2**31 - 1,) * 2
 
 
+def test_each_daemons_adapter_is_a_chip_of_its_own(fabric, load):
+    guids = set()
+    for host in 0, 1:
+        load(fabric.socket(host)).call("getProperties", 0, properties := ctypes.create_string_buffer(256))
+        guids.add(struct.unpack_from("PPQ", properties)[2])
+    assert len(guids) == 2
+
+
 def test_without_a_daemon_it_declines(load, tmp_path):
     with pytest.raises(NcclError, match=str(SYSTEM_ERROR)):
         load(tmp_path / "nothing")

@@ -50,6 +50,7 @@ class FrameQueues {
   // While it is on, a frame that arrives wakes the loop. One that came before may not.
   virtual void set_interrupt(bool is_on) = 0;
 
+  // It is asked at every turn.
   virtual bool has_carrier() const = 0;
 
   // Whether a full send queue means that the link is slow, and not that a stand-in is late.

@@ -129,10 +129,7 @@ void BypassNic::send(const Burst& burst, Instant start) {
 
 void BypassNic::add(const Packet& packet) {
   std::byte* frame = queues_->add(class_of(packet), frame_size(packet));
-  if (frame == nullptr) {
-    lacked_buffers_ = true;
-    return;
-  }
+  if (frame == nullptr) return;
   write_frame(ethernet_, packet, codec_, frame);
   // A train of probes goes as one, or the time taken to write it would pass for a slow link's.
   if (++added_ >= kFramesPerDoorbell && packet.kind != PacketKind::kProbe) hand_over();
@@ -150,8 +147,8 @@ bool BypassNic::hand_over() {
 Instant BypassNic::flush() {
   const bool is_sent = (added_ == 0 && !pacer_.is_blocked()) || hand_over();
   // With the cable pulled, probes must be lost and not kept waiting, or the port would not be found
-  // dead.
-  is_dark_ = (std::exchange(lacked_buffers_, false) || !is_sent) && !queues_->has_carrier();
+  // dead. An adapter may also discard them, so a queue that drains is no sign of a carrier.
+  is_dark_ = !queues_->has_carrier();
   if (is_dark_) {
     queues_->drop_unsent(kDataClass);
     queues_->drop_unsent(kPriorityClass);

@@ -81,7 +81,6 @@ class BypassNic final : public Nic {
 
   int added_ = 0;  // Frames, since they were last handed over.
   Instant handed_over_at_{};
-  bool lacked_buffers_ = false;
   bool is_dark_ = false;
 
   PollBudget poll_budget_;

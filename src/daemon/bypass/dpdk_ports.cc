@@ -10,6 +10,7 @@
 #include "config/version.h"
 #include "daemon/bypass/bypass_nic.h"
 #include "daemon/bypass/memory_link.h"
+#include "io/cores.h"
 #include "io/worker.h"
 #include "srv6/addresses.h"
 #include "srv6/host_setup.h"
@@ -157,6 +158,16 @@ class DpdkPorts {
   Worker worker_;  // Last, so that it stops first.
 };
 
+// Buffers lie on their adapter's memory node. The lanes' threads inherit this one's cores.
+void move_near(const std::deque<SharedPort>& ports, int lanes) {
+  std::vector<std::filesystem::path> devices;
+  for (const SharedPort& port : ports) devices.emplace_back(port.device);
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  cores = cores_near(devices, cores, 2 * lanes);
+  sched_setaffinity(0, sizeof(cores), &cores);
+}
+
 }  // namespace
 
 Result<Nics> open_dpdk_nics(EventLoop& loop, const Cluster& cluster, NodeId self) {
@@ -167,6 +178,7 @@ Result<Nics> open_dpdk_nics(EventLoop& loop, const Cluster& cluster, NodeId self
 
   const auto ports = std::make_shared<DpdkPorts>(**module, loop, cluster, self);
   if (Status opened = ports->open(); !opened) return opened.error();
+  move_near(ports->all(), cluster.settings().lanes);
   return BypassNic::open(loop, cluster, self, {ports, &ports->all()}, 0);
 }
 

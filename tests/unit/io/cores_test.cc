@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <vector>
 
 #include "io/thread.h"
@@ -31,6 +32,25 @@ TEST(Cores, OnlyThoseAllowedAreDealtAndOnlyIfEverySetGetsTwo) {
   EXPECT_FALSE((CoreShare{0, 3}.of(allowed).has_value()));
   CPU_SET(41, &allowed);
   EXPECT_EQ(numbers_in(CoreShare{2, 3}.of(allowed).value()), (std::vector{6, 41}));
+}
+
+TEST(Cores, ThoseNearAnyDeviceAreChosenIfAllDevicesSayAndEnoughAreAllowed) {
+  std::string folder = testing::TempDir() + "weft-cores-XXXXXX";
+  const std::filesystem::path devices = ::mkdtemp(folder.data());
+  for (const auto& [name, list] : {std::pair{"first", "0-2,8\n"}, {"second", "5,9-10\n"}}) {
+    std::filesystem::create_directory(devices / name);
+    std::ofstream(devices / name / "local_cpulist") << list;
+  }
+  cpu_set_t allowed{};
+  for (int core = 1; core < 10; ++core) CPU_SET(core, &allowed);
+  const auto near = [&](const std::vector<std::filesystem::path>& some, int fewest) {
+    return numbers_in(cores_near(some, allowed, fewest));
+  };
+  EXPECT_EQ(near({devices / "first"}, 3), (std::vector{1, 2, 8}));
+  EXPECT_EQ(near({devices / "first", devices / "second"}, 3), (std::vector{1, 2, 5, 8, 9}));
+  EXPECT_EQ(near({devices / "first"}, 4), numbers_in(allowed));
+  EXPECT_EQ(near({devices / "first", devices / "virtual"}, 3), numbers_in(allowed));
+  std::filesystem::remove_all(devices);
 }
 
 TEST(Cores, AConfinedThreadStartsThreadsThatAreNot) {
