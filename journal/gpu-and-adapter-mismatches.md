@@ -33,7 +33,7 @@ The stand-in device now has a small pool of streams, and is the driver too.
 |---|---|---|
 | A dark port is sought only when sending backs up | Whether a ConnectX discards or keeps such frames is not in its driver. Without the link's interrupt, each question takes system calls | The carrier is looked at in every turn, and the driver keeps it up to date by that interrupt |
 | Lanes spread over all memory nodes | Real | The daemon keeps to its adapters' nodes. The gain is not measured, since the test machine has one |
-| Frames arrive at offset 128, and at 146 in the stand-in | Real: the driver adds DPDK's headroom to each buffer's address | Not mended |
+| Frames arrive at offset 128, and at 146 in the stand-in | Real: the driver adds DPDK's headroom to each buffer's address | Nothing. With the stand-in at 128, two hosts of one core sum 256 MiB in 91 to 97 ms, and at 146 in 96 to 107 (three runs each, in turn) |
 | A zero checksum turns GRO off | Real | Documented. An adapter would sum over the segment list and not the final address, and a sum in software would cost every DPDK host a pass over its bytes, for the sake of a fabric that is half converted |
 | GRO merges packets of different paths under one time | Real: they arrive with equal addresses, ports and flow label, and up to 64 KiB are merged | Listed as a limit. A flow label for each path, or the adapter's own stamps, would mend it, and neither can be judged on veth |
 
@@ -52,3 +52,8 @@ Processor time of a rank for each all-reduce of 8 bytes, in microseconds, by `be
 | 16 in flight | 118 to 138 | 78, 81, 117 |
 
 In the worst of the new runs the VM waited 10 s for its host's processors. The new figures include the record of [spoilt outputs](spoilt-outputs.md#in-pytorch).
+
+## What is left of the gap to Gloo
+
+- **DDP's step** takes 1.02 to 1.06 of Gloo's time, with 135 million parameters on two hosts and six cores. We guessed at the copies of its buckets, and thought of putting them in shared memory by default. With `DDP_DISABLE_COMM_MEM=0` it takes 0.98 to 1.04 (three runs each, in turn), so that was not built.
+- **A ring of small messages** takes 1.6 to 2.1 of Gloo's time, the worst of all rows. By reading, an `irecv` waits in the backend's inbox until the daemon has heard of its send, which costs a further round trip. It cannot start sooner while a receive that nobody needs fails its group when the peer leaves. The library would have to offer one that does not.
