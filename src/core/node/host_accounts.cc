@@ -10,7 +10,9 @@ namespace {
 
 uint64_t bytes_with_peers(const std::vector<Stream>& streams, HostId self) {
   uint64_t bytes = 0;
-  for (const Stream& stream : streams) bytes += stream.peer != self ? stream.length(1) : 0;
+  for (const Stream& stream : streams) {
+    bytes += stream.peer != self && !stream.grows ? stream.length(1) : 0;
+  }
   return bytes;
 }
 

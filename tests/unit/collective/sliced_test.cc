@@ -10,33 +10,60 @@
 namespace weft::sliced_test {
 namespace {
 
-constexpr int64_t kCost = 100;
+constexpr uint32_t kCost = 100;
 
-int choose(Balance& balance) {
-  return balance.choose(balance.left(), kCost, [](int) { return true; });
+int choose(Balance& balance, Duty duty = kSum) {
+  Standing own = balance.standing();
+  return balance.choose(duty, kCost, own, [](int) { return true; });
+}
+
+// For a host that has 60 duties' worth to carry each way.
+Balance make_balance(const std::vector<Seat>& workers) {
+  Balance balance(workers, kCost, /*least_lead=*/3, /*seed=*/1);
+  for (const Duty duty : kDuties) balance.expect(duty, int64_t{60} * kCost);
+  return balance;
+}
+
+Standing with_left(uint32_t to_receive, uint32_t to_send = 60) {
+  return {{to_receive * kCost, to_send * kCost}, (60 - to_send) * kCost};
 }
 
 TEST(Balance, HandsOverWhileBehindAndTakesItsWorkBackAfterwards) {
-  Balance balance({{0, 0}, {0, 1}, {0, 2}}, /*least_lead=*/2, /*seed=*/1);
-  balance.expect(60 * kCost);
+  Balance balance = make_balance({{0, 0}, {0, 1}, {0, 2}});
   EXPECT_EQ(choose(balance), kHomeItself) << "a deputy that has not been heard from may be late";
 
-  balance.hear(1, 60 * kCost);
-  balance.hear(2, 40 * kCost);
+  balance.hear(1, with_left(60));
+  balance.hear(2, with_left(40));
   EXPECT_EQ(choose(balance), 2);
 
-  balance.note_done(0, 30 * kCost);
-  balance.hear(2, 30 * kCost);
+  balance.note_done(kSum, 0, int64_t{30} * kCost);
+  balance.hear(2, with_left(30));
   EXPECT_EQ(choose(balance), kHomeItself);
 }
 
 TEST(Balance, CountsWhatOtherHomesHaveGivenADeputy) {
-  Balance balance({{0, 0}, {0, 1}}, /*least_lead=*/2, /*seed=*/1);
-  balance.expect(60 * kCost);
-  balance.hear(1, 50 * kCost);
+  Balance balance = make_balance({{0, 0}, {0, 1}});
+  balance.hear(1, with_left(50));
   EXPECT_EQ(choose(balance), 1);
-  balance.note_given(1, 8 * kCost);
+  balance.note_given(kSum, 1, int64_t{9} * kCost);
   EXPECT_EQ(choose(balance), kHomeItself);
+}
+
+TEST(Balance, HandsOverByItsPaceBeforeItHasFallenFarBehind) {
+  Balance balance = make_balance({{0, 0}, {0, 1}});
+  for (const uint32_t quarters : {1, 2, 3, 4, 5, 6, 7}) {
+    balance.note_done(kSpread, 0, int64_t{quarters} * kCost * 3 / 4);
+    balance.hear(1, with_left(60, 60 - quarters));
+  }
+  EXPECT_EQ(choose(balance, kSpread), 1);
+}
+
+TEST(Balance, KeepsItsSumsInARowThatOnlyWaitsForALateHost) {
+  Balance balance = make_balance({{0, 0}, {1, 0}});
+  balance.hear(1, with_left(30, 60));
+  EXPECT_EQ(choose(balance), kHomeItself);
+  balance.hear(1, with_left(30, 30));
+  EXPECT_EQ(choose(balance), 1);
 }
 
 // What host 0 of four makes of it, if it restarts and finds that host 1's log begins with `record`.

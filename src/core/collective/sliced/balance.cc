@@ -1,24 +1,43 @@
 #include "core/collective/sliced/balance.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <utility>
 
 namespace weft {
 namespace {
 
-// Both count in the costs of one duty.
+// All but the paces count in usual duties.
 
 // A deputy is taken to have got on as this host has since its report, but only until the next one
 // is due. Then it may have stopped.
 constexpr double kMostProgressAssumed = 4;
 
 // A deputy in another row needs new streams and windows with the home's whole row, and uplinks.
-constexpr double kCostOfNewPeers = 6;
+// So one in the row need lead by so much less than `least_lead`.
+constexpr double kCostOfNewPeers = 1;
+
+// A host that is handing over has its streams open, and goes on for a smaller lead.
+constexpr double kLeadToGoOn = 0.5;
+
+// A pace is taken over about this much, and begins as if the two hosts had kept pace for the
+// second.
+constexpr double kMemoryOfPace = 8;
+constexpr double kPriorOfPace = 2;
+
+// Work stays in the row if that leads by this part of what the others do.
+constexpr double kPartOfLeadInRow = 0.5;
+
+// A deputy that has sent only so much more, and this part of the whole, has kept the same pace.
+constexpr double kJitterOfProgress = 0.6;
+constexpr double kNoiseOfPace = 0.05;
+constexpr double kMostPace = 2;
 
 }  // namespace
 
-Balance::Balance(const std::vector<Seat>& workers, double least_lead, uint64_t seed)
-    : least_lead_(least_lead), random_(seed) {
+Balance::Balance(const std::vector<Seat>& workers, double unit, double least_lead, uint64_t seed)
+    : unit_(unit), least_lead_(least_lead), random_(seed) {
   for (const Seat worker : workers) {
     deputies_.push_back({.is_abroad = worker.row != workers[kHomeItself].row});
   }
@@ -31,34 +50,96 @@ int64_t Balance::Tally::note(size_t stream, int64_t slots) {
   return increase;
 }
 
-void Balance::hear(int deputy, int64_t slots_left) {
+Standing Balance::standing() const {
+  Standing standing{.sent = static_cast<uint32_t>(own_[kSpread].done.total)};
+  for (const Duty duty : kDuties) {
+    const auto& [expected, planned, done] = own_[duty];
+    standing.left[duty] = static_cast<uint32_t>(
+        std::clamp<int64_t>(expected + planned.total - done.total, 0, UINT32_MAX));
+  }
+  return standing;
+}
+
+// Who began first says nothing of pace, so that counts only from when both have.
+void Balance::hear(int deputy, const Standing& standing) {
   Report& report = deputies_[deputy];
-  report = {report.is_abroad, slots_left, done_.total};
+  if (report.sent > 0 && report.done_here[kSpread] > 0) {
+    const auto there = static_cast<double>(std::max<int64_t>(0, standing.sent - report.sent));
+    const auto here = static_cast<double>(
+        std::max<int64_t>(0, own_[kSpread].done.total - report.done_here[kSpread]));
+    const double kept = kMemoryOfPace / (kMemoryOfPace + std::max(there, here) / unit_);
+    report.lately = kept * (report.lately + there);
+    report.lately_here = kept * (report.lately_here + here);
+  }
+  report.left = {standing.left[kSum], standing.left[kSpread]};
+  report.sent = standing.sent;
+  report.done_here = {own_[kSum].done.total, own_[kSpread].done.total};
 }
 
-void Balance::note_given(int deputy, int64_t cost) {
-  if (std::optional<int64_t>& left = deputies_[deputy].left) *left += cost;
+void Balance::note_given(Duty duty, int deputy, int64_t cost) {
+  if (auto& left = deputies_[deputy].left) (*left)[duty] += cost;
 }
 
-// Many homes decide at once, and by the same reports. So each draws a deputy, with a chance in
-// proportion to its lead, rather than take the one that leads most.
-int Balance::choose(int64_t left, int64_t cost, const std::function<bool(int)>& has_room) {
-  const auto in_costs = [cost](int64_t slots) {
-    return static_cast<double>(slots) / static_cast<double>(cost);
+// Over this host's. It is never less, since a deputy that seems slower may be waiting for this
+// host.
+double Balance::pace_of(const Report& report) const {
+  const double prior = kPriorOfPace * unit_;
+  const double noise = kNoiseOfPace * report.lately_here + kJitterOfProgress * unit_;
+  return std::clamp((report.lately - noise + prior) / (report.lately_here + prior), 1.0, kMostPace);
+}
+
+// How many duties more it could do by the time that this host has finished.
+double Balance::lead_of(const Report& report, Duty duty, const Standing& own) const {
+  const double since = std::min(static_cast<double>(own_[duty].done.total - report.done_here[duty]),
+                                kMostProgressAssumed * unit_);
+  const auto left = static_cast<double>(report.left.value()[duty]);
+  return (pace_of(report) * (own.left[duty] + since) - left) / unit_;
+}
+
+// A row that waits for one late host has much left to receive, and no deputy can help with that. So
+// work leaves the row only if its home is behind in sending too.
+double Balance::margin_of(const Report& report, Duty duty, const Standing& own) const {
+  const double to_begin = least_lead_ - (report.is_abroad ? 0 : kCostOfNewPeers);
+  const double least = is_handing_over_[duty] ? std::min(to_begin, kLeadToGoOn) : to_begin;
+  const double lead = lead_of(report, duty, own);
+  if (!report.is_abroad) return lead - least;
+  return std::min(lead, lead_of(report, kSpread, own)) - least;
+}
+
+// Among two dozen deputies some always seem to lead, so it goes by the mean of those in its row,
+// and by that of the others. Many homes decide at once, and by the same reports. So each draws a
+// deputy, with a chance in proportion to its lead, rather than take the one that leads most.
+int Balance::choose(Duty duty, int64_t cost, Standing& own,
+                    const std::function<bool(int)>& has_room) {
+  struct Side {
+    double margins = 0;
+    int deputies = 0;
+
+    double mean() const { return deputies > 0 ? margins / deputies : -HUGE_VAL; }
   };
+  std::array<Side, 2> sides;  // In the row, and abroad.
+  for (const Report& report : deputies_) {
+    if (!report.left) continue;
+    sides[report.is_abroad].margins += margin_of(report, duty, own);
+    ++sides[report.is_abroad].deputies;
+  }
+  const bool is_behind = std::max(sides[0].mean(), sides[1].mean()) > -kLeadToGoOn;
+  if (sides[0].mean() > kPartOfLeadInRow * sides[1].mean()) sides[1].margins = 0;
+
   int chosen = kHomeItself;
-  double all_leads = 0;
+  double all_margins = 0;
   for (int deputy = 1; cost > 0 && deputy < std::ssize(deputies_); ++deputy) {
     const Report& report = deputies_[deputy];
-    if (!report.left || !has_room(deputy)) continue;
-    const double since = std::min(in_costs(done_.total - report.done_here), kMostProgressAssumed);
-    const double lead = in_costs(left - *report.left) + since - least_lead_ -
-                        (report.is_abroad ? kCostOfNewPeers : 0);
-    if (lead <= 0) continue;
-    all_leads += lead;
-    if (random_.chance(lead / all_leads)) chosen = deputy;
+    if (!report.left || sides[report.is_abroad].margins <= 0 || !has_room(deputy)) continue;
+    const double margin = margin_of(report, duty, own);
+    if (margin <= 0) continue;
+    all_margins += margin;
+    if (random_.chance(margin / all_margins)) chosen = deputy;
   }
-  note_given(chosen, cost);
+  is_handing_over_[duty] = chosen != kHomeItself || (is_handing_over_[duty] && is_behind);
+  if (chosen == kHomeItself) return chosen;
+  note_given(duty, chosen, cost);
+  own.left[duty] -= static_cast<uint32_t>(std::min<int64_t>(cost, own.left[duty]));
   return chosen;
 }
 

@@ -10,49 +10,72 @@
 
 namespace weft {
 
-// How much this host and each of its deputies have left to carry, and so who should take a block.
-// Amounts are in slots, and for one direction.
+// How far a host has come, in slots.
+struct Standing {
+  ByDuty<uint32_t> left{};  // To receive, and to send.
+  uint32_t sent = 0;
+};
+
+// How this host and each of its deputies stand, and so who should take a block. Amounts are in
+// slots, and a duty stands for the direction that it loads.
 //
-// It needs no rates and no clock. A host that has been slow, for whatever reason, has more left
-// than the others, and hosts that have equal amounts left all along finish together.
+// It needs no clock, and no verdict on anybody. A host is behind if it would finish after its
+// deputies, by what each has left and by its pace: how much each has lately sent beside the other.
+// What a host receives says nothing of its pace, since it may be waiting for others.
 class Balance {
  public:
-  Balance(const std::vector<Seat>& workers, double least_lead, uint64_t seed);
+  // `unit` is the slots of a usual duty, and `least_lead` counts in those.
+  Balance(const std::vector<Seat>& workers, double unit, double least_lead, uint64_t seed);
 
   // What this host is to carry for blocks on which nothing is decided, if their homes keep them.
-  void expect(int64_t slots) { expected_ += slots; }
+  void expect(Duty duty, int64_t slots) { own_[duty].expected += slots; }
 
-  // For one of this host's streams of data.
-  void note_length(int stream, int64_t slots) { planned_.note(stream, slots); }
-  int64_t note_done(int stream, int64_t slots) { return done_.note(stream, slots); }
+  // For one of this host's streams of data. The second returns the increase.
+  void note_length(Duty duty, int stream, int64_t slots) { own_[duty].planned.note(stream, slots); }
+  int64_t note_done(Duty duty, int stream, int64_t slots) {
+    return own_[duty].done.note(stream, slots);
+  }
 
-  int64_t left() const { return std::max<int64_t>(0, expected_ + planned_.total - done_.total); }
+  Standing standing() const;
+  void hear(int deputy, const Standing& standing);
+  void note_given(Duty duty, int deputy, int64_t cost);  // By another home.
 
-  void hear(int deputy, int64_t slots_left);
-  void note_given(int deputy, int64_t cost);  // By another home.
-
-  // The worker for a duty of `cost` slots, when this host has `left`.
-  int choose(int64_t left, int64_t cost, const std::function<bool(int deputy)>& has_room);
+  // The worker for a duty of `cost` slots. If it is a deputy, takes them off `own`.
+  int choose(Duty duty, int64_t cost, Standing& own,
+             const std::function<bool(int deputy)>& has_room);
 
  private:
   struct Tally {
     std::vector<int64_t> by_stream;
     int64_t total = 0;
 
-    int64_t note(size_t stream, int64_t slots);  // Returns the increase.
+    int64_t note(size_t stream, int64_t slots);
+  };
+
+  struct Direction {
+    int64_t expected = 0;
+    Tally planned;
+    Tally done;
   };
 
   struct Report {
     bool is_abroad = false;
-    std::optional<int64_t> left;  // With what it is known to have been given since.
-    int64_t done_here = 0;        // When it came.
+    std::optional<ByDuty<int64_t>> left;  // With what it is known to have been given since.
+    int64_t sent = 0;
+    ByDuty<int64_t> done_here{};  // When it came.
+    double lately = 0;            // Sent between its reports. The older count for less.
+    double lately_here = 0;
   };
 
-  int64_t expected_ = 0;
-  Tally planned_;
-  Tally done_;
+  double pace_of(const Report& report) const;
+  double lead_of(const Report& report, Duty duty, const Standing& own) const;
+  double margin_of(const Report& report, Duty duty, const Standing& own) const;
+
+  ByDuty<Direction> own_;
   std::vector<Report> deputies_;  // By worker.
-  double least_lead_;             // In the costs of one duty.
+  double unit_;
+  double least_lead_;
+  ByDuty<bool> is_handing_over_{};
   Random random_;
 };
 

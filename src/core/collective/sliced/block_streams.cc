@@ -12,7 +12,7 @@ constexpr int kMostSharesOfDeputy = 4;
 
 BlockStreams::BlockStreams(const Planning& planning, const std::vector<Row>& rows, Columns& columns,
                            const std::vector<Slice>& slices, const std::vector<Partner>& partners,
-                           uint64_t bytes_ahead)
+                           uint64_t most_bytes_ahead)
     : planning_(planning),
       builder_(planning.builder),
       rows_(rows),
@@ -20,14 +20,18 @@ BlockStreams::BlockStreams(const Planning& planning, const std::vector<Row>& row
       slices_(slices),
       self_(columns.own_seat()),
       partials_ready_(builder_.growing_inlet_from(planning.self)) {
+  const uint64_t slice_bytes = slices.front().extent.length;
+  const uint64_t bytes_ahead = std::min(slices.size() * slice_bytes, most_bytes_ahead);
   const auto homes_served = std::ranges::count_if(partners, [&](const Partner& home) {
     return home.seat != self_ && std::ranges::count(home.workers, self_) > 0;
   });
   // All hosts go through homes and workers in one order, so that their streams' ordinals match.
   for (const Partner& partner : partners) {
     Home& home = homes_.emplace_back(Home{partner});
-    const uint64_t scratch =
-        partner.seat == self_ ? bytes_ahead : bytes_ahead / std::max<int64_t>(homes_served, 1);
+    const uint64_t scratch = partner.seat == self_
+                                 ? bytes_ahead
+                                 : std::min(most_sums_of_deputy(partner) * slice_bytes,
+                                            most_bytes_ahead / std::max<int64_t>(homes_served, 1));
     for (const Seat worker : partner.workers) {
       home.crews.push_back(make_crew(partner, worker, scratch / rows[partner.seat.row].owners()));
     }

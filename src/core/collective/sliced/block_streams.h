@@ -16,7 +16,7 @@ class BlockStreams {
   // Reserves all those streams, and plans this host's columns, which no decision changes.
   BlockStreams(const Planning& planning, const std::vector<Row>& rows, Columns& columns,
                const std::vector<Slice>& slices, const std::vector<Partner>& partners,
-               uint64_t bytes_ahead);
+               uint64_t most_bytes_ahead);
 
   // `home` is an index into the partners, and `worker` into that one's workers.
   int decided(int home, Duty duty) const { return homes_[home].decided[duty]; }

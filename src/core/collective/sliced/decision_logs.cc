@@ -53,8 +53,8 @@ void DecisionLogs::write(const Decisions& record, Storage& storage) {
   std::memcpy(storage.records().data() + place.offset, &record, sizeof record);
   // A late partner is still to be sent the earlier records, and must not act on old amounts.
   for (uint64_t earlier = log.place.offset; earlier < place.offset; earlier += sizeof record) {
-    std::memcpy(storage.records().data() + earlier + offsetof(Decisions, slots_left),
-                &record.slots_left, sizeof record.slots_left);
+    std::memcpy(storage.records().data() + earlier + offsetof(Decisions, standing),
+                &record.standing, sizeof record.standing);
   }
   save_and_send(place);
 }

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/collective/sliced/deputies.h"
+#include "core/collective/sliced/balance.h"
 
 namespace weft {
 
@@ -13,13 +13,13 @@ namespace weft {
 struct Decisions {
   static constexpr int kMostBlocks = 11;
 
-  ByDuty<uint32_t> slots_left{};  // For its writer to receive, and to send.
+  Standing standing;  // Of its writer.
 
   // The writer's next so many blocks go to these workers.
   ByDuty<uint8_t> blocks{};
   ByDuty<std::array<uint8_t, kMostBlocks>> workers{};
 };
-static_assert(sizeof(Decisions) == 32);
+static_assert(sizeof(Decisions) == 36);
 
 // This host's log and those of its partners. Each has one writer, and reaches that one's partners
 // by ordinary streams, so it is as reliable as the data and outlasts a restart in the same way.

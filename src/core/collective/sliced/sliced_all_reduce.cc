@@ -12,6 +12,11 @@ namespace {
 // With fewer in each lane, all is decided before anybody can have fallen behind.
 constexpr uint64_t kFewestSlicesInLane = 6;
 
+// A host is left with the few slices that it has decided ahead, so each lane should have many. But
+// every other slice costs a record to each partner, which its blocks must outweigh.
+constexpr uint64_t kSlicesWanted = 32;
+constexpr uint64_t kFewestSlotsInBlock = 8;
+
 // Tells this plan's Schedule::choices from those of any other on the same grid.
 constexpr uint64_t kSlicedChoice = 0x511ced;
 
@@ -24,9 +29,13 @@ std::optional<Grid> choose_grid(const Planning& planning, const Settings& settin
   const HostRates rates(planning.roster.members(), kFullRate);
   Grid grid = planning.chooser.choose([&](const Costs& costs) {
     Grid best = Grid::best(planning.roster, rates, load, costs);
-    if (wanted == 0) return best;
-    best.slice_bytes =
-        std::min(best.slice_bytes, round_up(divide_up(load.bytes, wanted), settings.slot_bytes()));
+    const uint64_t slot = settings.slot_bytes();
+    const uint64_t shorter =
+        wanted > 0
+            ? divide_up(load.bytes, wanted)
+            : std::max({divide_up(load.bytes, kSlicesWanted * load.lanes), costs.latency_bytes / 2,
+                        kFewestSlotsInBlock * slot * best.rows.front().owners()});
+    best.slice_bytes = std::min(best.slice_bytes, round_up(shorter, slot));
     return best;
   });
   if (wanted == 0 && load.bytes / grid.slice_bytes < kFewestSlicesInLane * load.lanes) {
@@ -97,7 +106,7 @@ uint64_t most_workspace_if_sliced(const Collective& collective, const Roster& ro
   const uint64_t crews = std::min(kMostHomesServed * longest, kMostOperandsOfDeputy);
 
   // For its own blocks, for those of others and for its column; and then partials that wait.
-  const uint64_t rings = 3 * std::min(bytes, SlicingRules().most_bytes_ahead) +
+  const uint64_t rings = std::min(16 * bytes, 3 * SlicingRules().most_bytes_ahead) +
                          (crews + 2 * longest) * slot_bytes_in_all_lanes;
   const uint64_t partials = 16 * bytes / shortest + kMostHomesServed * slot_bytes_in_all_lanes;
   const uint64_t slices = std::min(kMostSlices, bytes * kMostLanes / slot_bytes_in_all_lanes + 1);

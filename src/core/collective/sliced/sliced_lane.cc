@@ -58,8 +58,9 @@ class SlicedLane final : public Growth {
         columns_(planning_, call->grid.rows),
         logs_(builder_, partners_, own_, slice_count(), lane * record_bytes_of_lane(*call)),
         streams_(planning_, call->grid.rows, columns_, slices_, partners_,
-                 divide_up(std::min(call->bytes, call->rules.most_bytes_ahead), call->lanes)),
-        balances_{make_balance(lane, kSum), make_balance(lane, kSpread)},
+                 divide_up(call->rules.most_bytes_ahead, call->lanes)),
+        balance_(partners_[own_].workers, static_cast<double>(in_slots(call->grid.slice_bytes)),
+                 call->rules.least_lead, mix(call->self, lane)),
         with_news_(partners_.size()),
         open_logs_(std::ssize(partners_)) {
     std::iota(with_news_.begin(), with_news_.end(), 0);
@@ -67,11 +68,11 @@ class SlicedLane final : public Growth {
       for (const Duty duty : kDuties) {
         for (int slice = 0; slice < slice_count(); ++slice) expect(home, duty, slice, 1);
       }
-      // So that data need not wait for the first records.
-      assign(home, kSum, kHomeItself);
     }
-    const auto undecided = static_cast<uint64_t>(balances_[kSpread].left());
+    const auto undecided = uint64_t{balance_.standing().left[kSpread]};
     forecast_ = {undecided * call->slot_bytes, 6 * slices_.size() * partners_.size()};
+    // So that data need not wait for the first records.
+    for (int home = 0; home < std::ssize(partners_); ++home) assign(home, kSum, kHomeItself);
   }
 
   // Returns the schedule with this lane's streams.
@@ -98,13 +99,13 @@ class SlicedLane final : public Growth {
     if (const std::optional<int> writer = logs_.writer_of(incoming)) {
       with_news_.push_back(*writer);
     } else if (is_remote_[incoming - first_incoming_]) {
-      balances_[kSum].note_done(incoming - first_incoming_, in_slots(offset));
+      balance_.note_done(kSum, incoming - first_incoming_, in_slots(offset));
     }
   }
 
   void note_delivered(int outgoing, const Stream& stream, uint64_t offset) override {
     if (logs_.is_log(outgoing) || offset == 0) return;
-    const int64_t news = balances_[kSpread].note_done(outgoing - first_outgoing_, in_slots(offset));
+    const int64_t news = balance_.note_done(kSpread, outgoing - first_outgoing_, in_slots(offset));
     if (streams_.spreads_own_blocks(outgoing)) unspread_ -= news;
     if (stream.ranges.front().from.buffer != Buffer::kInput) return;
     const Range& range = *(std::ranges::lower_bound(stream.ranges, offset, {}, &Range::start) - 1);
@@ -140,11 +141,6 @@ class SlicedLane final : public Growth {
     return static_cast<int64_t>(divide_up(bytes, builder_.slot_bytes()));
   }
 
-  Balance make_balance(int lane, Duty duty) const {
-    return {partners_[own_].workers, call_->rules.least_lead,
-            mix(call_->self, duty + lane * kDuties.size())};
-  }
-
   void take_stock(const Schedule& schedule, const Storage& storage) {
     for (int index = first_incoming_; index < end_of_incoming_; ++index) {
       is_remote_.push_back(schedule.incoming[index].peer != planning_.self);
@@ -164,14 +160,14 @@ class SlicedLane final : public Growth {
   void note_incoming_length(const Schedule& schedule, int index) {
     if (logs_.writer_of(index) || !is_remote_[index - first_incoming_]) return;
     const uint64_t length = schedule.incoming[index].length(builder_.slot_bytes());
-    balances_[kSum].note_length(index - first_incoming_, in_slots(length));
+    balance_.note_length(kSum, index - first_incoming_, in_slots(length));
   }
 
   void note_outgoing_length(const Schedule& schedule, int index) {
     const Stream& stream = schedule.outgoing[index];
     if (logs_.is_log(index)) return;
-    balances_[kSpread].note_length(index - first_outgoing_,
-                                   in_slots(stream.length(builder_.slot_bytes())));
+    balance_.note_length(kSpread, index - first_outgoing_,
+                         in_slots(stream.length(builder_.slot_bytes())));
   }
 
   // In slots, between the worker and each other host of the row.
@@ -187,9 +183,9 @@ class SlicedLane final : public Growth {
   // Counts what this host carries if a block stays at home, or with a `sign` of -1 ceases to.
   void expect(int home, Duty duty, int slice, int sign) {
     if (home == own_) {
-      balances_[duty].expect(sign * cost_of(own_, duty, slice));
+      balance_.expect(duty, sign * cost_of(own_, duty, slice));
     } else if (partners_[home].seat.row == columns_.own_seat().row) {
-      balances_[duty == kSum ? kSpread : kSum].expect(sign * load_of(home, duty, slice));
+      balance_.expect(duty == kSum ? kSpread : kSum, sign * load_of(home, duty, slice));
     }
   }
 
@@ -232,13 +228,13 @@ class SlicedLane final : public Growth {
         if (!streams_.may_assign(home, duty, worker)) return false;
         if (const std::optional<int> deputy = as_own_deputy(partners_[home].workers[worker]);
             deputy && home != own_ && worker != kHomeItself) {
-          balances_[duty].note_given(*deputy, cost_of(home, duty, streams_.decided(home, duty)));
+          balance_.note_given(duty, *deputy, cost_of(home, duty, streams_.decided(home, duty)));
         }
         assign(home, duty, worker);
       }
-      if (const std::optional<int> deputy = as_own_deputy(partners_[home].seat)) {
-        balances_[duty].hear(*deputy, record.slots_left[duty]);
-      }
+    }
+    if (const std::optional<int> deputy = as_own_deputy(partners_[home].seat)) {
+      balance_.hear(*deputy, record.standing);
     }
     if (has_decided_all(home)) {
       logs_.close(home);
@@ -276,23 +272,20 @@ class SlicedLane final : public Growth {
 
   void write_record(Storage& storage) {
     const ByDuty<int> wanted = slices_to_decide(storage, kFurtherInRecord);
-    Decisions record;
+    Decisions record{.standing = balance_.standing()};
     for (const Duty duty : kDuties) {
       const int first = streams_.decided(own_, duty);
       const int blocks = std::clamp(wanted[duty] - first, 0, Decisions::kMostBlocks);
       const std::span workers(record.workers[duty]);
-      int64_t left = balances_[duty].left();
       for (int block = 0; block < blocks; ++block) {
-        const int64_t cost = cost_of(own_, duty, first + block);
-        const int worker = balances_[duty].choose(left, cost, [&](int deputy) {
+        const auto has_room = [&](int deputy) {
           const auto chosen = std::ranges::count(workers.first(block), deputy);
           return streams_.may_assign(own_, duty, deputy, static_cast<int>(chosen));
-        });
-        workers[block] = static_cast<uint8_t>(worker);
-        if (worker != kHomeItself) left -= cost;
+        };
+        workers[block] = static_cast<uint8_t>(
+            balance_.choose(duty, cost_of(own_, duty, first + block), record.standing, has_room));
       }
       record.blocks[duty] = static_cast<uint8_t>(blocks);
-      record.slots_left[duty] = static_cast<uint32_t>(std::clamp<int64_t>(left, 0, UINT32_MAX));
     }
     logs_.write(record, storage);
   }
@@ -300,7 +293,7 @@ class SlicedLane final : public Growth {
   std::shared_ptr<SlicedCall> call_;
   const std::vector<Partner>& partners_ = call_->partners;
   const int own_ = call_->own;
-  int first_incoming_;  // Of this lane's streams. The balances count from these.
+  int first_incoming_;  // Of this lane's streams. The balance counts from these.
   int first_outgoing_;
   int end_of_incoming_ = 0;
   int end_of_outgoing_ = 0;
@@ -310,7 +303,7 @@ class SlicedLane final : public Growth {
   Columns columns_;
   DecisionLogs logs_;
   BlockStreams streams_;
-  ByDuty<Balance> balances_;
+  Balance balance_;
 
   std::vector<bool> is_remote_;  // By incoming stream.
   std::vector<int> with_news_;   // Partners whose logs may have records that have not been taken.
