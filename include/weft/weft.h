@@ -494,6 +494,46 @@ WEFT_API weft_status weft_start_awaited(weft_group* group, const weft_call* call
                                         const weft_accessor* input, const weft_accessor* output,
                                         weft_request** request);
 
+/* An accessor for a device that copies by itself. None of its functions may block or call this
+ * library. They are called one at a time, on any thread. */
+typedef struct weft_polled_accessor {
+  /* Whether the device has finished the work that comes before this call. Until it has, the call
+   * counts as not yet made: it takes no thread or memory, and its timeout does not run. Copies must
+   * still order themselves behind that work, since a later receive into the same buffer may need
+   * one sooner. */
+  int (*is_ready)(void* context);
+
+  /* These begin a copy, or return 0, which aborts the group. Several may run at once. */
+  int (*start_read)(void* context, size_t offset, void* to, size_t bytes);
+  int (*start_write)(void* context, size_t offset, const void* from, size_t bytes);
+
+  /* WEFT_PENDING while any copy runs. Then WEFT_OK, or any error if one has failed. */
+  weft_status (*poll)(void* context);
+  void* context;
+} weft_polled_accessor;
+
+/* weft_start_with_accessors for such accessors, or weft_start_awaited unless `is_awaited` is 0. No
+ * copy runs any more when the call ends. */
+WEFT_API weft_status weft_start_polled(weft_group* group, const weft_call* call,
+                                       const weft_polled_accessor* input,
+                                       const weft_polled_accessor* output, int is_awaited,
+                                       weft_request** request);
+
+/* Registers memory with a device, as cudaHostRegister does, so that polled accessors can copy to
+ * and from it directly. The library pins each block before such an accessor first gets any of it,
+ * and neither frees nor moves its pages until it has unpinned it: when it has been idle for some
+ * seconds, or in weft_disconnect. Each copy lies in one block, but for those that save an input
+ * from a later call, which lie in ordinary memory. The functions run on any thread, perhaps at
+ * once, and must not call this library. Never register the library's memory in any other way. */
+typedef struct weft_pinning {
+  void (*pin)(void* context, void* memory, size_t bytes);
+  void (*unpin)(void* context, void* memory, size_t bytes);
+  void* context;
+} weft_pinning;
+
+/* For the calls that follow. A client takes only one. */
+WEFT_API weft_status weft_set_pinning(weft_client* client, const weft_pinning* pinning);
+
 /* ---- Going on without a lost host ---------------------------------------------------------- */
 
 /* The hosts of a group vote on who stays in its successor, and no partition, pause or second death

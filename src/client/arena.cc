@@ -255,13 +255,16 @@ Result<Arena::Mapped> Arena::borrow_mapped(uint64_t bytes, Use use) {
   }
   const Result<Blocks::iterator> block = take(bytes, use);
   if (!block) return block.error();
-  if (const Status mapped = map(*block); !mapped) {
-    release(*block);
-    return mapped.error();
+  Undo drop([&] { release(*block); });
+  if (const Status mapped = map(*block); !mapped) return mapped.error();
+  auto& [offset, contents] = **block;
+  if (use == Use::kPinned && contents.device_pin == nullptr) {
+    contents.device_pin =
+        std::make_unique<DevicePin>(*pinning_, std::span(contents.address, contents.reserved));
   }
-  const auto& [offset, contents] = **block;
-  const bool is_new = !contents.is_spare && table().must_allocate_loans == 0;
-  return Mapped{{offset, bytes}, {contents.address, bytes}, is_new};
+  drop.cancel();
+  const bool is_new = !contents.is_spare && table().must_allocate_loans == 0 && use != Use::kPinned;
+  return Mapped{{offset, bytes}, {contents.address, bytes}, is_new, contents.device_pin.get()};
 }
 
 std::optional<uint64_t> Arena::take_part(uint64_t bytes) {
@@ -381,7 +384,8 @@ Result<Arena::Blocks::iterator> Arena::reserve(uint64_t bytes) {
 }
 
 void Arena::release(Blocks::iterator block) {
-  const auto& [offset, contents] = *block;
+  auto& [offset, contents] = *block;
+  contents.device_pin = nullptr;
   if (collapser_ != nullptr) collapser_->forget({offset, contents.reserved});
   if (!withdrawn_) {
     // Its mapping may serve another block next.

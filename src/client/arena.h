@@ -9,6 +9,7 @@
 
 #include "client/address_space.h"
 #include "client/copiers.h"
+#include "client/device_pin.h"
 #include "client/mappings.h"
 #include "client/page_collapser.h"
 #include "client/spares.h"
@@ -49,8 +50,9 @@ class Arena {
   void release_ends(Extent extent);
 
   // It may hold anything. Most of a workspace is never touched, nor most of an input's frames, so
-  // those have spares of their own.
-  enum class Use : uint8_t { kWhole, kWorkspace, kFrames };
+  // those have spares of their own. So has what is pinned, which is never divided, moved or given
+  // to the application.
+  enum class Use : uint8_t { kWhole, kWorkspace, kFrames, kPinned };
   Result<Extent> borrow(uint64_t bytes, Use use = Use::kWhole);
   void give_back(Extent extent);
 
@@ -59,8 +61,12 @@ class Arena {
     Extent extent;
     std::span<std::byte> bytes;
     bool is_new = false;  // It has no pages yet, and commit() will give it none.
+    DevicePin* pin = nullptr;
   };
   Result<Mapped> borrow_mapped(uint64_t bytes, Use use = Use::kWhole);
+
+  void set_pinning(const weft_pinning& pinning) { pinning_ = pinning; }
+  bool pins() const { return pinning_.has_value(); }
 
   // From now on, threads help with large copies, and move what is lent to the daemon again and
   // again into huge pages. Before any loan.
@@ -114,6 +120,7 @@ class Arena {
     bool is_freed = false;  // By the application, but an abandoned call still has it in place.
     PrivateView reserve;    // For withdraw(), where private memory is rationed.
     bool is_shared = true;
+    std::unique_ptr<DevicePin> device_pin;
     bool is_spare = false;           // Or it has been one.
     std::vector<bool> is_committed;  // For each of its pages, once any has been.
   };
@@ -158,9 +165,11 @@ class Arena {
   std::map<uint64_t, Guard> guards_;  // By offset. Idle ones stay, to spare system calls.
   size_t idle_guards_ = 0;
   bool withdrawn_ = false;
-  std::array<Spares, 3> spares_{Spares(), Spares(/*are_workspaces=*/true), Spares()};  // By use.
+  std::array<Spares, 4> spares_{Spares(), Spares(/*are_workspaces=*/true), Spares(),
+                                Spares()};  // By use.
   std::unique_ptr<PageCollapser> collapser_;
   std::unique_ptr<Copiers> copiers_;
+  std::optional<weft_pinning> pinning_;
 };
 
 }  // namespace weft::clients

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <thread>
 #include <utility>
 
 #include "client/buffer_index.h"
@@ -106,6 +107,13 @@ bool Buffers::reach_by(const weft_accessor* accessor) {
   if (accessor == nullptr) return true;
   if (!empty()) accessor_ = *accessor;
   return accessor->read != nullptr && accessor->write != nullptr;
+}
+
+bool Buffers::reach_by(const weft_polled_accessor* accessor) {
+  if (accessor == nullptr) return true;
+  if (!empty()) polled_ = *accessor;
+  return accessor->is_ready != nullptr && accessor->start_read != nullptr &&
+         accessor->start_write != nullptr && accessor->poll != nullptr;
 }
 
 bool Buffers::overlap(const Buffers& other) const {
@@ -216,10 +224,31 @@ void Buffers::visit_rows(const std::function<void(uint64_t, std::span<std::byte>
 }
 
 bool Buffers::read(uint64_t offset, std::span<std::byte> to) const {
-  return copy_around_diversion<Access::kRead>(offset, to);
+  const bool has_begun = start_read(offset, to);
+  return finish_copies() && has_begun;
 }
 
 bool Buffers::write(uint64_t offset, std::span<const std::byte> from) const {
+  const bool has_begun = start_write(offset, from);
+  return finish_copies() && has_begun;
+}
+
+// The device was ready, so this mostly lasts less than a sleep would.
+bool Buffers::finish_copies() const {
+  constexpr int kPollsBeforeSleeping = 1000;
+  if (!is_polled()) return true;
+  for (int64_t polls = 0;; ++polls) {
+    const weft_status status = polled_.poll(polled_.context);
+    if (status != WEFT_PENDING) return status == WEFT_OK;
+    polls < kPollsBeforeSleeping ? std::this_thread::yield() : std::this_thread::sleep_for(50us);
+  }
+}
+
+bool Buffers::start_read(uint64_t offset, std::span<std::byte> to) const {
+  return copy_around_diversion<Access::kRead>(offset, to);
+}
+
+bool Buffers::start_write(uint64_t offset, std::span<const std::byte> from) const {
   return copy_around_diversion<Access::kWrite>(offset,
                                                {const_cast<std::byte*>(from.data()), from.size()});
 }
@@ -298,9 +327,11 @@ bool Buffers::copy_around_diversion(uint64_t offset, std::span<std::byte> flat) 
 template <Buffers::Access kAccess>
 bool Buffers::copy(uint64_t offset, std::span<std::byte> flat) const {
   if (has_accessor()) {
-    return (kAccess == Access::kRead
-                ? accessor_.read(accessor_.context, offset, flat.data(), flat.size())
-                : accessor_.write(accessor_.context, offset, flat.data(), flat.size())) != 0;
+    const weft_accessor by =
+        is_polled() ? weft_accessor{polled_.start_read, polled_.start_write, polled_.context}
+                    : accessor_;
+    return (kAccess == Access::kRead ? by.read(by.context, offset, flat.data(), flat.size())
+                                     : by.write(by.context, offset, flat.data(), flat.size())) != 0;
   }
   for (auto next = std::ranges::upper_bound(regions_, offset, {}, &Region::offset); !flat.empty();
        ++next) {

@@ -27,7 +27,10 @@ class Buffers {
 
   // From now on the memory is never touched, unless this is null. False if it lacks a function.
   bool reach_by(const weft_accessor* accessor);
-  bool has_accessor() const { return accessor_.read != nullptr; }
+  bool reach_by(const weft_polled_accessor* accessor);
+  bool has_accessor() const { return accessor_.read != nullptr || is_polled(); }
+  bool is_polled() const { return polled_.poll != nullptr; }
+  bool is_ready() const { return !is_polled() || polled_.is_ready(polled_.context) != 0; }
 
   uint64_t bytes() const { return bytes_; }
   bool empty() const { return bytes_ == 0; }
@@ -85,6 +88,12 @@ class Buffers {
   [[nodiscard]] bool read(uint64_t offset, std::span<std::byte> to) const;
   [[nodiscard]] bool write(uint64_t offset, std::span<const std::byte> from) const;
 
+  // The same, but a polled accessor's copies run on until the last has returned, which must be
+  // called even after a failure.
+  [[nodiscard]] bool start_read(uint64_t offset, std::span<std::byte> to) const;
+  [[nodiscard]] bool start_write(uint64_t offset, std::span<const std::byte> from) const;
+  [[nodiscard]] bool finish_copies() const;
+
  private:
   struct Axis {
     uint64_t count = 0;
@@ -126,6 +135,7 @@ class Buffers {
   std::vector<std::span<std::byte>> hulls_;
   uint64_t bytes_ = 0;
   weft_accessor accessor_{};
+  weft_polled_accessor polled_{};
   std::shared_ptr<const Diversion> diversion_;
 };
 

@@ -24,6 +24,9 @@ struct Call {
   std::optional<Duration> timeout;  // In place of the group's.
   bool is_awaited = false;          // Its caller waits for it next.
   bool is_own = false;              // The library waits for it, and not the application.
+
+  bool has_accessor() const { return inputs.has_accessor() || outputs.has_accessor(); }
+  bool is_ready() const { return inputs.is_ready() && outputs.is_ready(); }
 };
 
 // Too large a value of one of the C API's enumerations must stay wrong when it is narrowed.

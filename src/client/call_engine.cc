@@ -19,11 +19,11 @@ bool is_collective(const Operation& call) {
 
 // An accessor may wait for a device.
 uint64_t largest_quick_copy(const Call& call) {
-  const bool may_block = call.inputs.has_accessor() || call.outputs.has_accessor();
-  return may_block ? 0 : CallEngine::kLargestQuickCopy;
+  return call.has_accessor() ? 0 : CallEngine::kLargestQuickCopy;
 }
 
 bool is_quick(const Operation& call, Operation::Copy::Kind copy) {
+  if (copy == kInput && call.loan.pins_for_device()) return false;
   if (copy != kInput && copy != kOutput) return false;
   const uint64_t bytes = copy == kInput ? call.loan.bytes_to_stage() : call.loan.bytes_to_deliver();
   return bytes <= largest_quick_copy(call.call);
@@ -75,7 +75,7 @@ Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membersh
 // What is found wrong now harms no group.
 Status CallEngine::check_early(Operation& call) {
   if (Status pinned = call.loan.pin(arena_, call.call); !pinned) return pinned;
-  if (queues_.would_begin(call)) {
+  if (queues_.would_begin(call) && call.call.is_ready()) {
     Status lent = lend(call);
     if (lent ? is_quick(call, kInput) : queues_.under_way() == 0) return lent;
   }
@@ -119,6 +119,8 @@ Status CallEngine::lend(Operation& call) {
 
 bool CallEngine::advance(Instant now) {
   Doorbell& doorbell = arena_.table().doorbell;
+  const bool awaited_devices = awaits_devices();
+  queues_.retry_devices();
   try {
     while (true) {
       if (Operation* const copied = next_quick_copy()) {
@@ -129,7 +131,9 @@ bool CallEngine::advance(Instant now) {
         pass_on_news(/*is_due=*/false, now);
         // Before looking, so that whatever is concluded afterwards rings.
         if (queues_.has_waiting() || unattended_ > 0) doorbell.listen(Doorbell::kAnyConclusion);
-        if (!collect()) return true;
+        if (collect()) continue;
+        if (awaits_devices() && !awaited_devices) doorbell.ring(Doorbell::kCopyDue);
+        return true;
       }
     }
   } catch (const std::bad_alloc&) {
@@ -150,6 +154,7 @@ void CallEngine::begin(Operation& call, Instant now) {
     queues_.note_submitted(call);
     return deliver_and_end(call);
   }
+  if (!call.call.is_ready()) return queues_.await_device(call);
   Status status = lend(call);
   call.needs_room_by = status ? kNever : now + call.timeout;
   if (status) status = requests_.take_slot(call, Requests::Kind::kCall, now);
@@ -224,10 +229,18 @@ Operation* CallEngine::take_copy(Operation* only) {
   return nullptr;
 }
 
-Operation* CallEngine::find_copy_that_holds_up_sender() const {
-  const auto found = std::ranges::find_if(copies_, [](const Operation* each) {
-    return each->copy.state == kLarge && each->waiters == 0 &&
-           (holds_up_sender(*each) || !each->slots_behind.empty());
+// A call cannot end before the earlier ones of its queue, so its copies are left to follow theirs.
+Operation* CallEngine::find_copy_for_stand_in() const {
+  const auto may_be_blocked = [](const Operation* each) {
+    return each->copy.state == kTaken && each->call.has_accessor();
+  };
+  const bool is_any_blocked = std::ranges::any_of(copies_, may_be_blocked);
+  const auto found = std::ranges::find_if(copies_, [&](const Operation* each) {
+    if (each->copy.state != kLarge || each->waiters > 0) return false;
+    if (holds_up_sender(*each) || !each->slots_behind.empty()) return true;
+    const std::span<Operation* const> queue = queues_.under_way_with(*each);
+    return is_any_blocked &&
+           std::none_of(queue.begin(), std::ranges::find(queue, each), may_be_blocked);
   });
   return found != copies_.end() ? *found : nullptr;
 }

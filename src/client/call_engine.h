@@ -46,6 +46,9 @@ class CallEngine {
   // run out of memory, and must be called again.
   bool advance(Instant now);
 
+  // While this holds, advance() must be called again and again. The doorbell rings as it begins to.
+  bool awaits_devices() const { return queues_.awaits_devices(); }
+
   // Call it now and then. The daemon cannot time a call that it has not been given for want of
   // memory.
   void check_timeouts(Instant now);
@@ -58,7 +61,9 @@ class CallEngine {
   Operation* take_copy(Operation* only);
   static Status copy(const Operation& call);
   void finish_copy(Operation& call, const Status& status);
-  Operation* find_copy_that_holds_up_sender() const;  // Among those that no thread sees to.
+
+  // One that no thread sees to, and that must not wait for an accessor which may be blocked.
+  Operation* find_copy_for_stand_in() const;
 
   // A thread that waits for a call has a core, and sees to all its steps. No other is woken for
   // them. A call that is awaited has its caller for a waiter from the start.

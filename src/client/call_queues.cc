@@ -261,6 +261,10 @@ void CallQueues::put_off(Operation& call) {
   move(find(call), put_off_);
 }
 
+void CallQueues::retry_devices() {
+  while (awaits_devices()) move(awaiting_devices_.begin(), ready_);
+}
+
 std::vector<Operation*> CallQueues::put_off_calls() const {
   std::vector<Operation*> calls;
   calls.reserve(put_off_.size());

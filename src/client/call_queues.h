@@ -51,6 +51,11 @@ class CallQueues {
   void retry_put_off() { retry(put_off_); }
   std::vector<Operation*> put_off_calls() const;
 
+  // For a call whose device is not ready. Nothing tells when it is, so it must be asked again.
+  void await_device(Operation& call) { move(find(call), awaiting_devices_); }
+  bool awaits_devices() const { return !awaiting_devices_.empty(); }
+  void retry_devices();
+
   // Whether an earlier call that has not ended has any byte of its output, even in an input that it
   // has copied. That call may yet fail, so this one must write nothing before it has succeeded.
   bool must_defer_output(const Operation& call) const;
@@ -186,6 +191,7 @@ class CallQueues {
   std::list<Queue> ready_;    // To be looked at.
   std::list<Queue> put_off_;  // Until any call ends.
   std::list<Queue> resting_;  // Until one of their own calls moves.
+  std::list<Queue> awaiting_devices_;
   std::map<Key, Position> queues_;
   std::map<MemberNumber, Group> groups_;  // Those that have queues.
   std::map<uint64_t, Place> places_;      // Of all calls.

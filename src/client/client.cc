@@ -88,6 +88,15 @@ Result<void*> Client::allocate(uint64_t bytes, Arena::Contents wanted) {
   return arena_.allocate(bytes, wanted);
 }
 
+Status Client::set_pinning(const weft_pinning& pinning) {
+  const std::lock_guard lock(mutex_);
+  if (arena_.pins()) {
+    return Error{ErrorCode::kInvalid, "this client has been told how to pin already"};
+  }
+  arena_.set_pinning(pinning);
+  return {};
+}
+
 Status Client::free(void* buffer) {
   const std::lock_guard lock(mutex_);
   const Result<uint64_t> bytes = arena_.free(buffer);

@@ -72,6 +72,7 @@ class Client final : private CallEngine::Driver {
 
   Result<void*> allocate(uint64_t bytes, Arena::Contents wanted);
   Status free(void* buffer);
+  Status set_pinning(const weft_pinning& pinning);
 
   Result<int> name_type(Element element, std::string_view name);
   const NamedType* find_type(int number);  // Null if it has named none so.

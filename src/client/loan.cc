@@ -46,18 +46,22 @@ Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage, Arena::
     extent = {pinned.front().offset, bytes};
     return {};
   }
-  const Result<Arena::Mapped> borrowed = arena.borrow_mapped(bytes, use);
+  const Result<Arena::Mapped> borrowed =
+      arena.borrow_mapped(bytes, is_for_device(arena) ? Arena::Use::kPinned : use);
   if (!borrowed) return borrowed.error();
   extent = borrowed->extent;
   copy = borrowed->bytes;
   is_new = borrowed->is_new;
+  device_pin = borrowed->pin;
   return {};
 }
 
 Status Loan::Piece::lend(Arena& arena) {
   if (extent.bytes == 0) return {};
-  arena.note_lent(extent);
-  is_lent = true;
+  if (device_pin == nullptr) {
+    arena.note_lent(extent);
+    is_lent = true;
+  }
   return arena.commit(extent);
 }
 
@@ -113,7 +117,7 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   const SlicedCopies::OwnPart own = take_own_part(collective, membership.rank);
   const std::vector<uint64_t> counts = pack_counts(collective);
   const uint64_t input_bytes = call.sizes.input_bytes - own.from.size();
-  const uint32_t lead_bytes = lead_for(call, input_bytes, fabric);
+  const uint32_t lead_bytes = lead_for(arena, call, input_bytes, fabric);
   const auto place = [&](bool is_output) {
     return is_output ? output_.place(arena, call.sizes.output_bytes - own.to.size(),
                                      overlaps_ || defers_output)
@@ -139,13 +143,15 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
 
 // Zero if the input is to be copied whole. A send must give its input up early, or two ranks that
 // swap a buffer would wait for each other. And an accessor can fail in the middle of a delivery,
-// after which the whole copy is needed.
-uint32_t Loan::lead_for(const Call& call, uint64_t input_bytes, const Welcome& fabric) const {
+// after which the whole copy is needed. To pin frames would give all of them pages.
+uint32_t Loan::lead_for(const Arena& arena, const Call& call, uint64_t input_bytes,
+                        const Welcome& fabric) const {
   // It lasts while a copier wakes, and the daemon next looks.
   constexpr Duration kLead = 2ms;
   const auto lead = static_cast<uint32_t>(
       std::clamp<double>(fabric.link_rate.bytes_in(kLead), 8 << 20, 32 << 20));
   const bool needs_whole = call.collective.kind == CollectiveKind::kSend ||
+                           input_.is_for_device(arena) ||
                            (overlaps_ && output_.buffers.has_accessor());
   return !needs_whole && input_bytes > 2 * uint64_t{lead} ? lead : 0;
 }
@@ -249,6 +255,9 @@ void Loan::divert(const std::shared_ptr<const Diversion>& input,
 }
 
 Status Loan::stage_input() const {
+  for (DevicePin* const pin : {input_.device_pin, output_.device_pin}) {
+    if (pin != nullptr) pin->make(team_);
+  }
   if (stages_slices()) return probe_input();
   if (input_.copy.empty()) return {};
   return input_.buffers.read(0, input_.copy) ? Status() : status_of(Fault::kInput);

@@ -55,7 +55,10 @@ class Loan {
 
   // Before the operation is submitted. A large input is left for copy_slices().
   uint64_t bytes_to_stage() const { return stages_slices() ? 0 : input_.copy.size(); }
-  Status stage_input() const;
+  bool pins_for_device() const {
+    return input_.device_pin != nullptr || output_.device_pin != nullptr;
+  }
+  Status stage_input() const;  // It makes those pins too.
   bool has_copied_input() const {
     if (is_sliced() && !slices_->has_copied_own_part()) return false;
     return stages_slices() ? slices_->has_whole_input() : !input_.copy.empty();
@@ -97,7 +100,10 @@ class Loan {
     bool is_new = false;        // As in Arena::Mapped.
     bool is_lent = false;       // As the arena has been told.
 
+    DevicePin* device_pin = nullptr;
+
     bool is_pinned() const { return pinned.size() == buffers.hulls().size(); }
+    bool is_for_device(const Arena& arena) const { return buffers.is_polled() && arena.pins(); }
     Status pin(Arena& arena, const Buffers& given);
     std::span<std::byte> cut_out(uint64_t offset, uint64_t bytes);
     Status place(Arena& arena, uint64_t bytes, bool must_stage,
@@ -106,7 +112,8 @@ class Loan {
   };
 
   SlicedCopies::OwnPart take_own_part(Collective& collective, int rank);
-  uint32_t lead_for(const Call& call, uint64_t input_bytes, const Welcome& fabric) const;
+  uint32_t lead_for(const Arena& arena, const Call& call, uint64_t input_bytes,
+                    const Welcome& fabric) const;
   Status arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited,
                         uint32_t lead_bytes);
   bool stages_slices() const { return is_sliced() && slices_->stages_input(); }

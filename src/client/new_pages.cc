@@ -38,12 +38,15 @@ void NewPages::fill(std::span<std::byte> bytes) {
   }
 }
 
-std::vector<std::span<std::byte>> NewPages::list_unfilled(size_t most) const {
+void NewPages::fill_next(size_t most, Copiers::Team team) {
   std::vector<std::span<std::byte>> pages;
   for (size_t index = 0; index < is_begun_.size() && pages.size() < most; ++index) {
     if (!is_begun_[index]) pages.push_back(page_at(index));
   }
-  return pages;
+  team.run(pages.size(), pages.size() * kHugePageBytes, [&](size_t index) {
+    fill(pages[index]);
+    return true;
+  });
 }
 
 bool NewPages::has_unfilled() const {

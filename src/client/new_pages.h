@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "client/copiers.h"
+
 namespace weft::clients {
 
 // Shared memory that has no pages yet, and will be written whole. Left to faults, each small page
@@ -18,8 +20,8 @@ class NewPages {
   // The huge pages that hold any of these bytes, but for those that a thread has begun on.
   void fill(std::span<std::byte> bytes);
 
-  // The memory of each huge page that nobody has begun on, up to so many.
-  std::vector<std::span<std::byte>> list_unfilled(size_t most) const;
+  // Up to so many of the huge pages that nobody has begun on.
+  void fill_next(size_t most, Copiers::Team team);
   bool has_unfilled() const;
 
  private:

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kLongestSleep = 1h;
 constexpr Duration kPauseWithoutMemory = 10ms;
+constexpr Duration kBetweenLooksAtDevices = 100us;
 constexpr size_t kMostStandIns = 64;
 
 // A small call, or anything for which a sleep would outlast the caller's patience.
@@ -204,21 +205,22 @@ void Client::run_progress() {
 
 void Client::await_work(uint32_t rings, bool has_memory, std::unique_lock<std::mutex>& lock) {
   Doorbell& doorbell = arena_.table().doorbell;
+  const Duration longest = calls_.awaits_devices() ? kBetweenLooksAtDevices : kLongestSleep;
   lock.unlock();
   if (has_memory) {
     doorbell.listen(Doorbell::kCopyDue);
-    doorbell.sleep(rings, Doorbell::kCopyDue | Doorbell::kAnyConclusion, kLongestSleep);
+    doorbell.sleep(rings, Doorbell::kCopyDue | Doorbell::kAnyConclusion, longest);
   } else {
     std::this_thread::sleep_for(kPauseWithoutMemory);
   }
   lock.lock();
 }
 
-// An accessor may block until a peer goes on, while that peer's send waits for another copy of
-// ours.
+// An accessor may block until its input is ready, or until a peer goes on whose send waits for
+// another copy of ours.
 void Client::provide_stand_in(const Operation& copied) try {
-  const bool may_block = copied.call.inputs.has_accessor() || copied.call.outputs.has_accessor();
-  if (!may_block || is_closing_ || !progress_.joinable()) return;
+  if (!copied.call.has_accessor() || is_closing_ || !progress_.joinable()) return;
+  if (calls_.find_copy_for_stand_in() != nullptr) arena_.table().doorbell.ring(Doorbell::kCopyDue);
   if (busy_stand_ins_ < stand_ins_.size() || stand_ins_.size() == kMostStandIns) return;
   stand_ins_.reserve(kMostStandIns);
   stand_ins_.push_back(start_without_signals([this] { run_stand_in(); }));
@@ -235,7 +237,7 @@ void Client::run_stand_in() {
     if (is_closing_) return;
     const uint32_t rings = arena_.table().doorbell.rings();
     const bool has_memory = calls_.advance(surroundings_.now());
-    Operation* const call = calls_.find_copy_that_holds_up_sender();
+    Operation* const call = calls_.find_copy_for_stand_in();
     if (call == nullptr) {
       await_work(rings, has_memory, lock);
       continue;

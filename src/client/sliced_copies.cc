@@ -2,8 +2,6 @@
 
 #include <new>
 
-#include "io/huge_pages.h"
-
 namespace weft::clients {
 namespace {
 
@@ -100,7 +98,7 @@ SlicedCopies::Fault SlicedCopies::advance() {
   }
   if (staged > 0) return Fault::kNone;
   if (must_fill_output()) {
-    fill_output(most / 2);
+    output_pages_.fill_next(most / 2, team_);
     return Fault::kNone;
   }
   if (!has_copied_own_part()) return copy_own_part(most);
@@ -133,8 +131,8 @@ SlicedCopies::Slices SlicedCopies::list_to_stage(size_t most) const {
   };
   find(last_staged_ + 2, most, kWanted);
   if (!reuses_frames_) {
-    find((slices.empty() ? last_staged_ : slices.back()) + 1,
-         std::min(most, input_team_.helpers + 1), kAbsent);
+    const size_t at_once = input_.buffers.is_polled() ? kSlicesPerTurn : input_team_.helpers + 1;
+    find((slices.empty() ? last_staged_ : slices.back()) + 1, std::min(most, at_once), kAbsent);
   }
   return slices;
 }
@@ -172,14 +170,19 @@ bool SlicedCopies::stage(const Slices& slices) {
     if (new_output_.size() == input_.shared.size()) {
       output_pages_.fill(slice_of(new_output_, slice));
     }
-    if (!input_.buffers.read(slice * slice_bytes, frame)) return false;
+    if (!input_.buffers.start_read(slice * slice_bytes, frame)) return false;
     board_.frame_of[slice] = frame_of_[slice];
-    board_.input[slice] = kPresent;
+    if (!input_.buffers.is_polled()) board_.input[slice] = kPresent;
     meter_.note_step();
     return true;
   };
-  if (!input_team_.run(slices.size(), slices.size() * slice_bytes, std::cref(copy))) return false;
-  for (const size_t slice : slices) is_present_[slice] = true;
+  const bool has_begun =
+      input_team_.run(slices.size(), slices.size() * slice_bytes, std::cref(copy));
+  if (!input_.buffers.finish_copies() || !has_begun) return false;
+  for (const size_t slice : slices) {
+    if (input_.buffers.is_polled()) board_.input[slice] = kPresent;
+    is_present_[slice] = true;
+  }
   staged_ += slices.size();
   last_staged_ = slices.back();
   return true;
@@ -196,12 +199,13 @@ bool SlicedCopies::deliver(const Slices& slices) {
   const auto copy = [&](size_t index) {
     delivered_in_[slices[index]] = board_.output_finished_in[slices[index]];
     const std::span<std::byte> from = slice_of(output_.shared, slices[index]);
-    if (!output_.buffers.write(from.data() - output_.shared.data(), from)) return false;
+    if (!output_.buffers.start_write(from.data() - output_.shared.data(), from)) return false;
     meter_.note_step();
     return true;
   };
   const uint64_t bytes = slices.size() * board_.slice_bytes(output_.shared.size());
-  return output_team_.run(slices.size(), bytes, std::cref(copy));
+  const bool has_begun = output_team_.run(slices.size(), bytes, std::cref(copy));
+  return output_.buffers.finish_copies() && has_begun;
 }
 
 SlicedCopies::Fault SlicedCopies::copy_own_part(size_t most_slices) {
@@ -220,14 +224,6 @@ SlicedCopies::Fault SlicedCopies::copy_own_part(size_t most_slices) {
   if (!meter_.copy_in_steps(from, copy, team_)) return fault;
   own_ = {own_.from.subspan(from.size()), own_.to.subspan(from.size())};
   return Fault::kNone;
-}
-
-void SlicedCopies::fill_output(size_t most_pages) {
-  const std::vector<std::span<std::byte>> pages = output_pages_.list_unfilled(most_pages);
-  team_.run(pages.size(), pages.size() * kHugePageBytes, [&](size_t index) {
-    output_pages_.fill(pages[index]);
-    return true;
-  });
 }
 
 }  // namespace weft::clients

@@ -86,7 +86,6 @@ class SlicedCopies {
   bool stage(const Slices& slices);
   bool deliver(const Slices& slices);
   Fault copy_own_part(size_t most_slices);
-  void fill_output(size_t most_pages);
 
   StagingBoard& board_;
   const bool reuses_frames_;

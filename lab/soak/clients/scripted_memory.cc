@@ -29,12 +29,38 @@ clients::Buffers ScriptedMemory::buffers_of(const Layout& layout) {
   if (!layout.has_accessor) return buffers;
   behind_accessors_.push_back({this, layout});
   const weft_accessor accessor{read, write, &behind_accessors_.back()};
-  buffers.reach_by(&accessor);
+  const weft_polled_accessor polled = polled_accessor_for(behind_accessors_.back());
+  layout.first % 2 == 0 ? buffers.reach_by(&accessor) : buffers.reach_by(&polled);
   return buffers;
 }
 
+weft_polled_accessor ScriptedMemory::polled_accessor_for(Tensor& tensor) {
+  const auto is_ready = [](void* context) -> int {
+    auto& asked = *static_cast<Tensor*>(context);
+    return ++asked.times_asked > static_cast<int>(asked.layout.count % 7);
+  };
+  const auto start_read = [](void* context, size_t offset, void* to, size_t bytes) {
+    static_cast<Tensor*>(context)->started.emplace_back(
+        [=] { return read(context, offset, to, bytes); });
+    return 1;
+  };
+  const auto start_write = [](void* context, size_t offset, const void* from, size_t bytes) {
+    static_cast<Tensor*>(context)->started.emplace_back(
+        [=] { return write(context, offset, from, bytes); });
+    return 1;
+  };
+  const auto poll = [](void* context) {
+    int have_succeeded = 1;
+    for (const auto& copy : std::exchange(static_cast<Tensor*>(context)->started, {})) {
+      have_succeeded &= copy();
+    }
+    return have_succeeded != 0 ? WEFT_OK : WEFT_INVALID;
+  };
+  return {is_ready, start_read, start_write, poll, &tensor};
+}
+
 int ScriptedMemory::read(void* tensor, size_t offset, void* to, size_t bytes) {
-  const auto& [memory, layout] = *static_cast<Tensor*>(tensor);
+  const auto& [memory, layout, times_asked, started] = *static_cast<Tensor*>(tensor);
   for (size_t word = 0; word < bytes / kWord; ++word) {
     static_cast<uint32_t*>(to)[word] = layout.read(memory->words_, offset / kWord + word);
   }
@@ -42,7 +68,7 @@ int ScriptedMemory::read(void* tensor, size_t offset, void* to, size_t bytes) {
 }
 
 int ScriptedMemory::write(void* tensor, size_t offset, const void* from, size_t bytes) {
-  const auto& [memory, layout] = *static_cast<Tensor*>(tensor);
+  const auto& [memory, layout, times_asked, started] = *static_cast<Tensor*>(tensor);
   const bool fails = std::exchange(memory->fails_a_write_, false);
   for (size_t word = 0; word < bytes / kWord / (fails ? 2 : 1); ++word) {
     layout.write(memory->words_, offset / kWord + word, static_cast<const uint32_t*>(from)[word]);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -31,9 +32,12 @@ class ScriptedMemory {
   struct Tensor {
     ScriptedMemory* memory;
     const Layout& layout;  // In the script.
+    int times_asked = 0;
+    std::vector<std::function<int()>> started;  // Its copies, which are made when it is polled.
   };
   static int read(void* tensor, size_t offset, void* to, size_t bytes);
   static int write(void* tensor, size_t offset, const void* from, size_t bytes);
+  static weft_polled_accessor polled_accessor_for(Tensor& tensor);
 
   const Script::Rank& script_;
   Words ordinary_;

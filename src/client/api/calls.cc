@@ -40,14 +40,15 @@ weft_status start(weft_group* group, PlainCall plain, weft_type type, weft_reque
   });
 }
 
-weft_status start(weft_group* group, const weft_call* call, const weft_accessor* input,
-                  const weft_accessor* output, weft_request** request, bool is_awaited) {
+template <typename Accessor>
+weft_status start(weft_group* group, const weft_call* call, const Accessor* input,
+                  const Accessor* output, weft_request** request, bool is_awaited) {
   return with_client(client_of(group), [&](Client& client) -> Status {
     if (call == nullptr) return invalid("weft_start was given a null call");
     Result<Call> made = check_call(*group, *call);
     if (!made) return made.error();
     if (!made->inputs.reach_by(input) || !made->outputs.reach_by(output)) {
-      return invalid("an accessor needs both a function to read and one to write");
+      return invalid("an accessor needs all of its functions");
     }
     made->is_awaited = is_awaited;
     return hand_over(client, client.start(group->membership(), std::move(*made)), request);
@@ -161,6 +162,12 @@ weft_status weft_start_with_accessors(weft_group* group, const weft_call* call,
 weft_status weft_start_awaited(weft_group* group, const weft_call* call, const weft_accessor* input,
                                const weft_accessor* output, weft_request** request) {
   return start(group, call, input, output, request, true);
+}
+
+weft_status weft_start_polled(weft_group* group, const weft_call* call,
+                              const weft_polled_accessor* input, const weft_polled_accessor* output,
+                              int is_awaited, weft_request** request) {
+  return start(group, call, input, output, request, is_awaited != 0 || request == nullptr);
 }
 
 weft_status weft_barrier(weft_group* group, weft_request** request) {

@@ -128,6 +128,15 @@ weft_status weft_alloc_uninitialized(weft_client* owner, size_t bytes, void** bu
   return allocate(owner, bytes, Arena::Contents::kAnything, buffer);
 }
 
+weft_status weft_set_pinning(weft_client* owner, const weft_pinning* pinning) {
+  return with_client(client_of(owner), [&](Client& client) -> Status {
+    if (pinning == nullptr || pinning->pin == nullptr || pinning->unpin == nullptr) {
+      return invalid("pinning needs both a function to pin and one to unpin");
+    }
+    return client.set_pinning(*pinning);
+  });
+}
+
 weft_status weft_free(weft_client* owner, void* buffer) {
   if (buffer == nullptr) return WEFT_OK;
   return with_client(client_of(owner), [&](Client& client) { return client.free(buffer); });
