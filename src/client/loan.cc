@@ -13,6 +13,10 @@ using Fault = SlicedCopies::Fault;
 
 namespace {
 
+// In bits a second. Below this a call waits for its link, and not for the memory. To move its pages
+// can then cost more processor time than the whole call.
+constexpr double kLeastRateForHugePages = 5e9;
+
 // The bound on a workspace is several times the tensor, though a large call's plan mostly needs a
 // few slices. Where that bound cannot fit, the daemon gets what does, and says if it is too little.
 uint64_t room_beside(BufferSizes sizes) {
@@ -56,9 +60,9 @@ Status Loan::Piece::place(Arena& arena, uint64_t bytes, bool must_stage, Arena::
   return {};
 }
 
-Status Loan::Piece::lend(Arena& arena) {
+Status Loan::Piece::lend(Arena& arena, bool earns_huge_pages) {
   if (extent.bytes == 0) return {};
-  if (device_pin == nullptr) {
+  if (earns_huge_pages && device_pin == nullptr) {
     arena.note_lent(extent);
     is_lent = true;
   }
@@ -134,8 +138,9 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
     team_ = arena.copiers_for_one_of(roster.ranks_of(roster.member_of(membership.rank)).size());
   }
   if (status) status = arrange_slices(arena, own, call.is_awaited, lead_bytes);
+  const bool is_fast = fabric.link_rate.bits_per_second() >= kLeastRateForHugePages;
   for (Piece* piece : {&input_, &output_, &workspace_}) {
-    if (status) status = piece->lend(arena);
+    if (status) status = piece->lend(arena, is_fast);
   }
   if (status) std::ranges::copy(std::as_bytes(std::span(counts)), counts_.copy.begin());
   return status;

@@ -108,7 +108,7 @@ class Loan {
     std::span<std::byte> cut_out(uint64_t offset, uint64_t bytes);
     Status place(Arena& arena, uint64_t bytes, bool must_stage,
                  Arena::Use use = Arena::Use::kWhole);
-    Status lend(Arena& arena);
+    Status lend(Arena& arena, bool earns_huge_pages);
   };
 
   SlicedCopies::OwnPart take_own_part(Collective& collective, int rank);

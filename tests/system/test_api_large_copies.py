@@ -2,9 +2,11 @@
 import ctypes
 import mmap
 import os
+import re
 import signal
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -190,3 +192,13 @@ def test_a_huge_all_reduce_is_planned(fabric: Any, library: Library, gibibytes: 
     assert request.wait(0.2) == PENDING
     rank.abort("a test")
     assert failure_of(request.wait).status == ABORTED
+
+
+def test_no_pages_are_moved_for_a_slow_link(fabric: Any, library: Library) -> None:
+    [rank] = library.form(fabric, [0])
+    source, target = (rank.client.share(input_of(0, 4 * MEBIBYTE)) for _ in range(2))
+    for _ in range(4):
+        rank.allreduce(source, target).wait()
+        time.sleep(0.1)
+    is_automatic = "[never]" not in Path("/sys/kernel/mm/transparent_hugepage/shmem_enabled").read_text()
+    assert is_automatic or re.search(r"ShmemPmdMapped: +0 kB", Path(f"/proc/{fabric.pid('host0')}/smaps_rollup").read_text())

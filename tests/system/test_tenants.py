@@ -57,10 +57,10 @@ def folder():
 
 
 @pytest.fixture
-def fabric(program, folder):
+def fabric(program, folder, request):
     shared = Fabric(program, folder / "fabric")
     try:
-        shared.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2)
+        shared.up("--shared", "--leaves", 2, "--spines", 2, "--hosts-per-leaf", 2, *getattr(request, "param", ()))
         daemons = [shared.pid("host0"), shared.pid("host2")]
         yield shared
         assert [shared.pid("host0"), shared.pid("host2")] == daemons

@@ -156,6 +156,7 @@ def test_the_library_needs_none_of_that_share(fabric, connect):
         assert all((output == total).all() for _, output in buffers)
 
 
+@pytest.mark.parametrize("fabric", [("--link-rate", "10Gbps", "--unshaped")], ids=["fast links"], indirect=True)
 @pytest.mark.parametrize("user", [MALLORY, 0], ids=["tenant", "operator"])
 @pytest.mark.parametrize("memory", ["shared", "ordinary"])
 def test_tensors_that_are_used_again_get_huge_pages_and_need_none_of_that_share(fabric, connect, memory, user):
