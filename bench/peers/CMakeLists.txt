@@ -4,3 +4,7 @@ foreach(name floor_rank roofline)
   target_link_libraries(${name} PRIVATE weft_collective weft_io)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endforeach()
+
+add_executable(protocol_alone protocol_alone.cc)
+target_link_libraries(protocol_alone PRIVATE weft_daemon weft_network weft_sim)  # For its disk in memory.
+set_target_properties(protocol_alone PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
