@@ -61,6 +61,7 @@ Blocks of one packet, for still more slices, lost up to a quarter.
 | 32 MiB beside a cable at half rate, once that is known | 1.09 | 1.17 | 1.10 | 1.20 |
 | 16 MiB at 250 Mb/s | 1.05 | 1.07 | 1.06 | 1.07 |
 
+On fresh seeds that scenario took 1.026, 1.032, 1.036 and 1.046 with 2, 4, 8 and 16 lanes.
 With eight lanes, before the fourth cause was mended: without the first mend the 64 hosts took 1.20, not 1.07, and without the third the 16 hosts took 1.13, not 1.04.
 With one lane, 803 runs of `tools/same_results.py` are the same to the packet.
 
@@ -71,6 +72,17 @@ On real processes, [4 MiB with eight lanes](bugs/many-lanes-delay-a-slow-host.md
 
 A reduce on 16,384 hosts has 2^18 streams at its root, so a gate has one more bit for them, and one fewer for its offset: 1 TiB.
 
-`weft soak --lanes 16` fails 6 of its first 3,600 seeds, where it failed 8. None gives a wrong answer or hangs. The soak slices even a message of 16 packets, where the usual settings ask for 512.
-Four have a cable at a tenth of its rate, which carries about 200 packets in a timeout. Sixteen times the handshakes, and the answers to their repeats, leave some operation with none of them.
-Rarer repeats would cost a lossy link its chances, and were not tried. Two blame a sound link beside buffers of 4 KiB, and were not traced.
+An operation that is too small to give 32 packets to each of 16 lanes takes as many as it can, if that is at least four. Otherwise 4 MiB would have gone from four cores to one.
+
+`weft soak --lanes 16` failed 8 of its first 3,600 seeds, and 7 with shared windows. With `--disputes` it failed 5 of 200. None gave a wrong answer or hung.
+Nearly all had one cause: each lane repeats its own opens, and the soak slices even a message of 16 packets. Opens and their answers filled a slow cable, which timed operations out, or a sound one, whose probes then made it look lossy.
+Beyond four lanes, a host now repeats one open for every 8,000 bytes that its link could carry, and lanes may wait longer for a retry. Of 22 seeds that had failed under some build:
+
+| | still fail |
+|---|---|
+| before | 13 |
+| opens are spaced, by at most a sixteenth of the timeout | 8 |
+| by up to a quarter with 16 lanes, retries included (kept) | 4 |
+| the same with 4,000 bytes; with 16,000 | 7; 5 |
+
+The 3,600 seeds now have 3 failures, which [are listed](../tests/open_bugs/failing_seeds.txt). In two, a cable at a tenth of its rate leaves each lane a few packets in a timeout. The third was not traced, nor the 2 of 200 that are left with `--disputes`.

@@ -163,6 +163,7 @@ class Operation {
   // In operation_opens.cc.
   void open_sender(int index, Instant now);
   void open_more_senders(Instant now);
+  Duration pause_among_lanes() const;
   void repeat_opens(bool is_retry, Instant now);
   void answer_opens_again(Instant now);
   Receiver* find_receiver(HostId peer, uint16_t ordinal);

@@ -16,6 +16,10 @@ constexpr size_t kMostOpenedAhead = 512;
 
 constexpr int kRepeatsPerRoundTrip = 8;  // Of opens, amid silence.
 
+// Beyond so many lanes, a host repeats one open in the time that its link takes for so many bytes.
+constexpr int kFewLanes = 4;
+constexpr int64_t kBytesForAnOpen = 8000;
+
 }  // namespace
 
 void Operation::open_sender(int index, Instant now) {
@@ -126,6 +130,17 @@ Duration Operation::pause_amid_silence() const {
                   timeout_ / kWaitsPerTimeout);
 }
 
+// Every lane repeats its own opens. Those of many lanes, and their answers, could fill a slow link
+// and leave no room for data or probes.
+Duration Operation::pause_among_lanes() const {
+  const int lanes = context_.timing.lanes();
+  if (lanes <= kFewLanes) return 0s;
+  const int64_t streams = std::ssize(senders_) + context_.meter.operations - 1;
+  return std::min(
+      context_.settings.link_rate.time_for(kBytesForAnOpen * (lanes - kFewLanes) * streams),
+      timeout_ / kWaitsPerTimeout * lanes / kFewLanes);
+}
+
 void Operation::repeat_opens(bool is_retry, Instant now) {
   // On a link that control packets fill, an open is unanswered because it has not left yet. To
   // repeat it would lengthen the queue without end, and keep all data behind it.
@@ -134,14 +149,16 @@ void Operation::repeat_opens(bool is_retry, Instant now) {
                std::min(context_.crowd.between_looks(request_.client), between_retries() / 4));
   const Instant repeat_at = outbox_.is_backlogged(now) ? now + pause : now;
   const Duration least_pause = pause_amid_silence();
+  const Duration between_opens = pause_among_lanes();
   for (const auto& sender : senders_) {
+    const auto earliest = [&] { return sender->open_sent_at() + between_opens; };
     const auto due_at = [&] {
-      const Instant usual = std::max(sender->open_due_at(), repeat_at);
+      const Instant usual = std::max({sender->open_due_at(), repeat_at, earliest()});
       // It is looked at again meanwhile, since the others may have been answered by then.
       const bool is_held = sender->awaits_answer() && now < sender->open_sent_at() + least_pause;
       return is_held ? std::max(usual, now + context_.timing.round_trip) : usual;
     };
-    if ((is_retry && sender->pause_in_a_crowd() == 0s) || now >= due_at()) {
+    if ((is_retry && sender->pause_in_a_crowd() == 0s && now >= earliest()) || now >= due_at()) {
       ask_for_forwarding(*sender, now);
       outbox_.push_latest(sender->make_open(outbox_.is_backlogged(now), now), request_.id,
                           request_.client);
