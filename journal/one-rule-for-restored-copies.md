@@ -41,8 +41,20 @@ A daemon writes one 10 s after its start, every ten minutes, and as it stops. It
 | a consumer's link from one received name over another is set aside | if that name got its file during the backup | if no inventory has seen the link |
 | a delivery writes | a mark, unsynced | 64 bytes to the archive, which the next sync covers |
 
+Timed in turn, three times each, between two hosts on one idle machine (c4a8cdb5 against f67b6749):
+
+| | before | after |
+|---|---|---|
+| files of 4 KiB a second, 100 at once | 442, 335, 311 | 320, 313, 286 |
+| the same, one at a time | 90, 56, 50 | 47, 49, 48 |
+| from the start in a stopped copy of 3,500 such files and 1 GiB to its first delivery | 0.6, 0.7, 0.6 s | 2.2, 2.6, 2.3 s |
+
+The disk slowed as the runs went on. By the last two pairs, small files lose about 7%, which is the bucket's sync. That sync is not needed, and leaving it out was not tried.
+All of 150 seeds of the shuffled copy pass.
+
 Each doubt is an explicit error, and shows only if somebody asks for that transfer or sends it again.
 
 **Not tried:** moving aside every link that neither a receipt nor the inventory bears out. It would end the last false links, which take a `tar` of several paths. But after any live `cp -a` it would take away the links that consumers had made in the last ten minutes.
+Nor was giving no new file the inode number of one from the last day, as is done for tenants. It would keep an empty file for each that is consumed.
 
 By reading, a clock that is set back between two deliveries to one name, or just after an inventory, can still let a copy confirm a file that it missed.

@@ -285,8 +285,9 @@ def collection(checkout, rng, tally):
         for each in glob.glob(transfers + "/*/*"):
             os.utime(each, (now() - 3 * 86400,) * 2)
         fabric.fault("heal")
-        assert until(lambda: glob.glob(transfers + "/archive/*"), 60), "nothing was archived"
-        time.sleep(3)  # For the rest of that sweep. Only a later one removes.
+        # Deliveries have been in the archive from the start, so their records go first.
+        assert until(lambda: len(glob.glob(transfers + "/records/*")) <= 2 * 20, 60), "nothing was swept"
+        time.sleep(3)  # For the rest of that sweep. Only a later one removes what it has archived.
         fabric.fault("kill", "host1")
         fabric.fault("heal")
         assert until(lambda: not glob.glob(transfers + "/records/*"), 60), "nothing was collected"

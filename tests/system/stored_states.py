@@ -72,7 +72,8 @@ def fill(fabric: StoredFabric) -> None:
     records = [*transfers.glob("records/*"), *transfers.glob("turns/*")]
     for record in records:
         os.utime(record, (1e9, 1e9))
-    wait_for(lambda: any(transfers.glob("archive/*")), "the first sweep")
+    # The delivery takes 64 bytes from the start, and the sweep adds the note of its name.
+    wait_for(lambda: sum(each.stat().st_size for each in transfers.glob("archive/*")) > 64, "the first sweep")
     time.sleep(1)  # For its end.
     for record in records:  # Since 0.4.1, only the next sweep removes them.
         record.unlink(missing_ok=True)
