@@ -23,10 +23,12 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Lost hosts in PyTorch](lost-hosts-in-pytorch.md). Shrinking, reconfiguring with no store, torchrun's rendezvous, and DDP that takes a host back.
 - [Naming a late rank](naming-a-late-rank.md). Progress reports carry its number, so the error no longer depends on a race of timeouts.
 - [Fitting NCCL's connections onto groups](nccl-plugin.md). Fitting PyTorch and NCCL onto the C API.
+- [One copy for a large call](one-copy.md). A large input passes through a few reused frames, and only the output is held whole. New copies get huge pages at once, and several threads make them.
 - [One word decides each operation](one-outcome.md). The library and a frozen daemon can both end an operation, so one compare-and-swap decides.
 - [One queue for each group](one-queue-for-each-group.md). Calls wait in their client, and take effect as if in their order.
 - [One table outlives the daemon](one-table-outlives-the-daemon.md). One format of checksummed rows replaces five, and what could not go with them.
 - [One timeout for each queue](one-timeout-for-each-queue.md). Every query is answered, and the culprit is whoever has held the queue up for longest.
+- [Accessors that are polled, and pages that are pinned](polled-accessors.md). A call waits for its device without a thread, and the library frees or moves no page that a device has been given.
 - [Python through ctypes, and a torch backend with nothing compiled](python-binding.md). Fitting PyTorch and NCCL onto the C API.
 - [Algorithms name extents; one class places the bytes](schedules-from-dataflow.md). Algorithms name extents; one class places the bytes so that every step can be redone.
 - [Shares that fit each host's rate, and a change of plan in mid-step](shares-and-epochs.md). Shares of an all-reduce that fit each host and rack, and a change of plan that keeps finished slices.

@@ -2,6 +2,8 @@
 
 > **Collectives and clients.** Ordinary memory is copied slice by slice beside the transfer, and idle pages are freed.
 
+Large inputs have since come to [pass through frames](one-copy.md).
+
 An all-reduce in place in ordinary memory took 1.88 of Gloo's time, and DDP 2.2 times its memory.
 
 ## What a copy costs

@@ -245,12 +245,12 @@ bool Buffers::finish_copies() const {
 }
 
 bool Buffers::start_read(uint64_t offset, std::span<std::byte> to) const {
-  return copy_around_diversion<Access::kRead>(offset, to);
+  return copy_around_gap<Access::kRead>(offset, to);
 }
 
 bool Buffers::start_write(uint64_t offset, std::span<const std::byte> from) const {
-  return copy_around_diversion<Access::kWrite>(offset,
-                                               {const_cast<std::byte*>(from.data()), from.size()});
+  return copy_around_gap<Access::kWrite>(offset,
+                                         {const_cast<std::byte*>(from.data()), from.size()});
 }
 
 std::byte* Buffers::Region::row(uint64_t number) const {
@@ -297,6 +297,15 @@ bool Buffers::Region::has_usable_rows(bool for_writing, const CopyMeter& meter,
   }
   is_known = true;
   return true;
+}
+
+template <Buffers::Access kAccess>
+bool Buffers::copy_around_gap(uint64_t offset, std::span<std::byte> flat) const {
+  const uint64_t before =
+      std::min<uint64_t>(flat.size(), gap_.offset - std::min(offset, gap_.offset));
+  if (before > 0 && !copy_around_diversion<kAccess>(offset, flat.first(before))) return false;
+  return before == flat.size() ||
+         copy_around_diversion<kAccess>(offset + before + gap_.bytes, flat.subspan(before));
 }
 
 template <Buffers::Access kAccess>

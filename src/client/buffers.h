@@ -71,6 +71,9 @@ class Buffers {
   void skip_if(const std::function<bool(const std::byte*)>& test);
   Buffers without_skipped() const;  // For comparisons of addresses alone.
 
+  // From now on, the offsets of copies do not count these bytes. Those of a diversion still do.
+  void leave_out(uint64_t offset, uint64_t bytes) { gap_ = {offset, bytes}; }
+
   // Replaces any earlier one, unless it is null.
   void divert(const std::shared_ptr<const Diversion>& diversion) {
     if (diversion != nullptr) diversion_ = diversion;
@@ -125,6 +128,8 @@ class Buffers {
   enum class Access : uint8_t { kRead, kWrite };
 
   template <Access kAccess>
+  bool copy_around_gap(uint64_t offset, std::span<std::byte> flat) const;
+  template <Access kAccess>
   bool copy_around_diversion(uint64_t offset, std::span<std::byte> flat) const;
   template <Access kAccess>
   bool copy(uint64_t offset, std::span<std::byte> flat) const;
@@ -134,6 +139,7 @@ class Buffers {
   std::vector<Region> regions_;  // Rows that touch are joined.
   std::vector<std::span<std::byte>> hulls_;
   uint64_t bytes_ = 0;
+  Diversion::Stretch gap_;
   weft_accessor accessor_{};
   weft_polled_accessor polled_{};
   std::shared_ptr<const Diversion> diversion_;

@@ -71,10 +71,8 @@ Status Loan::Piece::lend(Arena& arena, bool earns_huge_pages) {
 
 // For a tensor of one row.
 std::span<std::byte> Loan::Piece::cut_out(uint64_t offset, uint64_t bytes) {
-  const std::span row(buffers.hulls().front().data(), buffers.bytes());
-  buffers = Buffers(row.first(offset));
-  buffers.append(row.data() + offset + bytes, row.size() - offset - bytes, {});
-  return row.subspan(offset, bytes);
+  buffers.leave_out(offset, bytes);
+  return {buffers.hulls().front().data() + offset, bytes};
 }
 
 // Through shared memory, an all-to-all's own part would be copied three times. The daemon is told
@@ -93,7 +91,6 @@ SlicedCopies::OwnPart Loan::take_own_part(Collective& collective, int rank) {
       !is_plain(output_)) {
     return {};
   }
-  has_own_part_ = true;
   counts.sent[rank] = counts.received[rank] = 0;
   return {input_.cut_out(sum_of(std::span(counts.sent).first(rank)) * element, bytes),
           output_.cut_out(sum_of(std::span(counts.received).first(rank)) * element, bytes)};
@@ -242,9 +239,10 @@ Status Loan::probe_output() const {
   return Buffers(output_.buffers).are_writable() ? Status() : status_of(Fault::kOutput);
 }
 
-// Without its own part, a tensor's offsets are not those of the call.
+// An own part is copied without regard to a diversion, but waits for no other rank.
 bool Loan::can_divert_from(const Buffers& taken) const {
-  return !has_own_part_ && !(output_.is_in_place && output_.buffers.share_bytes_with(taken));
+  if (is_sliced() && !slices_->has_copied_own_part()) return false;
+  return !(output_.is_in_place && output_.buffers.share_bytes_with(taken));
 }
 
 std::optional<Extent> Loan::input_in_place_among(const Buffers& taken) const {

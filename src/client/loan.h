@@ -129,7 +129,6 @@ class Loan {
   bool overlaps_ = false;  // The output, with the input.
   bool defers_output_ = false;
   bool can_restore_ = false;  // The input, from its copy.
-  bool has_own_part_ = false;
   std::unique_ptr<SlicedCopies> slices_;
   CopyMeter meter_;
   Copiers::Team team_;

@@ -12,8 +12,8 @@ from typing import Any
 import numpy as np
 import pytest
 
-from c_api import ABORTED, AUTO, BFLOAT16, INVALID, PENDING, RING, SUM, UNAVAILABLE, Library, Rank, Request, failure_of, wait_all
-from fabrics import wait_for
+from c_api import ABORTED, AUTO, BFLOAT16, INVALID, OK, PENDING, RING, SUM, UNAVAILABLE, Library, Rank, Request, failure_of, wait_all
+from fabrics import PATIENCE, wait_for
 from test_api_faults import restart
 
 MEBIBYTE = 1 << 20
@@ -202,3 +202,20 @@ def test_no_pages_are_moved_for_a_slow_link(fabric: Any, library: Library) -> No
         time.sleep(0.1)
     is_automatic = "[never]" not in Path("/sys/kernel/mm/transparent_hugepage/shmem_enabled").read_text()
     assert is_automatic or re.search(r"ShmemPmdMapped: +0 kB", Path(f"/proc/{fabric.pid('host0')}/smaps_rollup").read_text())
+
+
+@pytest.mark.parametrize("overtaken", ["input", "output"])
+@pytest.mark.parametrize("part", [100_003, COUNT // 3])
+def test_a_receive_overtakes_an_all_to_all_with_a_large_own_part(gigabit: Any, library: Library, part: int, overtaken: str) -> None:
+    ranks = library.form(gigabit, [0, 2, 0])
+    inputs = [input_of(rank, 3 * part) for rank in range(3)]
+    expected = np.array(inputs).reshape(3, 3, -1).transpose(1, 0, 2).reshape(3, -1)
+    outputs, passed_on = np.zeros_like(expected), np.zeros(3 * part, np.int32)
+    buffer = (inputs[1] if overtaken == "input" else outputs[1])[part // 2:-7]  # Before the own part, in it and after.
+    requests = [ranks[1].alltoall(inputs[1], outputs[1]), ranks[1].send(outputs[1], 2), ranks[1].receive(buffer, 0)]
+    assert ranks[0].send(message := input_of(7, len(buffer)), 1).wait(PATIENCE) == OK
+    wait_all(requests + [ranks[rank].alltoall(inputs[rank], outputs[rank]) for rank in (0, 2)] + [ranks[2].receive(passed_on, 1)])
+    assert np.array_equal(buffer, message) and np.array_equal(passed_on, expected[1])
+    if overtaken == "output":
+        expected[1, part // 2:-7] = message
+    assert np.array_equal(outputs, expected)
