@@ -68,6 +68,7 @@ bool Ports::receive(Port port, std::vector<PortArrival>& arrivals) {
   };
   const bool has_read = ends_[port].link.receive(loop_, *pool, take);
   pools_.push_back(std::move(pool));
+  if (has_read) first_sending_ = std::min(first_sending_, ends_[port].link.last_sending());
   return has_read;
 }
 

@@ -40,6 +40,9 @@ class Ports {
   // Reads once from one socket, even if the event loop has not seen it ready.
   bool receive(Port port, std::vector<PortArrival>& arrivals);
 
+  // When the first datagram was sent of those read since the last call. kNever if there was none.
+  Instant take_first_sending() { return std::exchange(first_sending_, kNever); }
+
   // When a packet that has waited since `since` can start to leave. kNever while the socket is
   // full.
   Instant next_start(Port port, Instant since) const;
@@ -111,6 +114,7 @@ class Ports {
   Ring<Port> readable_;  // But for those that are being read.
   // By port, in order, since the horizon: an earlier packet may yet come.
   std::vector<std::deque<Offered>> offered_;
+  Instant first_sending_ = kNever;
   Discards discards_;  // Besides those that the codec and the links count.
 };
 

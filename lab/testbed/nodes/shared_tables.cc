@@ -10,7 +10,7 @@ namespace weft {
 namespace {
 
 off_t size_for(size_t nodes) {
-  return static_cast<off_t>(sizeof(FaultTable) + nodes * sizeof(NodeStats));
+  return static_cast<off_t>(sizeof(FaultTable) + sizeof(CoreWaitMeter) + nodes * sizeof(NodeStats));
 }
 
 }  // namespace

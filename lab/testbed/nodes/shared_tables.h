@@ -12,6 +12,7 @@
 #include "lab/network/link_measures.h"
 #include "lab/network/load_history.h"
 #include "lab/testbed/nodes/account_log.h"
+#include "lab/testbed/nodes/core_wait_meter.h"
 #include "lab/testbed/nodes/launcher.h"
 
 namespace weft {
@@ -92,8 +93,9 @@ struct NodeStats {
   AccountLog accounts;
 };
 
-// The memory that a launcher shares with its nodes: the fault table, and then each node's
-// statistics. It has no name, so no other process can reach it and no crash can leave it behind.
+// The memory that a launcher shares with its nodes: the fault table, one meter, and then each
+// node's statistics. It has no name, so no other process can reach it and no crash can leave it
+// behind.
 class SharedTables {
  public:
   static Result<std::unique_ptr<SharedTables>> create(size_t nodes);
@@ -102,7 +104,8 @@ class SharedTables {
 
   int descriptor() const { return memory_.get(); }
   FaultTable& fault_table() { return *reinterpret_cast<FaultTable*>(bytes_.data()); }
-  NodeStats& stats(int index) { return reinterpret_cast<NodeStats*>(&fault_table() + 1)[index]; }
+  CoreWaitMeter& core_waits() { return *reinterpret_cast<CoreWaitMeter*>(&fault_table() + 1); }
+  NodeStats& stats(int index) { return reinterpret_cast<NodeStats*>(&core_waits() + 1)[index]; }
 
  private:
   SharedTables(Descriptor memory, std::span<std::byte> bytes)

@@ -4,7 +4,6 @@
 #include "core/base/ring.h"
 #include "lab/network/switch.h"
 #include "lab/testbed/nodes/idle_time.h"
-#include "lab/testbed/nodes/lateness_meter.h"
 #include "lab/testbed/nodes/node_process.h"
 #include "lab/testbed/nodes/planning.h"
 #include "lab/testbed/nodes/testbed_node.h"
@@ -40,7 +39,10 @@ class SwitchProcess {
     const auto wait = [this](bool may_block) {
       return node_.wait_for_events(may_block ? deadline() : Instant());
     };
-    TurnTakers takers(node_.wake_limiter(), {wait, [this] { turn(); }});
+    TurnTakers takers(node_.wake_limiter(), {wait, [&] {
+                                               turn();
+                                               follow_load(takers.is_busy());
+                                             }});
     ports_.share_under(takers.mutex());
     takers.run(has_long_ticks_ ? std::min(usable_cores(), kMostThreads) : 1);
   }
@@ -79,21 +81,21 @@ class SwitchProcess {
     while (const auto message = switch_.take_control()) node_.send_control(*message);
     for (Port port = 0; port < ports_.count(); ++port) advance(port, now);
     switch_.woken_ports().clear();
-    follow_load(now);
     next_flush_ = ports_.flush();
     node_.publish(std::numeric_limits<int>::max(), {});
     node_.flush_control();
   }
 
-  // A watermark makes packets late on purpose, and counts on the usual tick.
-  void follow_load(Instant now) {
-    lateness_.end_wake(now);
-    if (!has_watermarks_) node_.wake_limiter().set_tick(lateness_.suitable_tick(usual_tick_));
+  // A watermark makes packets late on purpose, and counts on the usual tick. A busy switch fills
+  // its datagrams even so.
+  void follow_load(bool is_busy) {
+    const bool may_rest = !has_watermarks_ && !is_busy;
+    node_.wake_limiter().set_tick(may_rest ? node_.core_waits().suitable_tick(usual_tick_)
+                                           : usual_tick_);
   }
 
   void forward() {
     for (const PortArrival& arrival : std::span(arrivals_).subspan(held_count_)) {
-      lateness_.note_arrival(arrival.time);
       if (arrival.packet.is_urgent()) continue;
       direction_of(arrival.packet).watermark.note_data(arrival.port, arrival.time);
     }
@@ -220,7 +222,6 @@ class SwitchProcess {
   // Faster links wait for late packets instead of keeping idle time for them, and their ticks are
   // too short to pass from thread to thread.
   bool has_long_ticks_;
-  LatenessMeter lateness_;
   Instant next_flush_;
   std::vector<PortArrival> arrivals_;  // First those beyond the last turn's watermark,
   size_t held_count_ = 0;              // which are so many.

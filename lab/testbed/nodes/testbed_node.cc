@@ -113,12 +113,21 @@ void TestbedNode::publish(int members, const TransportCounters& counters) {
 
 bool TestbedNode::wait(Instant deadline) {
   flush_control();
+  const Instant due = std::min(last_wait_.deadline, ports_->take_first_sending());
+  tables_->core_waits().note_wait(
+      last_wait_.ended - std::min(std::max(due, last_wait_.rested_until), last_wait_.ended));
+  last_wait_ = {.rested_until = loop_.now(), .deadline = deadline};
 
   // A host does not sleep while it may still be passing on news of a link.
   if (loop_.now() > recorder_->last_link_change() + settings_.hop_delay + settings_.packet_time()) {
-    if (const std::optional<Instant> wake = wake_limiter_.take_wake()) sleep_until(*wake);
+    if (const std::optional<Instant> wake = wake_limiter_.take_wake()) {
+      last_wait_.rested_until = *wake;
+      sleep_until(*wake);
+    }
   }
-  return wait_for_events(deadline);
+  const bool goes_on = wait_for_events(deadline);
+  last_wait_.ended = loop_.now();
+  return goes_on;
 }
 
 void TestbedNode::flush_control() {

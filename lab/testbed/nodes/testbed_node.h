@@ -44,6 +44,7 @@ class TestbedNode {
   // The three parts of wait(), for a node whose threads must not all sleep with it.
   void flush_control();
   bool wait_for_events(Instant deadline);
+  const CoreWaitMeter& core_waits() { return tables_->core_waits(); }
   WakeLimiter& wake_limiter() { return wake_limiter_; }
 
  private:
@@ -69,6 +70,11 @@ class TestbedNode {
   std::optional<FaultInjector> injector_;
   std::optional<StatsRecorder> recorder_;
   std::unique_ptr<ManagementSocket> management_;
+  struct {
+    Instant rested_until;
+    Instant deadline;
+    Instant ended;
+  } last_wait_;
   Mailbox inbox_;
   Mailbox outbox_;
 };

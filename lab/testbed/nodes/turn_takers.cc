@@ -49,7 +49,6 @@ void TurnTakers::note_turn(Instant began, Instant ended) {
   time_in_turns_ = scaled(time_in_turns_, std::exp(-ratio(since, kMemory))) + (ended - began);
 }
 
-// In turns for half of the time.
 bool TurnTakers::is_busy() const {
   return time_in_turns_ > kMemory / 2;
 }

@@ -23,13 +23,15 @@ class TurnTakers {
 
   std::mutex& mutex() { return mutex_; }
 
+  // Whether turns have lately taken half of the time. Call it with mutex() held.
+  bool is_busy() const;
+
   // The caller's thread is one of the `threads`.
   void run(int threads);
 
  private:
   void take_turns(bool is_spare);
   void note_turn(Instant began, Instant ended);
-  bool is_busy() const;
 
   WakeLimiter& limiter_;
   Work work_;

@@ -32,6 +32,9 @@ class UdpLink {
   template <typename Visitor>
   bool receive(EventLoop& loop, ReceivePool& pool, Visitor visit);
 
+  // When the neighbour sent the datagram that was read last.
+  Instant last_sending() const { return last_sending_; }
+
   // The frame is sent once its time of arrival has come. If it may wait, that can be up to the
   // cluster's `far_tick` later.
   void enqueue(Frame frame);
@@ -78,6 +81,7 @@ class UdpLink {
   int receive_capacity_ = 0;
   std::optional<FarClock> far_clock_;  // Only for a neighbour on another machine.
   Duration oldest_age_{};
+  Instant last_sending_{};
   Duration far_tick_{};
   Instant next_far_tick_{};
   std::array<LastArrival, 2> last_arrivals_{};  // By class: data, then priority.
@@ -108,6 +112,7 @@ bool UdpLink::receive(EventLoop& loop, ReceivePool& pool, Visitor visit) {
     const Instant earliest = sent - age < last.surely_after ? Instant::min() : last.time;
     last.surely_after = sent - datagram::Age::at_most(age);
     if (far_clock_) sent = far_clock_->translate(sent, now);
+    last_sending_ = sent;
     last.time = std::clamp(sent - age, std::max(earliest, now - oldest), now);
     visit(bytes, last.time);
   };
