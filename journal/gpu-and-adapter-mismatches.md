@@ -16,7 +16,8 @@ Each was checked against PyTorch 2.11 and 2.16, NCCL 2.32.7, DPDK 22.11 and Linu
 | `wait()` blocks the thread | Real, as with Gloo | Kept. To order only the stream, an error would have to come later than `wait()` |
 | PyTorch 2.11 is refused | Only by our check of the version | Allowed. It has no call that tells of a capture, which is why the driver is asked |
 
-The thread waits for a call's input, and not the stream. All groups share that stream, so one late input would otherwise hold up the copies of all.
+Copies start and are polled (`weft_start_polled`), so no thread waits for a late input. Nor does the stream: all groups share it, and one late input would hold up the copies of all.
+They still pass through PyTorch's pinned memory, four pieces of 2 MiB at a time. `weft_set_pinning` would save that copy, and is not used yet: only a GPU can show what registering costs, and whether unregistering waits for other kernels.
 The stand-in device now has a small pool of streams, and is the driver too.
 
 ## NCCL

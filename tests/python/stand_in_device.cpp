@@ -1,11 +1,11 @@
 // A device for PyTorch that stands in for a GPU, and is as unforgiving as CUDA may be. The
-// processor cannot touch its memory. Its streams run nothing until they are waited for, so a copy
+// processor cannot touch its memory. Its streams run nothing until they are waited for or asked twice, so a copy
 // to or from pinned memory happens at the last moment.
 //
 // It is CUDA's driver too, as far as the backend uses that, so it must be named libcuda.so.1.
 //
-// $STAND_IN_IGNORES plants a bug in the backend: with "events" it is as if it never waited for one,
-// and with "synchronize" as if it never waited for its streams.
+// $STAND_IN_IGNORES plants a bug in the backend: with "events" it is as if it never waited for the
+// script's streams, and with "synchronize" as if it never waited for its own.
 
 #include <ATen/EmptyTensor.h>
 #include <ATen/core/Tensor.h>
@@ -52,20 +52,23 @@ struct Queue {
 struct Mark {
   c10::StreamId stream;
   size_t place;
+  bool was_asked_for = false;
 };
 
 auto& queues = *new std::map<c10::StreamId, Queue>;
 auto& pinned_blocks = *new std::set<const void*>;
 thread_local c10::StreamId current_stream = 0;
 std::atomic<c10::StreamId> captured_stream = -1;
+std::atomic<c10::StreamId> stalled_stream = -1;
 thread_local int capture_mode = 0;
 
 c10::Stream stream_of(c10::StreamId id) {
   return c10::Stream(c10::Stream::UNSAFE, kDevice, id);
 }
 
-bool ignores(std::string_view wait) {
+bool ignores(c10::StreamId stream) {
   const char* const planted = std::getenv("STAND_IN_IGNORES");
+  const std::string_view wait = stream < kFirstOfDriver ? "events" : "synchronize";
   return planted != nullptr && planted == wait;
 }
 
@@ -100,7 +103,7 @@ struct Streams final : c10::impl::DeviceGuardImplInterface {
     require_leave_to_wait();
     const std::lock_guard lock(mutex);
     Queue& queue = queues[stream.id()];
-    if (stream.id() < kFirstOfDriver || !ignores("synchronize")) queue.run_until(queue.end());
+    queue.run_until(queue.end());
   }
 
   void record(void** event, const c10::Stream& stream, c10::DeviceIndex,
@@ -113,11 +116,14 @@ struct Streams final : c10::impl::DeviceGuardImplInterface {
     queues[stream.id()].jobs.emplace_back(
         [mark = *static_cast<Mark*>(event)] { queues[mark.stream].run_until(mark.place); });
   }
-  void synchronizeEvent(void* event) const override {
+  bool queryEvent(void* event) const override {
     require_leave_to_wait();
     const std::lock_guard lock(mutex);
-    const Mark& mark = *static_cast<Mark*>(event);
-    if (!ignores("events")) queues[mark.stream].run_until(mark.place);
+    Mark& mark = *static_cast<Mark*>(event);
+    if (ignores(mark.stream)) return true;
+    if (mark.stream == stalled_stream || !std::exchange(mark.was_asked_for, true)) return false;
+    queues[mark.stream].run_until(mark.place);
+    return true;
   }
   void destroyEvent(void* event, c10::DeviceIndex) const noexcept override {
     delete static_cast<Mark*>(event);
@@ -199,6 +205,10 @@ extern "C" {
 
 void stand_in_capture(int is_capturing) {
   captured_stream = is_capturing != 0 ? current_stream : -1;
+}
+
+void stand_in_stall(int is_stalled) {
+  stalled_stream = is_stalled != 0 ? current_stream : -1;
 }
 
 int cuDeviceGet(int* device, int index) {

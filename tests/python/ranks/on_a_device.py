@@ -115,7 +115,41 @@ def a_call_waits_for_no_other_stream() -> None:
             signs.copy_(source, non_blocking=True)
     dist.all_reduce(tensor)
     assert signs.item() == 0, "it has waited for another stream"
+    if DEVICE.type == "cuda":
+        torch.cuda.synchronize()
     assert tensor.cpu().equal(total(LARGE)), "wrong answer"
+
+
+@contextlib.contextmanager
+def stalled_stream() -> Iterator[None]:
+    with torch.Stream(DEVICE):
+        if DEVICE.type == "cuda":
+            torch.cuda._sleep(10_000_000_000)
+            yield
+        else:
+            ctypes.CDLL(sys.argv[1]).stand_in_stall(1)
+            yield
+            ctypes.CDLL(sys.argv[1]).stand_in_stall(0)
+
+
+def a_late_input_holds_up_no_other_call_and_no_abort() -> None:
+    early, late, elsewhere, never = (numbers(LARGE).to(DEVICE) for _ in range(4))
+    other, doomed, usual_stream = dist.new_group(), dist.new_group(), torch.Stream(DEVICE)
+    for group in other, doomed:
+        group._register_backend(DEVICE, group.BackendType.CUSTOM, group._get_backend(torch.device("cpu")))
+    first = dist.all_reduce(early, async_op=True)
+    with stalled_stream():
+        second = dist.all_reduce(late, async_op=True)
+        aborted = dist.all_reduce(never, group=doomed, async_op=True)
+        first.wait()
+        with usual_stream:
+            dist.all_reduce(elsewhere, group=other)
+        doomed.abort()
+        with pytest.raises(weft.AbortedError):
+            aborted.wait()
+        assert not second.is_completed()
+    second.wait()
+    assert all(each.cpu().equal(total(LARGE)) for each in (early, late, elsewhere)), "wrong answer"
 
 
 @contextlib.contextmanager
@@ -166,6 +200,7 @@ a_call_follows_its_own_stream_and_its_result_is_there_for_any()
 an_output_is_written_only_after_the_stream_has_read_it()
 a_future_orders_its_waiter_after_its_callbacks()
 a_call_waits_for_no_other_stream()
+a_late_input_holds_up_no_other_call_and_no_abort()
 a_call_is_refused_in_a_capture_and_goes_on_beside_one()
 memory_is_offered_only_on_the_cpu()
 if DEVICE.type == "cuda":  # The stand-in cannot compute.

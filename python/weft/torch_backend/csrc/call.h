@@ -25,8 +25,9 @@ struct Buffers {
   std::vector<std::shared_ptr<const std::vector<weft_axis>>> axes;  // To which `list` points.
   std::vector<std::span<const std::byte>> hulls;  // From each tensor's first byte to its last.
   std::vector<size_t> row_bytes;                  // Of each in `list`.
-  std::shared_ptr<const weft_accessor> accessor;  // If any are on a device. It owns its context.
-  std::vector<WeakStorage> storages;              // Of each in `list`, if they are tensors.
+  std::shared_ptr<const weft_polled_accessor>
+      accessor;                       // If any are on a device. It owns its context.
+  std::vector<WeakStorage> storages;  // Of each in `list`, if they are tensors.
 };
 
 // Quick, but also true of tensors that only interleave, such as two columns of a matrix.

@@ -3,6 +3,7 @@
 #include <c10/core/Event.h>
 #include <c10/core/StreamGuard.h>
 
+#include <deque>
 #include <iostream>
 
 #include "cuda_streams.h"
@@ -12,7 +13,10 @@ namespace weft::pytorch {
 namespace {
 
 // PyTorch keeps pinned memory for good, so a large tensor must not ask for as much.
-constexpr int64_t kMostPinnedBytes = 2 << 20;
+constexpr int64_t kMostInPiece = 2 << 20;
+
+// So that the device copies some while the processor copies another.
+constexpr size_t kMostPiecesAtOnce = 4;
 
 c10::Stream current_stream_on(c10::Device device) {
   return c10::impl::VirtualGuardImpl(device.type()).getStream(device);
@@ -53,10 +57,11 @@ void append_views(Tensors& views, const at::Tensor& tensor, int64_t first, int64
   }
 }
 
-class DeviceTensors : public weft_accessor {
+class DeviceTensors : public weft_polled_accessor {
  public:
   DeviceTensors(const Tensors& tensors, c10::Device device)
-      : weft_accessor{read_into, write_from, this}, ready_(device.type()) {
+      : weft_polled_accessor{is_ready_of, queue_read, queue_write, poll_of, this},
+        ready_(device.type()) {
     for (const at::Tensor& tensor : tensors) {
       if (tensor.numel() == 0) continue;
       const int64_t start = by_end_.empty() ? 0 : by_end_.rbegin()->first;
@@ -73,47 +78,92 @@ class DeviceTensors : public weft_accessor {
     std::vector<std::byte> sign_bits;
   };
 
-  static int read_into(void* self, size_t offset, void* to, size_t bytes) {
-    return try_to_copy(self, offset, {static_cast<std::byte*>(to), bytes}, false);
-  }
+  struct Piece {
+    int64_t offset;
+    std::span<std::byte> host;
+    bool writes;
+    at::Tensor staged;  // Once it has begun.
+    std::optional<c10::Event> done;
 
-  static int write_from(void* self, size_t offset, const void* from, size_t bytes) {
-    return try_to_copy(self, offset, {static_cast<std::byte*>(const_cast<void*>(from)), bytes},
-                       true);
-  }
-
-  static bool try_to_copy(void* self, size_t offset, std::span<std::byte> host, bool writes) {
-    try {
-      for (size_t done = 0; done < host.size(); done += kMostPinnedBytes) {
-        const size_t bytes = std::min<size_t>(host.size() - done, kMostPinnedBytes);
-        static_cast<DeviceTensors*>(self)->copy(static_cast<int64_t>(offset + done),
-                                                host.subspan(done, bytes), writes);
-      }
-      return true;
-    } catch (const std::exception& failure) {
-      std::cerr << "weft: a copy to or from a device has failed: " << failure.what() << '\n';
-      return false;
+    std::span<std::byte> staged_bytes() const {
+      return {static_cast<std::byte*>(staged.data_ptr()), host.size()};
     }
+  };
+
+  static DeviceTensors& of(void* self) { return *static_cast<DeviceTensors*>(self); }
+
+  // After an error it says yes, so that the first copy fails.
+  static int is_ready_of(void* self) {
+    return of(self).on_own_stream([&] { return of(self).has_input_come(); }).value_or(true);
   }
 
-  void copy(int64_t offset, std::span<std::byte> host, bool writes) const {
-    if (!stream_) return copy_through_staging(offset, host, writes);
+  static int queue_read(void* self, size_t offset, void* to, size_t bytes) {
+    return of(self).queue(offset, {static_cast<std::byte*>(to), bytes}, false);
+  }
+
+  static int queue_write(void* self, size_t offset, const void* from, size_t bytes) {
+    return of(self).queue(offset, {static_cast<std::byte*>(const_cast<void*>(from)), bytes}, true);
+  }
+
+  static weft_status poll_of(void* self) {
+    DeviceTensors& tensors = of(self);
+    const std::optional<bool> is_done = tensors.on_own_stream([&] { return tensors.advance(); });
+    if (is_done) return *is_done ? WEFT_OK : WEFT_PENDING;
+    tensors.on_own_stream([&] { return tensors.give_up(); });
+    return WEFT_ABORTED;
+  }
+
+  // Nothing if it throws.
+  std::optional<bool> on_own_stream(const std::function<bool()>& work) const try {
+    if (!stream_) return work();
     const UnaffectedByCaptures unaffected;
     const c10::StreamGuard apart(*stream_);
-    // This thread waits, and not the stream, which all groups share.
-    ready_.synchronize();
-    copy_through_staging(offset, host, writes);
+    return work();
+  } catch (const std::exception& failure) {
+    std::cerr << "weft: a copy to or from a device has failed: " << failure.what() << '\n';
+    return std::nullopt;
   }
 
-  void copy_through_staging(int64_t offset, std::span<std::byte> host, bool writes) const {
+  bool has_input_come() { return has_input_come_ = has_input_come_ || ready_.query(); }
+
+  bool queue(size_t offset, std::span<std::byte> host, bool writes) try {
+    for (size_t done = 0; done < host.size(); done += kMostInPiece) {
+      const size_t bytes = std::min<size_t>(host.size() - done, kMostInPiece);
+      pieces_.push_back({static_cast<int64_t>(offset + done), host.subspan(done, bytes), writes});
+    }
+    return true;
+  } catch (const std::bad_alloc&) {
+    return false;
+  }
+
+  // Tells whether all are done. They wait here for a late input, and not on the stream, which all
+  // groups share.
+  bool advance() {
+    for (; !pieces_.empty(); pieces_.pop_front()) {
+      if (!has_input_come()) return false;
+      for (size_t each = 0; each < std::min(pieces_.size(), kMostPiecesAtOnce); ++each) {
+        if (!pieces_[each].staged.defined()) begin(pieces_[each]);
+      }
+      const Piece& first = pieces_.front();
+      if (first.done && !first.done->query()) return false;
+      if (!first.writes) copy_with_signs(first.offset, first.staged_bytes(), first.host);
+    }
+    return true;
+  }
+
+  void begin(Piece& piece) const {
     const c10::InferenceMode whatever_the_callers_mode;
-    const at::Tensor staged =
-        at::empty({std::ssize(host)}, at::dtype(at::kByte).pinned_memory(stream_.has_value()));
-    const std::span bytes(static_cast<std::byte*>(staged.data_ptr()), host.size());
-    if (writes) copy_with_signs(offset, host, bytes);
-    copy_views(offset, staged, writes);
+    piece.staged = at::empty({std::ssize(piece.host)},
+                             at::dtype(at::kByte).pinned_memory(stream_.has_value()));
+    if (piece.writes) copy_with_signs(piece.offset, piece.host, piece.staged_bytes());
+    copy_views(piece.offset, piece.staged, piece.writes);
+    if (stream_) piece.done.emplace(stream_->device_type()).record(*stream_);
+  }
+
+  bool give_up() {
+    const std::deque<Piece> begun = std::exchange(pieces_, {});
     if (stream_) stream_->synchronize();
-    if (!writes) copy_with_signs(offset, bytes, host);
+    return true;
   }
 
   void copy_views(int64_t offset, const at::Tensor& staged, bool writes) const {
@@ -152,6 +202,8 @@ class DeviceTensors : public weft_accessor {
 
   std::optional<c10::Stream> stream_;  // None on the CPU.
   c10::Event ready_;
+  bool has_input_come_ = false;
+  std::deque<Piece> pieces_;
   std::map<int64_t, Part> by_end_;  // The tensors, by the offset at which each ends.
 };
 
@@ -175,7 +227,7 @@ void require_no_capture(const Tensors& tensors) {
   }
 }
 
-std::shared_ptr<const weft_accessor> accessor_for(const Tensors& tensors) {
+std::shared_ptr<const weft_polled_accessor> accessor_for(const Tensors& tensors) {
   std::vector<c10::Device> devices = devices_of(tensors);
   if (devices.empty() && std::ranges::none_of(tensors, has_lazy_sign)) return nullptr;
   if (devices.empty()) devices.emplace_back(at::kCPU);

@@ -1,8 +1,8 @@
 // Tensors on a GPU.
 //
-// The library copies them slice by slice beside the transfer, through an accessor. Each slice goes
-// through pinned memory on Weft's own stream, and is waited for. So once a call has ended, its
-// output is there for every stream, and no stream uses its tensors any more.
+// The library copies them slice by slice beside the transfer, through an accessor that it polls.
+// Slices go through pinned memory on Weft's own stream, and no thread waits for a late input. Once
+// a call has ended, its output is there for every stream, and no stream uses its tensors any more.
 #pragma once
 
 #include "tensors.h"
@@ -17,6 +17,6 @@ void require_no_capture(const Tensors& tensors);
 
 // Null if all are on the CPU, and none has a lazy sign. Its copies follow all that this thread's
 // stream has been given so far. It does not keep the tensors alive.
-std::shared_ptr<const weft_accessor> accessor_for(const Tensors& tensors);
+std::shared_ptr<const weft_polled_accessor> accessor_for(const Tensors& tensors);
 
 }  // namespace weft::pytorch

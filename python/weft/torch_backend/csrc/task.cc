@@ -26,9 +26,9 @@ void Task::launch(const Call& call) {
   const std::shared_ptr<Group::Handles> handles = group_->handles();
   const weft_call view = call.view();
   weft_request* request = nullptr;
-  const auto start = call.is_awaited ? weft_start_awaited : weft_start_with_accessors;
-  const weft_status status = start(handles->group.get(), &view, call.inputs.accessor.get(),
-                                   call.outputs.accessor.get(), &request);
+  const weft_status status =
+      weft_start_polled(handles->group.get(), &view, call.inputs.accessor.get(),
+                        call.outputs.accessor.get(), call.is_awaited, &request);
   if (status != WEFT_OK) {
     const Error refusal(status, weft_last_error());
     if (status == WEFT_INVALID) throw refusal;

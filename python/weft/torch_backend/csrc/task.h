@@ -114,7 +114,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::optional<Seconds> wait_for_peers_;
   std::shared_ptr<Task> earlier_;
   Connection connection_;
-  std::shared_ptr<const weft_accessor> reader_;
+  std::shared_ptr<const weft_polled_accessor> reader_;
   weft_request* request_ = nullptr;
   // A thread is in weft_wait, which may release the request at any moment. No other may touch it,
   // so that thread passes their wishes on when it comes out.
