@@ -78,8 +78,9 @@ class Sender {
   }
 
   // If not null, it has no packet while that is full, unless it is acknowledged meanwhile.
-  const Destination* held_by() const {
-    return wants_tail_probes_ || stall_.owes_copy ? nullptr : ways_.full_destination();
+  const Destination* held_by() {
+    const bool has_other_packets = stall_.owes_copy || (wants_tail_probes_ && !has_data_to_send());
+    return has_other_packets ? nullptr : ways_.full_destination();
   }
 
   bool lacks_grant() const { return scoreboard_.next_new() >= limit_; }

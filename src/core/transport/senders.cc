@@ -60,6 +60,15 @@ void Senders::review_all() {
   for (const auto& sender : all_) review_readiness(*sender);
 }
 
+bool Senders::stays_ready(size_t index) {
+  Sender& sender = *ready_[index];
+  review_readiness(sender);  // It may just have found that it has no more tail probes.
+  if (!sender.listing.is_ready) return false;
+  ready_[index].held_by = sender.held_by();
+  sender.listing.is_held = ready_[index].held_by != nullptr;
+  return true;
+}
+
 void Senders::set_ready(Sender& sender, bool is_ready) {
   if (std::exchange(sender.listing.is_ready, is_ready) == is_ready) return;
   if (is_ready) {

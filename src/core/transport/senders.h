@@ -43,11 +43,15 @@ class Senders {
   // have full windows, and are passed over without a look at the sender.
   template <typename Fill>
   Sender* first_that(const Congestion& congestion, Fill fill) {
-    for (Entry& entry : ready_) {
-      if (entry.held_by != nullptr && congestion.is_full(*entry.held_by)) continue;
-      if (fill(*entry)) return entry.sender;
-      entry.held_by = entry->held_by();
-      entry->listing.is_held = entry.held_by != nullptr;
+    for (size_t index = 0; index < ready_.size();) {
+      const Entry& entry = ready_[index];
+      if (entry.held_by != nullptr && congestion.is_full(*entry.held_by)) {
+        ++index;
+      } else if (fill(*entry)) {
+        return entry.sender;
+      } else if (stays_ready(index)) {
+        ++index;
+      }
     }
     return nullptr;
   }
@@ -67,6 +71,7 @@ class Senders {
   Sender::PlaceInLine next_place_of(const Sender& sender) {
     return {sender.turn(), uint64_t{sender.precedence()} << 48 | ++arrivals_};
   }
+  bool stays_ready(size_t index);  // After it has had no packet.
   void set_ready(Sender& sender, bool is_ready);
   void review_readiness(Sender& sender);
 
