@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <unordered_map>
 
 namespace weft {
@@ -134,6 +135,17 @@ void Operation::weigh_peers() {
   for (const Receiver& receiver : receivers_) {
     if (receiver.peer() == context_.self) continue;
     most = std::max(most, slots[receiver.peer()] += receiver.slots());
+  }
+  if (request_.schedule.is_growing) {
+    // What is still to be planned for this lane comes from the peers whose streams grow.
+    std::set<HostId> partners;
+    for (const Stream& stream : request_.schedule.incoming) {
+      if (stream.grows && !stream.ranges.empty()) partners.insert(stream.peer);
+    }
+    const Growth* later = request_.growth->of_next_lane();
+    const uint64_t bytes =
+        request_.growth->forecast().bytes - (later != nullptr ? later->forecast().bytes : 0);
+    most = std::max(most, bytes / context_.slot_bytes / partners.size());
   }
   for (Receiver& receiver : receivers_) {
     if (request_.schedule.incoming[receiver.index()].grows) continue;

@@ -32,5 +32,23 @@ TEST(SlicedAllReduce, SurvivesRestartsOfAHomeAndOfItsDeputy) {
             10);
 }
 
+TEST(SlicedAllReduce, SparesARackThatIsStarved) {
+  const std::string starved = "{kind = 'starve', nodes = '8-15', share = 0.33, freeze = '5us'}";
+  EXPECT_LT(second_step("sliced", starved), 0.8 * second_step("auto", starved));
+}
+
+TEST(SlicedAllReduce, JoinsTwoHostsThatHaveNoPlaneInCommon) {
+  for (const char* at : {"0s", "100us"}) {
+    expect_every_step_ok(
+        simulate(fmt::format("fabric = {{leaves = 2, spines = 4, hosts_per_leaf = 4, link_rate = "
+                             "'200Gbps', planes = 2}}\n"
+                             "job = [{{kind = 'allreduce', algorithm = 'sliced', size = '8MB', "
+                             "steps = 2, timeout = '20ms'}}]\n"
+                             "fault = [{{kind = 'down', link = 'host0-leaf0', at = '{0}'}},"
+                             "         {{kind = 'down', link = 'host1-leaf2', at = '{0}'}}]",
+                             at)));
+  }
+}
+
 }  // namespace
 }  // namespace weft::sim::sliced_test

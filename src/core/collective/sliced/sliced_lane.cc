@@ -46,6 +46,27 @@ uint64_t record_bytes_of_lane(const SlicedCall& call) {
   return call.partners.size() * DecisionLogs::bytes_for(most_slices);
 }
 
+// Streams that are at one turn go side by side, a few packets of each. Each host begins with its
+// next neighbour, and each lane further along, so that no peer hears from all at once.
+void stagger(const SlicedCall& call, Schedule& schedule) {
+  const std::vector<Row>& rows = call.grid.rows;
+  std::vector<Seat> seats(call.roster.members());
+  for (int row = 0; row < std::ssize(rows); ++row) {
+    for (int position = 0; position < rows[row].owners(); ++position) {
+      seats[rows[row].members[position]] = {row, position};
+    }
+  }
+  const Seat own = call.seat();
+  for (Stream& stream : schedule.outgoing) {
+    const Seat peer = seats[call.roster.member_at(stream.peer)];
+    // A column's streams do not grow.
+    const int circle = stream.grows ? rows[peer.row].owners() : static_cast<int>(rows.size());
+    const int ahead = stream.grows ? peer.position - own.position % circle : peer.row - own.row;
+    stream.precedence =
+        static_cast<uint16_t>((ahead + 2 * circle - stream.lane * circle / call.lanes) % circle);
+  }
+}
+
 class SlicedLane final : public Growth {
  public:
   SlicedLane(const std::shared_ptr<SlicedCall>& call, int lane, Schedule so_far)
@@ -329,6 +350,7 @@ Result<CallPlan> plan_lanes(const std::shared_ptr<SlicedCall>& call) {
     if (!with_lane) return with_lane.error();
     schedule = std::move(*with_lane);
   }
+  stagger(*call, schedule);
   return CallPlan{std::move(schedule), std::move(first)};
 }
 
