@@ -86,3 +86,44 @@ Beyond four lanes, a host now repeats one open for every 8,000 bytes that its li
 | the same with 4,000 bytes; with 16,000 | 7; 5 |
 
 The 3,600 seeds now have 3 failures, which [are listed](../tests/open_bugs/failing_seeds.txt). In two, a cable at a tenth of its rate leaves each lane a few packets in a timeout. The third was not traced, nor the 2 of 200 that are left with `--disputes`.
+
+## What the first lane carries
+
+It plans each call and copies the plan, while the others wait. More slices make that dearer. In ms on one core, with 1, 8 and 16 lanes:
+
+| | to plan, before | now | to copy a kept plan | the link's time |
+|---|---|---|---|---|
+| 256 MiB on 4 leaves of 4 | 0.1, 0.4, 0.9 | 0.2, 4.7, 10.9 | 0.01, 0.11, 0.24 | 10 |
+| 512 MiB on 4 of 32 | 0.2, 1.6, 3.3 | 0.2, 3.3, 10.3 | 0.03, 0.12, 0.28 | 21 |
+
+**So a group's first call of each size is slower than it was,** which the simulator does not show. Later ones cost the first lane about 2% of a step, so it keeps an even share of the bytes.
+Two fifths of the planning is in `Slicer`, which looks at every cut once for each lane. Files beside a collective were not measured.
+
+## On real cores
+
+An idle VM of 32 AMD EPYC cores, with 0.4.1 and this in turn. Two hosts sum 256 MiB through DPDK, and each cell has the three runs, in Gb/s.
+
+| cores of a host | 4 | 8 | 14 |
+|---|---|---|---|
+| 0.4.1 | 51, 52, 53 | 67, 58, 70 | |
+| now | 52, 49, 59 | 62, 66, 68 | 72, 60, 75 |
+| Gloo | 27, 22, 26 | 35, 35, 36 | 43, 39, 44 |
+| the roofline | 99, 98, 96 | 113, 152, 152 | 147, 132, 177 |
+| the protocol alone, on 1 GiB, which is no transfer | 324, 324, 356 | 425, 438, 468 | 548, 287, 575 |
+
+The daemons gained nothing, as expected: their links are unshaped, so they share no window, and two hosts have one peer each. The protocol alone does share one, among all lanes, and passes 400 on eight cores.
+So what stands between a host and 400 Gb/s here is the work on the bytes: the roofline stops near 150, and the daemons at half of that. The hypervisor withheld cores during the second run.
+
+## Small calls on two lanes
+
+An all-reduce of 4 KiB [seemed to have gone from 92 to 148 µs](lateness-is-not-loss.md#on-a-quiet-machine). On the same kind of VM, each of nine starts of the daemons, in three rounds:
+
+| | µs | median |
+|---|---|---|
+| 0.4.1 | 103, 133, 96; 137, 148, 164; 129, 116, 96 | 129 |
+| now | 115, 104, 151; 177, 146, 284; 149, 96, 136 | 146 |
+| now, with no meter of the processor | 97, 104, 136; 268, 171, 199; 107, 95, 95 | 107 |
+
+Every build reaches 96, and 0.4.1 alone spans nearly all of the supposed loss. So no fixed cost was added, and a median of three cannot tell these builds apart. Nine cannot clear the meter either.
+Our guess that rank and daemon had come to share a core was wrong: ranks had their own for nearly all calls, in every run.
+In slow runs ranks gave up spinning more often: about 20 times in 3,000 waits at 96 µs, 330 at 147, and always at 284. The middle figure is too few to move a median, so it looks like an effect.
