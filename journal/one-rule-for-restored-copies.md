@@ -17,7 +17,7 @@ Before the change 5 of its first 12 seeds failed: three called a file saved that
 | Check a receipt only when somebody asks | The start would be quick. But a file that is consumed after the restore would be doubted, and the archive has no names to look under |
 | **Check all at the first start, and excuse those that an inventory shows to be consumed** | Chosen |
 
-The inventory lists the names in use, with the time at which the listing began. "This name was empty after that delivery" is a fact about the original, so it is true whenever and however the copy was read. A copy that misses the inventory, or tears it, only doubts more.
+The inventory lists the names in use, with the time of the last receipt before the listing began. "This name was empty after that delivery" is a fact about the original, so it is true whenever and however the copy was read. A copy that misses the inventory, or tears it, only doubts more.
 A daemon writes one 10 s after its start, every ten minutes, and as it stops. It writes none in a copy that awaits its check.
 
 **A wrong guess:** that the inventory could also excuse a name that holds a later file, by that file's time. A copy can hold the first of three versions, the receipt of the second, and an inventory from after the third. It would call the second saved. So only an empty name excuses.
@@ -28,6 +28,7 @@ A daemon writes one 10 s after its start, every ten minutes, and as it stops. It
 - A doubt is one entry in the archive, which overrides the record.
 - The check reports its progress to the host's disk, so [sends wait for it](bugs/first-start-in-a-copy-times-sends-out.md) and do not time out.
 - [False links](bugs/live-tar-links-a-file-to-other-bytes.md) are judged by the same findings. A name that lacks its delivery is set aside if its file is provably another's, unless the inventory has seen that link. A file of the daemon's own that is linked to a received one goes too, since it would be written through.
+- **Receipts' times only grow.** The first version took them from the clock. Set back between two deliveries to one name, it made the second seem replaced by the first, and a copy that had missed the second called it saved. The latest time is now kept in a file, which the inventory goes by too.
 - The mark of an original must now be made before any record. Without the guesses, a mark that a full disk had left empty would make a restart look like a restore.
 - For directories without an inventory, the latest mark of 0.4.1 dates the copy's own listing. Receipts of up to 0.4.0 have no time, and are still judged by their folders'.
 
@@ -39,7 +40,7 @@ A daemon writes one 10 s after its start, every ten minutes, and as it stops. It
 | a live copy doubts files that were consumed | in the last day, if their folder had changed since | since the last inventory |
 | a stopped copy doubts | a version that was rolled back | a file that is consumed after the stop, or that a consumer has written over |
 | a consumer's link from one received name over another is set aside | if that name got its file during the backup | if no inventory has seen the link |
-| a delivery writes | a mark, unsynced | 64 bytes to the archive, which the next sync covers |
+| a delivery writes | a mark, unsynced | its time, unsynced, and 64 bytes to the archive, which the next sync covers |
 
 Timed in turn, three times each, between two hosts on one idle machine (c4a8cdb5 against f67b6749):
 
@@ -57,4 +58,4 @@ Each doubt is an explicit error, and shows only if somebody asks for that transf
 **Not tried:** moving aside every link that neither a receipt nor the inventory bears out. It would end the last false links, which take a `tar` of several paths. But after any live `cp -a` it would take away the links that consumers had made in the last ten minutes.
 Nor was giving no new file the inode number of one from the last day, as is done for tenants. It would keep an empty file for each that is consumed.
 
-By reading, a clock that is set back between two deliveries to one name, or just after an inventory, can still let a copy confirm a file that it missed.
+By reading, a copy can still be misled if a power cut loses the last write of that time, which is not synced, and the clock comes back earlier than those receipts.

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from typing import Callable
 
 import pytest
 
@@ -198,6 +199,32 @@ def test_a_running_receiver_notes_what_has_been_consumed(fabric: Fabric, tmp_pat
     fabric.run("fault", "heal")
     send(fabric, "step1", "taken")
     assert not fabric.received(1, "taken").exists()
+
+
+@pytest.mark.parametrize("name", ["latest", "other"])
+def test_a_clock_that_is_set_back_confirms_no_missed_file(make_fabric: Callable[..., Fabric], tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+                                                          name: str) -> None:
+    """The second delivery would seem to have been replaced by the first, or to be older than the inventory that lacks it."""
+    shim, is_set_back = tmp_path / "early_clock.so", tmp_path / "is-set-back"
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("early_clock.c"), "-o", shim], check=True)
+    with monkeypatch.context() as environment:
+        environment.setenv("LD_PRELOAD", str(shim))
+        environment.setenv("EARLY_CLOCK", str(is_set_back))
+        fabric = make_fabric()
+    state = fabric.directory / "host1/state"
+    send(fabric, "step1", "latest")
+    is_set_back.touch()
+    take_inventory(fabric)
+    copy("cp", [state / "received", state / "transfers/inventory"], tmp_path / "early")
+    send(fabric, "step2", name)
+    fabric.run("fault", "kill", "host1")
+    copy("cp", [state.rename(tmp_path / "state")], state.parent)
+    shutil.rmtree(state / "received")
+    (tmp_path / "early/received").rename(state / "received")
+    (tmp_path / "early/inventory").replace(state / "transfers/inventory")
+    fabric.run("fault", "heal")
+    assert "new identity" in send(fabric, "step2", name, status=1)
+    send(fabric, "step1", "latest")
 
 
 def test_a_damaged_inventory_vouches_for_nothing(fabric: Fabric, tmp_path: Path) -> None:

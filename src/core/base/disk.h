@@ -181,6 +181,10 @@ class Disk {
 
   virtual CalendarTime calendar_time(Instant now) = 0;
 
+  // For the receipt of a delivery: later than any before it, even if the clock has been set back.
+  // Only copies go by that order, so a disk that nobody copies need not keep it.
+  virtual CalendarTime next_receipt_time(Instant now) { return calendar_time(now); }
+
   // Whether a source can change and keep its version, as with coarse time stamps.
   virtual bool may_hide_changes() const { return true; }
 

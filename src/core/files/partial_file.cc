@@ -481,7 +481,7 @@ Status PartialFile::conclude(Outcome outcome, Instant now) {
   const bool is_in_doubt = outcome != Journal::SAVED && journal_.may_have_appeared();
   journal_.set_outcome(is_in_doubt ? Journal::IN_DOUBT : outcome);
   if (outcome == Journal::SAVED) {
-    journal_.set_saved_at(context_.disk.calendar_time(now).time_since_epoch().count());
+    journal_.set_saved_at(context_.disk.next_receipt_time(now).time_since_epoch().count());
   }
   stage_ = Stage::kConcluding;
   if (is_record_charged_ || user_ == kOperator) return store_journal(now);

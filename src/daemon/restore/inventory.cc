@@ -9,6 +9,7 @@
 #include "core/base/hash.h"
 #include "core/files/receiver_layout.h"
 #include "io/disk/original_mark.h"
+#include "io/disk/receipt_time.h"
 #include "io/disk/tenant_access.h"
 #include "io/disk/whole_io.h"
 #include "io/thread.h"
@@ -36,7 +37,7 @@ uint64_t checksum_of(std::span<const std::byte> entries, int64_t unix_nanosecond
 void renew_inventory(const fs::path& state, const std::function<void()>& note_progress) {
   if (!is_marked_as_original(state)) return;
   const std::optional<Inventory> inventory =
-      Inventory::take(state, std::chrono::system_clock::now(), note_progress);
+      Inventory::take(state, read_receipt_time(state), note_progress);
   if (inventory && is_marked_as_original(state)) inventory->write(state);
 }
 

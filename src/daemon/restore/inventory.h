@@ -16,10 +16,10 @@ inline constexpr char kInventoryFile[] = "transfers/inventory";
 // The full name of the received file at a path in the state directory. Nothing for other paths.
 std::optional<std::string> full_name_at(const std::string& path);
 
-// The names of received files that were in use in the original state directory, at some time after
-// `time()`. A delivery from before then whose name is not among them has surely been consumed. That
-// stays true whenever a backup reads it, and it is all by which a copy can tell a file that was
-// consumed from one that it missed.
+// The names of received files that were in use in the original state directory, after all
+// deliveries up to `time()`. One of those whose name is not among them has surely been consumed.
+// That stays true whenever a backup reads it, and it is all by which a copy can tell a file that
+// was consumed from one that it missed.
 class Inventory {
  public:
   // Nothing if there is none, or it is damaged. It blocks.

@@ -13,6 +13,7 @@
 #include "daemon/restore/false_links.h"
 #include "io/disk/directory_disk.h"
 #include "io/disk/original_mark.h"
+#include "io/disk/receipt_time.h"
 #include "io/disk/tenant_access.h"
 
 namespace weft {
@@ -158,18 +159,21 @@ Status Check::put_the_rest_in_doubt() {
   return disk_.sync();
 }
 
-bool is_unchecked_copy(const fs::path& state) {
+bool has_received(const fs::path& state) {
   const auto is_there = [&](const char* name) {
     return ::access((state / name).c_str(), F_OK) == 0;
   };
-  return std::ranges::any_of(std::array{kRecordsFolder, kArchiveFolder, kOriginalMark}, is_there) &&
-         !is_marked_as_original(state);
+  return std::ranges::any_of(std::array{kRecordsFolder, kArchiveFolder, kOriginalMark}, is_there);
 }
 
-}  // namespace
+// To the present too, for receipts whose time a power cut has lost, or an earlier release has
+// given.
+void raise_receipt_time(const fs::path& state, CalendarTime least) {
+  const CalendarTime now = std::chrono::system_clock::now();
+  write_receipt_time(state, std::max({least, now, read_receipt_time(state)}));
+}
 
-Status check_restored_receipts(const fs::path& state, const std::function<void()>& note_progress) {
-  if (!is_unchecked_copy(state)) return {};
+Status check_copy(const fs::path& state, const std::function<void()>& note_progress) {
   Result<std::unique_ptr<Disk>> opened = open_directory_disk(state);
   if (!opened) return opened.error();
   BlockingDisk disk(std::move(*opened), note_progress);
@@ -178,11 +182,23 @@ Status check_restored_receipts(const fs::path& state, const std::function<void()
   if (!receipts) return receipts.error();
   std::optional<Inventory> inventory = Inventory::read(state);
   if (!inventory) inventory = inventory_by_marks(state, note_progress);
+  CalendarTime latest = inventory->time();
+  for (const DatedReceipt& receipt : receipts->all) latest = std::max(latest, receipt.saved_at);
   Status checked = Check(disk, state, std::move(*receipts), std::move(*inventory)).run();
   if (!checked) return checked;
+  raise_receipt_time(state, latest);
   // A disk that is full can still tell outcomes, and its first new record makes the mark.
   ::unlink((state / kOriginalMark).c_str());
   std::ignore = mark_as_original(state);
+  return {};
+}
+
+}  // namespace
+
+Status check_restored_receipts(const fs::path& state, const std::function<void()>& note_progress) {
+  if (!has_received(state)) return {};
+  if (!is_marked_as_original(state)) return check_copy(state, note_progress);
+  raise_receipt_time(state, {});
   return {};
 }
 

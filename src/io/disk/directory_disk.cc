@@ -14,6 +14,7 @@
 #include "io/disk/file_threads.h"
 #include "io/disk/guarded_rename.h"
 #include "io/disk/original_mark.h"
+#include "io/disk/receipt_time.h"
 #include "io/disk/syncer.h"
 #include "io/disk/tenant_folders.h"
 #include "io/disk/whole_io.h"
@@ -213,6 +214,7 @@ class RealDirectory final : public Directory {
     fs::create_directories(directory_, reported_below);
     *root_ = Descriptor(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!root_->is_open()) usable_ = disk_error("open the state directory", directory_);
+    if (usable_) receipt_time_ = read_receipt_time(directory_);
     if (usable_) settle_unfinished_rename();
     if (usable_) tenants_.restore_access_lists("users");
     return usable_;
@@ -349,6 +351,14 @@ class RealDirectory final : public Directory {
     return tenants_.charge_record(tenant, may_refuse);
   }
 
+  // The one call that is for the node's own thread. A delivery comes after the opening.
+  CalendarTime advance_receipt_time() {
+    return receipt_time_ =
+               std::max<CalendarTime>(std::chrono::system_clock::now(), receipt_time_.load() + 1ns);
+  }
+
+  void keep_receipt_time(CalendarTime time) const { write_receipt_time(opened_path(), time); }
+
   const std::shared_ptr<DiskSteps>& steps() const { return syncer_.steps(); }
 
   void start_sync(std::shared_ptr<std::promise<Status>> outcome) {
@@ -415,11 +425,12 @@ class RealDirectory final : public Directory {
                    notes->at());
   }
 
+  // By now a restored copy may have the directory's name.
+  fs::path opened_path() const { return fmt::format("/proc/self/fd/{}", root_->get()); }
+
   // Receipts without it, as after a power cut, would pass for those of a copy.
   Status make_original_mark() {
-    // By now a restored copy may have the directory's name.
-    Status marked = mark_as_original(fmt::format("/proc/self/fd/{}", root_->get()));
-    if (!marked) return marked;
+    if (Status marked = mark_as_original(opened_path()); !marked) return marked;
     const Result<Entry> entry = find_to_change(kOriginalMark);
     const Result<SharedDescriptor> mark =
         entry ? open_regular_file(entry->at(), entry->name, O_NOFOLLOW, kOriginalMark)
@@ -437,6 +448,7 @@ class RealDirectory final : public Directory {
   Status usable_;
   Syncer syncer_;
   TenantFolders tenants_;
+  std::atomic<CalendarTime> receipt_time_;
   bool is_marked_ = false;  // As an original.
   GuardedRename guarded_rename_;
 };
@@ -481,6 +493,12 @@ class DirectoryDisk final : public Disk {
   }
 
   CalendarTime calendar_time(Instant) override { return std::chrono::system_clock::now(); }
+
+  CalendarTime next_receipt_time(Instant) override {
+    const CalendarTime time = directory_.advance_receipt_time();
+    worker_.run_once([&directory = directory_, time] { directory.keep_receipt_time(time); });
+    return time;
+  }
 
   Status open(PrepareDisk prepare) {
     opening_ = run_at_start(Instant(), [&directory = directory_, prepare = std::move(prepare)](

@@ -140,6 +140,7 @@ class LoggedDisk final : public Disk {
 
   SyncTask sync(Instant now) override { return std::make_unique<LoggedSync>(*real_, log_, now); }
   CalendarTime calendar_time(Instant now) override { return real_->calendar_time(now); }
+  CalendarTime next_receipt_time(Instant now) override { return real_->next_receipt_time(now); }
 
  private:
   std::function<Status(Directory&)> logged(std::function<void(Directory&)> job) {
