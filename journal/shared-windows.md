@@ -97,7 +97,7 @@ It plans each call and copies the plan, while the others wait. More slices make 
 | 512 MiB on 4 of 32 | 0.2, 1.6, 3.3 | 0.2, 3.3, 10.3 | 0.03, 0.12, 0.28 | 21 |
 
 **So a group's first call of each size is slower than it was,** which the simulator does not show. Later ones cost the first lane about 2% of a step, so it keeps an even share of the bytes.
-Two fifths of the planning is in `Slicer`, which looks at every cut once for each lane. Files beside a collective were not measured.
+`Slicer` looked at every cut once for each lane. One pass has since taken 16 lanes from 14 ms to 8, on a busier machine. Files beside a collective were not measured.
 
 ## On real cores
 

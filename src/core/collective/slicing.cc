@@ -49,6 +49,7 @@ class Slicer {
 
   Cuts cut(const Stream& stream, const std::vector<uint64_t>& origins) const {
     Cuts cuts;
+    cuts.reserve(stream.ranges.size());
     std::vector<uint64_t> filled(stripes_.lanes);
     for (size_t index = 0; index < stream.ranges.size(); ++index) {
       const Range& range = stream.ranges[index];
@@ -75,12 +76,17 @@ class Slicer {
   // `own_end` is the place that a range of these streams has on this host.
   std::vector<Stream> slice_all(const std::vector<Stream>& streams, const std::vector<Cuts>& cuts,
                                 Place Range::*own_end) {
+    std::vector<std::vector<Stream>> by_stream;
+    by_stream.reserve(streams.size());
+    for (size_t index = 0; index < streams.size(); ++index) {
+      by_stream.push_back(slices_of(streams[index], cuts[index]));
+    }
     std::vector<Stream> slices;
     for (int lane = 0; lane < stripes_.lanes; ++lane) {
       for (size_t index = 0; index < streams.size(); ++index) {
         const size_t place = place_of(index, streams.size(), lane);
         if (place >= slices.size()) slices.resize(place + 1, {.peer = streams[index].peer});
-        Stream& slice = slices[place] = slice_of(streams[index], cuts[index], lane);
+        Stream& slice = slices[place] = std::move(by_stream[index][lane]);
         if (slice.ranges.empty() && slice.peer != self_) add_token(slice, own_end);
         // Hosts that count their lanes differently must not take each other's streams.
         slice.layout += mix(stripes_.lanes);
@@ -109,14 +115,21 @@ class Slicer {
     }
   }
 
-  Stream slice_of(const Stream& stream, const Cuts& cuts, int lane) {
-    Stream slice{.peer = stream.peer,
-                 .ordinal = static_cast<uint16_t>(stream.ordinal * stripes_.lanes + lane),
-                 .lane = static_cast<uint8_t>(lane),
-                 .epoch = stream.epoch,
-                 .phase = stream.phase};
+  // By lane.
+  std::vector<Stream> slices_of(const Stream& stream, const Cuts& cuts) {
+    std::vector<Stream> slices;
+    slices.reserve(stripes_.lanes);
+    for (int lane = 0; lane < stripes_.lanes; ++lane) {
+      slices.push_back({.peer = stream.peer,
+                        .ordinal = static_cast<uint16_t>(stream.ordinal * stripes_.lanes + lane),
+                        .lane = static_cast<uint8_t>(lane),
+                        .epoch = stream.epoch,
+                        .phase = stream.phase});
+      slices.back().ranges.reserve(cuts.size() / stripes_.lanes);
+    }
     for (const Cut& cut : cuts) {
-      if (cut.lane != lane) continue;
+      const int lane = cut.lane;
+      Stream& slice = slices[lane];
       Range range = stream.ranges[cut.range];
       range.length = cut.length;
       const uint64_t skipped = range.in_tensor(cut.at, slot_bytes_);
@@ -137,7 +150,7 @@ class Slicer {
       }
       slice.append(range, slot_bytes_, cut.origin);
     }
-    return slice;
+    return slices;
   }
 
   // `gate` holds back so many bytes of the tensor.
