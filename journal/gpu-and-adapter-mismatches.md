@@ -3,7 +3,7 @@
 > **Collectives and clients.** Suspected mismatches with PyTorch, CUDA, NCCL, mlx5 and Linux: which are real, and what was done about each.
 
 **The problem.** The backend's GPU path, the NCCL plugin and the ConnectX adapter are tested on stand-ins that we wrote. A reading of the real things' sources gave a list of places where the two differ.
-Each was checked against PyTorch 2.11 and 2.16, NCCL 2.32.7, DPDK 22.11 and Linux's `udp_offload.c`. **None was run on hardware.**
+Each was checked against PyTorch 2.11 and 2.16, NCCL 2.32.7, DPDK 22.11 and Linux's `udp_offload.c`. What CUDA does is from our knowledge of its interface. **None was run on hardware:** no GPU or adapter could be had.
 
 ## PyTorch and CUDA
 
@@ -14,7 +14,7 @@ Each was checked against PyTorch 2.11 and 2.16, NCCL 2.32.7, DPDK 22.11 and Linu
 | Nothing knows of CUDA graphs | Real. A captured call would wait for an event that never happens, and by default a wait on any thread ruins another's capture | A captured call is refused, and the group goes on. Copies run in the relaxed mode of capture |
 | `getFutureResult` is missing | It had been added. But a message's never completed unless the script also waited | It completes |
 | `wait()` blocks the thread | Real, as with Gloo | Kept. To order only the stream, an error would have to come later than `wait()` |
-| PyTorch 2.11 is refused | Only by our check of the version | Allowed. It has no call that tells of a capture, which is why the driver is asked |
+| PyTorch 2.11 is refused | Only by our check of the version | Allowed. It has no call that tells of a capture, which is why the driver is asked. Of 27 tests that were run on it, 20 pass. The others need `Work.exception()`, `split_group` or Gloo's all-to-all, which it lacks |
 
 Copies start and are polled (`weft_start_polled`), so no thread waits for a late input. Nor does the stream: all groups share it, and one late input would hold up the copies of all.
 They still pass through PyTorch's pinned memory, four pieces of 2 MiB at a time. `weft_set_pinning` would save that copy, and is not used yet: only a GPU can show what registering costs, and whether unregistering waits for other kernels.
