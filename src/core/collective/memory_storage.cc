@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <cstring>
 #include <utility>
@@ -31,6 +32,16 @@ Stores stores_for_outputs(const OperationMemory& memory) {
   size_t bytes = 0;
   for (const RankMemory& rank : memory.ranks) bytes += rank.output.size();
   return bytes > kMostBytesCached ? Stores::kStreaming : Stores::kCached;
+}
+
+// The first call in a buffer finds none of its pages mapped. A write maps one, where a read maps all
+// those that exist in its 64 KiB. So each such stretch is read before it is written.
+void map_pages(const std::byte* first, uint64_t bytes, bool begins_range) {
+  constexpr uint64_t kMappedByARead = 64 << 10;
+  const uint64_t to_next = -std::bit_cast<uintptr_t>(first) % kMappedByARead;
+  const volatile std::byte* const touched = first;
+  if (begins_range && bytes > 0) static_cast<void>(std::byte{touched[0]});
+  if (to_next < bytes) static_cast<void>(std::byte{touched[to_next]});
 }
 
 Status check_sizes(const Collective& collective, const Roster& roster, HostId self,
@@ -170,6 +181,7 @@ void MemoryStorage::write(const Range& range, uint64_t at, int length, const Pay
   const Place to = range.to + range.in_tensor(at, slot_bytes_);
   std::byte* const first = destination(to);
   const Stores stores = to.buffer == Buffer::kOutput ? output_stores_ : Stores::kCached;
+  if (stores == Stores::kStreaming) map_pages(first, range.in_tensor(length, slot_bytes_), at == 0);
   const bool is_copy =
       range.with.is_none() && to.widening == range.widening && !has_partials(range);
   const bool is_for_many = to.rank == Place::kEveryRank && memory_.ranks.size() > 1;
