@@ -36,6 +36,12 @@ constexpr Duration kLongestFlawlessRun = 30s;
 constexpr int kShortestFlawlessRun = 32;
 constexpr int kShortestRunAfterLoss = 400;
 
+// Each of a leaf's hosts tries again and again, so the more there are, the sooner one is lucky.
+constexpr int kRunPerProber = 24;
+int shortest_run_after_loss(const Census& census) {
+  return std::clamp(kRunPerProber * census.hosts_on_leaf, kShortestRunAfterLoss, kLongRun);
+}
+
 // The cable's own loop adds up the losses of both directions. So it may lose too much to be mild,
 // while neither direction loses enough to fail. A much longer run that has failed neither decides.
 bool is_mild(const LossDetector& detector) {
@@ -245,8 +251,9 @@ bool CableMonitor::has_recovered(Direction direction, Instant now) const {
   const OneWay& link = links_[direction];
   const LossDetector& detector = detectors_[link.state.spares_small_packets ? kFull : kSmall];
   const LossEvidence& cable = detector.evidence(Loops::kCable);
-  const int shortest_run =
-      link.state.condition == Condition::kLossy ? kShortestRunAfterLoss : kShortestFlawlessRun;
+  const int shortest_run = link.state.condition == Condition::kLossy
+                               ? shortest_run_after_loss(timing_.census)
+                               : kShortestFlawlessRun;
   const auto is_sound = [&](const LossEvidence& evidence) {
     return evidence.is_sound() ||
            (now >= link.since + kLongestFlawlessRun && !evidence.has_lost() &&

@@ -209,6 +209,22 @@ TEST_F(CableMonitorTest, ALossyLinkStaysOutThoughRareProbesHaveBeenLucky) {
   }
 }
 
+TEST_F(CableMonitorTest, AmongManyProbersALossyLinkNeedsALongerRun) {
+  timing.set_census({.hosts = 2048, .hosts_on_leaf = 32, .uplinks = 32});
+  host.links.judge({.link = kUp, .condition = Condition::kLossy, .spares_small_packets = true},
+                   now);
+  monitor().start_probation(now);
+  int returned = 0;
+  for (bool has_passed = false; !has_passed && returned < 10'000; now += 200ms) {
+    const Packet probe = monitor().next_probe(now);
+    now += timing.round_trip / 2;
+    monitor().probe_returned(probe, now, now);
+    returned += probe.length > 1000 && crosses(probe, kUp) && !is_detour(probe);
+    has_passed = !monitor().advance(now).empty();
+  }
+  EXPECT_THAT(returned, testing::AllOf(testing::Ge(700), testing::Lt(1000)));
+}
+
 TEST_F(CableMonitorTest, AHealedDirectionComesBackThoughItsReverseAndMostDetoursAreDead) {
   label(kUp);
   label(kDown);
