@@ -34,8 +34,8 @@ Stores stores_for_outputs(const OperationMemory& memory) {
   return bytes > kMostBytesCached ? Stores::kStreaming : Stores::kCached;
 }
 
-// The first call in a buffer finds none of its pages mapped. A write maps one, where a read maps all
-// those that exist in its 64 KiB. So each such stretch is read before it is written.
+// The first call in a buffer finds none of its pages mapped. A write maps one, where a read maps
+// all those that exist in its 64 KiB. So each such stretch is read before it is written.
 void map_pages(const std::byte* first, uint64_t bytes, bool begins_range) {
   constexpr uint64_t kMappedByARead = 64 << 10;
   const uint64_t to_next = -std::bit_cast<uintptr_t>(first) % kMappedByARead;

@@ -77,10 +77,14 @@ class Sender {
     return map_.blocking_stream(saved_);
   }
 
-  // If not null, it has no packet while that is full, unless it is acknowledged meanwhile.
+  // With several planes it may have a scout for a silent one, even without data or room.
+  bool may_scout() const { return context_.steering.size() > 1; }
+
+  // With one: if not null, it has no packet while that is full, unless it is acknowledged
+  // meanwhile.
   const Destination* held_by() {
     const bool has_other_packets = stall_.owes_copy || (wants_tail_probes_ && !has_data_to_send());
-    return has_other_packets ? nullptr : ways_.full_destination();
+    return has_other_packets ? nullptr : ways_[0].full_destination();
   }
 
   bool lacks_grant() const { return scoreboard_.next_new() >= limit_; }

@@ -62,6 +62,7 @@ void Senders::review_all() {
 
 bool Senders::stays_ready(size_t index) {
   Sender& sender = *ready_[index];
+  if (sender.may_scout()) return true;
   review_readiness(sender);  // It may just have found that it has no more tail probes.
   if (!sender.listing.is_ready) return false;
   ready_[index].held_by = sender.held_by();

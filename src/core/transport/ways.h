@@ -55,11 +55,6 @@ class Ways {
     return along(path).may_lose_open(path, sent_at);
   }
 
-  // With several planes there may be a scout to send all the same.
-  const Destination* full_destination() const {
-    return ways_.size() == 1 ? ways_.front()->full_destination() : nullptr;
-  }
-
   bool crosses_spines() const { return std::ranges::all_of(ways_, &Way::crosses_spines); }
   bool has_no_path() const { return std::ranges::all_of(ways_, &Way::has_no_path); }
   Duration queueing_allowance() const;
