@@ -42,6 +42,7 @@ class CableMonitor {
   // The monitor of the host's own cable is a control for all the others.
   Instant probe_lost_at() const { return detectors_[kSmall].evidence(Loops::kCable).lost_at(); }
   void note_own_loss(Instant at) { own_loss_at_ = std::max(own_loss_at_, at); }
+  void note_own_cable_failed(Instant now) { own_failed_at_ = now; }
 
   // No probe returns, and the verdict only waits for late ones.
   bool is_silent() const;
@@ -203,6 +204,7 @@ class CableMonitor {
   Duration lateness_{};  // The longest that a probe has taken, if one was wrongly given up.
   Instant lost_at_;      // The last time that data or a probe was.
   Instant own_loss_at_ = Instant::min();
+  Instant own_failed_at_ = Instant::min();
   Instant answered_at_ = Instant::min();
   Instant other_port_answered_at_ = Instant::min();
   Instant active_at_;

@@ -124,9 +124,11 @@ bool CableMonitor::is_gray(Direction direction, Size size, Instant now) const {
   // are, the fewer probes must be lost, down to a single one.
   const int enough = std::clamp<int>(map_.leaves() - 1, kFarLeavesForGray - 1, kFarLeavesForGray);
   const int missing = std::max<int>(enough - link.reported.far_leaves(), 0);
-  const int excess = detector.evidence(Loops::kControl).has_lost()
-                         ? kExcessForGray
-                         : std::min(missing * kExcessForGray / 2, kExcessForGray);
+  // So few may have been lost on the prober's own cable, though that has spared the control.
+  const bool may_be_own = detector.evidence(Loops::kControl).has_lost() ||
+                          own_failed_at_ >= detector.evidence(Loops::kCable).lost_at();
+  const int excess =
+      may_be_own ? kExcessForGray : std::min(missing * kExcessForGray / 2, kExcessForGray);
   return detector.evidence(Loops::kCable).lost_at() > fresh_since(now) &&
          detector.excess(Loops::kCable) >= excess;
 }

@@ -283,8 +283,10 @@ std::vector<LinkState> Prober::advance(Instant now) {
   bool suspects_own_cable = false;
   const auto own = monitors_.find(map_.own_cable());
   if (own != monitors_.end()) own->second.note_answers(answered_at_, other_port_answered_at_);
+  const bool has_own_failed = links_.condition_of(map_.own_cable()) == Condition::kLossy;
   for (auto& [up, monitor] : monitors_) {
     if (own != monitors_.end()) monitor.note_own_loss(own->second.probe_lost_at());
+    if (has_own_failed && up != map_.own_cable()) monitor.note_own_cable_failed(now);
     for (const LinkState& finding : monitor.advance(now)) {
       verdicts.push_back(links_.judge(finding, now));
     }
