@@ -146,7 +146,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 
 ## The two drivers
 
-- [A leaf that keeps up on stolen cores](a-leaf-that-keeps-up.md). A busy switch process takes its ticks on several threads, and a late packet crosses in time that its link had left idle. Both are gains of the testbed, and none of the product.
+- [A leaf that keeps up on stolen cores](a-leaf-that-keeps-up.md). A busy switch takes its ticks on several threads, late packets cross in time that their link had left idle, and links between machines send fewer datagrams. All are gains of the testbed, and none of the product.
 - [A smaller simulator](a-smaller-simulator.md). Sparse tables save an eighth of a large simulation's memory. Prefetching saves no time.
 - [Across machines: what limits it, and what only real ones showed](across-machines.md). The whole topology on 96 VMs: no cost grows with the fabric, and the VMs' own network gives way first.
 - [TLS between the commands and the machine agents](agent-tls.md). TLS with a pre-shared key replaces a home-made authenticated channel.
@@ -186,7 +186,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [A simulator that can do three billion packets](simulator-speed.md). Three billion packets, each checked.
 - [Receivers that are slower than their links](slow-receivers.md). Flow control for a host that is slower than its link.
 - [Small tensors: a charge for packets, and a measured round trip](small-tensors.md). The cost model charges for packets, and a group's id carries a measured round trip.
-- [Switches that wake less often on a busy machine](switches-follow-the-load.md). A switch whose neighbours are late anyway sleeps longer. In a crowd that takes switches from 38% of the nodes' processor time to 30%. It is a gain of the testbed, and none of the product.
+- [Switches that wake less often on a busy machine](switches-follow-the-load.md). A switch sleeps longer while the hosts on its machine wait for cores, which saves a crowd much of its switches' time. It is a gain of the testbed, and none of the product.
 - [Several users on one daemon](tenants.md). Users share a daemon without the key: their names are hashed apart, files go by descriptor and access list, and each may hold no more than it leaves.
 - [Testing the package under systemd and Slurm](testing-the-service.md). The package runs under the real systemd and Slurm in containers made of plain namespaces.
 - [Tickets: a repeated small operation skips its handshake](tickets.md). A repeated exchange of one packet skips its handshake.

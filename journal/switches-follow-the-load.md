@@ -1,6 +1,6 @@
 # Switches that wake less often on a busy machine
 
-> **The two drivers.** A switch whose neighbours are late anyway sleeps longer. In a crowd that takes switches from 38% of the nodes' processor time to 30%. It is a gain of the testbed, and none of the product.
+> **The two drivers.** A switch sleeps longer while the hosts on its machine wait for cores, which saves a crowd much of its switches' time. It is a gain of the testbed, and none of the product.
 
 ## The problem
 
@@ -45,3 +45,18 @@ Two all-reduces at 250 Mb/s on four cores, old and new in turn. Compilers shared
 
 **It gains nothing for a leaf of the full size.** With three leaves of 32 hosts and 32 spines, and 24 MiB, switches took 11.1, 9.9 and 10.5 core-seconds before, and 11.5, 9.9 and 9.8 after: about 1 for each GB that hosts sent.
 Such a leaf has much to do at every wake, and 40% of its time is the two copies that UDP sockets need. Going lower takes fewer and longer datagrams from the hosts, or links that are not sockets.
+
+## The wait for a core replaces the lateness of packets
+
+Lateness turned out to show little of a shortage. A host that waits for a window dates its packets from the latest acknowledgement, so they look prompt however long it waited for its core.
+In the crowd, hosts woke 38 times a second and each leaf over 200 times. A higher bound alone gained little, but a fixed tick of 16 ms took a call from 15.7 s to 11.2, and one of 8 ms to 14.6 (one run each, on a noisy machine).
+
+So each host now notes, in memory that its machine's nodes share, how long after a datagram or a deadline it woke. A switch's tick is the mean of that less 5 ms, and at most eight usual ticks or 16 ms.
+The switch's own sleep is no part of that measure. A switch that is busy half of the time keeps its usual tick, and so does one on a machine without hosts.
+
+| 256 hosts on four cores, three calls of 16 MiB, in turn | switches' core-seconds for each GB | their datagrams | the median call, s |
+|---|---|---|---|
+| by lateness | 2.08, 2.04, 2.31 | 2.2, 2.2, 2.3 million | 10.0, 9.3, 11.1 |
+| by the wait for a core | 1.91, 1.49 | 1.8, 1.6 million | 9.4, 7.4 |
+
+A third run of the new rule shared its cores with other work, and took 16.9 s. Full datagrams would cost these switches about 1.0.

@@ -28,7 +28,7 @@ packet is timed when the host chose its path, not when it virtually started. Que
 - *A fixed delay per link, long enough to hide every tick,* as in a parallel simulator. Packets would always be replayed in
   order, but a 4 KiB all-reduce on an idle fabric would pay a whole tick at every hop. Instead a packet that comes from before
   those already queued joins the back of its queue, which costs a standing queue of about one tick.
-- *Filling past idle gaps with late packets.* It would save that queue, which the windows do not notice.
+- *Filling past idle gaps with late packets.* It would save that queue, which the windows do not notice. It was [built later](a-leaf-that-keeps-up.md), for hosts that freeze.
 
 **One socket per cable,** not per node. A leaf of the 64-host fabric receives 4 Gb/s, so Linux's default buffer would hold less
 than a millisecond, and the drops would look like a lossy link. Per cable it holds over ten. A connected socket also makes the
