@@ -16,10 +16,7 @@ namespace {
 // Data may come to its last hop having waited `max_lag` already, and a tick since.
 constexpr double kLastHopLag = 4.0 / 3;
 
-constexpr int kMostThreads = 8;
-
-// The kernel's copies have pushed a packet's header out of the cache since it was read.
-constexpr size_t kHeadersAhead = 8;
+constexpr int kMostThreads = 4;
 
 // Replays, in the links' own time, all that has happened since it last woke. So the switch sees the
 // queues that it would have had if it never slept.
@@ -113,10 +110,7 @@ class SwitchProcess {
       direction->next_release = kNever;
     }
     const Instant replay_until = std::min({to_switches_.mark, to_hosts_.mark, now});
-    for (size_t ahead = kHeadersAhead; const auto& [time, arrival] : order_) {
-      if (ahead < order_.size()) {
-        fetch_ahead(order_[ahead++].second->packet.payload.data() - kHeaderBytes, kHeaderBytes);
-      }
+    for (const auto& [time, arrival] : order_) {
       admit_background(std::min(time, replay_until));
       Direction& direction = direction_of(arrival->packet);
       if (time > direction.mark && !arrival->packet.is_urgent()) {

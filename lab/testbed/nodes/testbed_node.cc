@@ -116,13 +116,10 @@ bool TestbedNode::wait(Instant deadline) {
   const Instant due = std::min(last_wait_.deadline, ports_->take_first_sending());
   tables_->core_waits().note_wait(
       last_wait_.ended - std::min(std::max(due, last_wait_.rested_until), last_wait_.ended));
-  // One turn sends only so much, which may be less than the link has carried since the last.
-  const bool is_behind = deadline < last_wait_.ended - wake_limiter_.tick() / 4;
   last_wait_ = {.rested_until = loop_.now(), .deadline = deadline};
 
   // A host does not sleep while it may still be passing on news of a link.
-  if (!is_behind &&
-      loop_.now() > recorder_->last_link_change() + settings_.hop_delay + settings_.packet_time()) {
+  if (loop_.now() > recorder_->last_link_change() + settings_.hop_delay + settings_.packet_time()) {
     if (const std::optional<Instant> wake = wake_limiter_.take_wake()) {
       last_wait_.rested_until = *wake;
       sleep_until(*wake);
