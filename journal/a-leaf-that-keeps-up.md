@@ -59,6 +59,7 @@ A link that has been quiet sends 16 at once. Only the packets of streams wait, s
 | 64 ms | 27,100 | 4.5 to 4.9 | |
 
 No packet was sent again without a fault, and a longer `hop_delay` changed nothing, so it stays. The price is up to 32 ms at each of two hops, for small calls in quick succession on such machines.
+At full size the tunnel and the rest fell from 10 core-seconds a call to 5.6, and a spine's machine from 11 to 7, along with other changes. But hosts there measure a round trip of 180 to 270 ms, and all count as overloaded.
 
 ## The ranks
 
@@ -81,3 +82,13 @@ Their noise was made one word at a time. The same values now come from vector in
 
 Lending spares the clearing and one copy. But a datagram then holds four packets and not six, and its reader finds colder memory. The kernel also never says when it is done with a page, so each link would need acknowledgements of its own.
 `MSG_ZEROCOPY` was not tried, since Linux copies such pages on loopback. Nor was `recvmmsg`: entering the kernel is a small part of a read that copies 54 KB.
+
+Two more were tried on cores that other work shared, with two runs each, so a small gain would not have shown. The commits before "Take out two changes to the testbed" have them.
+
+| seconds for a call of the rack, with an ideal of 2.08 | without | with |
+|---|---|---|
+| eight threads for four, with 69% withheld | 3.5 to 5.0 | 3.2 to 4.6 |
+| no rest for a host that is behind its link, with 69% withheld | 3.4 to 4.4 | 3.2 to 4.3 |
+| the same, with nothing withheld and a tick of 16 ms | 2.4 to 3.6 | 2.3 to 3.3 |
+
+A tick of 16 ms cost the daemons and the leaf about a tenth less than one of 8 ms. With the last change it is the next thing to try at full size.
