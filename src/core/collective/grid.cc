@@ -10,6 +10,7 @@
 #include <numeric>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "core/base/rounding.h"
 #include "core/collective/chooser.h"
@@ -37,6 +38,10 @@ constexpr double kCostOfPeerToShortRow = 4e-4;
 constexpr int kBlocksInTensor = 512;
 constexpr int kFewestSlicesInLane = 8;
 constexpr int kMostSlicesWanted = 64;
+
+// Lanes' slices are short, and load hosts unevenly unless each host gets as many slots of one. That
+// may leave some lanes with a slice more than others, which among this many hardly matters.
+constexpr int kManySlicesInLane = 32;
 
 // Scratch holds a few slices, and a schedule has a few ranges for each slice and peer.
 constexpr uint64_t kLargestSlice = 16 << 20;
@@ -309,6 +314,11 @@ uint64_t slices_for(Load load, int widest, bool has_slow_hosts, const Costs& cos
   return std::clamp<uint64_t>(std::min(wanted, load.bytes / smallest), 1, kMostSlices);
 }
 
+// The nearest multiple, unless it is under one.
+uint64_t in_whole_units(uint64_t bytes, uint64_t unit) {
+  return bytes < unit ? bytes : (bytes + unit / 2) / unit * unit;
+}
+
 struct Candidate {
   std::vector<Outline> rows;
   Grid grid;  // Without its rows.
@@ -345,6 +355,10 @@ Candidate assess(std::vector<Outline> rows, double on_uplinks, Load load, const 
             .on_hosts = tensor * on_hosts,
             .on_uplinks = tensor * on_uplinks,
             .idle = slices_idle * tensor / static_cast<double>(slices) + latency};
+  if (load.lanes > 1 && !has_slow_hosts &&
+      std::cmp_greater_equal(slices, kManySlicesInLane * load.lanes)) {
+    grid.slice_bytes = in_whole_units(grid.slice_bytes, owners * costs.quiet.slot_bytes);
+  }
   const int peers = widest + owners / narrowest;
   const double cost_of_peer =
       kCostOfPeer + (narrowest < narrowest_sound ? kCostOfPeerToShortRow * (costs.planes - 1) : 0);
