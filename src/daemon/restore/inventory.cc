@@ -41,21 +41,24 @@ void renew_inventory(const fs::path& state, const std::function<void()>& note_pr
   if (inventory && is_marked_as_original(state)) inventory->write(state);
 }
 
-std::future<void> start_renewal(fs::path state, std::function<void()> note_progress) {
+}  // namespace
+
+InventoryRenewal::InventoryRenewal(fs::path state, std::function<void()> note_progress) {
   std::packaged_task<void()> task(
       [state = std::move(state), note_progress = std::move(note_progress)] {
         renew_inventory(state, note_progress);
       });
-  std::future<void> done = task.get_future();
+  done_ = task.get_future();
   try {
-    start_without_signals(std::move(task)).detach();
+    thread_ = start_without_signals(std::move(task));
   } catch (const std::system_error&) {
-    return done;  // The system has no thread to give, so the last inventory stays.
+    return;  // The system has no thread to give, so the last inventory stays.
   }
-  return done;
 }
 
-}  // namespace
+InventoryRenewal::~InventoryRenewal() {
+  if (thread_.joinable()) ends_within(0s) ? thread_.join() : thread_.detach();
+}
 
 std::optional<std::string> full_name_at(const std::string& path) {
   const size_t slash = path.find('/');
@@ -123,16 +126,14 @@ InventoryKeeper::InventoryKeeper(EventLoop& loop, fs::path state)
 }
 
 void InventoryKeeper::renew() {
-  if (!renewal_.valid() || renewal_.wait_for(0s) == std::future_status::ready) {
-    renewal_ = start_renewal(state_, [] {});
-  }
+  if (!renewal_ || renewal_->ends_within(0s)) renewal_.emplace(state_, [] {});
   timer_.set(clock_now() + kBetweenRenewals);
 }
 
 bool write_last_inventory(const fs::path& state) {
   const auto has_advanced = std::make_shared<std::atomic<bool>>();
-  const std::future<void> done = start_renewal(state, [has_advanced] { *has_advanced = true; });
-  while (done.wait_for(kLongestStandstill) != std::future_status::ready) {
+  const InventoryRenewal renewal(state, [has_advanced] { *has_advanced = true; });
+  while (!renewal.ends_within(kLongestStandstill)) {
     if (!has_advanced->exchange(false)) return false;
   }
   return true;

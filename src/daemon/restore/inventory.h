@@ -4,6 +4,7 @@
 #include <future>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "core/base/disk.h"
@@ -45,6 +46,23 @@ class Inventory {
   std::vector<Entry> entries_;  // Sorted by name_hash.
 };
 
+// Takes and writes one inventory on a thread of its own, which is left behind if the disk hangs.
+class InventoryRenewal {
+ public:
+  InventoryRenewal(std::filesystem::path state, std::function<void()> note_progress);
+  ~InventoryRenewal();
+  InventoryRenewal(const InventoryRenewal&) = delete;
+  InventoryRenewal& operator=(const InventoryRenewal&) = delete;
+
+  bool ends_within(Duration time) const {
+    return done_.wait_for(time) == std::future_status::ready;
+  }
+
+ private:
+  std::future<void> done_;
+  std::thread thread_;
+};
+
 // Writes a new inventory every few minutes, on a thread that is left behind if the disk hangs.
 class InventoryKeeper {
  public:
@@ -55,7 +73,7 @@ class InventoryKeeper {
 
   std::filesystem::path state_;
   Timer timer_;
-  std::future<void> renewal_;
+  std::optional<InventoryRenewal> renewal_;
 };
 
 // For a daemon that stops, or for whoever has killed it. Returns false if it has given up waiting

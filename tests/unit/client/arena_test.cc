@@ -102,7 +102,7 @@ TEST_F(ArenaTest, KeepsALargeBlockOnlyOnceItsSizeHasRecurred) {
 
 TEST_F(ArenaTest, KeepsAWorkspaceFromItsFirstUseOnAndForAsLongAsThatLasted) {
   arena_.trim(Instant());
-  const Extent workspace = *arena_.borrow(uint64_t{9} << 30, Arena::Use::kWorkspace);
+  const Extent workspace = *arena_.borrow(uint64_t{1} << 30, Arena::Use::kWorkspace);
   std::ranges::fill(daemon_view_->find(workspace)->first(4 << 20), std::byte{1});
   arena_.trim(Instant() + 12s);
   arena_.give_back(workspace);
