@@ -65,6 +65,12 @@ On fresh seeds that scenario took 1.026, 1.032, 1.036 and 1.046 with 2, 4, 8 and
 With eight lanes, before the fourth cause was mended: without the first mend the 64 hosts took 1.20, not 1.07, and without the third the 16 hosts took 1.13, not 1.04.
 With one lane, 803 runs of `tools/same_results.py` are the same to the packet.
 
+**Short slices load hosts unevenly.** With three lanes the busiest host carried 1.8% too much, which a test of the account caught. Where a lane has 32 slices or more, a slice now has as many slots for each host.
+Half as many slices mended that too, but took the 16 hosts from 1.04 to 1.07.
+
+**One loss is left.** On 16 leaves of 4 hosts, 32 MiB with two lanes went from 1.10 to 1.21, on four seeds. Slices of 32 slots for 64 hosts do that with four lanes too, and shorter or longer ones do not. The cause was not found.
+Two bounds on the number of slices only moved the loss to more lanes. On 8 leaves of 4, 16 MiB with two to four lanes lost from 2 to 5%.
+
 **Beside a slow host,** lanes were each three slices ahead with their inputs, and that host received nothing meanwhile. They now go less far.
 On real processes, [4 MiB with eight lanes](bugs/many-lanes-delay-a-slow-host.md) went from 1.4 to 1.18, and one lane takes 1.19.
 
