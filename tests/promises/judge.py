@@ -311,7 +311,8 @@ def judge_file(event, tally, faults, during, brief):
                     tally.hold(45, i >= max(saved, taken), text("an earlier send has the name"))
             elif saved > taken:
                 tally.hold(41, False, text("saved, and not there"))
-        may_doubt_consumed = wiped and taken >= 0  # A live copy cannot tell it from one that it missed (docs/files.md).
+        # An old disk is a live copy, which cannot tell a consumed file from one that it missed (docs/files.md).
+        may_doubt_consumed = taken >= 0 and has_suffered("old", faults, event["to"], event["began"], event["t"])
         said = "SAVED" if step.get("st") == "OK" else step.get("state") if step["what"] in ("ask", "cancel") else None
         if said == "SAVED":
             if not wiped:
@@ -359,7 +360,7 @@ def judge_file(event, tally, faults, during, brief):
                     text("a patient send failed"),
                 )
             elif step["timeout"] == PATIENT and event["style"] == "plain":
-                is_answered = step["st"] == "OK" or (step["st"] == "STORAGE" and may_doubt_consumed)
+                is_answered = step["st"] == "OK" or (may_doubt_consumed and "restored from a backup" in step["msg"])
                 tally.hold(50, is_answered, text("a patient send to a lost disk failed"))
             elif step["st"] == "TIMED_OUT" and step["timeout"] >= 1 and not failed_cancel:
                 tally.hold(
