@@ -29,11 +29,6 @@ bool is_quick(const Operation& call, Operation::Copy::Kind copy) {
   return bytes <= largest_quick_copy(call.call);
 }
 
-// A send must not succeed unless its receive does, and a copy can fail.
-bool holds_up_sender(const Operation& call) {
-  return call.call.receives && call.loan.copies_output();
-}
-
 }  // namespace
 
 Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membership, Call call,
@@ -166,7 +161,7 @@ void CallEngine::begin(Operation& call, Instant now) {
   await_copy(call, kInput);
   if (!status) return finish_copy(call, status);
   const uint64_t bytes = std::max(call.call.sizes.input_bytes, call.call.sizes.output_bytes);
-  if (bytes > largest_quick_copy(call.call) || holds_up_sender(call)) watch(call);
+  if (bytes > largest_quick_copy(call.call) || call.holds_up_sender()) watch(call);
 }
 
 void CallEngine::await_copy(Operation& call, Operation::Copy::Kind kind) {
@@ -211,47 +206,6 @@ void CallEngine::nudge(const Operation& call) const {
   } else if (call.copy.state == kLarge) {
     arena_.table().doorbell.ring(Doorbell::kCopyDue);
   }
-}
-
-Operation* CallEngine::next_quick_copy() const {
-  const auto found = std::ranges::find_if(
-      copies_, [](const Operation* each) { return each->copy.state == kQuick; });
-  return found != copies_.end() ? *found : nullptr;
-}
-
-Operation* CallEngine::take_copy(Operation* only) {
-  for (Operation* each : copies_) {
-    const bool is_ours = only != nullptr ? each == only : each->waiters == 0;
-    if (!is_ours || each->copy.state != kLarge) continue;
-    each->copy.state = kTaken;
-    return each;
-  }
-  return nullptr;
-}
-
-// A call cannot end before the earlier ones of its queue, so its copies are left to follow theirs.
-Operation* CallEngine::find_copy_for_stand_in() const {
-  const auto may_be_blocked = [](const Operation* each) {
-    return each->copy.state == kTaken && each->call.has_accessor();
-  };
-  const bool is_any_blocked = std::ranges::any_of(copies_, may_be_blocked);
-  const auto found = std::ranges::find_if(copies_, [&](const Operation* each) {
-    if (each->copy.state != kLarge || each->waiters > 0) return false;
-    if (holds_up_sender(*each) || !each->slots_behind.empty()) return true;
-    const std::span<Operation* const> queue = queues_.under_way_with(*each);
-    return is_any_blocked &&
-           std::none_of(queue.begin(), std::ranges::find(queue, each), may_be_blocked);
-  });
-  return found != copies_.end() ? *found : nullptr;
-}
-
-Status CallEngine::copy(const Operation& call) {
-  if (call.copy.kind == kInput) return call.loan.stage_input();
-  if (call.copy.kind == kSlices) return call.loan.copy_slices();
-  if (call.copy.kind == kRestoration) return call.loan.restore_input();
-  if (call.copy.kind == kOutput) return call.loan.deliver_output();
-  const Status ready = call.overtaking ? call.overtaking->prepare(call.loan.meter()) : Status();
-  return ready ? call.loan.deliver_fallible_output() : ready;
 }
 
 void CallEngine::release_input_if_copied(Operation& call) {
@@ -324,12 +278,12 @@ void CallEngine::submit(Operation& call) {
   message.weight = call.weight;
   pass_on_timeouts(call, call.started);
   pass_on_end_of_wait_for_room(call);
-  if (holds_up_sender(call)) {
+  if (call.holds_up_sender()) {
     requests_.slot_of(call).found = kOutputCopyNeeded;
     follow_user_of_output(call);
   }
   call.loan.report_copies_to(
-      {&call.copy_steps, holds_up_sender(call) ? &requests_.slot_of(call) : nullptr});
+      {&call.copy_steps, call.holds_up_sender() ? &requests_.slot_of(call) : nullptr});
   driver_.launch(call,
                  {encode(message, encode(Finish::kOnceAllAgreeThroughRoot, call.call.type_name))});
   drop_copy(call);
@@ -488,13 +442,6 @@ void CallEngine::stop_calls(const Membership& membership) {
     review(*call);
   }
   if (membership.failure) drop_waiting(membership);
-}
-
-Operation* CallEngine::find_copy(const Membership* only) const {
-  const auto found = std::ranges::find_if(copies_, [only](const Operation* call) {
-    return only == nullptr || call->membership.get() == only;
-  });
-  return found != copies_.end() ? *found : nullptr;
 }
 
 // Those that are left wait for calls whose shared memory the daemon has.

@@ -107,6 +107,8 @@ struct Operation {
   Sequence queue_in_daemon() const {
     return start_of_queue({.sequence = sequence.value_or(0)}).sequence + (call.receives ? 1 : 0);
   }
+  // A send must not succeed unless its receive does, and a copy can fail.
+  bool holds_up_sender() const { return call.receives && loan.copies_output(); }
   bool sends_file() const { return message.attachment != nullptr; }
 };
 
