@@ -51,3 +51,46 @@ For 256 MiB of shared memory, in ms, on a VM whose host takes free huge pages ba
 [An earlier trial](huge-pages.md) saw only the fourth row, and dropped the idea. Small pages came from fragments that the host had not taken. Huge pages win wherever memory is backed, and the host's faults spread over threads.
 
 A workspace is now kept from its first use, and for as long as that lasted. At 2,048 hosts its faults had been 18% of the daemons' time. And nothing is moved into huge pages below 5 Gb/s, where that cost a rack 20 core-seconds and gained nothing.
+
+## What it gains
+
+Two hosts on a VM of 32 AMD EPYC cores, three runs of each build in turn, with the commit before "Hold one copy for a large call in ordinary memory" as the old one.
+**In three of the six runs the VM waited for its host for a minute or more, and all took up to twice as long,** so only the ratios within a run mean much.
+
+| PyTorch's all-reduce of 256 MiB, over Gloo's time | old | new |
+|---|---|---|
+| the first call, on 32 cores | 2.10, 2.30, 2.37 | 0.32, 0.65, 0.92 |
+| after a pause of 5 s | 1.46, 1.54, 1.82 | 0.43, 0.57, 1.18 |
+| the first call, with all on 4 cores | 3.35, 4.52, 4.87 | 1.22, 1.25, 1.39 |
+| after a pause | 2.85, 3.18, 3.85 | 0.80, 1.28, 1.59 |
+| in a loop, on 4 cores | 1.25, 1.30, 1.75 | 0.91, 0.94, 1.15 |
+
+That VM keeps its memory. On one that gives it back, with two or four crowded cores for everything, such calls took from 1.1 to 3.2 of Gloo's time: the fourth row of the table above.
+
+| `./dev datapath`, in place in ordinary memory | old | new | limit |
+|---|---|---|---|
+| sockets, 40 and 160 MiB on one and two cores, over Gloo's time | 1.28 (1.07 to 1.45) | 1.25 (0.87 to 1.46) | 1.0 |
+| DPDK, 300 MiB on eight cores, in the quiet runs, Gb/s | 24 | 33, 33 | 45 |
+
+**Both limits are missed, and no gain over sockets shows.** Shared memory took 0.9 of Gloo's time there, and 33 to 44 ms through DPDK against 75.
+
+## What is left, and what gained nothing
+
+For 200 MiB through DPDK on eight cores, shared memory took 26 to 31 ms and ordinary memory about 48. Of that the last copy took 9 on eight threads, and the check of its pages 1.
+Two hosts read and write 0.8 GB in those 9 ms, which is all that this machine's memory gives, and the input's copy moves as much again. So 44 ms, or 38 Gb/s, is the least here while both copies go through the memory.
+Over sockets on two cores the two copies take 40 ms of a rank's time beside a transfer of 100. Only tensors that lie in shared memory can avoid them.
+
+| variant, in ms for 200 MiB, three runs | DPDK, eight cores | sockets, one core |
+|---|---|---|
+| the old build | 72 to 78 | 194 to 243 |
+| frames written through the cache, in the hope that the daemon finds them there | 58 to 64 | 208 to 223 |
+| that, with a lead of 4 MiB and slices of 512 KiB | 76 to 89 | 205 to 227 |
+| **frames written past the cache** | 57 to 66 | 182 to 215 |
+| *on another VM:* that again | 45 to 67 | |
+| with a lead of 64 MiB | 49 to 53 | |
+| that, and one thread for the input; two; four for both copies | 62 to 111; 53 to 57; 56 to 79 | |
+| that, and `memcpy` | 65 to 75 | |
+| that, and no check of pages before each slice | 48 to 53 | |
+| both copies whole and beside the transfer, as before, but on eight threads | 41 to 50 | |
+
+So the threads are the gain in speed, and frames gain only memory. Two whole copies might be a tenth quicker.
