@@ -53,7 +53,6 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 ## Placing packets
 
 - [Sensing congestion with the hosts' clocks alone](congestion-from-host-clocks.md). One-way delays against references in the priority class replace the switches' stamps, and win in a rough world.
-- [What a byte costs with many peers](cost-with-many-peers.md). Draft.
 - [Findings that later designs replaced](earlier-findings.md). What plain switches cost, and the figures for drawn worlds and slow cables under earlier designs.
 - [Finding failures from the hosts' evidence alone](failure-from-hosts-alone.md). The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host.
 - [Balancing the fabric with only a few paths](few-paths.md). Eager swapping to better paths is a herd in slow motion. A balanced plan and fair windows did the work.
@@ -93,6 +92,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [CI's tiers side by side](ci-side-by-side.md). Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle.
 - [Collectives in detail](collectives-in-detail.md). Each collective's pattern and cost, how hosts agree on a plan for slow cables, and the vote.
 - [The control plane in detail](control-in-detail.md). Catching up, merging drains and restoring backups, case by case.
+- [What a byte costs with many peers](cost-with-many-peers.md). 2,048 real hosts went from 2.27 of the ideal to 1.43 and 1.54. What is left is the kernel's copies, on machines that their hypervisor starves.
 - [Explaining a running job's calls](explaining-a-running-job.md). Accounts stay on the hosts until somebody asks. The late host keeps its own, because it saw the others' opens before it entered.
 - [The job at full size, with the settings that ship](full-size-with-shipped-settings.md). 2,048 real hosts now finish all 23 calls, with exact blame, at a median of 2.27 times the ideal. One starved rack sets the pace of every call.
 - [Fuzzing a protocol whose packets are signed](fuzzing.md). Fuzzing a protocol whose packets are signed.
