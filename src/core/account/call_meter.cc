@@ -135,7 +135,11 @@ void CallMeter::expect_stream(const char* phase) {
 void CallMeter::note_stream_ended(const char* phase, HostId peer, Instant now) {
   if (now >= interval_ends_at_) close_intervals(now);
   latest_ = std::max(latest_, now);
-  if (Phase* found = find_phase(phase)) *found = {phase, found->streams_left - 1, peer, latest_};
+  Phase* const found = find_phase(phase);
+  if (found == nullptr) return;
+  --found->streams_left;
+  // That a stream which grows has ended is known only later.
+  if (now >= found->ended) *found = {phase, found->streams_left, peer, now};
 }
 
 // The port's time up to the start of the present interval has been counted.

@@ -86,6 +86,15 @@ void StagingTracker::Tensor::want(size_t slice) const {
   if (seen == kAbsent && state.compare_exchange_strong(seen, kWanted)) wake();
 }
 
+// A schedule that grows has no list of its reads, but all its streams go through the input
+// together.
+void StagingTracker::Tensor::want_from(uint64_t offset, uint64_t lead) const {
+  const size_t end = std::min(divide_up(offset + lead, slice_bytes), uses_left.size());
+  for (size_t slice = offset / slice_bytes; slice < end; ++slice) {
+    if (lacks(slice)) want(slice);
+  }
+}
+
 void StagingTracker::Tensor::finish(size_t slice) const {
   if (buffer == Buffer::kOutput) {
     board.output_finished_in[slice] = round;
@@ -112,6 +121,7 @@ uint64_t StagingTracker::input_present(Place place, uint64_t bytes) const {
   const uint64_t start = place.offset;
   for (const Tensor& tensor : tensors_) {
     if (!tensor.holds(place)) continue;
+    if (readers_ == 0 && tensor.reuses_frames) tensor.want_from(start, lead_bytes_);
     const size_t end =
         std::min(divide_up(start + bytes, tensor.slice_bytes), tensor.uses_left.size());
     for (size_t slice = start / tensor.slice_bytes; slice < end; ++slice) {

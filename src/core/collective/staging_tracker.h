@@ -64,6 +64,7 @@ class StagingTracker {
     }
     bool lacks(size_t slice) const;
     void want(size_t slice) const;
+    void want_from(uint64_t offset, uint64_t lead) const;
     void finish(size_t slice) const;
   };
 

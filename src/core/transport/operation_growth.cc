@@ -66,7 +66,7 @@ void Operation::follow_growth(Receiver& receiver, Instant now) {
   receiver.follow_growth();
   bytes_in_all_ += receiver.slots() * context_.slot_bytes;
   if (receiver.is_finished()) {
-    account_for_stream_end(receiver, now);
+    account_for_stream_end(receiver, std::max(receiver.heard_at, started_at_));
     --receivers_left_;
     std::erase(gated_, &receiver);
   } else if (receiver.peer() != context_.self) {

@@ -100,6 +100,25 @@ TEST(SlicedAllReduce, RefusesARecordThatNoPlanAllows) {
   }
 }
 
+TEST(SlicedAllReduce, AsksARankThatCopiesForItsInputAheadOfTheStreams) {
+  const Settings settings{.shape = {1, 1, 4}, .link_rate = Rate::from_bits_per_second(400e9)};
+  const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3}, settings.shape);
+  const Collective call{.algorithm = Algorithm::kSliced, .count = 1 << 20};
+  const Result<CallPlan> plan = plan_call(call, roster, 0, settings);
+  ASSERT_NE(plan->growth, nullptr);
+
+  StagingBoard board{};
+  board.stages_input = 1;
+  board.least_slice_bytes = 64 << 10;
+  board.lead_bytes = 8 * board.least_slice_bytes;
+  std::vector<std::byte> tensor(call.count * sizeof(float));
+  const RankMemory rank{.input = tensor, .staging = {{&board, [] {}}}};
+  const StagingTracker tracker(plan->schedule, settings.slot_bytes(), {&rank, 1});
+  EXPECT_EQ(tracker.input_present(input_at(0), 100), 0);
+  EXPECT_EQ(board.input[7], StagingBoard::Input::kWanted);
+  EXPECT_EQ(board.input[8], StagingBoard::Input::kAbsent);
+}
+
 // Racks of very different sizes, whose hosts have any number of ranks.
 Roster draw_roster(const Shape& shape, Random& random) {
   std::vector<HostId> hosts;

@@ -17,28 +17,37 @@ constexpr uint64_t kFewestSlicesInLane = 6;
 constexpr uint64_t kSlicesWanted = 32;
 constexpr uint64_t kFewestSlotsInBlock = 8;
 
+// Scratch holds so many, or hosts could not get far enough ahead to be given work.
+constexpr uint64_t kSlicesAhead = 8;
+
+// As in a Grid. Each has a few ranges for every peer.
+constexpr uint64_t kMostSlices = 2048;
+
 // Tells this plan's Schedule::choices from those of any other on the same grid.
 constexpr uint64_t kSlicedChoice = 0x511ced;
 
+uint64_t longest_slice(const Grid& grid, Load load, const Costs& costs, const SlicingRules& rules) {
+  if (rules.fewest_slices > 0) return divide_up(load.bytes, rules.fewest_slices);
+  const uint64_t wanted =
+      std::min(divide_up(load.bytes, kSlicesWanted), rules.most_bytes_ahead / kSlicesAhead);
+  return std::max({wanted / load.lanes, divide_up(load.bytes, kMostSlices), costs.latency_bytes / 2,
+                   kFewestSlotsInBlock * costs.quiet.slot_bytes * grid.rows.front().owners()});
+}
+
 // None if slices would gain nothing.
-std::optional<Grid> choose_grid(const Planning& planning, const Settings& settings, Load load) {
-  const int wanted = settings.slicing.fewest_slices;
-  if (wanted == 0 && (planning.roster.members() == 2 || !usually_takes_two_levels(planning))) {
+std::optional<Grid> choose_grid(const Planning& planning, const SlicingRules& rules, Load load) {
+  const bool is_forced = rules.fewest_slices > 0;
+  if (!is_forced && (planning.roster.members() == 2 || !usually_takes_two_levels(planning))) {
     return std::nullopt;
   }
   const HostRates rates(planning.roster.members(), kFullRate);
   Grid grid = planning.chooser.choose([&](const Costs& costs) {
     Grid best = Grid::best(planning.roster, rates, load, costs);
-    const uint64_t slot = settings.slot_bytes();
-    const uint64_t shorter =
-        wanted > 0
-            ? divide_up(load.bytes, wanted)
-            : std::max({divide_up(load.bytes, kSlicesWanted * load.lanes), costs.latency_bytes / 2,
-                        kFewestSlotsInBlock * slot * best.rows.front().owners()});
-    best.slice_bytes = std::min(best.slice_bytes, round_up(shorter, slot));
+    best.slice_bytes = std::min(best.slice_bytes, round_up(longest_slice(best, load, costs, rules),
+                                                           costs.quiet.slot_bytes));
     return best;
   });
-  if (wanted == 0 && load.bytes / grid.slice_bytes < kFewestSlicesInLane * load.lanes) {
+  if (!is_forced && load.bytes / grid.slice_bytes < kFewestSlicesInLane * load.lanes) {
     return std::nullopt;
   }
   return grid;
@@ -64,7 +73,7 @@ std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const 
   Chooser chooser(Costs::of(settings));
   Builder unused(self, settings.slot_bytes(), {});
   std::optional<Grid> grid =
-      choose_grid({collective, roster, self, unused, load.bytes, chooser}, settings, load);
+      choose_grid({collective, roster, self, unused, load.bytes, chooser}, settings.slicing, load);
   if (!grid) return std::nullopt;
   chooser.note(kSlicedChoice);
   chooser.note(settings.slot_bytes());
@@ -96,7 +105,6 @@ std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const 
 // A row has at least the hosts of one leaf, and is taken to have at most all.
 uint64_t most_workspace_if_sliced(const Collective& collective, const Roster& roster,
                                   uint64_t slot_bytes_in_all_lanes) {
-  constexpr uint64_t kMostSlices = 4096;
   constexpr uint64_t kShortestRowOfLargeLeaf = 128;
   const uint64_t bytes = collective.count * size_of(collective.element);
   const uint64_t longest = std::min(roster.members(), kMostOperands);

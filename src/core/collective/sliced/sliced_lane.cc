@@ -22,8 +22,11 @@ constexpr int kSpreadsAhead = 2;
 // A host decides no more spreading while it has this much of its own still to deliver.
 constexpr double kMostUnspread = 6;
 
-// A record that is due decides this much further, since each costs a packet to every partner.
-constexpr int kFurtherInRecord = 1;
+// A record costs a packet to every partner. So one that is due decides further: by a slice, or by
+// as many as make this many packets of data for each of those, but not by a large part of the
+// tensor.
+constexpr int64_t kDataPacketsPerRecord = 32;
+constexpr int kFewestRecords = 8;
 
 // A late host must hear from its deputies before it decides much. So at the start its decisions
 // run only so many times as far as its operands.
@@ -291,8 +294,13 @@ class SlicedLane final : public Growth {
     });
   }
 
+  int further_in_record() const {
+    const int64_t slices = kDataPacketsPerRecord * std::ssize(partners_) / (2 * usual_cost_);
+    return std::max(1, std::min(static_cast<int>(slices), slice_count() / kFewestRecords));
+  }
+
   void write_record(Storage& storage) {
-    const ByDuty<int> wanted = slices_to_decide(storage, kFurtherInRecord);
+    const ByDuty<int> wanted = slices_to_decide(storage, further_in_record());
     Decisions record{.standing = balance_.standing()};
     for (const Duty duty : kDuties) {
       const int first = streams_.decided(own_, duty);
