@@ -19,6 +19,9 @@ class WatchedGrowth final : public Growth {
   Growth* of_next_lane() const override { return next_.get(); }
   Forecast forecast() const override { return inner_.forecast(); }
   double part_handed_over() const override { return inner_.part_handed_over(); }
+  void follow_cables(std::function<double()> rate) override {
+    inner_.follow_cables(std::move(rate));
+  }
   void note_saved(int incoming, uint64_t offset) override { inner_.note_saved(incoming, offset); }
   void note_delivered(int outgoing, const Stream& stream, uint64_t offset) override {
     inner_.note_delivered(outgoing, stream, offset);

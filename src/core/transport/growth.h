@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "core/base/result.h"
@@ -40,6 +41,10 @@ class Growth {
 
   // Of this host's own work in the lane so far, the part that it has given to others.
   virtual double part_handed_over() const = 0;
+
+  // `rate` says what this host's cables are known to carry, in sound ports. It is for this lane's
+  // thread, and is good for as long as the operation calls extend().
+  virtual void follow_cables(std::function<double()> rate) = 0;
 
   // More of this incoming stream has been saved here, or of this outgoing one at its receiver.
   virtual void note_saved(int incoming, uint64_t offset) = 0;

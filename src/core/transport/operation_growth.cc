@@ -16,6 +16,23 @@ std::vector<int> all_that_grow(const std::vector<Stream>& streams) {
   return indices;
 }
 
+// A plane counts if it is among the best to any of a few peers, since each may have lost one
+// itself.
+double rate_of_cables(Context& context, const std::vector<HostId>& hosts) {
+  constexpr size_t kPeersAsked = 4;
+  Planes& planes = context.steering;
+  PlaneSet in_use = planes.size() == 1 ? 1 : 0;
+  for (size_t step = 0; planes.size() > 1 && step < kPeersAsked; ++step) {
+    const HostId peer = hosts[step * hosts.size() / kPeersAsked];
+    if (peer != context.self) in_use |= planes.rank(peer).best;
+  }
+  double rate = 0;
+  for (int plane = 0; plane < planes.size(); ++plane) {
+    if (in_use[plane]) rate += planes.in(plane).own_cable_share();
+  }
+  return rate;
+}
+
 }  // namespace
 
 // A stream must have all that it had before a restart by the time that its progress is read. Any
@@ -35,6 +52,7 @@ void Operation::catch_up_with_growth() {
     }
     std::ignore = request_.growth->extend(schedule, *request_.storage);
   }
+  request_.growth->follow_cables([this] { return rate_of_cables(context_, request_.hosts); });
   for (const int index : all_that_grow(schedule.incoming)) {
     request_.storage->follow_growth(index, schedule.incoming[index]);
   }

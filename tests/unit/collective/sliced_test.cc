@@ -58,6 +58,26 @@ TEST(Balance, HandsOverByItsPaceBeforeItHasFallenFarBehind) {
   EXPECT_EQ(choose(balance, kSpread), 1);
 }
 
+TEST(Balance, HandsOverAtOnceIfItsCablesAreKnownToBeSlower) {
+  Balance balance = make_balance({{0, 0}, {0, 1}});
+  Standing deputy = with_left(60);
+  deputy.rate = 400;
+  balance.hear(1, deputy);
+  for (const uint32_t rate : {400, 300}) {
+    Standing own = balance.standing();
+    own.rate = rate;
+    EXPECT_EQ(balance.choose(kSum, kCost, own, [](int) { return true; }), rate < deputy.rate);
+  }
+}
+
+TEST(Balance, TakesEqualDeputiesInTurn) {
+  Balance balance = make_balance({{0, 0}, {0, 1}, {0, 2}, {0, 3}, {0, 4}});
+  std::vector<int> chosen;
+  for (const int deputy : {1, 2, 3, 4}) balance.hear(deputy, with_left(10));
+  while (chosen.size() < 4) chosen.push_back(choose(balance));
+  EXPECT_THAT(chosen, testing::UnorderedElementsAre(1, 2, 3, 4));
+}
+
 TEST(Balance, KeepsItsSumsInARowThatOnlyWaitsForALateHost) {
   Balance balance = make_balance({{0, 0}, {1, 0}});
   balance.hear(1, with_left(30, 60));

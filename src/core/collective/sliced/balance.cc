@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace weft {
@@ -37,9 +38,11 @@ constexpr double kMostPace = 2;
 }  // namespace
 
 Balance::Balance(const std::vector<Seat>& workers, double unit, double least_lead, uint64_t seed)
-    : unit_(unit), least_lead_(least_lead), random_(seed) {
+    : unit_(unit), least_lead_(least_lead) {
+  Random random(seed);
   for (const Seat worker : workers) {
     deputies_.push_back({.is_abroad = worker.row != workers[kHomeItself].row});
+    for (double& credit : deputies_.back().credit) credit = random.unit();
   }
 }
 
@@ -73,6 +76,7 @@ void Balance::hear(int deputy, const Standing& standing) {
   }
   report.left = {standing.left[kSum], standing.left[kSpread]};
   report.sent = standing.sent;
+  report.rate = standing.rate;
   report.done_here = {own_[kSum].done.total, own_[kSpread].done.total};
 }
 
@@ -80,12 +84,13 @@ void Balance::note_given(Duty duty, int deputy, int64_t cost) {
   if (auto& left = deputies_[deputy].left) (*left)[duty] += cost;
 }
 
-// Over this host's. It is never less, since a deputy that seems slower may be waiting for this
-// host.
-double Balance::pace_of(const Report& report) const {
+// Over this host's. A deputy that only seems slower may be waiting for this host.
+double Balance::pace_of(const Report& report, const Standing& own) const {
+  const double known = own.rate > 0 && report.rate > 0 ? 1.0 * report.rate / own.rate : 1;
   const double prior = kPriorOfPace * unit_;
   const double noise = kNoiseOfPace * report.lately_here + kJitterOfProgress * unit_;
-  return std::clamp((report.lately - noise + prior) / (report.lately_here + prior), 1.0, kMostPace);
+  const double measured = (report.lately - noise + prior) / (report.lately_here + prior);
+  return std::min(std::max(known, measured > 1 ? measured : 0), kMostPace);
 }
 
 // How many duties more it could do by the time that this host has finished.
@@ -93,7 +98,7 @@ double Balance::lead_of(const Report& report, Duty duty, const Standing& own) co
   const double since = std::min(static_cast<double>(own_[duty].done.total - report.done_here[duty]),
                                 kMostProgressAssumed * unit_);
   const auto left = static_cast<double>(report.left.value()[duty]);
-  return (pace_of(report) * (own.left[duty] + since) - left) / unit_;
+  return (pace_of(report, own) * (own.left[duty] + since) - left) / unit_;
 }
 
 // A row that waits for one late host has much left to receive, and no deputy can help with that. So
@@ -106,9 +111,22 @@ double Balance::margin_of(const Report& report, Duty duty, const Standing& own) 
   return std::min(lead, lead_of(report, kSpread, own)) - least;
 }
 
+int Balance::take_turn(Duty duty, const std::vector<double>& margins) {
+  const double in_all = std::reduce(margins.begin(), margins.end());
+  int chosen = kHomeItself;
+  for (int deputy = 1; deputy < std::ssize(deputies_); ++deputy) {
+    if (margins[deputy] == 0) continue;
+    const double credit = deputies_[deputy].credit[duty] += margins[deputy] / in_all;
+    if (chosen == kHomeItself || credit > deputies_[chosen].credit[duty]) chosen = deputy;
+  }
+  --deputies_[chosen].credit[duty];
+  return chosen;
+}
+
 // Among two dozen deputies some always seem to lead, so it goes by the mean of those in its row,
-// and by that of the others. Many homes decide at once, and by the same reports. So each draws a
-// deputy, with a chance in proportion to its lead, rather than take the one that leads most.
+// and by that of the others. Many homes decide at once, and by the same reports. So each takes its
+// deputies in turns that are in proportion to their leads, and in an order of its own. Draws would
+// give one several duties in a row, for which its window is too small.
 int Balance::choose(Duty duty, int64_t cost, Standing& own,
                     const std::function<bool(int)>& has_room) {
   struct Side {
@@ -126,16 +144,13 @@ int Balance::choose(Duty duty, int64_t cost, Standing& own,
   const bool is_behind = std::max(sides[0].mean(), sides[1].mean()) > -kLeadToGoOn;
   if (sides[0].mean() > kPartOfLeadInRow * sides[1].mean()) sides[1].margins = 0;
 
-  int chosen = kHomeItself;
-  double all_margins = 0;
+  std::vector<double> margins(deputies_.size());
   for (int deputy = 1; cost > 0 && deputy < std::ssize(deputies_); ++deputy) {
     const Report& report = deputies_[deputy];
     if (!report.left || sides[report.is_abroad].margins <= 0 || !has_room(deputy)) continue;
-    const double margin = margin_of(report, duty, own);
-    if (margin <= 0) continue;
-    all_margins += margin;
-    if (random_.chance(margin / all_margins)) chosen = deputy;
+    margins[deputy] = std::max(margin_of(report, duty, own), 0.0);
   }
+  const int chosen = take_turn(duty, margins);
   is_handing_over_[duty] = chosen != kHomeItself || (is_handing_over_[duty] && is_behind);
   if (chosen == kHomeItself) return chosen;
   note_given(duty, chosen, cost);

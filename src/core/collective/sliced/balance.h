@@ -14,13 +14,15 @@ namespace weft {
 struct Standing {
   ByDuty<uint32_t> left{};  // To receive, and to send.
   uint32_t sent = 0;
+  uint32_t rate = 0;  // That its cables are known to have, in percent of a port. Zero if none is.
 };
 
 // How this host and each of its deputies stand, and so who should take a block. Amounts are in
 // slots, and a duty stands for the direction that it loads.
 //
 // It needs no clock, and no verdict on anybody. A host is behind if it would finish after its
-// deputies, by what each has left and by its pace: how much each has lately sent beside the other.
+// deputies, by what each has left and by its pace: how much each has lately sent beside the other,
+// or what their cables are known to carry.
 // What a host receives says nothing of its pace, since it may be waiting for others.
 class Balance {
  public:
@@ -62,21 +64,23 @@ class Balance {
     bool is_abroad = false;
     std::optional<ByDuty<int64_t>> left;  // With what it is known to have been given since.
     int64_t sent = 0;
+    uint32_t rate = 0;
     ByDuty<int64_t> done_here{};  // When it came.
     double lately = 0;            // Sent between its reports. The older count for less.
     double lately_here = 0;
+    ByDuty<double> credit{};  // Its due of this host's duties, less those that it has had.
   };
 
-  double pace_of(const Report& report) const;
+  double pace_of(const Report& report, const Standing& own) const;
   double lead_of(const Report& report, Duty duty, const Standing& own) const;
   double margin_of(const Report& report, Duty duty, const Standing& own) const;
+  int take_turn(Duty duty, const std::vector<double>& margins);  // By worker.
 
   ByDuty<Direction> own_;
   std::vector<Report> deputies_;  // By worker.
   double unit_;
   double least_lead_;
   ByDuty<bool> is_handing_over_{};
-  Random random_;
 };
 
 }  // namespace weft

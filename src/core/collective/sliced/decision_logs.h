@@ -19,7 +19,7 @@ struct Decisions {
   ByDuty<uint8_t> blocks{};
   ByDuty<std::array<uint8_t, kMostBlocks>> workers{};
 };
-static_assert(sizeof(Decisions) == 36);
+static_assert(sizeof(Decisions) == 40);
 
 // This host's log and those of its partners. Each has one writer, and reaches that one's partners
 // by ordinary streams, so it is as reliable as the data and outlasts a restart in the same way.

@@ -25,7 +25,7 @@ constexpr double kMostUnspread = 6;
 // A record costs a packet to every partner. So one that is due decides further: by a slice, or by
 // as many as make this many packets of data for each of those, but not by a large part of the
 // tensor.
-constexpr int64_t kDataPacketsPerRecord = 32;
+constexpr int64_t kDataPacketsPerRecord = 24;
 constexpr int kFewestRecords = 8;
 
 // A late host must hear from its deputies before it decides much. So at the start its decisions
@@ -118,6 +118,8 @@ class SlicedLane final : public Growth {
   double part_handed_over() const override {
     return static_cast<double>(duties_handed_over_) / (kDuties.size() * slice_count());
   }
+
+  void follow_cables(std::function<double()> rate) override { rate_of_cables_ = std::move(rate); }
 
   void note_saved(int incoming, uint64_t offset) override {
     if (const std::optional<int> writer = logs_.writer_of(incoming)) {
@@ -302,6 +304,7 @@ class SlicedLane final : public Growth {
   void write_record(Storage& storage) {
     const ByDuty<int> wanted = slices_to_decide(storage, further_in_record());
     Decisions record{.standing = balance_.standing()};
+    record.standing.rate = static_cast<uint32_t>(std::lround(100 * rate_of_cables_()));
     for (const Duty duty : kDuties) {
       const int first = streams_.decided(own_, duty);
       const int blocks = std::clamp(wanted[duty] - first, 0, Decisions::kMostBlocks);
@@ -341,6 +344,7 @@ class SlicedLane final : public Growth {
   int64_t unspread_ = 0;      // Slots of the results that it has kept to itself, and not delivered.
   int64_t usual_cost_ = in_slots(call_->grid.slice_bytes);
   int duties_handed_over_ = 0;
+  std::function<double()> rate_of_cables_ = [] { return 0; };
   Forecast forecast_;
   Status status_;
 };
