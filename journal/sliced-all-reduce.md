@@ -1,6 +1,6 @@
 # An all-reduce whose owners change slice by slice
 
-> **Collectives and clients.** The order of summation stays fixed, and each host decides for its own blocks who sums and who spreads them. There is no leader, and no call is aborted. Only the simulator can choose it so far.
+> **Collectives and clients.** The order of summation stays fixed, and each host decides for its own blocks who sums and who spreads them. There is no leader, and no call is aborted. It runs in the daemon as the algorithm `sliced`, and is to become `auto`.
 
 ## The problem
 
@@ -18,15 +18,22 @@ The grid is that of `auto-fixed`: rows of m hosts, a tensor cut into slices, and
 
 Between the two, the row's partial goes through the home's column exactly as in `auto-fixed`. That stage is about 2/m of a host's load, and is planned once.
 
-**The home alone decides who does each duty:** itself, or a **deputy**. Its deputies are the nearest 16 hosts of its row, and the nearest 8 of its column.
+**The home alone decides who does each duty:** itself, or a **deputy**. Its deputies are the nearest 16 hosts of its row, and the nearest 8 of its column. Rows of over 128 have fewer, and a row under half as long as the home's gives none.
 So one mechanism serves a slow host and a slow rack. A deputy returns the partial to the home, and is sent the result that it is to spread, unless it has that from its own column.
 
-**Decisions are a log with one writer.** A record of 32 bytes names the workers of the next few blocks, and says how many bytes its writer has left to receive and to send. It goes to the writer's row and deputies by an ordinary stream, lies in scratch, and is saved by an ordinary word of progress.
+**Decisions are a log with one writer.** A record of 40 bytes names the workers of the next few blocks. It also says how much its writer has left to receive and to send, how much it has sent, and what its cables are known to carry. It goes to the writer's row and deputies by an ordinary stream, lies in scratch, and is saved by an ordinary word of progress.
 
 **Each pair of a home and a worker has its own streams and scratch,** which are opened at first use and only ever grow. What a stream holds therefore follows from one log, and logs can be applied in any interleaving.
 
-**A home hands a duty over when it has more left to do than a deputy,** in the direction that this duty loads. That needs no rate, no clock and no verdict on anybody: a host that has been slow for whatever reason has more left. Once it has caught up, it keeps its blocks again.
-It draws the deputy at random, by how far each leads. A sum is decided two or three slices ahead of the operands that the home has sent. Spreading is decided as far ahead of the results, which may be much later.
+**A home hands a duty over when it would finish after its deputies,** in the direction that this duty loads. That is what it has left, times their pace over its own, less what they have left.
+The pace is the ratio of their known cables, or of what they have lately sent if that is greater. It needs no clock and no verdict on anybody, and a host that has caught up keeps its blocks again.
+It goes by the mean of the deputies in its row, and by that of the others, and takes them in turns that follow their leads. A sum is decided two or three slices ahead of the operands that the home has sent. Spreading is decided as far ahead of the results, which may be much later.
+
+**Each lane is an all-reduce of its own slices,** with its own logs, streams, scratch and decisions, so lanes share nothing. After a restart the first lane applies the saved records of all, before it hands them their slices: it must know which were complete.
+
+**Ranks that copy while the call runs** cannot be told beforehand which stream will read or write a part of their tensor. But each byte of the result is written once, and that byte of the input has then been used. So the tracker counts only those writes, for both.
+
+**Two hosts with no plane in common** keep their places, and a third forwards for them. On 8 hosts the next steps took 1.45 and 1.51, where `auto` makes one of them a guest and takes 1.16.
 
 **The transport knows only that a schedule grows** (`transport/growth.h`). After each event it lets the plan add ranges to the ends of streams, and opens a stream when it gets its first. No packet has changed.
 
@@ -55,26 +62,19 @@ It draws the deputy at random, by how far each leads. A sum is decided two or th
 A new checker runs each inexact call again in a second simulation with no fault, and compares the bits. With `auto` in place of the sliced plan, 4 seeds of 100 fail it. It also catches a deputy that swaps two terms, which is now a planted bug.
 A unit test shows that the bits are also those of `auto-fixed`, on rows of unequal length.
 
-Of 2,500 fresh seeds, none had a wrong answer or hung. One broke another promise: in seed 102062 a host that has just been starved calls its own sound cable lossy. That has not been traced.
-The soak's other modes, such as planes, lanes and bursts, do not draw the sliced plan yet.
+`--with-slices` then brings the plan into every other mode, from a random stream of its own, so no seed of those has changed. It converts the all-reduces and half of the other calls, slices even the smallest, and adds up to three restarts soon after a group begins.
+In the modes that count them, about a quarter as many parts are resumed by a new daemon as are begun. `--clients` and `--elastic` run it through the library and the daemon's sessions, with ranks that give up.
+
+| it found | why |
+|---|---|
+| Wrong answers, in most seeds of `--clients` and `--elastic`, before any release or user had the algorithm | The library reuses a workspace, and the words of progress of growing streams were never cleared. The simulator's own applications always get fresh memory |
+| Three timeouts that seemed early | In two the checker was wrong: it knew a stream's length only from the start, and so took a closed log for one that a host still waited for. It is now told of each change, and so is the checker of participation, which had not seen the deputies' streams at all. The third, in `--planes`, was not traced before other changes moved it |
+
+SOAK
 
 ## Measured
 
-Simulated on 256 hosts, with 25 MB and one seed. Each figure is a step's time over its ideal. The first six cases have one plane of 400 Gb/s, and the rest four of 200 Gb/s.
-
-| | `auto` | sliced | the limit |
-|---|---|---|---|
-| healthy | 1.070 | 1.077 | |
-| one host is a whole step late, which counts as 1.0 | 2.124 | **1.742** | 1.65 |
-| one pauses for half a step | 1.775 | **1.542** | 1.3 |
-| one receives a checkpoint; the next step | 1.922; 1.400 | **1.410**; 1.404 | 1.3 |
-| one is frozen half of the time, for up to 5 us; a whole rack's hosts are | 2.062; 2.123 | **1.464; 1.727** | 1.3 |
-| all are late by up to a step: the group's first step; its next two | 1.068; 1.081, 1.089 | 1.132; **0.956, 0.965** | 1.1 |
-| healthy, on four planes | 1.102 | 1.112 | |
-| a leaf dies; the next step | 1.355; 1.173 | 1.372; 1.376 | 1.28 |
-| a port dies; the next step | 1.314; 1.141 | 1.374; 1.301 | 1.22 |
-
-**It wins wherever a host is late or slow, loses where a cable is, and keeps none of the limits yet.** No result was wrong. The records add 4% to the data packets, and under 1% to the time.
+MEASURED
 
 ## What failed on the way
 
@@ -84,16 +84,24 @@ Simulated on 256 hosts, with 25 MB and one seed. Each figure is a step's time ov
 | Choosing the deputy with least left | Skewed hosts took 1.37: all homes chose the same ones, which then sent 1.5 times an even share. Drawing by lead, and counting what other homes have given, made that 1.03. Wider margins, 3 duties in the row and 9 outside it instead of 2 and 5, gave 0.90 to 0.96, but cost the late host and the dead leaf 0.03 to 0.06 |
 | Records and relayed partials at the columns' priority | They waited behind all that had been summed for the late host, which kept five sums before it heard from any deputy. They now go first, and an unsent record carries the newest amounts |
 | Deciding to spread by the results alone | After a stall they come all at once, and the home kept all of them. It now also waits for what it has kept to leave |
+| Going only by what is left | A rack at three quarters of the rate falls behind so slowly that half of the call is over first. And a lead cannot exceed the 64 MiB of lookahead, which was 8 of the 16 slices at full size, where 9 were needed to leave the row: on 2,048 real hosts it took 16.1 s against `auto`'s 15.1. The pace took the step after a dead leaf from 1.38 to 1.23, and that after a dead port from 1.30 to 1.19 (on 256 hosts before, and 144 after) |
+| A pace for each direction | Skewed hosts took 2.26. A row that waits for a late host receives little, seemed slow, and gave its sums to other rows, where they waited for the same host. Having given them away, it received still less. The pace of sending alone, and no sum abroad unless the home is behind in sending too, made that 1.11 |
+| Believing a pace below 1 | Deputies that wait for a late home seem slow, so it kept its last blocks |
+| Believing any difference of 5% | Healthy hosts handed over in their first slices, and 32 of them took 1.10 to 1.17. Ignoring 0.6 of a duty besides gave the 1.086 of never handing over |
+| Handing sums over whenever sending is behind | The checkpoint gained 0.06, and skewed hosts lost 0.06 to 0.28 |
+| One margin to begin and to go on | A slow rack stopped four duties short of level. With two duties to begin in the row, three abroad and half of one to go on, the steps in which a port and a leaf die went from 1.28 and 1.35 to 1.23 and 1.31 |
+| Drawing deputies at random | One of 15 got five of twenty sums, more than its window to the home could carry, and those partials held up the rest for 140 us |
+| A record for every other slice | With blocks of four packets, records were 15% of the data packets on real processes. One now decides as many slices as make 24 packets of data for each partner |
 
 ## What stands in the way
 
 In the order in which to take them:
 
-1. **A relieved host still carries 1 + 3/m of a tensor,** for its column and the relays. Its port was full from its arrival to the end, so with m = 16 the late host cannot beat about 1.65, nor the paused one 1.3. Partials should go from the deputy straight to the column, and reducing a column's piece should be a third duty.
-2. **Windows collapse after a pause.** Packets that waited in the frozen host are taken for a queue, and it then receives almost nothing for 140 us. Ignoring delays for three round trips after a silence, or all delays over eight full buffers, took the paused host from about 1.55 to 1.39. That would change `auto` too, so it was left out.
-3. **Nothing is known beforehand.** Each call finds a slow cable anew, by falling some duties behind. And while a dead port stalls everybody, nobody is ahead. What a host has left should be divided by the rate that it knows its cables to have, or that it measured in the last call.
+1. **A relieved host still carries 1 + 3/m of a tensor,** for its column and the relays. With m = 16, the late host's port is full from its arrival to the end, and it cannot beat about 1.65, nor the paused one 1.33.
+   Sending partials from a deputy straight to the column would need each log to reach the whole column, and streams for each of its homes and their workers. So would making a column's piece a third duty, which saves only 1/m.
+2. **A host that wakes decides by old reports,** and keeps about five more duties. Its peers' records wait behind windows that have collapsed, since the simulated adapter has no clock, and packets that waited in the frozen host are taken for a queue. Daemons on sockets have the kernel's timestamps.
+   Ignoring such delays once gained 0.15. It changes every call's windows, and is still left out.
+3. **Small calls, and two hosts,** go as by `auto-fixed`, which fails if two hosts have no plane in common. Before epochs can go, every call must be allowed to forward.
 4. **A group's first call sends nothing until all first receivers have accepted it,** so nobody sums ahead in it.
-5. **For the daemon:** more lanes, each with a log of its own; ranks that copy while the call runs, whose tracker reads the whole schedule at the start; ranks that give up (`Requesters`); hosts with no plane in common; and a workspace with room for the scratch and the words of progress.
-6. **Cost by peers.** All streams that a host might use are reserved, about 1,000 each way for m = 16, though few are opened. They could be numbered at first use. Each record is a packet to every partner, and could ride on acknowledgements.
-   A stream that grows is also most of what one needs to last from call to call: it stays open while idle, and its two ends may learn of a range at different times.
-7. **Lookahead is 64 MiB.** A larger tensor's operands could wait in the part of the output that has no result yet.
+5. **Cost by peers.** All streams that a host might use are reserved: about 1,600 each way for m = 32, on each lane, and each lane also holds empty ones for all the others'. The plan is made again for every call, since it has state. Streams could be numbered at first use, if that order were saved.
+6. **Lookahead is 64 MiB,** in at least eight slices for each lane. A larger tensor's operands could wait in the part of the output that has no result yet.
