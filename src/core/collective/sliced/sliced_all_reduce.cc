@@ -81,20 +81,23 @@ std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const 
   chooser.note(roster.hash_of_leaves());
 
   const auto slices = static_cast<int>(divide_up(load.bytes, grid->slice_bytes));
+  const double latency = static_cast<double>(Costs::of(settings).latency_bytes) / load.lanes;
   std::vector<Partner> partners = partners_of(self, grid->rows, roster);
   const auto own = std::ranges::find(partners, self, &Partner::host) - partners.begin();
-  const auto call = std::make_shared<SlicedCall>(SlicedCall{.collective = collective,
-                                                            .roster = roster,
-                                                            .self = self,
-                                                            .bytes = load.bytes,
-                                                            .slot_bytes = settings.slot_bytes(),
-                                                            .lanes = std::min(load.lanes, slices),
-                                                            .slices = slices,
-                                                            .rules = settings.slicing,
-                                                            .chooser = chooser,
-                                                            .grid = std::move(*grid),
-                                                            .partners = std::move(partners),
-                                                            .own = static_cast<int>(own)});
+  const auto call = std::make_shared<SlicedCall>(SlicedCall{
+      .collective = collective,
+      .roster = roster,
+      .self = self,
+      .bytes = load.bytes,
+      .slot_bytes = settings.slot_bytes(),
+      .lanes = std::min(load.lanes, slices),
+      .slices = slices,
+      .slices_in_latency = std::min(1.0, latency / static_cast<double>(grid->slice_bytes)),
+      .rules = settings.slicing,
+      .chooser = chooser,
+      .grid = std::move(*grid),
+      .partners = std::move(partners),
+      .own = static_cast<int>(own)});
   Result<CallPlan> plan = plan_lanes(call);
   if (!plan) return plan;
   plan->schedule.choices = chooser.digest();

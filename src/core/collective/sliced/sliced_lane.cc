@@ -14,10 +14,11 @@
 namespace weft {
 namespace {
 
-// In slices. A decision must reach the row, and a deputy's streams open, before the bytes are due.
-// But what has been decided stays so, however slow its worker then becomes.
-constexpr double kSumsAhead = 2.5;
-constexpr int kSpreadsAhead = 2;
+// In slices, beyond those that the latency takes. A decision must reach the row, and a deputy's
+// streams open, before the bytes are due. But what has been decided stays so, however slow its
+// worker then becomes.
+constexpr double kSumsAhead = 1.5;
+constexpr double kSpreadsAhead = 1.3;
 
 // A host decides no more spreading while it has this much of its own still to deliver.
 constexpr double kMostUnspread = 6;
@@ -274,15 +275,17 @@ class SlicedLane final : public Growth {
   // earlier decisions, and so ensure that the next one is made.
   ByDuty<int> slices_to_decide(const Storage& storage, int further) {
     const double by_operands =
-        std::min(operands_sent_ + kSumsAhead + further, 1 + kQuickestStart * operands_sent_);
+        std::min(operands_sent_ + kSumsAhead + call_->slices_in_latency + further,
+                 1 + kQuickestStart * operands_sent_);
     const int sums = std::max(static_cast<int>(by_operands), streams_.count_partials(storage) + 1);
     const int results = streams_.count_results(storage);
     // Results may come all at once, and then only what this host has spread shows its pace.
     const auto unspread = static_cast<double>(unspread_) / static_cast<double>(usual_cost_);
     const int by_backlog = streams_.decided(own_, kSpread) + further +
                            static_cast<int>(std::floor(kMostUnspread - unspread));
-    const int spreads = std::min(
-        by_backlog, std::max(results + 1, std::min(results + kSpreadsAhead + further, sums - 1)));
+    const int ahead = static_cast<int>(kSpreadsAhead + call_->slices_in_latency) + further;
+    const int spreads =
+        std::min(by_backlog, std::max(results + 1, std::min(results + ahead, sums - 1)));
     return {std::min(sums, slice_count()),
             sums == 1 && results == 0 ? 0 : std::min(spreads, slice_count())};
   }

@@ -16,6 +16,7 @@ struct SlicedCall {
   int slot_bytes = 0;
   int lanes = 1;  // They take the slices in turn, and none is left without.
   int slices = 0;
+  double slices_in_latency = 0;  // That a lane sends while a packet crosses the fabric.
   SlicingRules rules;
   Chooser chooser;
   Grid grid;
