@@ -133,3 +133,8 @@ An all-reduce of 4 KiB [seemed to have gone from 92 to 148 µs](lateness-is-not-
 Every build reaches 96, and 0.4.1 alone spans nearly all of the supposed loss. So no fixed cost was added, and a median of three cannot tell these builds apart. Nine cannot clear the meter either.
 Our guess that rank and daemon had come to share a core was wrong: ranks had their own for nearly all calls, in every run.
 In slow runs ranks gave up spinning more often: about 20 times in 3,000 waits at 96 µs, 330 at 147, and always at 284. The middle figure is too few to move a median, so it looks like an effect.
+
+## A seed that came and went
+
+With shared windows, seed 654 of `--disputes --lanes 2 --lane-lag 4` failed: a host whose own cable had been lossy later called a sound uplink gray. It passes again since later changes that were not aimed at it.
+The cause was not traced, and is probably still there.
