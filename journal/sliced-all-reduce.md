@@ -68,7 +68,10 @@ In the modes that count them, about a quarter as many parts are resumed by a new
 | it found | why |
 |---|---|
 | Wrong answers, in most seeds of `--clients` and `--elastic`, before any release or user had the algorithm | The library reuses a workspace, and the words of progress of growing streams were never cleared. The simulator's own applications always get fresh memory |
-| Three timeouts that seemed early | In two the checker was wrong: it knew a stream's length only from the start, and so took a closed log for one that a host still waited for. It is now told of each change, and so is the checker of participation, which had not seen the deputies' streams at all. The third, in `--planes`, was not traced before other changes moved it |
+| Three timeouts that seemed early | In two the checker was wrong: it knew a stream's length only from the start, and so took a closed log for one that a host still waited for. It is now told of each change, and so is the checker of participation, which had not seen the deputies' streams at all. The third, seed 1390 of `--planes`, is open |
+
+Of over 12,000 fresh seeds since the first of these was mended, 4,000 of them on the final plan, none had a wrong answer or hung. Besides those timeouts, four broke promises about blame, detection and a plain send, and have not been traced.
+With starved hosts, 4 of 125 sent too much after their work had ended, as do 3 of the same seeds without slices. [The list](../tests/open_bugs/failing_seeds.txt) has those that still failed when they were last replayed.
 
 ## Measured
 
@@ -87,9 +90,21 @@ Simulated on 256 hosts, with 25 MB and each file's own seed. Each figure is a st
 | a leaf dies; the next step | 1.355; 1.164 | 1.372; 1.376 | 1.338; 1.186 | 1.28 |
 | a port dies; the next step | 1.314; 1.132 | 1.374; 1.301 | **1.153; 1.170** | 1.22 |
 | many peers, on 512 hosts | 1.091 | | 1.112 | 1.095 |
+| full uplinks, on 1,024 hosts | | | **1.181** | 1.22 |
 
-**It wins in every step in which something goes wrong, but for a group's first, and keeps two limits of these seven.** It loses 0.01 to 0.02 if all is well, and 0.02 to 0.04 beside a cable that has long been dead.
+**It wins in every step in which something goes wrong, but for a group's first, and keeps three limits of these eight.** On two fresh seeds the dying port kept its limit (1.189, 1.179), and skewed hosts missed theirs in the first step (1.106, 1.102). It loses 0.01 to 0.02 if all is well, and 0.02 to 0.04 beside a cable that has long been dead.
 With 9 racks of 32 at 250 Mb/s, 96 MiB, and one rack frozen for two thirds of the time, `auto` took 3.10 and the sliced plan 1.97. That rack's share of the columns allows 1.7.
+
+On real processes, `weft run` had 6 racks of 8 hosts at 200 Mb/s, 16 MiB and three steps, on eight cores of a busy machine. The two algorithms ran in turn, three times each:
+
+| | `auto` | sliced |
+|---|---|---|
+| a step with no fault, after the first | 1.04 to 1.05 | 1.05 |
+| one host pauses for half a step | 1.52 | 1.38 to 1.40 |
+| one rack's hosts are frozen for two thirds of the time, for up to 200 ms: the first step | 3.47 to 3.49 | 2.97 to 3.49 |
+| the next two | 3.04 to 3.14 | 2.39 to 2.72 |
+
+Only the first plan has run on 2,048 real hosts. Its results there were right.
 
 ## What failed on the way
 
