@@ -70,7 +70,7 @@ In the modes that count them, about a quarter as many parts are resumed by a new
 | Wrong answers, in most seeds of `--clients` and `--elastic`, before any release or user had the algorithm | The library reuses a workspace, and the words of progress of growing streams were never cleared. The simulator's own applications always get fresh memory |
 | Three timeouts that seemed early | In two the checker was wrong: it knew a stream's length only from the start, and so took a closed log for one that a host still waited for. It is now told of each change, and so is the checker of participation, which had not seen the deputies' streams at all. The third, seed 1390 of `--planes`, is open |
 
-Of over 12,000 fresh seeds since the first of these was mended, 4,000 of them on the final plan, none had a wrong answer or hung. Besides those timeouts, four broke promises about blame, detection and a plain send, and have not been traced.
+Of over 12,000 fresh seeds since the first of these was mended, 4,500 of them on the final plan, none had a wrong answer or hung. Besides those timeouts, five broke promises about blame, detection and calls that are not sliced, and have not been traced.
 With starved hosts, 4 of 125 sent too much after their work had ended, as do 3 of the same seeds without slices. [The list](../tests/open_bugs/failing_seeds.txt) has those that still failed when they were last replayed.
 
 ## Measured
