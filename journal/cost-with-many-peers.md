@@ -59,6 +59,23 @@ That is 1.07 core-seconds a GB before any protocol, against a limit of 1.2. Summ
 | Read each 64 KiB of an output before writing it | A write maps one page, and a read 16 | Not told from the noise: first calls on 16 racks took 12.7 to 17.0 s with it, and 14.6 to 17.5 without |
 | [Keep the workspace, and collapse no pages on slow links](one-copy.md) | Faults were 18% of the daemons in calls 1 to 3, and collapsing cost a rack 20 core-seconds | With the kernel told to refuse collapses, ranks went from 9.6 core-seconds a call to 1.9 |
 
+### All of them, on a quiet machine
+
+f8db37d1 and ee159dc8 took turns at `bench/many_peers.py`, with the rack on three cores and the crowd on four. Each cell has the three runs in order.
+
+| | before | after |
+|---|---|---|
+| one rack: seconds for a call | 9.4, 8.6, 8.6 | 8.6, 8.6, 8.6 |
+| its daemons' core-seconds for a GB | 1.54, 1.46, 1.63 | 1.45, 1.63, 1.45 |
+| 256 hosts: seconds for a call | 8.4, 6.7, 7.3 | 6.0, 6.3, 6.1 |
+| the first call | 18.6, 8.0, 8.1 | 7.7, 7.7, 7.0 |
+| their daemons' core-seconds for a GB | 2.56, 1.84, 2.11 | 1.73, 1.86, 1.72 |
+| their switches' | 1.63, 1.20, 1.29 | 1.06, 1.15, 1.04 |
+| packets that are not data | 39, 30, 31% | 27, 28, 27% |
+
+**A rack that keeps up gains nothing,** and the crowd about a sixth. Gloo took about 2 s for the crowd's job on such a VM before, and was not run again, so the goal of twice its time is still far off.
+In the first run of the old code, 118 sound links were blamed.
+
 ## Tried and dropped
 
 | | result |
