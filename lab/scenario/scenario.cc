@@ -59,6 +59,20 @@ void read_fabric(TableReader& table, Scenario& scenario) {
   table.parsed("switch_cost", delays.switch_cost, parse_duration);
 }
 
+void read_hashing(TableReader& table, Scenario& scenario) {
+  const Shape& shape = scenario.settings.shape;
+  Hashing& hashing = scenario.hashing.emplace();
+  table.boolean("priority_class", hashing.has_priority_class);
+  table.boolean("racks_known", hashing.are_racks_known);
+  if (!hashing.are_racks_known && shape.hosts() > NodeId::kMostSwitchesPerTier) {
+    table.fail("racks_known", fmt::format("that suits at most {} hosts; write true",
+                                          NodeId::kMostSwitchesPerTier));
+  }
+  table.integer("source_ports", hashing.source_ports, 1, Shape::kMostSourcePorts);
+  table.parsed("assumed_link_rate", hashing.assumed_link_rate, parse_rate);
+  if (shape.planes > 1) table.fail("planes", "a network that hashes has one plane; write 1");
+}
+
 void read_groups(TableReader& table, Job& job) {
   int groups = 1;
   table.integer("groups", groups, 1, std::max<int64_t>(1, std::ssize(job.hosts) / 2));
@@ -258,6 +272,7 @@ Result<Scenario> parse_scenario(std::string_view text, std::string_view file_nam
   TableReader top(*document, file_name, "a scenario");
   top.integer("seed", scenario.seed, 0, std::numeric_limits<int64_t>::max());
   const toml::table* fabric = top.table("fabric");
+  const toml::table* hashing = top.table("hashing");
   const toml::table* tuning = top.table("tuning");
   const std::vector<const toml::table*> jobs = top.tables("job");
   const std::vector<const toml::table*> faults = top.tables("fault");
@@ -274,6 +289,7 @@ Result<Scenario> parse_scenario(std::string_view text, std::string_view file_nam
     status = table.finish();
   };
   read(fabric, "[fabric]", [&](TableReader& table) { read_fabric(table, scenario); });
+  read(hashing, "[hashing]", [&](TableReader& table) { read_hashing(table, scenario); });
   read(tuning, "[tuning]", [&](TableReader& table) {
     read_tuning(table, *tuning, scenario.settings.tuning, scenario.tuning);
   });

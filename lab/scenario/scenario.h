@@ -89,6 +89,19 @@ struct SimulatedDelays {
   Duration link_delay_max() const { return link_delay + link_delay_spread; }
 };
 
+// Simulated switches that choose routes by a hash, and what hosts are told of such a network.
+struct Hashing {
+  bool has_priority_class = false;
+  bool are_racks_known = true;
+  int source_ports = Shape::kUsualSourcePorts;
+  std::optional<Rate> assumed_link_rate;  // An upper bound, in place of the true rate.
+
+  Shape known_part_of(const Shape& shape) const {
+    const int rack = are_racks_known ? shape.hosts_per_leaf : 1;
+    return Shape::hashed(shape.hosts() / rack, rack, source_ports);
+  }
+};
+
 // A fabric, the jobs on it, and what goes wrong. docs/scenarios.md describes the file.
 struct Scenario {
   std::string text;  // The file's contents, which other processes parse again.
@@ -100,11 +113,17 @@ struct Scenario {
 
   SwitchKind switches = SwitchKind::kProcess;  // For real runs.
   SimulatedDelays delays;
+  std::optional<Hashing> hashing;
   std::vector<Job> jobs;
   std::vector<Fault> faults;
 
   // The [tuning] table, already applied to `settings`.
   std::vector<std::pair<std::string, double>> tuning;
+
+  // As hosts know it.
+  Shape known_shape() const {
+    return hashing ? hashing->known_part_of(settings.shape) : settings.shape;
+  }
 
   // The hosts that join only after the run has begun, each once.
   std::vector<NodeId> absent_hosts() const;

@@ -167,7 +167,7 @@ Result<Schedule> Applications::plan_part(Running& running, const Settings& usual
 
 const Settings& Applications::settings_for(const Task& task) const {
   const auto own = task.other_settings.find(self_);
-  return own != task.other_settings.end() ? own->second : context_.settings;
+  return own != task.other_settings.end() ? own->second : context_.known_settings();
 }
 
 Relief Applications::advise(const Task& task, const Host& host, bool has_resumed,

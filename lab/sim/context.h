@@ -3,6 +3,7 @@
 #include "core/base/random.h"
 #include "core/topology/topology.h"
 #include "lab/scenario/scenario.h"
+#include "lab/sim/hashed_network.h"
 #include "lab/sim/memory_disk.h"
 #include "lab/sim/watcher.h"
 
@@ -19,7 +20,8 @@ enum RandomStream : uint64_t {
   kClockStream,
   kJitterStream,
   kDateStream,
-  kLaneStream
+  kLaneStream,
+  kHashStream
 };
 
 // What all the nodes of a simulation share. None of it changes while they run.
@@ -31,7 +33,12 @@ struct Context {
   Watcher* watcher = nullptr;
   MemoryDisk::Timing disks;
   Duration wall_clock_error{};
-  Topology topology;  // What the controller is told.
+  Topology topology;  // What the controller is told, unless switches hash.
+  std::optional<HashedNetwork> hashed;
+
+  // For hosts and the controller.
+  const Settings& known_settings() const { return hashed ? hashed->known_settings() : settings; }
+  const Topology& known_topology() const { return hashed ? hashed->known_topology() : topology; }
 
   // Drawn from the seed, and the same in both directions.
   Duration delay_of_cable(NodeId one_end, NodeId other_end) const {

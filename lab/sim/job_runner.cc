@@ -47,10 +47,10 @@ JobRunner::JobRunner(const Scenario& scenario, int index, Fabric& fabric, Instan
   for (int group = 0; group < workload_.job().groups; ++group) {
     groups_.push_back({mix(scenario.seed, index) + mix(group),
                        roster_of(workload_.group(group), workload_.job().ranks_per_host,
-                                 scenario.settings.shape)});
+                                 scenario.known_shape())});
   }
   if (workload_.job().survive) {
-    survivors_.emplace(tasks_of(0), scenario.settings.shape, steps_, fabric, origin);
+    survivors_.emplace(tasks_of(0), scenario.known_shape(), steps_, fabric, origin);
   }
   release();
 }
@@ -83,7 +83,7 @@ std::vector<std::shared_ptr<const Task>> JobRunner::tasks_of(int step) const {
     task.data_seed = mix(common.data_seed, task.transfer);
     task.id = {task.data_seed, 0};
     task.collective.count = transfer.bytes;
-    task.roster = roster_of({{transfer.from, transfer.to}}, 1, scenario_.settings.shape);
+    task.roster = roster_of({{transfer.from, transfer.to}}, 1, scenario_.known_shape());
     tasks.push_back(std::make_shared<const Task>(std::move(task)));
   }
   return tasks;
@@ -96,7 +96,7 @@ void JobRunner::regroup() {
     const std::span<const HostId> hosts = workload_.group(group);
     const Host* first = fabric_.host(hosts.front()).machine();
     groups_[group] = {mix(groups_[group].id, first_step_of_group_),
-                      roster_of(hosts, workload_.job().ranks_per_host, scenario_.settings.shape,
+                      roster_of(hosts, workload_.job().ranks_per_host, scenario_.known_shape(),
                                 first != nullptr ? first->round_trip_for_new_group() : 0s)};
   }
 }

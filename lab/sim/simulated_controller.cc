@@ -17,7 +17,7 @@ Instant SimulatedController::advance(Arrivals /*arrivals*/, Instant end) {
 }
 
 void SimulatedController::create_machine(uint64_t seed) {
-  controller_.emplace(context_.settings, context_.topology, self_, seed, store_,
+  controller_.emplace(context_.known_settings(), context_.known_topology(), self_, seed, store_,
                       /*telemetry_period=*/0s, now_);
 }
 

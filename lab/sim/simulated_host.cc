@@ -91,10 +91,23 @@ void SimulatedHost::offer(Port port) {
   if (may_have_packet_[port]) {
     packets_sent_[static_cast<size_t>(burst.first().kind)] += burst.size();
     burst.give_each_packet([&](Packet&& packet) {
+      if (context_.hashed) {
+        if (packet.destination == self_) return loop_back(packet);
+        context_.hashed->enter(packet);
+      }
       if (ring_.is_used()) ring_.note_sent(port, packet, now_);
       send(port, std::move(packet), std::max(now_, links_.port(port).free_at()));
     });
   }
+}
+
+// As a kernel does with a packet for its own address, whatever the state of the cable.
+void SimulatedHost::loop_back(const Packet& packet) {
+  at(now_ + context_.delays.host_delay, [this, packet = packet.with_own_payload()] {
+    if (!is_running()) return;
+    const weft::Arrival arrival{own_now(), packet};
+    host_->receive(kFirstPlane, {&arrival, 1}, arrival.time);
+  });
 }
 
 void SimulatedHost::work() {
@@ -209,8 +222,8 @@ void SimulatedHost::create_machine(uint64_t seed) {
   wall_clock_error_ =
       scaled(context_.wall_clock_error, 2 * Random(mix(seed, kDateStream)).unit() - 1);
   const Calendar calendar(own_now(), Calendar({}, kFirstDate).date_of(now_ + wall_clock_error_));
-  host_ = std::make_unique<Host>(context_.settings, self_.index(), seed, *this, disk_, own_now(),
-                                 calendar);
+  host_ = std::make_unique<Host>(context_.known_settings(), self_.index(), seed, *this, disk_,
+                                 own_now(), calendar);
   host_->lane_meter().processor.emplace();
   was_stopped_ = false;
   late_lanes_.drive(*host_, context_.settings.lanes);

@@ -66,6 +66,7 @@ class SimulatedHost final : public SimulatedNode {
   Instant next_light_change() const;
   void offer(Port port);
   Instant next_work() const;
+  void loop_back(const Packet& packet);
   void work();
   void poll_ring();
   void tell_driver_state();

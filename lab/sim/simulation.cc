@@ -51,6 +51,11 @@ Settings settings_in_simulation(const Scenario& scenario) {
   return settings;
 }
 
+Settings settings_of_hosts(const Scenario& scenario) {
+  const Settings settings = settings_in_simulation(scenario);
+  return scenario.hashing ? known_settings(*scenario.hashing, settings) : settings;
+}
+
 Simulation::Simulation(Scenario scenario, Options options)
     : scenario_(std::move(scenario)),
       options_(std::move(options)),
@@ -62,7 +67,12 @@ Simulation::Simulation(Scenario scenario, Options options)
                options_.disks,
                options_.wall_clock_error,
                options_.topology.value_or(Topology::fully_cabled(scenario_.settings.shape))},
-      fabric_(context_, options_.threads) {}
+      fabric_(context_, options_.threads) {
+  if (scenario_.hashing) {
+    context_.hashed.emplace(*scenario_.hashing, context_.settings, context_.topology,
+                            mix(scenario_.seed, kHashStream));
+  }
+}
 
 Result<Record> Simulation::run() {
   const RealClock::time_point started = RealClock::now();

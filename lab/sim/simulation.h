@@ -45,6 +45,9 @@ struct Options {
 // What the nodes are told, which includes the delays that the scenario gives their cables.
 Settings settings_in_simulation(const Scenario& scenario);
 
+// The same, less what a network that hashes keeps from its hosts.
+Settings settings_of_hosts(const Scenario& scenario);
+
 // One run of a scenario in simulated time. The scenario and its seed decide all of the result.
 class Simulation {
  public:

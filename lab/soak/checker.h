@@ -110,6 +110,7 @@ std::unique_ptr<Checker> check_blame(RunState& state);
 std::unique_ptr<Checker> check_detection(RunState& state);
 std::unique_ptr<Checker> check_healing(RunState& state);
 std::unique_ptr<Checker> check_calm(RunState& state);
+std::unique_ptr<Checker> check_plain_ip(RunState& state);
 std::unique_ptr<Checker> check_epochs(RunState& state);
 std::unique_ptr<Checker> check_freshness(RunState& state);
 

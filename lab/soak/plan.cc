@@ -239,6 +239,11 @@ std::string describe(const Plan& plan) {
   if (plan.shape().planes > 1) {
     text += fmt::format("{} such planes, and {} lanes\n", plan.shape().planes, settings.lanes);
   }
+  if (const std::optional<Hashing>& hashing = plan.scenario.hashing) {
+    text += fmt::format("Switches hash {} ports, {} a priority class; racks are {}known\n",
+                        hashing->source_ports, hashing->has_priority_class ? "with" : "without",
+                        hashing->are_racks_known ? "" : "un");
+  }
   text += fmt::format("Wall clocks wrong by up to {}\n", trips(plan.wall_clock_error));
   if (plan.survivor) {
     text += fmt::format("Policy {}; spine{} survives{}\n", settings.policy, plan.survivor->spine,

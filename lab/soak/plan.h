@@ -171,6 +171,10 @@ Plan draw_sliced_plan(uint64_t seed);
 // them. It has a random stream of its own.
 Plan with_slices(Plan plan);
 
+// Moves a plan of one plane to switches that hash, with or without a priority class, whose hosts
+// may not know their racks or their rate. It has a random stream of its own.
+Plan with_hashing(Plan plan);
+
 // Where the families meet: disputed, inexact, staged, uneven or repeated calls, with bursts, with
 // planes, or with both.
 Plan draw_combined_plan(uint64_t seed);

@@ -37,6 +37,7 @@ class PlanRunner final : private sim::Watcher {
       checkers_.push_back(make(state_));
     }
     if (plan.is_only_overloaded) checkers_.push_back(check_calm(state_));
+    if (plan.scenario.hashing) checkers_.push_back(check_plain_ip(state_));
     if (plan.asks_for_fixed_bits) checkers_.push_back(check_fixed_bits(state_));
     watchers_.add(*this);
     watchers_.add(injector_);

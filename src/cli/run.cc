@@ -35,6 +35,9 @@ Result<Record> run_where_asked(const Options& options, Scenario& scenario) {
 ExitStatus execute(const Options& options) {
   Result<Scenario> scenario = options.scenario.load();
   if (!scenario) return report(scenario.error());
+  if (scenario->hashing) {
+    return report({ErrorCode::kInvalid, "[hashing] describes simulated switches; use `weft sim`"});
+  }
   const Result<Record> record = run_where_asked(options, *scenario);
   if (!record) return report(record.error());
   return options.scenario.conclude(*scenario, *record);

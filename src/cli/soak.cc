@@ -52,6 +52,7 @@ struct SoakOptions {
   bool starved = false;
   bool sliced = false;
   bool with_slices = false;
+  bool hashed = false;
 
   auto runner() const {
     if (elastic) return soak::run_elastic;
@@ -61,6 +62,8 @@ struct SoakOptions {
 
   soak::Plan draw(uint64_t seed) const {
     soak::Plan plan = draw_for_mode(seed);
+    while (hashed && plan.shape().planes > 1) plan = draw_for_mode(seed = mix(seed, 1));
+    if (hashed) plan = soak::with_hashing(std::move(plan));
     plan.scenario.delays.lane_lag = scaled(plan.round_trip, lane_lag);
     return with_slices ? soak::with_slices(std::move(plan)) : plan;
   }
@@ -194,7 +197,8 @@ ExitStatus replay(const SoakOptions& options) {
 void refuse_mixed_modes(CLI::App& command) {
   const std::vector<CLI::Option*> modes = command.get_options([](CLI::Option* option) {
     return option->get_expected_max() == 0 && !option->check_lname("help") &&
-           !option->check_lname("exact-verdicts") && !option->check_lname("with-slices");
+           !option->check_lname("exact-verdicts") && !option->check_lname("with-slices") &&
+           !option->check_lname("hashed");
   });
   for (auto one = modes.begin(); one != modes.end(); ++one) {
     for (auto other = one + 1; other != modes.end(); ++other) {
@@ -248,6 +252,9 @@ Action declare(CLI::App& command) {
                 "Ask that every blackhole is found, and in the right direction")
       ->needs("--survivor");
   command.add_flag("--lossy", options->lossy, "Draw a link that loses 2% of a long message");
+  command
+      .add_flag("--hashed", options->hashed, "In any mode, use switches that hash, and not SRv6")
+      ->excludes("--planes", "--mixed", "--exact-verdicts");
   command.add_option("--lanes", options->lanes, "How many lanes each host has")
       ->check(CLI::Range(1, kMostLanes))
       ->capture_default_str();

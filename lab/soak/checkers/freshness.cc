@@ -26,6 +26,7 @@ class FreshPackets final : public Checker {
   }
 
   void packet_admitted(NodeId host, const Packet& packet, Instant now) override {
+    if (state_.plan.scenario.hashing && packet.source == host) return;  // It was on no cable.
     const auto found = sent_.find(identity_of(packet));
     if (found == sent_.end()) {
       return report_violation("{} acted on a packet that {} never sent", host.name(),

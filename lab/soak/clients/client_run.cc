@@ -60,7 +60,7 @@ class ClientRun {
       : plan_(plan),
         most_ranks_(most_ranks),
         trace_(trace),
-        settings_(sim::settings_in_simulation(plan.scenario)),
+        settings_(sim::settings_of_hosts(plan.scenario)),
         random_(mix(plan.scenario.seed, 1)),
         simulation_(plan.scenario, {.payloads = sim::Payloads::kReal}) {}
 

@@ -46,7 +46,7 @@ class ElasticRun final : private sim::Watcher {
   ElasticRun(const Plan& plan, const TraceOptions& trace)
       : plan_(plan),
         trace_(trace),
-        settings_(sim::settings_in_simulation(plan.scenario)),
+        settings_(sim::settings_of_hosts(plan.scenario)),
         random_(mix(plan.scenario.seed, 1)),
         simulation_(plan.scenario, {.payloads = sim::Payloads::kReal, .watcher = &watchers_}) {
     watchers_.add(*this);

@@ -10,6 +10,7 @@
 #include "core/control/mismatches.h"
 #include "core/control/order_problems.h"
 #include "core/control/rank_directory.h"
+#include "core/control/troubled_peers.h"
 
 namespace weft {
 namespace {
@@ -393,6 +394,7 @@ std::vector<Problem> diagnose(const LeaderTerm& term, Instant now) {
   find_overfull_report(term, now, problems);
   find_unwell_links(term, switches, problems);
   find_silent_paths(term, switches, now, problems);
+  find_troubled_ends(troubled_pairs(term, now), term.shape(), problems);
   find_slow_links(term, problems);
   find_slow_host_cables(telemetry, problems);
   // Beside a slow cable, hosts do not finish together, and an early finisher would seem late.

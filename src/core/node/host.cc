@@ -95,8 +95,11 @@ void Host::receive_dated(Port port, const Arrival& arrival, Instant now) {
 
 // All are for one lane, and of one kind or else for its receivers.
 void Host::dispatch(Port port, std::span<const Arrival> arrivals, Instant now) {
-  if (arrivals.front().packet.lane > 0) return lanes_.receive_aside(port, arrivals, now);
-  switch (arrivals.front().packet.kind) {
+  const Packet& first = arrivals.front().packet;
+  if (first.lane > 0 && first.kind != PacketKind::kPathCheck) {
+    return lanes_.receive_aside(port, arrivals, now);
+  }
+  switch (first.kind) {
     case PacketKind::kProbe:
     case PacketKind::kLossReport:
     case PacketKind::kNotice:

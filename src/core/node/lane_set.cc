@@ -95,7 +95,7 @@ void LaneSet::hear(int number, const LaneNews& news, Instant now) {
     }
   }
   for (const auto& [report, plane, peer, path] : news.troubles) {
-    (steering_[plane].*report)(peer, path, now);
+    steering_[plane].hear_from_lane(number, report, peer, path, now);
   }
   for (const auto& [tell, operation, stream, offset] : news.stream_events) {
     (observer_.*tell)(operation, stream, offset);
@@ -220,6 +220,16 @@ std::vector<TroubledPath> LaneSet::troubled_paths(int plane) {
   for (Side& side : sides_) {
     visit(side, [&](SideLane& lane) {
       std::ranges::copy(lane.paths(plane).troubled_paths(), std::back_inserter(troubled));
+    });
+  }
+  return troubled;
+}
+
+std::vector<TroubledPeer> LaneSet::troubled_peers(Instant now) {
+  std::vector<TroubledPeer> troubled = steering_.front().paths().troubled_peers(now);
+  for (Side& side : sides_) {
+    visit(side, [&](SideLane& lane) {
+      std::ranges::copy(lane.paths(kFirstPlane).troubled_peers(now), std::back_inserter(troubled));
     });
   }
   return troubled;

@@ -58,6 +58,7 @@ class LaneSet final : private LaneChannel {
 
   // The side lanes', whose ports a link may treat otherwise than the first's.
   std::vector<TroubledPath> troubled_paths(int plane);
+  std::vector<TroubledPeer> troubled_peers(Instant now);  // Of all lanes, where switches hash.
 
   // Of all lanes, as last heard.
   TransportCounters counters() const;

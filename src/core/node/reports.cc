@@ -19,10 +19,8 @@ constexpr size_t kMostLossyLinks = 96;
 constexpr size_t kMostAwaitedHosts = 8;
 constexpr size_t kMostRanks = 16;
 constexpr int kMostSilentPaths = 16;
+constexpr int kMostTroubledPeers = 32;
 constexpr size_t kMostFailedSends = 4;
-
-// Only traffic shows whether a path is still silent.
-constexpr Duration kSilenceIsNewsFor = 60s;
 
 void report_backlog(const BacklogMeter& backlog, pb::Telemetry::Port& out) {
   out.set_backlog_bytes(backlog.bytes);
@@ -81,15 +79,25 @@ void report_losses(const std::vector<TroubledPath>& paths, size_t most, pb::Tele
   }
 }
 
-// Probes get `patience` to name the link itself.
-void report_silent_paths(HostId self, const std::vector<TroubledPath>& paths, Duration patience,
+void report_troubled_peers(std::vector<TroubledPeer> peers, pb::Telemetry& telemetry) {
+  std::ranges::stable_sort(peers, std::greater(), [](const TroubledPeer& peer) {
+    return std::pair(peer.loss, peer.silent_paths);
+  });
+  std::set<HostId> reported;  // Each by its worst lane.
+  for (const auto& [host, silent_paths, loss] : peers) {
+    if (std::ssize(reported) == kMostTroubledPeers || !reported.insert(host).second) continue;
+    pb::Telemetry::TroubledPeer& out = *telemetry.add_troubled_peers();
+    out.set_host(host);
+    out.set_silent_paths(silent_paths);
+    out.set_loss_in_ten_thousand(static_cast<uint32_t>(loss * 10'000));
+  }
+}
+
+void report_silent_paths(HostId self, const std::vector<TroubledPath>& paths, const Timing& timing,
                          Instant now, pb::Telemetry& telemetry) {
   std::set<std::vector<NodeId>> reported;  // Several lanes may have found one.
   for (const auto& [path, lost_packets, silence, to_host] : paths) {
-    if (!silence || now - silence->first_seen < patience ||
-        now - silence->last_seen > kSilenceIsNewsFor) {
-      continue;
-    }
+    if (!silence || !silence->is_news(timing, now)) continue;
     if (telemetry.silent_paths_size() == kMostSilentPaths) continue;
     std::vector<NodeId> nodes;
     if (to_host) nodes.push_back(NodeId::host(self));
@@ -169,12 +177,16 @@ void Host::report(pb::Telemetry& telemetry, Instant now) {
     cable.set_bytes_received(all.ports[port].bytes_received);
     report_backlog(ports_[port].backlog, cable);
     if (all.lost_packets == 0 && all.retransmitted_packets == 0) continue;
+    if (settings_.shape.is_hashed()) {
+      report_troubled_peers(lanes_.troubled_peers(now), telemetry);
+      continue;
+    }
     std::vector<TroubledPath> troubled = paths.troubled_paths();
     if (!telemetry.scope().is_brief()) {
       report_losses(troubled, kMostLossyLinks / steering_.size(), telemetry);
     }
     std::ranges::copy(lanes_.troubled_paths(port), std::back_inserter(troubled));
-    report_silent_paths(self_, troubled, timing_.idle_check, now, telemetry);
+    report_silent_paths(self_, troubled, timing_, now, telemetry);
   }
   report_counters(all, telemetry);
   report_settings(settings_, telemetry);

@@ -110,7 +110,8 @@ class SideLane final : private Observer {
     Plane(SideLane& lane, const LinkTable& links, int number)
         : plane(number),
           news(lane.news_),
-          table(lane.settings_, lane.link_timing_, lane.self_, links, lane.random_, number) {}
+          table(lane.settings_, lane.link_timing_, lane.self_, links, lane.random_, number,
+                lane.number_) {}
 
     PathTable& paths() override { return table; }
 

@@ -73,6 +73,18 @@ Status Tuning::set(std::string_view name, double value) {
                fmt::format("there is no setting called {}; choose from {}", name, names)};
 }
 
+// A network that hashes is taken to carry all that its hosts can send.
+int Settings::spines_to_reckon_with() const {
+  if (planned_spines > 0) return planned_spines;
+  return shape.is_hashed() ? shape.hosts_per_leaf : shape.spines;
+}
+
+int Settings::paths() const {
+  constexpr int kHashedPathsInUse = 32;
+  if (paths_in_use > 0) return paths_in_use;
+  return shape.is_hashed() ? std::min(shape.source_ports, kHashedPathsInUse) : shape.spines;
+}
+
 double Settings::target_delay() const {
   const bool is_deaf = policy == "rotate" || policy == "spray" || policy == "flowlet";
   return is_deaf ? tuning.deaf_target_delay : tuning.target_delay;

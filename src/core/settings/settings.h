@@ -107,7 +107,7 @@ struct Settings {
   bool rate_is_nominal = false;    // Links are not held to it: see --unshaped in plan_options.cc.
   int payload_bytes = 4096;        // The most data in one packet.
   int64_t buffer_bytes = 1 << 20;  // The most that a switch holds for one outgoing link.
-  int paths_in_use = 0;            // For each destination. 0 means all of them.
+  int paths_in_use = 0;            // For each destination. 0 means all, or 32 if hashed.
   std::string policy = "weft";
   int lanes = 1;        // Transports in each host, which a driver may run on a core each.
   int controllers = 1;  // More than one means standbys.
@@ -190,8 +190,8 @@ struct Settings {
   WrittenSettings as_written;  // Empty if they come from no file.
 
   int planes_to_reckon_with() const { return planned_planes > 0 ? planned_planes : shape.planes; }
-  int spines_to_reckon_with() const { return planned_spines > 0 ? planned_spines : shape.spines; }
-  int paths() const { return paths_in_use > 0 ? paths_in_use : shape.spines; }
+  int spines_to_reckon_with() const;
+  int paths() const;
 
   Duration longest_stall() const { return std::max(stall_allowance, management_stall); }
 

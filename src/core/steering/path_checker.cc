@@ -60,7 +60,8 @@ void PathChecker::send(PathCheck check, HostId peer) {
     const auto part = left.first(std::min(left.size(), PathCheck::kMostPaths));
     left = left.subspan(part.size());
     check.heard.assign(part.begin(), part.end());
-    const Packet packet = check.to_packet();
+    Packet packet = check.to_packet();
+    packet.lane = static_cast<uint8_t>(lane_.value_or(0));
     for (const Path& path : paths) map_.send_part(packet, peer, &path);
   } while (!left.empty());
 }
@@ -99,7 +100,7 @@ const Path* PathChecker::receive(const PathCheck& check, HostId peer, PathId pat
   PathGroup* group = paths_.to_host(peer);
   if (group == nullptr || !group->contains(path)) return nullptr;
   if (is_late(check, peer, group->ids().size(), now)) return nullptr;
-  if (check.step > 0) paths_.prove(peer, check.id, check.heard);
+  if (check.step > 0) paths_.prove(peer, check.id, check.heard, lane_);
   if (check.step + 1 == PathCheck::kSteps) return only_way(check, *group);
 
   // The answer waits for the copies on the other paths.

@@ -16,9 +16,15 @@ namespace weft {
 // the first lists those that it heard in turn. So one surviving path each way is enough.
 class PathChecker {
  public:
+  // It checks the paths of one lane, or those that all lanes have in common.
   PathChecker(const Settings& settings, const Timing& timing, FabricMap& map,
-              const LinkTable& links, PathTable& paths)
-      : settings_(settings), timing_(timing), map_(map), links_(links), paths_(paths) {}
+              const LinkTable& links, PathTable& paths, std::optional<int> lane = std::nullopt)
+      : settings_(settings),
+        timing_(timing),
+        map_(map),
+        links_(links),
+        paths_(paths),
+        lane_(lane) {}
 
   // A packet to or from `peer` has gone missing. If that goes on, it starts a path check.
   void report_trouble(HostId peer, Instant now);
@@ -50,6 +56,7 @@ class PathChecker {
   FabricMap& map_;
   const LinkTable& links_;
   PathTable& paths_;
+  std::optional<int> lane_;
 
   struct Trouble {
     int signs = 0;

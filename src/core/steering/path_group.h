@@ -14,13 +14,15 @@
 #include "core/steering/path_policy.h"
 #include "core/steering/path_report.h"
 #include "core/steering/path_room.h"
+#include "core/steering/recent_losses.h"
 #include "core/steering/sample_line.h"
 #include "core/topology/path_lists.h"
 #include "core/wire/segment_list.h"
 
 namespace weft {
 
-// One host's paths to one other leaf: which may be used, which of those are, and whose turn it is.
+// One host's paths to one other leaf, or to one host if switches hash: which may be used, which of
+// those are, and whose turn it is.
 class PathGroup {
  public:
   PathGroup(const Settings& settings, const Timing& timing, std::unique_ptr<PathChooser> chooser,
@@ -95,6 +97,7 @@ class PathGroup {
   }
 
   PathId choose_for_data(HostId destination, Instant now) {
+    if (is_hashed_) losses_.count_run();
     return chooser_->choose(destination, now);
   }
   PathId choose_for_reference() { return in_use_[++reference_turn_ % in_use_.size()]; }
@@ -111,7 +114,7 @@ class PathGroup {
   // A spare or a suspended path whose queue is due to be measured.
   std::optional<PathId> take_scout(Instant now) {
     if (now >= next_scout_at_) return scout_suspended_path(now);
-    return spares_.empty() ? std::nullopt : chooser_->take_scout();
+    return spares_.empty() || is_hashed_ ? std::nullopt : chooser_->take_scout();
   }
 
   // Returns whether the sample has had its path suspended.
@@ -120,6 +123,10 @@ class PathGroup {
   // Packets sent well after one on this path have arrived, and it has not. A very slow link shows
   // in this way long before any delay is measured through it.
   void suspend(PathId path, Instant now);
+
+  // Where switches hash, nobody will find out what is wrong with a path that has lost a packet. So
+  // it goes to the back of the spares, and the first of those takes its place.
+  void replace(PathId path, Instant now);
 
   // `mean_delay` is that of all paths to the packet's destination. Returns whether the path has
   // now been all but left.
@@ -134,6 +141,7 @@ class PathGroup {
   void correct_length(PathId path, Duration error);
 
   std::vector<PathReport> report() const;
+  std::optional<TroubledPeer> report_trouble(HostId peer, Instant now) const;  // If it is hashed.
   void list_troubled(std::vector<TroubledPath>& troubled) const;
 
   void prefetch(Prefetcher& prefetcher) const;
@@ -200,11 +208,13 @@ class PathGroup {
   const Tuning& tuning_;
   const Timing& timing_;
   size_t most_in_use_;
+  bool is_hashed_;  // Its spares are then too many to be measured.
   std::unique_ptr<PathChooser> chooser_;
   SampleLine samples_;
 
   ByPath<State> states_;
   std::map<PathId, uint32_t> lost_packets_;
+  RecentLosses losses_;  // Of all paths together, if they are hashed.
   std::map<PathId, Silence> silences_;
   std::map<PathId, Suspension> suspensions_;  // The latest of each path that has had one.
   std::vector<PathId> order_;

@@ -19,6 +19,9 @@ enum class PathStatus : uint8_t {
   kDrained,
 };
 
+// Only traffic shows whether a path is still in trouble.
+inline constexpr Duration kTroubleIsNewsFor = 60s;
+
 // Scouts that have not come back from a way whose links are all labelled healthy, although data
 // that their streams sent another way has arrived. If probes find no fault there, only this can
 // tell the operator of it. It outlasts streams, since a short one sends a single scout.
@@ -40,6 +43,12 @@ struct Silence {
            last_seen - first_seen >= timing.probe_return + 2 * timing.full_queue;
   }
 
+  // Whether to tell the operator. Probes get Timing::idle_check to name the link itself.
+  bool is_news(const Timing& timing, Instant now) const {
+    return is_proved(timing) && now - first_seen >= timing.idle_check &&
+           now - last_seen <= kTroubleIsNewsFor;
+  }
+
   Instant first_seen;
   Instant last_seen;
   int weight = 0;
@@ -53,6 +62,13 @@ struct PathReport {
   Duration queueing_delay{};
   uint64_t lost_packets = 0;
   std::optional<Silence> silence;
+};
+
+// Where switches hash: how one lane's paths to a host have lately fared, if badly.
+struct TroubledPeer {
+  HostId host = 0;
+  int silent_paths = 0;
+  double loss = 0;  // The part of its packets.
 };
 
 // A path that has lost packets, or is silent.

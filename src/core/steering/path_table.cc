@@ -5,24 +5,27 @@
 namespace weft {
 
 PathTable::PathTable(const Settings& settings, const Timing& timing, HostId self,
-                     const LinkTable& links, Random& random, int plane)
+                     const LinkTable& links, Random& random, int plane, int lane)
     : settings_(settings),
       timing_(timing),
       self_(self),
       plane_(plane),
+      lane_(lane),
       links_(links),
       random_(random),
       paths_(PathSet::blank(settings.shape)),
       policy_(make_policy({settings, timing, self, random})),
-      groups_(settings.shape.all_leaves()) {}
+      groups_(place_of(settings.shape.hosts(), settings.shape.all_leaves())) {}
 
 void PathTable::install(PathSet paths) {
-  WEFT_CHECK(paths.to_leaf.size() == groups_.size() && paths.plane == plane_);
+  WEFT_CHECK(std::ssize(paths.to_leaf) == settings_.shape.all_leaves() && paths.plane == plane_);
   last_copied_.reset();
   if (copy_to_lanes_) {
     copy_to_lanes_([&](PathTable& table) {
       table.install(paths);
-      // To make a group is to read the link table, which a lane's own thread must never do.
+      // To make a group is to read the link table, which a lane's own thread must never do. Hashed
+      // paths have no links to look up.
+      if (settings_.shape.is_hashed()) return;
       for (size_t leaf = 0; leaf < groups_.size(); ++leaf) table.to_leaf(static_cast<LeafId>(leaf));
     });
   }
@@ -53,15 +56,15 @@ std::unique_ptr<PathGroup> PathTable::make_group(LeafId leaf, uint64_t phase) co
   return group;
 }
 
-PathGroup& PathTable::to_leaf(LeafId leaf) {
-  if (!groups_[leaf]) groups_[leaf] = make_group(leaf, random_.next());
-  return *groups_[leaf];
+PathGroup& PathTable::group_at(size_t place, LeafId leaf) {
+  if (!groups_[place]) groups_[place] = make_group(leaf, random_.next());
+  return *groups_[place];
 }
 
 PathGroup* PathTable::to_host(HostId destination) {
   const LeafId leaf = paths_.leaf_of[destination];
   if (leaf == kNoLeaf) return &to_leaf(own_leaf_);  // That group has no paths.
-  return leaf == own_leaf_ ? nullptr : &to_leaf(leaf);
+  return leaf == own_leaf_ ? nullptr : &group_at(place_of(destination, leaf), leaf);
 }
 
 void PathTable::address(Packet& packet, HostId destination, PathId path) const {
@@ -73,15 +76,18 @@ void PathTable::address(Packet& packet, HostId destination, PathId path) const {
   const LeafId leaf = paths_.leaf_of[destination];
   if (leaf == own_leaf_ && is_cabled(self_)) {
     packet.segments = {{own_leaf(), packet.destination}};
-  } else if (leaf != kNoLeaf && groups_[leaf] && groups_[leaf]->contains(path)) {
-    packet.segments = groups_[leaf]->segments_to(destination, path);
+  } else if (leaf != kNoLeaf) {
+    const PathGroup* const group = groups_[place_of(destination, leaf)].get();
+    if (group != nullptr && group->contains(path)) {
+      packet.segments = group->segments_to(destination, path);
+    }
   }
 }
 
 void PathTable::address_control(Packet& packet, HostId destination) {
   const LeafId leaf = paths_.leaf_of[destination];
   const bool has_choice = leaf != kNoLeaf && paths_.to_leaf.reaches(leaf);
-  address(packet, destination, has_choice ? to_leaf(leaf).choose_for_control() : kNoPath);
+  address(packet, destination, has_choice ? to_host(destination)->choose_for_control() : kNoPath);
 }
 
 void PathTable::follow(std::span<const LinkState> changes) {
@@ -153,15 +159,16 @@ void PathTable::learn(FabricLoads&& loads) {
   policy_->learn(std::move(loads));
 }
 
-void PathTable::prove(HostId peer, uint32_t check, std::span<const PathId> paths) {
+void PathTable::prove(HostId peer, uint32_t check, std::span<const PathId> paths,
+                      std::optional<int> lane) {
   // The same answer comes by every path, and each change waits for a turn of every busy lane.
-  if (copy_to_lanes_) {
-    const Proof proof{peer, check, {paths.begin(), paths.end()}};
+  if (copy_to_lanes_ && lane != lane_) {
+    const Proof proof{peer, check, {paths.begin(), paths.end()}, lane};
     if (std::exchange(last_copied_, proof) != proof) {
-      copy_to_lanes_([&](PathTable& table) { table.prove(peer, check, paths); });
+      copy_to_lanes_([&](PathTable& table) { table.prove(peer, check, paths, lane); });
     }
   }
-  to_host(peer)->prove(check, paths);
+  if (lane.value_or(lane_) == lane_) to_host(peer)->prove(check, paths);
 }
 
 Grade PathTable::grade_over(Link cable) const {
@@ -183,8 +190,19 @@ double PathTable::cable_share(HostId host) const {
 }
 
 std::vector<PathReport> PathTable::report(LeafId leaf) const {
-  if (leaf == own_leaf_ || leaf >= groups_.size()) return {};
+  if (leaf == own_leaf_ || leaf >= groups_.size() || settings_.shape.is_hashed()) return {};
   return groups_[leaf] ? groups_[leaf]->report() : make_group(leaf, 0)->report();
+}
+
+std::vector<TroubledPeer> PathTable::troubled_peers(Instant now) const {
+  std::vector<TroubledPeer> troubled;
+  for (int host = 0; host < settings_.shape.hosts(); ++host) {
+    const auto peer = static_cast<HostId>(host);
+    const PathGroup* const group = groups_[place_of(peer, kNoLeaf)].get();
+    if (group == nullptr) continue;
+    if (const auto trouble = group->report_trouble(peer, now)) troubled.push_back(*trouble);
+  }
+  return troubled;
 }
 
 std::vector<TroubledPath> PathTable::troubled_paths() const {

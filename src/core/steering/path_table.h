@@ -19,7 +19,7 @@ namespace weft {
 class PathTable {
  public:
   PathTable(const Settings& settings, const Timing& timing, HostId self, const LinkTable& links,
-            Random& random, int plane = 0);
+            Random& random, int plane = 0, int lane = 0);
 
   void install(PathSet paths);
   const PathSet& path_set() const { return paths_; }
@@ -41,8 +41,9 @@ class PathTable {
 
   void learn(FabricLoads&& loads);
 
-  // See PathGroup::prove. `peer` must be on another leaf.
-  void prove(HostId peer, uint32_t check, std::span<const PathId> paths);
+  // See PathGroup::prove. `peer` must be on another leaf. The proof holds for one lane, or all.
+  void prove(HostId peer, uint32_t check, std::span<const PathId> paths,
+             std::optional<int> lane = std::nullopt);
 
   // A host's other lanes have tables of their own. Each of the four changes above is also given to
   // `copy_to_lanes`, which must make it to all of those before it returns.
@@ -51,9 +52,8 @@ class PathTable {
     copy_to_lanes_ = std::move(copy_to_lanes);
   }
 
-  // A group lives as long as this does. There is none for this host's own leaf, within which there
-  // is only one way: to_host() then gives null.
-  PathGroup& to_leaf(LeafId leaf);
+  // A group lives as long as this does. The hosts of a leaf share one, unless switches hash. Null
+  // for this host's own leaf, within which there is only one way.
   PathGroup* to_host(HostId destination);
 
   // Writes the path into a packet. If there is no such path, its segment list is left empty.
@@ -83,16 +83,23 @@ class PathTable {
 
   std::vector<PathReport> report(LeafId leaf) const;
   std::vector<TroubledPath> troubled_paths() const;
+  std::vector<TroubledPeer> troubled_peers(Instant now) const;  // In their place, if hashed.
 
  private:
   struct Proof {
     HostId peer;
     uint32_t check;
     std::vector<PathId> paths;
+    std::optional<int> lane;
 
     bool operator==(const Proof&) const = default;
   };
 
+  PathGroup& group_at(size_t place, LeafId leaf);
+  PathGroup& to_leaf(LeafId leaf) { return group_at(leaf, leaf); }
+  size_t place_of(HostId host, LeafId leaf) const {
+    return settings_.shape.is_hashed() ? settings_.shape.leaves + host : leaf;
+  }
   std::unique_ptr<PathGroup> make_group(LeafId leaf, uint64_t phase) const;
   Link cable_of(HostId host) const {
     return {NodeId::host(host), NodeId::leaf(paths_.leaf_of[host])};
@@ -105,6 +112,7 @@ class PathTable {
   const Timing& timing_;
   HostId self_;
   int plane_;
+  int lane_;
   uint32_t revision_ = 1;
   bool is_silent_ = false;
   LeafId own_leaf_ = 0;  // Means nothing until there is a path set.
@@ -118,7 +126,9 @@ class PathTable {
   std::map<Link, LinkState> host_cables_;  // A copy, which a lane's own thread may read.
   std::map<HostId, Silence> silent_hosts_;
   std::unique_ptr<PathPolicy> policy_;
-  std::vector<std::unique_ptr<PathGroup>> groups_;  // By leaf, made on first use.
+
+  // By leaf and then, if switches hash, by host. Each is made on first use.
+  std::vector<std::unique_ptr<PathGroup>> groups_;
 };
 
 }  // namespace weft

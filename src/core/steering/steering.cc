@@ -25,17 +25,24 @@ Steering::Steering(const Settings& settings, Timing& timing, HostId self, uint64
       links_(timing, NodeId::host(self), observer, calendar),
       paths_(settings, timing, self, links_, random_, plane),
       map_(self, links_, random_, settings.shape.planes),
+      hashed_map_(settings.shape.is_hashed() ? std::make_unique<FabricMap>(self, links_, random_)
+                                             : nullptr),
+      messages_(hashed_map_ ? *hashed_map_ : map_),
       prober_(settings, timing, map_, links_, random_),
       own_cable_(settings, timing, map_, links_, mix(seed, 1)),
       reporter_(timing, map_, links_, prober_, random_),
       gossip_(timing, map_, links_, random_),
-      path_checker_(settings, timing, map_, links_, paths_),
-      packets_(random_.below(kPacketsPerRoutineProbe)) {}
+      packets_(random_.below(kPacketsPerRoutineProbe)) {
+  for (int lane = 0; lane < (is_hashed() ? settings.lanes : 1); ++lane) {
+    path_checkers_.emplace_back(settings, timing, messages_, links_, paths_,
+                                is_hashed() ? std::optional(lane) : std::nullopt);
+  }
+}
 
 void Steering::install(PathSet paths, Instant now) {
   links_.keep_only(paths);
   paths_.install(std::move(paths));
-  map_.install(paths_.path_set());
+  messages_.install(paths_.path_set());
   const bool was_uncabled = std::exchange(is_uncabled_, !map_.knows(self()));
   if (is_uncabled_) {
     lease_ = renewal_at_ = kNever;
@@ -53,7 +60,7 @@ void Steering::report_loss(HostId destination, PathId path, Instant now) {
   reporter_.report(Sign::kLoss, destination, path, /*outwards=*/true, now);
   if (PathGroup* group = paths_.to_host(destination); group != nullptr && group->contains(path)) {
     group->count_loss(path);
-    if (group->is_failed(path)) path_checker_.report_trouble(destination, now);
+    if (group->is_failed(path)) check_paths(0, destination, now);
   }
   wake(now);
 }
@@ -70,12 +77,13 @@ void Steering::report_overflow(HostId destination, PathId path, Instant now) {
 
 void Steering::report_lost_ack(HostId from, PathId path, Instant now) {
   reporter_.report(Sign::kLoss, from, path, /*outwards=*/false, now);
+  if (is_hashed()) check_paths(0, from, now);  // Nothing else tells the peer of its dead path.
   wake(now);
 }
 
 void Steering::report_unanswered(HostId destination, PathId path, Instant now) {
+  check_paths(0, destination, now);
   if (!map_.knows(destination)) return;
-  path_checker_.report_trouble(destination, now);
   if (!has_other_port()) prober_.note_unanswered(now);
   report_delay(destination, path, now);
 }
@@ -90,6 +98,28 @@ void Steering::report_delay(HostId destination, PathId path, Instant now) {
   wake(now);
 }
 
+void Steering::hear_from_lane(int lane, Report report, HostId peer, PathId path, Instant now) {
+  if (!is_hashed()) return (this->*report)(peer, path, now);
+  if (report == &LaneSteering::report_lost_ack || report == &LaneSteering::report_unanswered) {
+    check_paths(lane, peer, now);
+  }
+}
+
+void Steering::check_paths(int lane, HostId peer, Instant now) {
+  if (!messages_.knows(peer)) return;
+  path_checkers_[lane].report_trouble(peer, now);
+  wake(now);
+}
+
+void Steering::expire_path_checks(Instant now) {
+  may_have_packet_ = true;
+  deadline_ = kNever;
+  for (PathChecker& checker : path_checkers_) {
+    checker.expire(now);
+    deadline_ = std::min(deadline_, checker.deadline());
+  }
+}
+
 void Steering::run_routine_checks(Instant now) {
   if (!map_.knows(self())) return;
   gossip_.compare_tables();
@@ -99,7 +129,8 @@ void Steering::run_routine_checks(Instant now) {
 
 void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
   const HostId from = packet.source.index();
-  if (!map_.knows(from)) return;
+  const bool is_check = packet.kind == PacketKind::kPathCheck;
+  if (!(is_check ? messages_ : map_).knows(from) || packet.lane >= path_checkers_.size()) return;
   if (packet.kind == PacketKind::kProbe) {
     prober_.note_answer(now);
     if (was_cut_off_) rejoin(now);
@@ -111,7 +142,7 @@ void Steering::receive(const Packet& packet, Instant now, Instant arrived_at) {
   } else if (packet.kind == PacketKind::kNotice) {
     if (const auto notice = Notice::from(packet)) receive_notice(*notice, from, now);
   } else if (const auto check = PathCheck::from(packet)) {
-    const Path* only_way = path_checker_.receive(*check, from, packet.path, now);
+    const Path* only_way = path_checkers_[packet.lane].receive(*check, from, packet.path, now);
     if (only_way != nullptr) {
       map_.note_only_way(map_.leaf_of(from), only_way->id);
       gossip_.update(from, *only_way);
@@ -300,17 +331,19 @@ void Steering::compare_by_another_plane(Instant now) {
 }
 
 void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
-  if (!map_.knows(to)) return;
+  if (!messages_.knows(to)) return;
   may_have_packet_ = true;
-  const std::span<const Path> paths = map_.paths_to(map_.leaf_of(to));
+  const std::span<const Path> paths = messages_.paths_to(messages_.leaf_of(to));
   // Behind its like, the last one is more likely late than lost, and copies would make that worse.
-  if (!by_every_path || paths.empty() || map_.has_urgent_backlog()) return map_.send(packet, to);
-  for (const Path& path : paths) map_.send(packet, to, &path);
+  if (!by_every_path || paths.empty() || messages_.has_urgent_backlog()) {
+    return messages_.send(packet, to);
+  }
+  for (const Path& path : paths) messages_.send(packet, to, &path);
 }
 
 std::optional<Packet> Steering::next_packet(Instant now) {
   // Neither kind of train may be cut in two.
-  std::optional<Packet> packet = own_cable_.is_mid_train() ? std::nullopt : map_.transmit();
+  std::optional<Packet> packet = own_cable_.is_mid_train() ? std::nullopt : messages_.transmit();
   if (packet) return packet;
   if (!own_cable_.is_mid_train()) packet = prober_.transmit(now);
   if (!packet) packet = own_cable_.transmit(now);
@@ -320,7 +353,8 @@ std::optional<Packet> Steering::next_packet(Instant now) {
 }
 
 void Steering::expire(Instant now) {
-  if (is_uncabled_) deadline_ = kNever;
+  if (is_hashed() && now >= deadline_) expire_path_checks(now);
+  if (is_uncabled_ && !is_hashed()) deadline_ = kNever;
   if (now < deadline_) return;
   // A verdict waits only so long for late probes, so a longer stall may have hidden them.
   const Duration longest_stall = std::min(timing_.host_stall, timing_.verdict_wait());
@@ -337,7 +371,7 @@ void Steering::expire(Instant now) {
   }
   gossip_.expire(now);
   renew_lease(now);
-  path_checker_.expire(now);
+  path_checkers_.front().expire(now);
   reporter_.expire(now);
   for (const Steering& other : planes_) {
     if (&other != this) prober_.note_answer_by_other_port(other.acknowledged_at_);
@@ -354,9 +388,9 @@ void Steering::expire(Instant now) {
   hand_over_stranded_news(now);
   if (now >= reminder_at_) remind_by_another_plane(now);
   may_have_packet_ = true;
-  deadline_ =
-      std::min({idle_check_at_, gossip_.deadline(), path_checker_.deadline(), reporter_.deadline(),
-                prober_.deadline(now), own_cable_.deadline(), renewal_at_, reminder_at_});
+  deadline_ = std::min({idle_check_at_, gossip_.deadline(), path_checkers_.front().deadline(),
+                        reporter_.deadline(), prober_.deadline(now), own_cable_.deadline(),
+                        renewal_at_, reminder_at_});
 }
 
 bool Steering::has_other_port() const {
@@ -404,7 +438,7 @@ void Steering::follow_changes(Instant now) {
     reminders_ = 0;
   }
   gossip_.link_changed(now);
-  path_checker_.link_changed(now);
+  path_checkers_.front().link_changed(now);
   paths_.follow(changes);
 }
 

@@ -21,6 +21,10 @@ namespace weft {
 // test its half. A prober's verdict goes into its link table, and gossip takes it to every host.
 // There the path table takes the link's paths out of use. The news that a host's own cable has
 // failed, or its leaf's last uplink, cannot leave that way, so another plane's gossip carries it.
+//
+// Where switches hash, no packet can be sent round a loop, and no link can be named. The map from
+// which all of that works then stays empty, as in a plane into which the host has no cable. Senders
+// leave bad paths by themselves, and path checks find the ways for control packets.
 class Steering final : public LaneSteering {
  public:
   // It is to be appended to `planes`, the host's Steering for each.
@@ -73,6 +77,11 @@ class Steering final : public LaneSteering {
   void report_unanswered(HostId destination, PathId path, Instant now) override;
   void report_stall(HostId destination, PathId path, Instant now) override;
   void report_delay(HostId destination, PathId path, Instant now) override;
+
+  // One of those reports, which a side lane has made.
+  using Report = void (LaneSteering::*)(HostId, PathId, Instant);
+  void hear_from_lane(int lane, Report report, HostId peer, PathId path, Instant now);
+
   void count_traffic(HostCableMeter::Direction direction, Instant now) override {
     if (own_cable_.count(direction, now)) wake(now);
     prober_.budget().note_traffic(now);
@@ -99,7 +108,7 @@ class Steering final : public LaneSteering {
   // Queues a small message, by one path that is believed to work or, if the link keeps up, by them
   // all.
   void send(const Packet& packet, HostId to, bool by_every_path);
-  uint64_t shed_messages() const { return map_.shed_messages(); }
+  uint64_t shed_messages() const { return messages_.shed_messages(); }
 
   Instant deadline() const { return deadline_; }
   void expire(Instant now);
@@ -110,6 +119,9 @@ class Steering final : public LaneSteering {
 
   HostId self() const { return map_.self().index(); }
   Link own_cable() const { return map_.own_cable(); }
+  bool is_hashed() const { return &messages_ != &map_; }
+  void check_paths(int lane, HostId peer, Instant now);
+  void expire_path_checks(Instant now);
   void announce(std::vector<LinkState> verdicts, Instant now);
   bool can_carry(Instant now) const;
   Steering* choose_carrier(int turn, Instant now);
@@ -142,11 +154,13 @@ class Steering final : public LaneSteering {
   LinkTable links_;
   PathTable paths_;
   FabricMap map_;
+  std::unique_ptr<FabricMap> hashed_map_;
+  FabricMap& messages_;  // One of those two: the way to other hosts.
   Prober prober_;
   HostCableMeter own_cable_;
   LossReporter reporter_;
   Gossip gossip_;
-  PathChecker path_checker_;
+  std::vector<PathChecker> path_checkers_;  // One or, since a hash tells them apart, by lane.
 
   uint32_t packets_;
   Instant idle_check_at_ = kNever;

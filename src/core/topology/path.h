@@ -13,7 +13,9 @@ namespace weft {
 using PathId = uint16_t;
 inline constexpr PathId kNoPath = 0xffff;  // Between two hosts of one leaf there is no choice.
 
-// One way from a leaf to another, as the controller hands it out.
+// One way from a leaf to another, as the controller hands it out. Where switches hash, it names
+// only the first leaf, and its id stands for a source port. It then takes another route to each
+// host, and on each lane.
 struct Path {
   static constexpr size_t kMostSwitches = 5;  // A segment list holds six, and the last is the host.
 
@@ -26,6 +28,7 @@ struct Path {
     return count;
   }
 
+  bool is_hashed() const { return switches[1].is_none(); }
   Link uplink() const { return {switches[0], switches[1]}; }
 
   // The directions of cables that it crosses, apart from the hosts' own.

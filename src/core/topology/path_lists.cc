@@ -26,6 +26,7 @@ Path PlannedRoute::between(LeafId from, LeafId to) const {
 PathLists::PathLists(std::shared_ptr<const PlaneMap> map, LeafId home, std::vector<uint16_t> order)
     : map_(std::move(map)), home_(home), order_(std::move(order)), reached_(map_->shape.leaves) {
   for (const uint16_t route : order_) reached_ |= map_->routes[route].reaches;
+  if (map_->shape.is_hashed()) reached_.set();
   reached_ = as_leaves(reached_).reset(home);
 }
 
@@ -38,8 +39,11 @@ std::vector<Path> PathLists::list(size_t leaf) const {
   std::vector<Path> paths;
   if (!reaches(leaf)) return paths;
   const size_t rack = *map_->rack_under(leaf);
-  paths.resize(order_.size());
   size_t count = 0;
+  paths.resize(map_->shape.source_ports + order_.size());
+  for (; std::cmp_less(count, map_->shape.source_ports); ++count) {
+    paths[count] = {static_cast<PathId>(count), {NodeId::leaf(home_)}};
+  }
   for (const uint16_t index : order_) {
     const PlannedRoute& route = map_->routes[index];
     if (route.reaches[rack]) write_path(route, home_, static_cast<LeafId>(leaf), paths[count++]);

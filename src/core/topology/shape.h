@@ -38,13 +38,28 @@ struct SwitchPorts {
 // A plane is a leaf-spine network with no cable to any other. A rack is the hosts that share a
 // leaf, and is the same in every plane. Switches are numbered through all planes, one after
 // another.
+//
+// An ordinary IP network has one plane and no spines that anybody can name. Its leaves stand only
+// for racks, and where those are not known each host has one to itself.
 struct Shape {
   static constexpr int kMostPlanes = 8;
+  static constexpr int kUsualSourcePorts = 128;
+  static constexpr int kMostSourcePorts = 1000;  // A short receipt can name so many paths.
 
   int leaves = 0;  // In each plane, so also the number of racks.
   int spines = 0;  // In each plane.
   int hosts_per_leaf = 0;
   int planes = 1;
+
+  // If it is not 0, switches choose routes by a hash, and a path is one of so many UDP source
+  // ports.
+  int source_ports = 0;
+
+  static constexpr Shape hashed(int racks, int hosts_per_rack, int ports = kUsualSourcePorts) {
+    return {.leaves = racks, .hosts_per_leaf = hosts_per_rack, .source_ports = ports};
+  }
+  bool is_hashed() const { return source_ports > 0; }
+  int paths_in_plane() const { return is_hashed() ? source_ports : spines; }  // Between two racks.
 
   int hosts() const { return leaves * hosts_per_leaf; }
   int all_leaves() const { return planes * leaves; }

@@ -4,13 +4,18 @@
 
 namespace weft {
 
+std::optional<Timestamp> delay_of_last_reference(const Ack& ack) {
+  std::optional<Timestamp> delay;
+  for (const Receipt& each : ack.receipts) {
+    if (each.of == Receipt::Of::kReference) delay = each.one_way_delay;
+  }
+  return delay;
+}
+
 bool is_of_wrapped_reference(const Receipt& receipt, const Ack& ack, Instant now) {
   if (receipt.of != Receipt::Of::kReference || !ack.echo) return false;
   // The echo dates the last reference. The others arrived at about the same time as that one.
-  Timestamp of_last = receipt.one_way_delay;
-  for (const Receipt& each : ack.receipts) {
-    if (each.of == Receipt::Of::kReference) of_last = each.one_way_delay;
-  }
+  const Timestamp of_last = delay_of_last_reference(ack).value_or(receipt.one_way_delay);
   const Timestamp sent_at = ack.echo->minus(receipt.one_way_delay.minus(of_last));
   const Duration age = sent_at.age_at(now);
   return age > Timestamp::kPeriod / 2;
@@ -34,11 +39,35 @@ Duration DelayMeter::add_reference(Timestamp one_way_delay, Duration extra_lengt
   references_ = std::min(references_ + 1, kSettled);
   base_ += believed / references_;
 
-  // Drift would in the end carry the base further from the anchor than timestamps can tell.
+  move_anchor();
+  return believed;
+}
+
+// A packet cannot have queued for less than no time, nor for longer than its round trip exceeds the
+// shortest. Drift, or a peer's new clock, takes the base outside those bounds, and nothing else
+// does.
+Duration DelayMeter::add_queued_reference(Timestamp one_way_delay, Duration round_trip,
+                                          Instant now) {
+  constexpr Duration kPeriod = 5s;
+  if (now >= period_ends_) {
+    shortest_ = {round_trip, shortest_[0]};
+    period_ends_ = now + kPeriod;
+  }
+  shortest_[0] = std::min(shortest_[0], round_trip);
+  const Duration excess = round_trip - std::ranges::min(shortest_);
+  const Duration queued = std::clamp(queueing_delay(one_way_delay, {}), Duration(), excess);
+  anchor_ = one_way_delay;
+  base_ = -queued;
+  references_ = std::min(references_ + 1, kSettled);
+  // The way back is taken to have as long a queue. The rest is the hosts', and belongs to it.
+  return round_trip - std::min(2 * queued, excess);
+}
+
+// Drift would in the end carry the base further from the anchor than timestamps can tell.
+void DelayMeter::move_anchor() {
   const int64_t units = base_ / Timestamp::kUnit;
   anchor_.bits += static_cast<uint32_t>(units);
   base_ -= units * Timestamp::kUnit;
-  return believed;
 }
 
 }  // namespace weft

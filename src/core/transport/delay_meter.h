@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "core/settings/timing.h"
@@ -8,6 +9,9 @@
 #include "core/wire/timestamp.h"
 
 namespace weft {
+
+// That of the reference which `ack` echoes.
+std::optional<Timestamp> delay_of_last_reference(const Ack& ack);
 
 // Whether this receipt of `ack` is for a reference that a pause has held for so long that it seems
 // to have come early. As a base, it would make every later packet seem to have queued for seconds.
@@ -19,6 +23,9 @@ bool is_of_wrapped_reference(const Receipt& receipt, const Ack& ack, Instant now
 // and however long the receiver takes to look at a packet, which grows with its load. References
 // have all of that and no queue, since they travel in the priority class. So the base is their
 // recent mean. Their minimum would not do: a busy receiver would then look like a standing queue.
+//
+// An ordinary IP network may have no priority class. There the base is a moving minimum, which
+// round trips keep from creeping up with a standing queue.
 class DelayMeter {
  public:
   explicit DelayMeter(const Timing& timing) : timing_(&timing) {}
@@ -36,6 +43,11 @@ class DelayMeter {
 
   // Both take the extra length of the packet's path. This one returns by how much it was off.
   Duration add_reference(Timestamp one_way_delay, Duration extra_length);
+
+  // In place of add_reference(), for one that may have queued and whose round trip is known.
+  // Returns that round trip as it would have been without queues.
+  Duration add_queued_reference(Timestamp one_way_delay, Duration round_trip, Instant now);
+
   Duration queueing_delay(Timestamp one_way_delay, Duration extra_length) const {
     return one_way_delay.since(anchor_) - base_ - extra_length;
   }
@@ -65,6 +77,8 @@ class DelayMeter {
   static constexpr int kDelaysInMean = 16;
   static constexpr int kLongestSurprise = 2;  // In queue units.
 
+  void move_anchor();
+
   const Timing* timing_;
   Timestamp anchor_;
   Duration base_{};  // From the anchor.
@@ -73,6 +87,10 @@ class DelayMeter {
   Duration latest_{};
   int references_ = 0;
   int late_in_a_row_ = 0;
+
+  // The shortest round trips of this period and of the one before, since routes can change.
+  std::array<Duration, 2> shortest_{Duration::max(), Duration::max()};
+  Instant period_ends_ = Instant::min();
 };
 
 }  // namespace weft

@@ -23,7 +23,8 @@ constexpr uint64_t kOfScout = 1;  // Beside the token, in a packet's offset.
 }  // namespace
 
 void SilenceChecks::watch(Port port, HostId peer, PathId path, Instant now) {
-  const int far_end = path == kNoPath ? peer : steering_.paths(port).path_set().leaf_of[peer];
+  const PathSet& paths = steering_.paths(port).path_set();
+  const int far_end = path == kNoPath || paths.map->shape.is_hashed() ? peer : paths.leaf_of[peer];
   const Subject subject{port, path, far_end};
   const auto [entry, is_new] = tokens_.try_emplace(subject);
   Token& token = entry->second;

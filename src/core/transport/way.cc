@@ -314,7 +314,7 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
       learn_receipt(receipt, outcome.stalled_since, now);
     }
   }
-  if (ack.echo) learn_round_trip(*ack.echo, now);
+  if (ack.echo) learn_round_trip(ack, now);
 }
 
 // Data has arrived, which shows that the receiver would have answered.
@@ -396,6 +396,7 @@ void Way::learn_search_scout(const Receipt& receipt, Duration stalled_for) {
 }
 
 void Way::learn_reference(const Receipt& receipt, Duration extra_length) {
+  if (context_.settings.shape.is_hashed()) return;  // It may have queued: see learn_round_trip().
   const bool was_settled = destination_.delays.is_settled();
   const Duration error = destination_.delays.add_reference(receipt.one_way_delay, extra_length);
   if (was_settled) context_.congestion.learn_noise(error);
@@ -404,10 +405,15 @@ void Way::learn_reference(const Receipt& receipt, Duration extra_length) {
 
 // Only an echo of a later reference than the last counts. Any other is of a repeated or replayed
 // packet, and would say that the round trip is as long as that packet is old.
-void Way::learn_round_trip(Timestamp echo, Instant now) {
-  const Duration sample = Timestamp::of(now).since(echo);
+void Way::learn_round_trip(const Ack& ack, Instant now) {
+  Duration sample = Timestamp::of(now).since(*ack.echo);
   if (now - sample <= echoed_at_ + Timestamp::kUnit || sample <= 0s) return;
   echoed_at_ = now - sample;
+  if (context_.settings.shape.is_hashed()) {
+    const std::optional<Timestamp> one_way_delay = delay_of_last_reference(ack);
+    if (!one_way_delay) return;
+    sample = destination_.delays.add_queued_reference(*one_way_delay, sample, now);
+  }
   context_.congestion.learn_round_trip(destination_, sample);
 }
 
@@ -500,6 +506,7 @@ void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
     steering_.report_delay(peer_, path, now);
   } else {
     context_.counters.lost_packets += loss.packets;
+    if (paths_ != nullptr) paths_->replace(path, now);
     steering_.report_loss(peer_, path, now);
   }
 }

@@ -155,7 +155,7 @@ class Way {
   void learn_receipt(const Receipt& receipt, Instant stalled_since, Instant now);
   void learn_search_scout(const Receipt& receipt, Duration stalled_for);
   void learn_reference(const Receipt& receipt, Duration extra_length);
-  void learn_round_trip(Timestamp echo, Instant now);
+  void learn_round_trip(const Ack& ack, Instant now);
   void note_missing_scouts(Instant now);
   void count_towards_silence(int packets, Instant now);
   Duration allowance_for(Duration queueing_delay) const;

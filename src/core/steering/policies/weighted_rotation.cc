@@ -108,6 +108,7 @@ class WeightedRotation final : public PathChooser {
         timing_(context.timing),
         random_(context.random),
         leaf_(leaf),
+        uplink_part_(context.settings.shape.is_hashed() ? 0 : tuning_.uplink_part),
         all_uplinks_(uplinks) {}
 
   void describe(std::span<const Path> paths) override {
@@ -195,8 +196,8 @@ class WeightedRotation final : public PathChooser {
     const auto excess = static_cast<float>(ratio(sample.excess, loop_));
     const float surprise =
         std::clamp(excess, -kLongestDelay, kLongestDelay) - delay_at(sample.path);
-    all_uplinks_[gauges.uplink].delay += static_cast<float>(tuning_.uplink_part) * surprise;
-    gauges.onward.delay += static_cast<float>(1 - tuning_.uplink_part) * surprise;
+    all_uplinks_[gauges.uplink].delay += static_cast<float>(uplink_part_) * surprise;
+    gauges.onward.delay += static_cast<float>(1 - uplink_part_) * surprise;
     samples_ += sample.packets;
     if (!sample.is_scout) gauges.drop_rate -= gauges.drop_rate / kPacketsInDropRate;
     if (ratio(sample.excess, timing_.full_queue) < kShortQueue) raise_cap(sample.path);
@@ -293,7 +294,8 @@ class WeightedRotation final : public PathChooser {
     float cap = std::max(cap_at(path) - cut, std::exp(kLeastShare));
     gauges.onward.cap = std::min(gauges.onward.cap, cap);
     // One leaf's drops may be at its own link. Those of two point to the uplink that they share.
-    if (std::exchange(all_uplinks_[gauges.uplink].overflowed_to, leaf_).value_or(leaf_) != leaf_) {
+    if (uplink_part_ > 0 &&
+        std::exchange(all_uplinks_[gauges.uplink].overflowed_to, leaf_).value_or(leaf_) != leaf_) {
       all_uplinks_[gauges.uplink].cap = std::min(all_uplinks_[gauges.uplink].cap, cap);
     }
     set_shares();
@@ -420,6 +422,7 @@ class WeightedRotation final : public PathChooser {
   const Timing& timing_;
   Random& random_;
   LeafId leaf_;
+  double uplink_part_;  // Nobody knows which hashed paths share an uplink.
   Uplinks& all_uplinks_;
   ByPath<Gauges> gauges_;
   std::map<PathId, Instant> heeds_drops_at_;
