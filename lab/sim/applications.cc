@@ -119,7 +119,7 @@ void Applications::submit(Running& running, Host& host, Instant now) {
   }
   const RankRecord rank = running.member->record_of(acting_rank(task, self_), *task.roster);
   const size_t shared_epochs = std::exchange(running.shared_epochs, Relief::kMostEpochs);
-  running.deliveries.resize(schedule->outgoing.size());
+  running.deliveries.resize(schedule->outgoing_words());
   carry_over_deliveries(*schedule, shared_epochs, running.deliveries);
   running.participants =
       std::move(*make_participants(task.collective, *task.roster, {&rank, 1}, running.deliveries));

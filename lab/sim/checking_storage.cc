@@ -46,13 +46,14 @@ CheckingStorage::CheckingStorage(const Task& task, HostId host, int slot_bytes)
 
 Storage& CheckingStorage::attach(const Schedule& schedule, size_t shared_epochs) {
   const auto slot_bytes = static_cast<int>(slot_bytes_);
-  incoming_.resize(schedule.incoming.size());
+  // The streams that an earlier daemon added will be added again.
+  incoming_.resize(std::max(schedule.incoming.size(), schedule.is_growing ? incoming_.size() : 0));
+  for (Incoming& incoming : incoming_) incoming.unsaved.clear();
   write_cursors_.resize(incoming_.size() * local_ranks_.size());
   stream_of_range_.clear();
-  for (int index = 0; index < std::ssize(incoming_); ++index) {
+  for (int index = 0; index < std::ssize(schedule.incoming); ++index) {
     const Stream& stream = schedule.incoming[index];
     Incoming& incoming = incoming_[index];
-    incoming.unsaved.clear();
     incoming.length = stream.length(slot_bytes);
     if (!stream.grows) {
       incoming.saved = std::min(incoming.saved, stream.most_kept(shared_epochs, slot_bytes));
@@ -70,6 +71,10 @@ Storage& CheckingStorage::attach(const Schedule& schedule, size_t shared_epochs)
 }
 
 void CheckingStorage::follow_growth(int index, const Stream& stream) {
+  if (index >= std::ssize(incoming_)) {
+    incoming_.resize(index + 1);
+    write_cursors_.resize(incoming_.size() * local_ranks_.size());
+  }
   incoming_[index].length = stream.length(static_cast<int>(slot_bytes_));
   if (stream.ranges.empty()) return;
   if (const auto old = std::ranges::find(stream_of_range_, index); old != stream_of_range_.end()) {

@@ -28,7 +28,9 @@ class CheckingStorage final : public TaskMemory, public Storage {
   void follow_growth(int index, const Stream& stream) override;
   bool has_stand_ins() const override { return true; }
   void save(int stream, uint64_t offset) override;
-  uint64_t saved(int stream) const override { return incoming_[stream].saved; }
+  uint64_t saved(int stream) const override {
+    return stream < std::ssize(incoming_) ? incoming_[stream].saved : 0;
+  }
   void prefetch(Prefetcher& prefetcher) const override;
 
  private:

@@ -62,7 +62,7 @@ void RealMemory::fill(std::span<std::byte> bytes, int rank, uint64_t offset,
 
 Storage& RealMemory::attach(const Schedule& schedule, size_t shared_epochs) {
   scratch_.resize(schedule.scratch_bytes, kUnwritten);
-  progress_.resize(schedule.incoming.size());
+  progress_.resize(schedule.incoming_words());
   carry_over_progress(schedule, shared_epochs, slot_bytes_, progress_);
   OperationMemory memory{.scratch = scratch_, .progress = progress_};
   for (Rank& rank : ranks_) {

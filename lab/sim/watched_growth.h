@@ -23,6 +23,7 @@ class WatchedGrowth final : public Growth {
     inner_.follow_cables(std::move(rate));
   }
   void note_saved(int incoming, uint64_t offset) override { inner_.note_saved(incoming, offset); }
+  void note_open(HostId peer, uint16_t ordinal) override { inner_.note_open(peer, ordinal); }
   void note_delivered(int outgoing, const Stream& stream, uint64_t offset) override {
     inner_.note_delivered(outgoing, stream, offset);
   }

@@ -33,7 +33,7 @@ class NothingHangs final : public Checker {
     if (found == waiting_.end()) return;
     Wait& wait = found->second;
     wait.participants = request.participants;
-    wait.streams = static_cast<int>(request.schedule.outgoing.size());
+    wait.streams = static_cast<int>(request.schedule.outgoing_words());
     if (!std::exchange(wait.was_submitted, true)) note_move(request.id, now);
     if (std::exchange(wait.was_dropped, false)) wait.restarts.push_back(now);
   }

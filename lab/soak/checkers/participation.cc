@@ -49,9 +49,13 @@ class Participation final : public Checker {
              const ChangedStreams& changed) override {
     Part& part = parts_[{id, host}];
     for (const int index : changed.outgoing) {
-      part.peers.insert(part.receivers[index] = schedule.outgoing[index].peer);
+      const Stream& stream = schedule.outgoing[index];
+      if (!stream.ranges.empty()) part.peers.insert(part.receivers[index] = stream.peer);
     }
-    for (const int index : changed.incoming) part.peers.insert(schedule.incoming[index].peer);
+    for (const int index : changed.incoming) {
+      const Stream& stream = schedule.incoming[index];
+      if (!stream.ranges.empty()) part.peers.insert(stream.peer);
+    }
   }
 
   void stream_started(HostId host, const OperationId& id, int stream, uint64_t, Instant) override {

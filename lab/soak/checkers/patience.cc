@@ -46,7 +46,11 @@ class Patience final : public Checker {
     if (part == parts_.end()) return;
     for (const int index : changed.outgoing) {
       const Stream& stream = schedule.outgoing[index];
-      note_stream(part->second, {id, host, stream.peer, stream.ordinal}, stream);
+      const StreamName name{id, host, stream.peer, stream.ordinal};
+      auto& outgoing = part->second.outgoing;
+      outgoing.resize(std::max<size_t>(outgoing.size(), index + 1));
+      outgoing[index] = {name, kNoEnd};
+      note_stream(part->second, name, stream);
     }
     for (const int index : changed.incoming) {
       const Stream& stream = schedule.incoming[index];

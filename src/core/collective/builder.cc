@@ -1,7 +1,6 @@
 #include "core/collective/builder.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "core/base/invalid.h"
@@ -9,6 +8,13 @@
 #include "core/collective/guard_bits.h"
 
 namespace weft {
+
+Status check_count_of_streams(const Schedule& schedule, HostId self) {
+  const size_t streams = std::max(schedule.incoming_words(), schedule.outgoing_words());
+  if (streams <= (schedule.sponsor ? Schedule::kMostStreamsWithSponsor : Gate::kOpen)) return {};
+  return invalid("this operation needs too many streams on {}; use a smaller group, or fewer lanes",
+                 host_name(self));
+}
 
 Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin, Terms terms) {
   if (range.length == 0) return {};
@@ -20,22 +26,32 @@ Gate Builder::add(Inlet& inlet, const Range& range, uint64_t origin, Terms terms
       .offset = start, .widening = range.widening, .stream = static_cast<uint64_t>(inlet.index)};
 }
 
-Outlet Builder::growing_outlet_to(HostId peer) {
-  Outlet outlet = outlet_to(peer);
-  enter(schedule_.outgoing, outgoing_index_, outlet);
-  schedule_.outgoing[outlet.index].grows = true;
+Outlet Builder::growing_outlet_to(HostId peer, uint16_t ordinal, uint16_t precedence) {
+  Outlet outlet{{.peer = peer, .ordinal = ordinal, .lane = own_lane_}};
+  enter_to_grow(schedule_.outgoing, next_outgoing_, changed_.outgoing, outlet).precedence =
+      precedence;
   return outlet;
 }
 
-Inlet Builder::growing_inlet_from(HostId peer, const char* phase) {
-  Inlet inlet = inlet_from(peer, phase);
+Inlet Builder::growing_inlet_from(HostId peer, uint16_t ordinal, const char* phase) {
+  Inlet inlet{{.peer = peer, .ordinal = ordinal, .phase = phase, .lane = own_lane_}};
   let_grow(inlet);
   return inlet;
 }
 
 void Builder::let_grow(Inlet& inlet) {
-  enter(schedule_.incoming, incoming_index_, inlet);
-  schedule_.incoming[inlet.index].grows = true;
+  enter_to_grow(schedule_.incoming, next_incoming_, changed_.incoming, inlet);
+}
+
+Stream& Builder::enter_to_grow(std::vector<Stream>& streams, int& next_index,
+                               std::vector<int>& changed, Channel& channel) const {
+  channel.index = is_extending_ ? std::exchange(next_index, next_index + ordinal_step_)
+                                : static_cast<int>(streams.size());
+  if (is_extending_) changed.push_back(channel.index);
+  streams.resize(std::max<size_t>(streams.size(), channel.index + 1));
+  Stream& stream = streams[channel.index] = stream_for(channel);
+  stream.grows = true;
+  return stream;
 }
 
 std::vector<Gate> Builder::first_bytes_from_peers() const {
@@ -72,17 +88,19 @@ Result<Schedule> Builder::finish_for_now() {
   return take_schedule();
 }
 
-// The streams themselves stay where they are, so a running operation's references to them hold.
+void Builder::append_after(const Schedule& whole) {
+  next_incoming_ = static_cast<int>(whole.incoming.size()) + own_lane_;
+  next_outgoing_ = static_cast<int>(whole.outgoing.size()) + own_lane_;
+}
+
 ChangedStreams Builder::extend(Schedule& schedule, const std::function<void()>& plan) {
-  const auto size_of = [](const Schedule& each) {
-    return std::tuple(each.scratch_bytes, each.incoming.size(), each.outgoing.size());
-  };
-  const auto before = size_of(schedule);
+  const uint64_t scratch_bytes = schedule.scratch_bytes;
   std::swap(schedule_, schedule);
   is_extending_ = true;
   plan();
   std::swap(schedule_, schedule);
-  WEFT_CHECK(size_of(schedule) == before);
+  WEFT_CHECK(schedule.scratch_bytes == scratch_bytes &&
+             std::max(schedule.incoming.size(), schedule.outgoing.size()) <= schedule.most_streams);
   for (std::vector<int>* streams : {&changed_.incoming, &changed_.outgoing}) {
     std::ranges::sort(*streams);
     streams->erase(std::unique(streams->begin(), streams->end()), streams->end());
@@ -108,12 +126,7 @@ Result<Schedule> Builder::take_schedule() {
       std::ranges::any_of(schedule_.incoming, is_too_long)) {
     return invalid("this operation is too large for its algorithm; split it into pieces");
   }
-  const size_t streams = std::max(schedule_.incoming.size(), schedule_.outgoing.size());
-  if (streams > (schedule_.sponsor ? Schedule::kMostStreamsWithSponsor : Gate::kOpen)) {
-    return invalid(
-        "this operation needs too many streams on {}; use a smaller group, or fewer lanes",
-        host_name(self_));
-  }
+  if (Status fits = check_count_of_streams(schedule_, self_); !fits) return fits.error();
   for (auto* each_way : {&schedule_.outgoing, &schedule_.incoming}) {
     for (Stream& stream : *each_way) {
       // A ring has thousands of ranges, and a simulator holds thousands of rings.
@@ -123,16 +136,19 @@ Result<Schedule> Builder::take_schedule() {
   return std::move(schedule_);
 }
 
+Stream Builder::stream_for(const Channel& channel) const {
+  return {.peer = channel.peer,
+          .ordinal = channel.ordinal,
+          .lane = channel.lane,
+          .epoch = epoch_,
+          .layout = channel.digest,
+          .phase = channel.phase};
+}
+
 void Builder::enter(std::vector<Stream>& streams, StreamIndex& index, Channel& channel) const {
   const auto [entry, is_new] = index.try_emplace({channel.peer, channel.ordinal}, streams.size());
   channel.index = entry->second;
-  if (!is_new) return;
-  streams.push_back({.peer = channel.peer,
-                     .ordinal = channel.ordinal,
-                     .lane = channel.lane,
-                     .epoch = epoch_,
-                     .layout = channel.digest,
-                     .phase = channel.phase});
+  if (is_new) streams.push_back(stream_for(channel));
 }
 
 uint64_t Builder::append(std::vector<Stream>& streams, StreamIndex& index,

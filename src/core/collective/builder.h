@@ -38,6 +38,9 @@ struct Channel {
 struct Outlet : Channel {};
 struct Inlet : Channel {};
 
+// Gates and epochs can tell only so many apart.
+Status check_count_of_streams(const Schedule& schedule, HostId self);
+
 // Puts a Schedule together.
 class Builder {
  public:
@@ -65,9 +68,9 @@ class Builder {
   }
   Inlet local_work() { return inlet_from(self_); }
 
-  // These enter the schedule at once, with Stream::grows, and so have one index in every run.
-  Outlet growing_outlet_to(HostId peer);
-  Inlet growing_inlet_from(HostId peer, const char* phase = nullptr);
+  // These enter the schedule at once, with Stream::grows. The caller answers for their ordinals.
+  Outlet growing_outlet_to(HostId peer, uint16_t ordinal, uint16_t precedence);
+  Inlet growing_inlet_from(HostId peer, uint16_t ordinal, const char* phase);
   void let_grow(Inlet& inlet);
 
   int lanes() const { return stripes_.lanes; }
@@ -127,8 +130,10 @@ class Builder {
   Result<Schedule> finish() &&;
 
   // For a schedule of one lane that is to grow. The builder is then good only for extend(), in
-  // which `plan` may add ranges to streams that grow, or cut one short, but must allocate nothing.
+  // which `plan` may add streams that grow, add ranges to them, or cut one short, but must allocate
+  // no scratch. Lanes take the indices that come after those of the `whole` schedule in turn.
   Result<Schedule> finish_for_now();
+  void append_after(const Schedule& whole);
   ChangedStreams extend(Schedule& schedule, const std::function<void()>& plan);
   void cut_short(const Inlet& inlet, size_t ranges);
   const Schedule& schedule() const { return schedule_; }
@@ -147,7 +152,10 @@ class Builder {
     return first != index.end() && first->first.first == peer;
   }
   Result<Schedule> take_schedule();
+  Stream stream_for(const Channel& channel) const;
   void enter(std::vector<Stream>& streams, StreamIndex& index, Channel& channel) const;
+  Stream& enter_to_grow(std::vector<Stream>& streams, int& next_index, std::vector<int>& changed,
+                        Channel& channel) const;
   uint64_t append(std::vector<Stream>& streams, StreamIndex& index, Origins::OfStreams& origins,
                   Channel& channel, const Range& range, uint64_t origin) const;
 
@@ -163,6 +171,8 @@ class Builder {
   StreamIndex outgoing_index_;
   StreamIndex incoming_index_;
   ChangedStreams changed_;  // In extend().
+  int next_incoming_ = 0;   // Likewise.
+  int next_outgoing_ = 0;
   bool is_extending_ = false;
   uint16_t turn_ = 0;
   uint8_t epoch_ = 0;

@@ -15,8 +15,8 @@ Collector::Collector(Builder& builder, uint64_t bytes, uint64_t ring_bytes, unsi
       alignment_(ring_bytes_ < bytes ? builder.slot_bytes() : 1),
       widening_(widening) {}
 
-void Collector::prepare_to_grow(int rings) {
-  builder_.let_grow(work_);
+void Collector::allocate_rings(int rings) {
+  rings_.reserve(rings);
   while (std::ssize(rings_) < rings) {
     rings_.push_back(builder_.allocate_scratch(ring_bytes_, widening_));
   }

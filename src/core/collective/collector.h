@@ -35,8 +35,9 @@ class Collector {
   // them. `widening` is that of what lands.
   Collector(Builder& builder, uint64_t bytes, uint64_t ring_bytes, unsigned widening);
 
-  // For use in Builder::extend(), with so many operands that land.
-  void prepare_to_grow(int rings);
+  // For use in Builder::extend(), with so many operands that land. The first must come before it.
+  void allocate_rings(int rings);
+  void let_grow() { builder_.let_grow(work_); }
 
   // `extent` is in the terms of Stream::append's `origin`. Returns the gate that opens as `to` is
   // written.

@@ -49,8 +49,8 @@ void StagingTracker::expect_result(const Schedule& schedule) {
       left -= uses = std::min(left, tensor.slice_bytes);
     }
   }
-  outgoing_.resize(schedule.outgoing.size());
   for (const Stream& stream : schedule.incoming) list_results(stream, incoming_.emplace_back());
+  incoming_.resize(schedule.incoming_words());
 }
 
 void StagingTracker::list_results(const Stream& stream, Uses& uses) {

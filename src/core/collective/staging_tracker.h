@@ -43,7 +43,9 @@ class StagingTracker {
   Stretch find_input(size_t rank, uint64_t offset) const;
 
   void note_saved(int stream, uint64_t offset) { advance(incoming_[stream], offset); }
-  void note_delivered(int stream, uint64_t offset) { advance(outgoing_[stream], offset); }
+  void note_delivered(int stream, uint64_t offset) {
+    if (!outgoing_.empty()) advance(outgoing_[stream], offset);
+  }
 
  private:
   // One rank's input or output.
@@ -98,7 +100,7 @@ class StagingTracker {
   int slot_bytes_;
   std::vector<Tensor> tensors_;
   std::vector<Uses> incoming_;
-  std::vector<Uses> outgoing_;
+  std::vector<Uses> outgoing_;  // None if the schedule grows.
 
   // For inputs that pass through frames.
   std::vector<int> framed_input_of_;  // By rank: an index into tensors_, or -1.

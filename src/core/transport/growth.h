@@ -23,6 +23,7 @@ struct ChangedStreams {
 // Only streams with Stream::grows may change, and only at their ends. The two ends of one may learn
 // of a range at different times: data waits for its grant, and a grant for its data. All that is
 // added must follow from what the storage has saved, so that a restart adds the same again.
+// It may also add such streams, each at an index that no lane has used, and the same in every run.
 //
 // Each lane has one of its own, which touches only that lane's streams, and only on its thread.
 class Growth {
@@ -49,6 +50,9 @@ class Growth {
   // More of this incoming stream has been saved here, or of this outgoing one at its receiver.
   virtual void note_saved(int incoming, uint64_t offset) = 0;
   virtual void note_delivered(int outgoing, const Stream& stream, uint64_t offset) = 0;
+
+  // A peer has opened a stream that the schedule lacks. The next extend() adds it, if it may exist.
+  virtual void note_open(HostId peer, uint16_t ordinal) = 0;
 
   // Called before any stream starts, and after every event until Schedule::is_growing is false.
   // It sets that as it holds for its lane. After an error it returns the same error again.

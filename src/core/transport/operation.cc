@@ -30,7 +30,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
       outbox_(outbox),
       request_(std::move(request)),
       in_crowd_(context.crowd, request_.client, Crowd::kOperations),
-      saved_(request_.schedule.incoming.size()),
+      saved_(request_.schedule.incoming_words()),
       senders_(saved_.size()),
       progress_(request_.timeout, request_.last_progress.value_or(LastProgress{now})),
       watch_(context, news, request_, now),
@@ -50,7 +50,7 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
     slices_ =
         context.side_lanes.hand_out(request_, progress_.last(), context.settings.slot_bytes(), now);
   }
-  for (int index = 0; index < std::ssize(saved_); ++index) {
+  for (int index = 0; index < std::ssize(request_.schedule.incoming); ++index) {
     receivers_.emplace_back(context, request_, index, saved_);
   }
   queries_in_crowd_.emplace(
@@ -83,22 +83,10 @@ void Operation::start(Instant now) {
   const Schedule& schedule = request_.schedule;
   if (context_.driver.receive_capacity > 0) weigh_peers();
   for (Receiver& receiver : receivers_) {
-    if ((receiver.slots() > 0 || !receiver.is_finished()) && receiver.peer() != context_.self) {
-      by_origin_.push_back(receiver.index());
-    }
-    if (receiver.is_finished()) continue;
-    ++receivers_left_;
-    if (receiver.has_all_so_far()) continue;
-    if (schedule.is_incast) receiver.expect_data();
-    if (receiver.peer() == context_.self) {
-      local_.push_back({&receiver});
-    } else {
-      watch_gates(receiver);
-    }
+    enlist(receiver);
+    if (schedule.is_incast && !receiver.has_all_so_far()) receiver.expect_data();
   }
-  std::ranges::sort(by_origin_, {}, [&](int index) {
-    return std::pair(schedule.incoming[index].peer, schedule.incoming[index].ordinal);
-  });
+  std::ranges::sort(by_origin_, {}, std::bind_front(&Operation::origin_of, this));
 
   const Participants* participants = request_.participants;
 
@@ -125,6 +113,20 @@ void Operation::start(Instant now) {
   start_account(now);
   has_local_work_ = !local_.empty();
   deadline_ = now;
+}
+
+void Operation::enlist(Receiver& receiver) {
+  if ((receiver.slots() > 0 || !receiver.is_finished()) && receiver.peer() != context_.self) {
+    by_origin_.push_back(receiver.index());
+  }
+  if (receiver.is_finished()) return;
+  ++receivers_left_;
+  if (receiver.has_all_so_far()) return;
+  if (receiver.peer() == context_.self) {
+    local_.push_back({&receiver});
+  } else {
+    watch_gates(receiver);
+  }
 }
 
 // Nobody knows yet how much a stream that grows will carry, so that counts as the busiest.
@@ -462,7 +464,7 @@ void Operation::flush_acks(Instant now) {
 }
 
 void Operation::prefetch(Prefetcher& prefetcher) const {
-  fetch_ahead(saved_);
+  fetch_ahead(saved_.data(), receivers_.size() * sizeof(uint64_t));
   fetch_ahead(senders_.ready());
   fetch_ahead(request_.schedule.incoming);
   fetch_ahead(request_.schedule.outgoing);

@@ -30,7 +30,7 @@ class Operation {
 
   // Until this it only counts the time.
   void start(Instant now);
-  size_t open_streams() const { return senders_.size() + saved_.size(); }
+  size_t open_streams() const { return senders_.size() + receivers_.size(); }
   void prefetch(Prefetcher& prefetcher) const;
 
   bool has_started() const { return started_; }
@@ -154,6 +154,7 @@ class Operation {
   // In operation_account.cc.
   const char* phase_of(const Receiver& receiver) const;
   void start_account(Instant now);
+  void account_for_stream(const Receiver& receiver);
   void account_for_stream_end(const Receiver& receiver, Instant now);
   void account_for_burst(Port port, const Burst& burst, Instant now);
   void account_for_idle_port(Port port, bool is_paced, Instant now);
@@ -166,13 +167,17 @@ class Operation {
   Duration pause_among_lanes() const;
   void repeat_opens(bool is_retry, Instant now);
   void answer_opens_again(Instant now);
+  std::pair<HostId, uint16_t> origin_of(int incoming) const;
   Receiver* find_receiver(HostId peer, uint16_t ordinal);
 
   // In operation_growth.cc.
   void catch_up_with_growth();
+  void make_receiver(int index);
+  void adopt(Receiver& receiver);
   void follow_growth(Receiver& receiver, Instant now);
   void follow_growth_of_sender(int index, Instant now);
 
+  void enlist(Receiver& receiver);
   void weigh_peers();
   void watch_gates(Receiver& receiver);
   void review(Sender& sender, Instant now);

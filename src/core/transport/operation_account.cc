@@ -18,12 +18,16 @@ void Operation::start_account(Instant now) {
   meter_->forget_streams();
   names_phases_ = std::ranges::any_of(request_.schedule.incoming,
                                       [](const Stream& stream) { return stream.phase != nullptr; });
-  for (const Receiver& receiver : receivers_) {
-    const char* phase = phase_of(receiver);
-    if (phase != nullptr && !receiver.is_finished()) meter_->expect_stream(phase);
-  }
+  for (const Receiver& receiver : receivers_) account_for_stream(receiver);
   const bool sends = !senders_.empty() || !unopened_.empty();
   meter_->note_all_ports(sends ? Activity::kHost : Activity::kNothingLeft, CallMeter::kNobody, now);
+}
+
+void Operation::account_for_stream(const Receiver& receiver) {
+  const char* phase = phase_of(receiver);
+  if (meter_ != nullptr && phase != nullptr && !receiver.is_finished()) {
+    meter_->expect_stream(phase);
+  }
 }
 
 void Operation::account_for_stream_end(const Receiver& receiver, Instant now) {

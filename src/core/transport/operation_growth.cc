@@ -1,6 +1,8 @@
 // How an operation follows a schedule that is planned while it runs (growth.h).
 
 #include <algorithm>
+#include <functional>
+#include <memory>
 #include <tuple>
 
 #include "core/transport/operation.h"
@@ -71,11 +73,41 @@ Status Operation::grow(Instant now) {
       *changed = {all_that_grow(schedule.incoming), all_that_grow(schedule.outgoing)};
     }
     if (changed->empty()) break;
-    for (const int index : changed->incoming) follow_growth(receivers_[index], now);
+    // A gate may be on a stream that is new too.
+    std::vector<int> added;
+    for (const int index : changed->incoming) {
+      if (index < std::ssize(receivers_) && !receivers_[index].is_finished()) continue;
+      make_receiver(added.emplace_back(index));
+    }
+    for (const int index : changed->incoming) {
+      std::ranges::binary_search(added, index) ? adopt(receivers_[index])
+                                               : follow_growth(receivers_[index], now);
+    }
     for (const int index : changed->outgoing) follow_growth_of_sender(index, now);
     do_local_work(now);
   }
   return {};
+}
+
+// The places between are other lanes', and one may have been made before this lane took it.
+void Operation::make_receiver(int index) {
+  request_.storage->follow_growth(index, request_.schedule.incoming[index]);
+  if (index < std::ssize(receivers_)) {
+    std::destroy_at(&receivers_[index]);
+    std::construct_at(&receivers_[index], context_, request_, index, saved_);
+  }
+  while (index >= std::ssize(receivers_)) {
+    receivers_.emplace_back(context_, request_, static_cast<int>(receivers_.size()), saved_);
+  }
+}
+
+void Operation::adopt(Receiver& receiver) {
+  bytes_in_all_ += receiver.slots() * context_.slot_bytes;
+  const auto sorted = std::ssize(by_origin_);
+  enlist(receiver);
+  std::ranges::inplace_merge(by_origin_, by_origin_.begin() + sorted, {},
+                             std::bind_front(&Operation::origin_of, this));
+  account_for_stream(receiver);
 }
 
 void Operation::follow_growth(Receiver& receiver, Instant now) {

@@ -71,18 +71,25 @@ void Operation::open_more_senders(Instant now) {
   }
 }
 
+std::pair<HostId, uint16_t> Operation::origin_of(int incoming) const {
+  const Stream& stream = request_.schedule.incoming[incoming];
+  return {stream.peer, stream.ordinal};
+}
+
 Receiver* Operation::find_receiver(HostId peer, uint16_t ordinal) {
-  const auto origin_of = [&](int index) {
-    const Stream& stream = request_.schedule.incoming[index];
-    return std::pair(stream.peer, stream.ordinal);
-  };
-  const auto found = std::ranges::lower_bound(by_origin_, std::pair(peer, ordinal), {}, origin_of);
+  const auto found = std::ranges::lower_bound(by_origin_, std::pair(peer, ordinal), {},
+                                              std::bind_front(&Operation::origin_of, this));
   const bool exists = found != by_origin_.end() && origin_of(*found) == std::pair(peer, ordinal);
   return exists ? &receivers_[*found] : nullptr;
 }
 
 Status Operation::receive_open(const Open& open, const Packet& packet, Instant now) {
   Receiver* receiver = find_receiver(packet.source.index(), open.ordinal);
+  if (receiver == nullptr && request_.schedule.is_growing) {
+    request_.growth->note_open(packet.source.index(), open.ordinal);
+    if (Status grown = grow(now); !grown) return grown;
+    receiver = find_receiver(packet.source.index(), open.ordinal);
+  }
   if (receiver == nullptr ||
       open.fingerprint != fingerprint_of(request_.description,
                                          request_.schedule.incoming[receiver->index()],

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -195,6 +196,11 @@ struct Schedule {
   uint64_t scratch_bytes = 0;
   uint64_t record_bytes = 0;  // So much of it, from the start, is Storage::records().
   bool is_growing = false;    // See Growth.
+  size_t most_streams = 0;    // Each way, with all that it may add.
+
+  // How many words of progress it needs.
+  size_t incoming_words() const { return std::max(incoming.size(), most_streams); }
+  size_t outgoing_words() const { return std::max(outgoing.size(), most_streams); }
 
   // A digest of all that the host chose by its own settings, which its peers must have chosen too.
   // Zero if nothing is chosen, as for a file.

@@ -94,7 +94,7 @@ class Sender {
   uint64_t stream_id() const { return stream_id_; }
   uint32_t opens_sent() const { return serial_; }
   int index() const { return index_; }
-  HostId peer() const { return stream_.peer; }
+  HostId peer() const { return peer_; }
   uint64_t slots() const { return map_.slots(); }
   uint64_t slots_acknowledged() const { return acknowledged_; }
   uint64_t slots_unsent() const { return map_.slots() - scoreboard_.next_new(); }
@@ -103,7 +103,7 @@ class Sender {
   // The place in line of what it would send next, as of the last update. That returns whether it
   // changed.
   int turn() const { return turn_; }
-  uint16_t precedence() const { return stream_.precedence; }
+  uint16_t precedence() const { return stream().precedence; }
   bool update_turn();
 
   // Whether the receiver has failed to answer lately, or says that it has no such operation.
@@ -163,9 +163,12 @@ class Sender {
   void note_lost_opens(const Ack& ack, Instant now);
   Duration longest_between_opens() const;
 
+  // A schedule that grows may move it.
+  const Stream& stream() const { return request_.schedule.outgoing[index_]; }
+
   Context& context_;
   const Request& request_;
-  const Stream& stream_;
+  HostId peer_;
   int index_;
   std::span<const uint64_t> saved_;
   StreamMap map_;
@@ -195,7 +198,7 @@ class Sender {
   uint64_t acknowledged_ = 0;
   int turn_ = 0;
   bool finished_ = false;
-  bool may_grow_ = request_.schedule.is_growing && stream_.grows;
+  bool may_grow_ = request_.schedule.is_growing && stream().grows;
   bool has_only_a_ticket_ = false;  // The receiver has yet to confirm it.
   bool wants_tail_probes_ = false;
   bool unknown_there_ = false;

@@ -383,11 +383,10 @@ Status LocalOperation::check_workspace(size_t bytes) {
 Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule& schedule,
                                                                  const Settings& settings) {
   // What another plan takes over must stay where it is.
-  const auto words_for = [&](const std::vector<Stream>& streams) {
-    return schedule.sponsor ? most_streams_with_relief(roster_.members(), settings.lanes)
-                            : streams.size();
+  const auto words_for = [&](size_t streams) {
+    return schedule.sponsor ? most_streams_with_relief(roster_.members(), settings.lanes) : streams;
   };
-  const size_t words = words_for(schedule.incoming) + words_for(schedule.outgoing);
+  const size_t words = words_for(schedule.incoming_words()) + words_for(schedule.outgoing_words());
   const size_t scratch_at = round_up(PlanRecords::kBytes + words * sizeof(uint64_t), kCacheLine);
   if (Status fits = check_workspace(scratch_at + schedule.scratch_bytes); !fits) {
     return fits.error();
@@ -395,9 +394,10 @@ Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule&
   const std::span<std::byte> workspace = first_part().workspace;
   const std::span<uint64_t> state(reinterpret_cast<uint64_t*>(&workspace[PlanRecords::kBytes]),
                                   words);
-  const Workspace opened{state.first(schedule.incoming.size()),
-                         state.subspan(words_for(schedule.incoming), schedule.outgoing.size()),
-                         workspace.subspan(scratch_at, schedule.scratch_bytes)};
+  const Workspace opened{
+      state.first(schedule.incoming_words()),
+      state.subspan(words_for(schedule.incoming_words()), schedule.outgoing_words()),
+      workspace.subspan(scratch_at, schedule.scratch_bytes)};
 
   const uint64_t fingerprint = mix(plan_->fingerprint, schedule.choices) | 1;
   std::atomic<uint64_t>& recorded = plan_records().current().fingerprint;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <cstring>
+#include <numeric>
 
 #include "core/collective/memory_storage.h"
 #include "core/collective/sliced/balance.h"
@@ -99,10 +100,11 @@ Status resume_with(const Decisions& record) {
   std::vector<std::byte> input(call.count * sizeof(float));
   std::vector<std::byte> output(input.size());
   std::vector<std::byte> scratch(schedule.scratch_bytes);
-  std::vector<uint64_t> progress(schedule.incoming.size());
+  std::vector<uint64_t> progress(schedule.incoming_words());
   const auto log = std::ranges::find(schedule.incoming, 1, &Stream::peer);
   std::memcpy(&scratch[log->ranges.front().to.offset], &record, sizeof record);
   progress[log - schedule.incoming.begin()] = settings.slot_bytes();
+  progress[0] = settings.slot_bytes();  // Its own first record, which decides nothing.
   const auto storage = MemoryStorage::make(call, roster, 0, schedule, settings.slot_bytes(),
                                            {{{input, output}}, scratch, progress});
   const Result<ChangedStreams> changed = plan->growth->extend(schedule, **storage);
@@ -172,12 +174,24 @@ TEST(SlicedAllReduce, FitsTheWorkspaceThatTheLibraryGivesIt) {
     if (plan->growth == nullptr) continue;
     ++sliced;
     const Schedule& schedule = plan->schedule;
-    const uint64_t words = schedule.incoming.size() + schedule.outgoing.size();
+    const uint64_t words = schedule.incoming_words() + schedule.outgoing_words();
     EXPECT_LE(schedule.scratch_bytes + words * sizeof(uint64_t),
               most_workspace_if_sliced(call, roster, settings.slot_bytes() * settings.lanes))
         << "trial " << trial;
   }
   EXPECT_GT(sliced, 100);
+}
+
+TEST(SlicedAllReduce, BeginsWithStreamsOnlyForItsRowItsColumnAndItsLogs) {
+  const Settings settings{.shape = {64, 32, 32}, .link_rate = Rate::from_bits_per_second(400e9)};
+  std::vector<HostId> hosts(settings.shape.hosts());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  const Roster roster = *Roster::make(hosts, settings.shape);
+  const Result<CallPlan> plan =
+      plan_call({.algorithm = Algorithm::kSliced, .count = 1 << 28}, roster, 0, settings);
+  ASSERT_NE(plan->growth, nullptr);
+  EXPECT_LE(plan->schedule.outgoing.size(), 2 * 31 + 2 * 63 + 39);
+  EXPECT_GT(plan->schedule.most_streams, 1600);
 }
 
 TEST(SlicedAllReduce, LeavesASmallTensorToThePlanOfAutoFixed) {

@@ -2,10 +2,9 @@
 
 #include <climits>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
-#include "core/collective/sliced/deputies.h"
+#include "core/collective/sliced/crews.h"
 
 namespace weft {
 
@@ -13,10 +12,9 @@ namespace weft {
 // so what they hold follows from that home's decisions alone, whenever each host hears of them.
 class BlockStreams {
  public:
-  // Reserves all those streams, and plans this host's columns, which no decision changes.
-  BlockStreams(const Planning& planning, const std::vector<Row>& rows, Columns& columns,
-               const std::vector<Slice>& slices, const std::vector<Partner>& partners,
-               uint64_t most_bytes_ahead);
+  // Plans this host's columns, which no decision changes.
+  BlockStreams(const SlicedCall& call, const Planning& planning, Columns& columns, Crews& crews,
+               const std::vector<Slice>& slices);
 
   // `home` is an index into the partners, and `worker` into that one's workers.
   int decided(int home, Duty duty) const { return homes_[home].decided[duty]; }
@@ -32,50 +30,32 @@ class BlockStreams {
   }
 
   // For how many slices, from the first, this host has its block's partial, or its result.
-  int count_partials(const Storage& storage) { return partials_.count_passed(*this, storage); }
-  int count_results(const Storage& storage) { return results_.count_passed(*this, storage); }
+  int count_partials(const Storage& storage) {
+    return partials_.count_passed(storage, builder_.slot_bytes());
+  }
+  int count_results(const Storage& storage) {
+    return results_.count_passed(storage, builder_.slot_bytes());
+  }
 
  private:
-  // This host's ends of the streams for one home and one worker. Which it has depends on its part.
-  struct Crew {
-    int sums = 0;
-
-    // Of a host in the home's row.
-    Outlet operands_out;
-    Inlet results_in;
-
-    // Of the home. A worker that has no result from its own column is sent it.
-    Inlet partials_in;
-    Outlet relay_out;
-
-    // Of the worker. The lists go by position in the home's row.
-    std::vector<Inlet> operands_in;
-    std::vector<Outlet> results_out;
-    std::optional<Collector> collector;
-    Outlet partials_out;
-    Inlet relay_in;
-    Place next_partial;
-  };
-
   struct Home {
     const Partner& partner;
-    std::vector<Crew> crews;  // By worker.
+    std::vector<int16_t> sums;  // By worker.
     ByDuty<int> decided{};
   };
 
   // One for this host's block of each slice.
   struct Gates {
-    std::vector<Gate> by_slice;
+    struct OfBlock {
+      Gate gate;
+      uint64_t length = 0;
+    };
+    std::vector<OfBlock> by_slice;
     int passed = 0;
 
-    int count_passed(const BlockStreams& streams, const Storage& storage);
+    int count_passed(const Storage& storage, int slot_bytes);
   };
 
-  HostId host_at(Seat seat) const;
-  bool shares_result(Seat home, Seat worker) const;
-  int most_sums_of_deputy(const Partner& home) const;
-  Crew make_crew(const Partner& home, Seat worker, uint64_t ring_bytes);
-  void equip_worker(Crew& crew, const Partner& home, uint64_t ring_bytes);
   void plan_columns(uint64_t bytes_ahead);
   void assign_sum(Seat home, Seat worker, Crew& crew, int slice);
   Gate sum(Seat home, Crew& crew, Extent block, Place to);
@@ -85,6 +65,7 @@ class BlockStreams {
   Builder& builder_;
   const std::vector<Row>& rows_;
   Columns& columns_;
+  Crews& crews_;
   const std::vector<Slice>& slices_;
   Seat self_;
   std::vector<Home> homes_;  // By partner.

@@ -5,21 +5,34 @@
 
 namespace weft {
 
-// A partner's stream starts as long as a log can be, so that records need not wait for grants.
-DecisionLogs::DecisionLogs(Builder& builder, const std::vector<Partner>& partners, int own,
-                           int slices, uint64_t at)
-    : builder_(builder), own_(own), most_records_(bytes_for(slices) / sizeof(Decisions)) {
-  for (const Partner& partner : partners) {
-    Log& log = logs_.emplace_back(Log{builder.growing_inlet_from(partner.host, "decisions"),
+DecisionLogs::DecisionLogs(Builder& builder, const SlicedCall& call, int lane, int slices,
+                           uint64_t at)
+    : builder_(builder), own_(call.own), most_records_(bytes_for(slices) / sizeof(Decisions)) {
+  for (const Partner& partner : call.partners) {
+    Log& log = logs_.emplace_back(Log{builder.inlet_from(partner.host, "decisions"),
                                       Place{.offset = at, .buffer = Buffer::kScratch}});
+    builder.let_grow(log.inlet);
     at += bytes_for(slices);
-    if (std::ssize(logs_) - 1 == own) continue;
-    outlets_.push_back(builder.growing_outlet_to(partner.host));
-    for (uint64_t index = 0; index < most_records_; ++index) {
-      builder.add(log.inlet,
-                  Range{.length = sizeof(Decisions), .to = log.place + index * sizeof(Decisions)});
-    }
+    if (partner.host == call.self) continue;
+    outlets_.push_back(builder.growing_outlet_to(partner.host,
+                                                 builder.outlet_to(partner.host).ordinal,
+                                                 call.precedence_of(partner.seat, lane)));
+    make_room_ahead(log);
   }
+}
+
+// So that records need not wait for grants.
+void DecisionLogs::make_room_ahead(Log& log) {
+  constexpr uint64_t kRecordsAhead = 8;
+  if (log.room > log.taken + kRecordsAhead) return;
+  for (; log.room < std::min(log.taken + 2 * kRecordsAhead, most_records_); ++log.room) {
+    builder_.add(log.inlet, Range{.length = sizeof(Decisions),
+                                  .to = log.place + log.room * sizeof(Decisions)});
+  }
+}
+
+bool DecisionLogs::has_saved_any(const Storage& storage) const {
+  return storage.saved(logs_[own_].inlet.index) > 0;
 }
 
 std::optional<Decisions> DecisionLogs::take(int partner, Storage& storage) {
@@ -29,6 +42,7 @@ std::optional<Decisions> DecisionLogs::take(int partner, Storage& storage) {
   const Place place = log.place + log.taken++ * sizeof(Decisions);
   // If this daemon is not writing it, an earlier one has.
   if (partner == own_ && !std::exchange(is_writing_, false)) save_and_send(place);
+  if (partner != own_) make_room_ahead(log);
   Decisions record;
   std::memcpy(&record, storage.records().data() + place.offset, sizeof record);
   return record;

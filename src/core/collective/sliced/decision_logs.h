@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/collective/sliced/balance.h"
+#include "core/collective/sliced/sliced_call.h"
 
 namespace weft {
 
@@ -31,9 +32,8 @@ class DecisionLogs {
     return (1 + kDuties.size() * slices) * sizeof(Decisions);
   }
 
-  // `own` is this host's index among its `partners`. The logs lie `at` that offset of the records.
-  DecisionLogs(Builder& builder, const std::vector<Partner>& partners, int own, int slices,
-               uint64_t at);
+  // The logs lie `at` that offset of the records.
+  DecisionLogs(Builder& builder, const SlicedCall& call, int lane, int slices, uint64_t at);
 
   // The partner whose log an incoming stream is.
   std::optional<int> writer_of(int incoming) const {
@@ -51,6 +51,7 @@ class DecisionLogs {
   // Only when all of this host's earlier records have been taken.
   bool may_write() const { return !is_writing_; }
   bool has_written() const { return is_writing_ || logs_[own_].taken > 0; }
+  bool has_saved_any(const Storage& storage) const;
   void write(const Decisions& record, Storage& storage);
 
  private:
@@ -58,8 +59,10 @@ class DecisionLogs {
     Inlet inlet;  // For this host's own it is local work, which only saves how long the log is.
     Place place;
     uint64_t taken = 0;
+    uint64_t room = 0;  // The records that its stream has ranges for.
   };
 
+  void make_room_ahead(Log& log);
   void save_and_send(Place record);
 
   Builder& builder_;

@@ -122,8 +122,9 @@ uint64_t most_workspace_if_sliced(const Collective& collective, const Roster& ro
   const uint64_t partials = 16 * bytes / shortest + kMostHomesServed * slot_bytes_in_all_lanes;
   const uint64_t slices = std::min(kMostSlices, bytes * kMostLanes / slot_bytes_in_all_lanes + 1);
   const uint64_t records = (longest + kMostHomesServed) *
-                           DecisionLogs::bytes_for(static_cast<int>(slices) + 2 * kMostLanes);
-  const uint64_t words = 2 * kMostLanes * (3 * crews + 2 * roster.members());
+                           (DecisionLogs::bytes_for(static_cast<int>(slices) + 2 * kMostLanes) +
+                            kMostLanes * kMostHomesServed * sizeof(uint64_t));
+  const uint64_t words = 2 * kMostLanes * (4 * crews + 2 * roster.members());
   return ((rings + partials) << widening_for_rows(collective)) + records + words * sizeof(uint64_t);
 }
 

@@ -45,29 +45,24 @@ std::vector<Slice> slices_of_lane(const SlicedCall& call, int lane) {
   return slices;
 }
 
+// A lane's records are the order in which it has used its crews, and then its logs.
 uint64_t record_bytes_of_lane(const SlicedCall& call) {
   const auto most_slices = static_cast<int>(divide_up(call.slices, call.lanes));
-  return call.partners.size() * DecisionLogs::bytes_for(most_slices);
+  return Crews::bytes_for(call) + call.partners.size() * DecisionLogs::bytes_for(most_slices);
 }
 
-// Streams that are at one turn go side by side, a few packets of each. Each host begins with its
-// next neighbour, and each lane further along, so that no peer hears from all at once.
-void stagger(const SlicedCall& call, Schedule& schedule) {
+// They are the only streams that do not grow.
+void stagger_columns(const SlicedCall& call, Schedule& schedule) {
   const std::vector<Row>& rows = call.grid.rows;
-  std::vector<Seat> seats(call.roster.members());
+  std::vector<int> row_of(call.roster.members());
   for (int row = 0; row < std::ssize(rows); ++row) {
-    for (int position = 0; position < rows[row].owners(); ++position) {
-      seats[rows[row].members[position]] = {row, position};
-    }
+    for (const int member : rows[row].members) row_of[member] = row;
   }
-  const Seat own = call.seat();
   for (Stream& stream : schedule.outgoing) {
-    const Seat peer = seats[call.roster.member_at(stream.peer)];
-    // A column's streams do not grow.
-    const int circle = stream.grows ? rows[peer.row].owners() : static_cast<int>(rows.size());
-    const int ahead = stream.grows ? peer.position - own.position % circle : peer.row - own.row;
+    if (stream.grows) continue;
     stream.precedence =
-        static_cast<uint16_t>((ahead + 2 * circle - stream.lane * circle / call.lanes) % circle);
+        call.precedence_at(row_of[call.roster.member_at(stream.peer)] - call.seat().row,
+                           static_cast<int>(rows.size()), stream.lane);
   }
 }
 
@@ -81,9 +76,10 @@ class SlicedLane final : public Growth {
         planning_{call->collective, call->roster, call->self, builder_, call->bytes, call->chooser},
         slices_(slices_of_lane(*call, lane)),
         columns_(planning_, call->grid.rows),
-        logs_(builder_, partners_, own_, slice_count(), lane * record_bytes_of_lane(*call)),
-        streams_(planning_, call->grid.rows, columns_, slices_, partners_,
-                 divide_up(call->rules.most_bytes_ahead, call->lanes)),
+        logs_(builder_, *call, lane, slice_count(),
+              lane * record_bytes_of_lane(*call) + Crews::bytes_for(*call)),
+        crews_(*call, planning_, lane, slice_count(), lane * record_bytes_of_lane(*call)),
+        streams_(*call, planning_, columns_, crews_, slices_),
         balance_(partners_[own_].workers, static_cast<double>(in_slots(call->grid.slice_bytes)),
                  call->rules.least_lead, mix(call->self, lane)),
         with_news_(partners_.size()),
@@ -108,6 +104,12 @@ class SlicedLane final : public Growth {
     return builder_.finish_for_now();
   }
 
+  // Once all lanes have begun. Returns how many streams it may add, each way.
+  size_t go_on_after(const Schedule& whole) {
+    builder_.append_after(whole);
+    return crews_.most_streams();
+  }
+
   std::unique_ptr<SlicedLane> next;
   Growth* of_next_lane() const override { return next.get(); }
 
@@ -125,14 +127,16 @@ class SlicedLane final : public Growth {
   void note_saved(int incoming, uint64_t offset) override {
     if (const std::optional<int> writer = logs_.writer_of(incoming)) {
       with_news_.push_back(*writer);
-    } else if (is_remote_[incoming - first_incoming_]) {
-      balance_.note_done(kSum, incoming - first_incoming_, in_slots(offset));
+    } else if (is_remote_[incoming]) {
+      balance_.note_done(kSum, incoming, in_slots(offset));
     }
   }
 
+  void note_open(HostId peer, uint16_t ordinal) override { unknown_stream_ = {peer, ordinal}; }
+
   void note_delivered(int outgoing, const Stream& stream, uint64_t offset) override {
     if (logs_.is_log(outgoing) || offset == 0) return;
-    const int64_t news = balance_.note_done(kSpread, outgoing - first_outgoing_, in_slots(offset));
+    const int64_t news = balance_.note_done(kSpread, outgoing, in_slots(offset));
     if (streams_.spreads_own_blocks(outgoing)) unspread_ -= news;
     if (stream.ranges.front().from.buffer != Buffer::kInput) return;
     const Range& range = *(std::ranges::lower_bound(stream.ranges, offset, {}, &Range::start) - 1);
@@ -143,13 +147,16 @@ class SlicedLane final : public Growth {
   }
 
   Result<ChangedStreams> extend(Schedule& schedule, Storage& storage) override {
-    if (is_remote_.empty()) take_stock(schedule, storage);
     schedule.is_growing = open_logs_ > 0 || !status_;
     if (!status_) return status_.error();
-    if (with_news_.empty() && !is_record_due(storage)) return ChangedStreams();
+    if (with_news_.empty() && !unknown_stream_ && !is_record_due(storage)) return ChangedStreams();
     const ChangedStreams changed = builder_.extend(schedule, [&] {
+      if (is_remote_.empty()) take_stock(storage);
+      if (const auto stream = std::exchange(unknown_stream_, std::nullopt)) {
+        crews_.open_for_stream(stream->first, stream->second);
+      }
       read_records(storage);
-      note_lengths(builder_.schedule(), builder_.changed());
+      note_lengths(builder_.changed());
       if (status_ && is_record_due(storage)) write_record(storage);
     });
     if (!status_) return status_.error();
@@ -168,33 +175,35 @@ class SlicedLane final : public Growth {
     return static_cast<int64_t>(divide_up(bytes, builder_.slot_bytes()));
   }
 
-  void take_stock(const Schedule& schedule, const Storage& storage) {
+  void take_stock(Storage& storage) {
+    logs_.has_saved_any(storage) ? crews_.resume(storage) : crews_.begin(storage);
+    ChangedStreams all = builder_.changed();
     for (int index = first_incoming_; index < end_of_incoming_; ++index) {
-      is_remote_.push_back(schedule.incoming[index].peer != planning_.self);
-      note_incoming_length(schedule, index);
-      note_saved(index, storage.saved(index));
+      all.incoming.push_back(index);
     }
     for (int index = first_outgoing_; index < end_of_outgoing_; ++index) {
-      note_outgoing_length(schedule, index);
+      all.outgoing.push_back(index);
     }
+    note_lengths(all);
+    for (const int index : all.incoming) note_saved(index, storage.saved(index));
   }
 
-  void note_lengths(const Schedule& schedule, const ChangedStreams& changed) {
-    for (const int index : changed.incoming) note_incoming_length(schedule, index);
-    for (const int index : changed.outgoing) note_outgoing_length(schedule, index);
-  }
-
-  void note_incoming_length(const Schedule& schedule, int index) {
-    if (logs_.writer_of(index) || !is_remote_[index - first_incoming_]) return;
-    const uint64_t length = schedule.incoming[index].length(builder_.slot_bytes());
-    balance_.note_length(kSum, index - first_incoming_, in_slots(length));
-  }
-
-  void note_outgoing_length(const Schedule& schedule, int index) {
-    const Stream& stream = schedule.outgoing[index];
-    if (logs_.is_log(index)) return;
-    balance_.note_length(kSpread, index - first_outgoing_,
-                         in_slots(stream.length(builder_.slot_bytes())));
+  void note_lengths(const ChangedStreams& changed) {
+    const Schedule& schedule = builder_.schedule();
+    const auto slots_of = [&](const Stream& stream) {
+      return in_slots(stream.length(builder_.slot_bytes()));
+    };
+    is_remote_.resize(schedule.incoming.size());
+    for (const int index : changed.incoming) {
+      const Stream& stream = schedule.incoming[index];
+      is_remote_[index] = stream.peer != planning_.self;
+      if (logs_.writer_of(index) || !is_remote_[index]) continue;
+      balance_.note_length(kSum, index, slots_of(stream));
+    }
+    for (const int index : changed.outgoing) {
+      if (logs_.is_log(index)) continue;
+      balance_.note_length(kSpread, index, slots_of(schedule.outgoing[index]));
+    }
   }
 
   // In slots, between the worker and each other host of the row.
@@ -230,7 +239,9 @@ class SlicedLane final : public Growth {
         kDuties, [&](Duty duty) { return streams_.decided(home, duty) == slice_count(); });
   }
 
+  // A daemon that finds this host's log empty takes it that no deputy's streams have been used.
   void read_records(Storage& storage) {
+    if (!logs_.has_saved_any(storage)) return;
     for (const int home : std::exchange(with_news_, {})) {
       while (const std::optional<Decisions> record = logs_.take(home, storage)) {
         if (status_ && apply(home, *record)) continue;
@@ -328,7 +339,7 @@ class SlicedLane final : public Growth {
   std::shared_ptr<SlicedCall> call_;
   const std::vector<Partner>& partners_ = call_->partners;
   const int own_ = call_->own;
-  int first_incoming_;  // Of this lane's streams. The balance counts from these.
+  int first_incoming_;  // Of the streams that this lane begins with.
   int first_outgoing_;
   int end_of_incoming_ = 0;
   int end_of_outgoing_ = 0;
@@ -337,11 +348,13 @@ class SlicedLane final : public Growth {
   std::vector<Slice> slices_;
   Columns columns_;
   DecisionLogs logs_;
+  Crews crews_;
   BlockStreams streams_;
   Balance balance_;
 
   std::vector<bool> is_remote_;  // By incoming stream.
   std::vector<int> with_news_;   // Partners whose logs may have records that have not been taken.
+  std::optional<std::pair<HostId, uint16_t>> unknown_stream_;  // That a peer has just opened.
   int64_t open_logs_;
   double operands_sent_ = 0;  // In slices, to the worker that has taken most.
   int64_t unspread_ = 0;      // Slots of the results that it has kept to itself, and not delivered.
@@ -365,7 +378,14 @@ Result<CallPlan> plan_lanes(const std::shared_ptr<SlicedCall>& call) {
     if (!with_lane) return with_lane.error();
     schedule = std::move(*with_lane);
   }
-  stagger(*call, schedule);
+  stagger_columns(*call, schedule);
+  size_t added_by_lane = 0;
+  for (SlicedLane* lane = first.get(); lane != nullptr; lane = lane->next.get()) {
+    added_by_lane = std::max(added_by_lane, lane->go_on_after(schedule));
+  }
+  schedule.most_streams =
+      std::max(schedule.incoming.size(), schedule.outgoing.size()) + added_by_lane * call->lanes;
+  if (Status fits = check_count_of_streams(schedule, call->self); !fits) return fits.error();
   return CallPlan{std::move(schedule), std::move(first)};
 }
 
