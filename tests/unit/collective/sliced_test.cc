@@ -19,8 +19,8 @@ int choose(Balance& balance, Duty duty = kSum) {
 }
 
 // For a host that has 60 duties' worth to carry each way.
-Balance make_balance(const std::vector<Seat>& workers) {
-  Balance balance(workers, kCost, /*least_lead=*/3, /*seed=*/1);
+Balance make_balance(const std::vector<Seat>& workers, std::optional<double> room_abroad = {}) {
+  Balance balance(workers, kCost, /*least_lead=*/3, room_abroad, /*seed=*/1);
   for (const Duty duty : kDuties) balance.expect(duty, int64_t{60} * kCost);
   return balance;
 }
@@ -85,6 +85,22 @@ TEST(Balance, KeepsItsSumsInARowThatOnlyWaitsForALateHost) {
   EXPECT_EQ(choose(balance), kHomeItself);
   balance.hear(1, with_left(30, 30));
   EXPECT_EQ(choose(balance), 1);
+}
+
+TEST(Balance, LeavesItsRackOnlyForSlowerCablesAndWithinTheRoomOfItsUplinks) {
+  for (const uint32_t rate : {400, 300}) {
+    Balance balance = make_balance({{0, 0}, {1, 0}}, /*room_abroad=*/0.25);
+    Standing deputy = with_left(10, 10);
+    deputy.rate = 400;
+    balance.hear(1, deputy);
+    int handed_over = 0;
+    for (int duty = 0; duty < 20; ++duty) {
+      Standing own = balance.standing();
+      own.rate = rate;
+      handed_over += balance.choose(kSum, kCost, own, [](int) { return true; });
+    }
+    EXPECT_EQ(handed_over, rate < deputy.rate ? 5 : 0);
+  }
 }
 
 // What host 0 of four makes of it, if it restarts and finds that host 1's log begins with `record`.

@@ -32,8 +32,8 @@ TEST(SlicedAllReduce, SurvivesRestartsOfAHomeAndOfItsDeputy) {
             10);
 }
 
-TEST(SlicedAllReduce, SparesARackThatIsStarved) {
-  const std::string starved = "{kind = 'starve', nodes = '8-15', share = 0.33, freeze = '5us'}";
+TEST(SlicedAllReduce, SparesAHostThatIsStarved) {
+  const std::string starved = "{kind = 'starve', nodes = 'host9', share = 0.33, freeze = '5us'}";
   EXPECT_LT(second_step("sliced", starved), 0.8 * second_step("auto", starved));
 }
 

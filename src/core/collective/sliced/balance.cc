@@ -34,12 +34,18 @@ constexpr double kPartOfLeadInRow = 0.5;
 constexpr double kJitterOfProgress = 0.6;
 constexpr double kNoiseOfPace = 0.05;
 constexpr double kMostPace = 2;
+constexpr double kLeastKnownPace = 1.1;
+
+// Room on the uplinks that is not used is kept for so many duties.
+constexpr double kMostDutiesForUplinks = 2;
 
 }  // namespace
 
-Balance::Balance(const std::vector<Seat>& workers, double unit, double least_lead, uint64_t seed)
-    : unit_(unit), least_lead_(least_lead) {
+Balance::Balance(const std::vector<Seat>& workers, double unit, double least_lead,
+                 std::optional<double> room_abroad, uint64_t seed)
+    : unit_(unit), least_lead_(least_lead), room_abroad_(room_abroad) {
   Random random(seed);
+  for (double& duties : duties_for_uplinks_) duties = random.unit();
   for (const Seat worker : workers) {
     deputies_.push_back({.is_abroad = worker.row != workers[kHomeItself].row});
     for (double& credit : deputies_.back().credit) credit = random.unit();
@@ -84,9 +90,17 @@ void Balance::note_given(Duty duty, int deputy, int64_t cost) {
   if (auto& left = deputies_[deputy].left) (*left)[duty] += cost;
 }
 
+// A duty in another rack puts a whole slice on the uplinks, where one in this rack puts none. What
+// slows a whole rack for no known reason may be those uplinks, or processors that forward for them.
+bool Balance::may_help(const Report& report, const Standing& own) const {
+  if (!report.left) return false;
+  return !loads_uplinks(report) || (own.rate > 0 && report.rate > kLeastKnownPace * own.rate);
+}
+
 // Over this host's. A deputy that only seems slower may be waiting for this host.
 double Balance::pace_of(const Report& report, const Standing& own) const {
   const double known = own.rate > 0 && report.rate > 0 ? 1.0 * report.rate / own.rate : 1;
+  if (loads_uplinks(report)) return std::min(known, kMostPace);
   const double prior = kPriorOfPace * unit_;
   const double noise = kNoiseOfPace * report.lately_here + kJitterOfProgress * unit_;
   const double measured = (report.lately - noise + prior) / (report.lately_here + prior);
@@ -137,22 +151,28 @@ int Balance::choose(Duty duty, int64_t cost, Standing& own,
   };
   std::array<Side, 2> sides;  // In the row, and abroad.
   for (const Report& report : deputies_) {
-    if (!report.left) continue;
+    if (!may_help(report, own)) continue;
     sides[report.is_abroad].margins += margin_of(report, duty, own);
     ++sides[report.is_abroad].deputies;
   }
   const bool is_behind = std::max(sides[0].mean(), sides[1].mean()) > -kLeadToGoOn;
   if (sides[0].mean() > kPartOfLeadInRow * sides[1].mean()) sides[1].margins = 0;
 
+  double& room = duties_for_uplinks_[duty];
+  room = std::min(room + room_abroad_.value_or(1), kMostDutiesForUplinks);
+  if (room < 1) sides[1].margins = 0;
+
   std::vector<double> margins(deputies_.size());
   for (int deputy = 1; cost > 0 && deputy < std::ssize(deputies_); ++deputy) {
     const Report& report = deputies_[deputy];
-    if (!report.left || sides[report.is_abroad].margins <= 0 || !has_room(deputy)) continue;
+    if (!may_help(report, own) || sides[report.is_abroad].margins <= 0 || !has_room(deputy))
+      continue;
     margins[deputy] = std::max(margin_of(report, duty, own), 0.0);
   }
   const int chosen = take_turn(duty, margins);
   is_handing_over_[duty] = chosen != kHomeItself || (is_handing_over_[duty] && is_behind);
   if (chosen == kHomeItself) return chosen;
+  if (deputies_[chosen].is_abroad) --room;
   note_given(duty, chosen, cost);
   own.left[duty] -= static_cast<uint32_t>(std::min<int64_t>(cost, own.left[duty]));
   return chosen;

@@ -26,8 +26,10 @@ struct Standing {
 // What a host receives says nothing of its pace, since it may be waiting for others.
 class Balance {
  public:
-  // `unit` is the slots of a usual duty, and `least_lead` counts in those.
-  Balance(const std::vector<Seat>& workers, double unit, double least_lead, uint64_t seed);
+  // `unit` is the slots of a usual duty, and `least_lead` counts in those. `room_abroad` is as in
+  // SlicedCall.
+  Balance(const std::vector<Seat>& workers, double unit, double least_lead,
+          std::optional<double> room_abroad, uint64_t seed);
 
   // What this host is to carry for blocks on which nothing is decided, if their homes keep them.
   void expect(Duty duty, int64_t slots) { own_[duty].expected += slots; }
@@ -71,6 +73,8 @@ class Balance {
     ByDuty<double> credit{};  // Its due of this host's duties, less those that it has had.
   };
 
+  bool loads_uplinks(const Report& report) const { return report.is_abroad && room_abroad_; }
+  bool may_help(const Report& report, const Standing& own) const;
   double pace_of(const Report& report, const Standing& own) const;
   double lead_of(const Report& report, Duty duty, const Standing& own) const;
   double margin_of(const Report& report, Duty duty, const Standing& own) const;
@@ -80,6 +84,8 @@ class Balance {
   std::vector<Report> deputies_;  // By worker.
   double unit_;
   double least_lead_;
+  std::optional<double> room_abroad_;
+  ByDuty<double> duties_for_uplinks_{};  // That they have room for now.
   ByDuty<bool> is_handing_over_{};
 };
 

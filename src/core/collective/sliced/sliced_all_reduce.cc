@@ -64,6 +64,21 @@ double part_between_racks(const SlicedCall& call, const Shape& shape) {
          (call.grid.rows[call.seat().row].owners() - 1 + column);
 }
 
+// If a rack's hosts hand the part p of their duties to other rows, each has 2 - p tensors on its
+// ports, and adds p to the 2 / m of its column on the uplinks. Those must stay the less busy.
+std::optional<double> room_abroad(const SlicedCall& call, const Settings& settings) {
+  constexpr double kMostLoadOfUplinks = 0.8;
+  const int length = call.length_of_row(call.seat());
+  const auto in_rack = std::ranges::count_if(call.partners, [&](const Partner& partner) {
+    return partner.seat.row == call.seat().row &&
+           settings.shape.rack_of(partner.host) == settings.shape.rack_of(call.self);
+  });
+  if (2 * in_rack <= length) return std::nullopt;
+  const double uplinks = kMostLoadOfUplinks * settings.spines_to_reckon_with();
+  const double hosts = settings.shape.hosts_per_leaf;
+  return std::clamp(2 * (uplinks - hosts / length) / (uplinks + hosts), 0.0, 1.0);
+}
+
 }  // namespace
 
 std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const Roster& roster,
@@ -98,6 +113,7 @@ std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const 
       .grid = std::move(*grid),
       .partners = std::move(partners),
       .own = static_cast<int>(own)});
+  call->room_abroad = room_abroad(*call, settings);
   Result<CallPlan> plan = plan_lanes(call);
   if (!plan) return plan;
   plan->schedule.choices = chooser.digest();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "core/collective/sliced/deputies.h"
@@ -22,6 +23,10 @@ struct SlicedCall {
   Grid grid;
   std::vector<Partner> partners;
   int own = 0;  // Among the partners.
+
+  // Of a host's duties, the part that its rack's uplinks could carry to other rows. None if its row
+  // is spread over racks, so that it makes no difference to them.
+  std::optional<double> room_abroad;
 
   Seat seat() const { return partners[own].seat; }
   int length_of_row(Seat seat) const { return grid.rows[seat.row].owners(); }

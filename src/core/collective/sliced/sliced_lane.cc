@@ -81,7 +81,7 @@ class SlicedLane final : public Growth {
         crews_(*call, planning_, lane, slice_count(), lane * record_bytes_of_lane(*call)),
         streams_(*call, planning_, columns_, crews_, slices_),
         balance_(partners_[own_].workers, static_cast<double>(in_slots(call->grid.slice_bytes)),
-                 call->rules.least_lead, mix(call->self, lane)),
+                 call->rules.least_lead, call->room_abroad, mix(call->self, lane)),
         with_news_(partners_.size()),
         open_logs_(std::ssize(partners_)) {
     std::iota(with_news_.begin(), with_news_.end(), 0);
