@@ -108,6 +108,7 @@ std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const 
       .lanes = std::min(load.lanes, slices),
       .slices = slices,
       .slices_in_latency = std::min(1.0, latency / static_cast<double>(grid->slice_bytes)),
+      .are_packets_dear = settings.packet_cost > 0s || settings.stall_allowance > 0s,
       .rules = settings.slicing,
       .chooser = chooser,
       .grid = std::move(*grid),

@@ -17,7 +17,8 @@ struct SlicedCall {
   int slot_bytes = 0;
   int lanes = 1;  // They take the slices in turn, and none is left without.
   int slices = 0;
-  double slices_in_latency = 0;  // That a lane sends while a packet crosses the fabric.
+  double slices_in_latency = 0;   // That a lane sends while a packet crosses the fabric.
+  bool are_packets_dear = false;  // Whether they cost processor time, however small they are.
   SlicingRules rules;
   Chooser chooser;
   Grid grid;

@@ -27,6 +27,7 @@ constexpr double kMostUnspread = 6;
 // as many as make this many packets of data for each of those, but not by a large part of the
 // tensor.
 constexpr int64_t kDataPacketsPerRecord = 24;
+constexpr int64_t kDataPacketsPerDearRecord = 96;
 constexpr int kFewestRecords = 8;
 
 // A late host must hear from its deputies before it decides much. So at the start its decisions
@@ -311,7 +312,9 @@ class SlicedLane final : public Growth {
   }
 
   int further_in_record() const {
-    const int64_t slices = kDataPacketsPerRecord * std::ssize(partners_) / (2 * usual_cost_);
+    const int64_t packets =
+        call_->are_packets_dear ? kDataPacketsPerDearRecord : kDataPacketsPerRecord;
+    const int64_t slices = packets * std::ssize(partners_) / (2 * usual_cost_);
     return std::max(1, std::min(static_cast<int>(slices), slice_count() / kFewestRecords));
   }
 
