@@ -61,7 +61,7 @@ Calls failed only in groups with timeouts of 2 s or less, or by aborts, deaths a
 
 ## The objections
 
-**Memory, with 16 lanes (P76), which is still open.** A daemon may grow by 60 MB. One grew by 65 in seed 116, and one by 83 in seed 125. Both storms had crowds of small messages beside large calls. The other five with 16 lanes passed.
+**Memory, with 16 lanes (P76), which [has since been traced](bugs/ended-groups-keep-every-tag.md).** A daemon may grow by 60 MB. One grew by 65 in seed 116, and one by 83 in seed 125. Both storms had crowds of small messages beside large calls. The other five with 16 lanes passed.
 In seed 125 it had 52 MB after 50 s, 69 after 100 s, 81 after 150 s and 87 after 200 s, and kept that when idle. A daemon that was restarted reached 89 MB in 80 s, which suggests the peaks of load and not the number of calls.
 [The sockets' buffers](bugs/receive-buffers-fill-slowly.md) explain 32 MiB. The guess that the allocator's arenas hold the rest was wrong: with `MALLOC_ARENA_MAX=1`, in a run of 130 s that the table omits, it grew by 70 MB. The rest was not traced, and a slow leak is not ruled out.
 

@@ -63,7 +63,30 @@ void Outcomes::keep(GroupId group, bool is_kept) {
     if (groups_.contains(group)) unlist(group, groups_[group].owner);
   } else {
     kept_.erase(group);
-    if (groups_.contains(group)) touch(group);
+    if (groups_.contains(group)) note_end(group, touch(group));
+  }
+}
+
+void Outcomes::note_end(GroupId id, const Group& group) {
+  size_t bytes = 0;
+  for (const auto& [incarnation, successes] : group.succeeded) bytes += successes.sequences.bytes();
+  if (bytes <= kLeastBytesToHalve) return;
+  EndedGroups& ended = ended_[group.owner.first];
+  for (; ended.bytes > kBytesOfEndedGroups; ended.whole.pop_front()) {
+    cut_short(ended.whole.front().first);
+    ended.bytes -= ended.whole.front().second;
+  }
+  ended.whole.emplace_back(id, bytes);
+  ended.bytes += bytes;
+}
+
+void Outcomes::cut_short(GroupId id) {
+  const auto group = groups_.find(id);
+  if (group == groups_.end() || kept_.contains(id)) return;
+  for (auto& [incarnation, own] : group->second.succeeded) {
+    while (own.sequences.bytes() > kLeastBytesToHalve) own.sequences.forget_half();
+    if (own.user == kOperator) continue;
+    charge(id, incarnation, own, own.sequences.bytes() + kBytesBesideRuns);
   }
 }
 

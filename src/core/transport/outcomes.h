@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -17,9 +18,14 @@ namespace weft {
 //
 // A tenant's successes have a share of memory. Beyond it the group of its that has the most forgets
 // its older half, so a quiet group loses nothing to a busy one.
+//
+// Once a group is no longer kept, peers ask only after its last few messages. So of such groups,
+// each user's latest stay whole, and the earlier ones keep just their collectives and those few.
 class Outcomes {
  public:
   static constexpr size_t kBytesOfTenant = 320 << 20;  // Four million queues without tags.
+
+  static constexpr size_t kBytesOfEndedGroups = 8 << 20;  // For each user, beside its very latest.
 
   explicit Outcomes(size_t bytes_of_tenant = kBytesOfTenant) : bytes_of_tenant_(bytes_of_tenant) {}
 
@@ -50,6 +56,11 @@ class Outcomes {
     std::set<std::tuple<int, GroupId, Incarnation>> by_size;
   };
 
+  struct EndedGroups {
+    size_t bytes = 0;
+    std::deque<std::pair<GroupId, size_t>> whole;  // With their bytes, the oldest first.
+  };
+
   // A user's groups with successes, or those without. A peer's news of a failure names no user, so
   // any tenant can add to the operator's of the second kind.
   using Owner = std::pair<UserId, bool>;
@@ -65,9 +76,12 @@ class Outcomes {
   void unlist(GroupId id, Owner owner);
   void charge(GroupId group, Incarnation incarnation, Successes& successes, size_t bytes);
   void keep_within_share(UserId user);
+  void note_end(GroupId id, const Group& group);
+  void cut_short(GroupId id);
 
   size_t bytes_of_tenant_;
   std::map<UserId, Tenant> tenants_;
+  std::map<UserId, EndedGroups> ended_;
   std::map<GroupId, Group> groups_;
   std::map<Owner, LruMap<GroupId, std::monostate>> by_use_;  // Those that are not kept.
   std::set<GroupId> kept_;

@@ -26,6 +26,36 @@ TEST(Outcomes, ForgetsNoGroupWhileItIsKept) {
   }
 }
 
+TEST(Outcomes, GroupsThatHaveLongEndedKeepOnlyTheirLastMessages) {
+  constexpr uint32_t kTags = 2000;
+  constexpr GroupId kGroups = 150;
+  constexpr UserId kOther = 7;
+  Outcomes outcomes;
+  for (GroupId group = 0; group < kGroups; ++group) {
+    const UserId user = group == 1 ? kOther : kOperator;
+    outcomes.keep(group, true);
+    outcomes.record_success(group, 9, 0, 5, user);
+    for (uint32_t tag = 1; tag <= kTags; ++tag) {
+      const Sequence send = with_tag(kFirstSendSequence, tag);
+      outcomes.record_success(group, 9, send, send, user);
+    }
+    outcomes.keep(group, false);
+    if (group == 0) outcomes.keep(group, true);
+  }
+  size_t all = 0;
+  for (GroupId group = 0; group < kGroups; ++group) {
+    size_t known = 0;
+    for (uint32_t tag = 1; tag <= kTags; ++tag) {
+      known += outcomes.succeeded_for({group, with_tag(kFirstSendSequence, tag)}).has_value();
+    }
+    all += known;
+    EXPECT_TRUE(known == kTags || (group > 1 && group < kGroups - 30)) << group;
+    EXPECT_TRUE(outcomes.succeeded_for({group, 3}));
+    EXPECT_TRUE(outcomes.succeeded_for({group, with_tag(kFirstSendSequence, kTags)}));
+  }
+  EXPECT_LT(all, Outcomes::kBytesOfEndedGroups / 80);
+}
+
 TEST(Outcomes, ForgetsOldTagsBeforeAnyCollective) {
   Outcomes outcomes;
   outcomes.record_success(1, 9, 0, 0);
