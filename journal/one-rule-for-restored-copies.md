@@ -56,6 +56,19 @@ All of 150 seeds of the shuffled copy pass.
 Each doubt is an explicit error, and shows only if somebody asks for that transfer or sends it again.
 
 **Not tried:** moving aside every link that neither a receipt nor the inventory bears out. It would end the last false links, which take a `tar` of several paths. But after any live `cp -a` it would take away the links that consumers had made in the last ten minutes.
-Nor was giving no new file the inode number of one from the last day, as is done for tenants. It would keep an empty file for each that is consumed.
 
-By reading, a copy can still be misled if a power cut loses the last write of that time, which is not synced, and the clock comes back earlier than those receipts.
+A power cut could [lose the latest of those times](bugs/power-cut-and-early-clock-mislead-a-copy.md), which is mended.
+
+## Can a stopped copy excuse what was consumed after the stop?
+
+0.4.1 did, and this rule does not. It cannot be had back safely. Take a copy with a receipt, an inventory from a clean stop that lists the name, and no file under it.
+Either a consumer took the file after the stop, and it was saved. Or the copy read `received/` before the delivery and the rest after the stop, and the file is lost. The two have the same names and bytes.
+
+| evidence | why it does not tell them apart |
+|---|---|
+| a mark of the stop, as in 0.4.1 | It shows that one folder was listed after the stop, and not that `received/` was |
+| the time of the file's folder | `cp -r` gives every folder a later time, and so does any touch after a restore. `test_no_times_of_files_make_a_restored_receiver_confirm_a_missed_file` has both |
+| a mark in every received folder while the daemon is stopped | This would be sound for tools that read a folder at once. But consumers, who run on in just this case, would take marks for deliveries, and could not remove an empty folder |
+| a second name for each file, under `transfers/` | The copy could then put the file back, but would not know whether to: that may deliver it twice |
+
+So the doubt stays. It is an explicit error, and starting and stopping the daemon once more before the copy removes it.

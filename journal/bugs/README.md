@@ -422,7 +422,9 @@ Reviews of commit 9d21989 found 90 bugs, whose letters give their kind: **W** a 
 
 ## Bugs of 0.4.1
 
+- [A daemon kept every tagged message of groups that had ended](ended-groups-keep-every-tag.md). A daemon with 16 lanes grew by 83 MB in a storm. A third of that was as good as a leak, and had nothing to do with lanes.
 - [Lossy links pass their probation](lossy-links-pass-their-probation.md). A link that still lost came back into use, between two bursts or after 32 lucky probes.
+- [A power cut and an early clock made a later copy confirm a file that it lacked](power-cut-and-early-clock-mislead-a-copy.md). It was found by reading, in the [rule for copies](../one-rule-for-restored-copies.md) that was to replace that release's.
 - [A daemon with eight lanes and four planes grew by 66 MB](receive-buffers-fill-slowly.md). It was no leak: bursts were filling 32 buffers of 2 MiB for the first time.
 
 ## Bugs of 9d21989: PyTorch and Python

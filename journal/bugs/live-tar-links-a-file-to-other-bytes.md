@@ -28,12 +28,22 @@ Its name is set aside if it is a link to another name, has the bytes of a delive
 The cost: a consumer's own link from one received name to another that gets a file during the backup, or shortly before one that outlasts its latest marks, moves to `transfers/set-aside` too.
 `test_a_file_that_came_during_the_backup_keeps_no_name_with_other_bytes` fails without the mend, and the first reproducer passes.
 
+## Taking away the cause
+
+If the backup has missed the new file's record, the archive is that of a consumer's `ln old new`, and nothing in the copy can tell them apart: the records may have been read at any earlier time. So the daemon now keeps such links from arising.
+
+- [As for tenants](backup-keeps-half-of-a-tenants-file.md#another-files-bytes), no arriving file gets the inode of one that `received/` has held within a day. The daemon does not see those removed, so it retires each number as it delivers the file, lists those in use with each inventory, and retires any that leaves the list. On ext4, 4 or 5 of 24 files had an earlier one's inode before, and none has now.
+- A new file can also get the inode of a record that has been collected. Such a link is surely false, and whichever name came first was removed during the backup. So a name that neither a receipt nor the inventory bears out is set aside. Before, it stayed, with the record's bytes.
+
+**Cost.** One empty file for a day for each delivery, beside the two of its record. After 30,000 older files were removed at once, the next delivery took 4.4 s on a busy machine, not 0.4, to get past their inodes. That counts as progress, and a bound on it would leave the hole open.
+
+`test_no_file_gets_the_inode_of_one_that_the_operator_has_removed` and `test_a_file_whose_record_was_missed_keeps_no_name_with_the_bytes_of_a_collected_record` failed without these.
+
 ## What is left
 
 The check now goes by [one rule](../one-rule-for-restored-copies.md), which also reads the archive.
 `tests/open_bugs/live_tar_links_a_file_to_other_bytes.py` shows the first.
 
-- A false link keeps its name if the backup has missed its record, or a consumer has renamed it. The archive is then that of a consumer's `ln old new` from before the backup, with the same bytes and names, and those links must stay. Sending the file again replaces it.
-- So does a link to a file that no record describes under its present name. It is in doubt.
+- A new file can still get the inode of one that the daemon never knew: a consumer's own that no inventory has seen, or one under `tar`'s other paths. So it can if the backup takes over a day. That link keeps its name if no record describes the removed file, or the backup has missed the new one's. Sending the file again replaces it.
 - A wrong file can be read until the daemon has started. A tenant has its access back a moment before the check.
 - By reading, a record can be stored as such a link too. It is then set aside.

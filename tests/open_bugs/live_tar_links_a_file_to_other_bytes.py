@@ -1,6 +1,6 @@
 """Promised: a file that is restored from a live backup has its own bytes, or is missing.
 
-tar has two paths, and so remembers every inode. Once it has read one file, a consumer removes that, and a new file gets its inode.
+tar has two paths, and so remembers every inode. Once it has read a consumer's own file, that is removed, and a new file gets its inode.
 Here the old inode is kept and filled with the new file's bytes, which tar cannot tell from that, so that any file system will do.
 tar reads the records first, and so has none of the new file. In the control tar has one path."""
 import shutil
@@ -16,8 +16,10 @@ def trial(checkout: str, has_two_paths: bool) -> bool:
         s.init()
         s.bring_up([f"host{n}" for n in range(4)])
         state = Path(s.state("host1"))
-        for name, data in ("a/old", b"old"), ("b/large", bytes(1 << 20)), ("c/first", b"first"):
+        for name, data in ("b/large", bytes(1 << 20)), ("c/first", b"first"):
             assert s.send("host0", "host1", name, data, name[0]).returncode == 0
+        (state / "received/a").mkdir()
+        (state / "received/a/old").write_bytes(b"old")
         (state.parent / "notes").touch()
         tar = subprocess.Popen(["tar", "c", "--sort=name", "-C", state.parent, *["notes"] * has_two_paths, state.name], stdout=subprocess.PIPE)
         records = set(state.glob("transfers/*/*"))

@@ -116,6 +116,21 @@ def test_the_daemon_writes_into_no_file_that_its_own_are_linked_to(receiver: Rec
     assert (home / "old").read_bytes() == bytes_of("old")
 
 
+def test_a_file_whose_record_was_missed_keeps_no_name_with_the_bytes_of_a_collected_record(receiver: Receiver) -> None:
+    assert receiver.send(OPERATOR, "old")
+    earlier = receiver.records()
+    assert receiver.send(OPERATOR, "new")
+    receiver.run("fault", "kill", "host1")
+    for record in set(receiver.records()) - set(earlier):
+        record.unlink()
+    new = receiver.home(OPERATOR) / "new"
+    link_all_names(new, receiver.state, earlier[0])
+    receiver.restore()
+    receiver.run("fault", "heal")
+    assert receiver.send(OPERATOR, "old")
+    assert not new.exists()
+
+
 @pytest.mark.parametrize("copy", ["none", "stopped", "killed"])
 def test_consumers_links_are_left_alone(receiver: Receiver, copy: str) -> None:
     sent = [(OPERATOR, "old"), (OPERATOR, "latest"), (OPERATOR, "edited"), (ALICE, "hers"), (ALICE, "given")]

@@ -202,8 +202,9 @@ def test_a_running_receiver_notes_what_has_been_consumed(fabric: Fabric, tmp_pat
 
 
 @pytest.mark.parametrize("name", ["latest", "other"])
+@pytest.mark.parametrize("is_power_cut", [False, True])
 def test_a_clock_that_is_set_back_confirms_no_missed_file(make_fabric: Callable[..., Fabric], tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
-                                                          name: str) -> None:
+                                                          name: str, is_power_cut: bool) -> None:
     """The second delivery would seem to have been replaced by the first, or to be older than the inventory that lacks it."""
     shim, is_set_back = tmp_path / "early_clock.so", tmp_path / "is-set-back"
     subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("early_clock.c"), "-o", shim], check=True)
@@ -212,9 +213,15 @@ def test_a_clock_that_is_set_back_confirms_no_missed_file(make_fabric: Callable[
         environment.setenv("EARLY_CLOCK", str(is_set_back))
         fabric = make_fabric()
     state = fabric.directory / "host1/state"
+    send(fabric, "step0", "first")
+    first_time = (state / "transfers/receipt-time").read_bytes()
     send(fabric, "step1", "latest")
     is_set_back.touch()
     take_inventory(fabric)
+    if is_power_cut:  # No delivery waits for its time to be synced.
+        fabric.run("fault", "kill", "host1")
+        (state / "transfers/receipt-time").write_bytes(first_time)
+        fabric.run("fault", "heal")
     copy("cp", [state / "received", state / "transfers/inventory"], tmp_path / "early")
     send(fabric, "step2", name)
     fabric.run("fault", "kill", "host1")

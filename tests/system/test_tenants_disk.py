@@ -11,6 +11,7 @@ import pytest
 
 from c_api import FILE_CANCELLED, OK, Failure, Library
 from fabrics import Fabric, wait_for
+from test_live_backups import take_inventory
 from test_tenants import ALICE, MALLORY, acting_as, file_of, folder, pytestmark  # A fixture, and marks.
 
 DISK = 16 << 20
@@ -288,6 +289,30 @@ def test_no_file_gets_the_inode_of_one_that_a_running_backup_may_have_read(progr
             if step == 1:
                 disk.restart_receiver()
         assert len(set(inodes)) == len(inodes)
+
+
+@pytest.mark.parametrize("age", ["new", "old", "gone from the inventory"])
+def test_no_file_gets_the_inode_of_one_that_the_operator_has_removed(program: Path, library: Library, folder: Path, age: str) -> None:
+    """A tar of several paths would store it as a link to that one. Only the inventory tells of files that are over a day old."""
+    if subprocess.run(["unshare", "--mount", "sh", "-c", f"mkfs.ext4 -q {folder}/image 64M && mount -o loop {folder}/image /mnt"]).returncode:
+        pytest.skip("this machine cannot mount an ext4 image")
+    with contextlib.closing(SmallDisk(program, library, folder)) as disk:
+        disk.begin(device=f"-o loop {folder}/image")
+        inodes = []
+        for _ in range(3):
+            for name in map(str, range(8)):
+                assert disk.takes(0, name, 1000)
+            if age != "new":
+                take_inventory(disk)
+            files = list((disk.state / "received").iterdir())
+            for file in files:
+                inodes.append(file.stat().st_ino)
+                if age != "new":
+                    (disk.state / f"transfers/retired/{inodes[-1]}").unlink(missing_ok=True)
+                file.unlink()
+            if age == "gone from the inventory":
+                take_inventory(disk)
+        assert len(set(inodes)) == len(inodes) == 24
 
 
 def test_a_file_that_was_cancelled_on_its_way_counts_no_more(disk: SmallDisk) -> None:

@@ -8,6 +8,7 @@
 #include "core/base/text.h"
 #include "core/files/receiver_jobs.h"
 #include "daemon/restore/inventory.h"
+#include "io/disk/retired_inodes.h"
 #include "io/disk/tenant_folders.h"
 
 namespace weft {
@@ -30,6 +31,11 @@ bool is_final(const NamedFile& name) {
 bool is_daemons(const NamedFile& name) {
   return is_in(name, kTransfersFolder) && !is_in(name, kHeldFolder) &&
          !is_in(name, kSetAsideFolder);
+}
+
+// The daemon removes such files as it goes, and never links them.
+bool is_collected(const NamedFile& name) {
+  return is_in(name, kRecordsFolder) || is_in(name, kTurnsFolder) || is_in(name, kRetiredFolder);
 }
 
 std::optional<TransferKey> key_of_partial(const NamedFile& name) {
@@ -130,6 +136,11 @@ Status undo_false_links(BlockingDisk& disk, const LinkedFile& file) {
   for (const NamedFile& name : file) {
     if (name.bytes == NamedFile::kOther && name.path != meant_for) {
       wrong.merge(false_names_like(name, file));
+    }
+    // Either it has that file's bytes, or it was removed during the backup.
+    const bool is_unproven = name.bytes == NamedFile::kUnknown && !name.original_inode;
+    if (is_final(name) && is_unproven && std::ranges::any_of(file, is_collected)) {
+      wrong.insert(name.path);
     }
     // Through its own name the daemon would write into the others' file.
     if (is_shared && is_daemons(name)) wrong.insert(name.path);

@@ -10,6 +10,7 @@
 #include "core/files/receiver_layout.h"
 #include "io/disk/original_mark.h"
 #include "io/disk/receipt_time.h"
+#include "io/disk/retired_inodes.h"
 #include "io/disk/tenant_access.h"
 #include "io/disk/whole_io.h"
 #include "io/thread.h"
@@ -21,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kFirstRenewal = 10s;
 constexpr Duration kBetweenRenewals = 10min;
+constexpr int kRenewalsBetweenForgettings = 6;
 constexpr std::chrono::seconds kLongestStandstill{2};
 
 struct Header {
@@ -37,17 +39,16 @@ uint64_t checksum_of(std::span<const std::byte> entries, int64_t unix_nanosecond
 void renew_inventory(const fs::path& state, const std::function<void()>& note_progress) {
   if (!is_marked_as_original(state)) return;
   const std::optional<Inventory> inventory =
-      Inventory::take(state, read_receipt_time(state), note_progress);
-  if (inventory && is_marked_as_original(state)) inventory->write(state);
+      Inventory::take(state, read_lasting_receipt_time(state), note_progress);
+  if (!inventory || !is_marked_as_original(state)) return;
+  inventory->write(state);
+  RetiredInodes(state / kRetiredFolder).note_in_use(inventory->operators_inodes(), note_progress);
 }
 
 }  // namespace
 
-InventoryRenewal::InventoryRenewal(fs::path state, std::function<void()> note_progress) {
-  std::packaged_task<void()> task(
-      [state = std::move(state), note_progress = std::move(note_progress)] {
-        renew_inventory(state, note_progress);
-      });
+InventoryRenewal::InventoryRenewal(std::function<void()> work) {
+  std::packaged_task<void()> task(std::move(work));
   done_ = task.get_future();
   try {
     thread_ = start_without_signals(std::move(task));
@@ -89,9 +90,10 @@ std::optional<Inventory> Inventory::take(const fs::path& state, CalendarTime tim
   const auto visit = [&](const fs::path& path, const struct stat& facts) {
     note_progress();
     const std::optional<std::string> name = full_name_at(path.lexically_relative(state));
-    if (name && S_ISREG(facts.st_mode)) {
-      inventory.entries_.push_back({hash_of_name(*name), facts.st_ino});
-    }
+    if (!name || !S_ISREG(facts.st_mode)) return;
+    inventory.entries_.push_back({hash_of_name(*name), facts.st_ino});
+    if (split_full_name(*name).first == kOperator)
+      inventory.operators_inodes_.push_back(facts.st_ino);
   };
   for (const char* folder : {kReceivedFolder, kTenantsFolder}) {
     if (!walk_tenants_folder(state / folder, visit)) return std::nullopt;
@@ -104,14 +106,7 @@ void Inventory::write(const fs::path& state) const {
   const auto entries = std::as_bytes(std::span(entries_));
   const int64_t time = time_.time_since_epoch().count();
   const Header header{time, checksum_of(entries, time)};
-  // Never through an old name, which a copy may have linked to another file.
-  const fs::path next = fs::path(state / kInventoryFile) += ".next";
-  ::unlink(next.c_str());
-  const Descriptor file(::open(next.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (write_whole(file.get(), next, 0, std::as_bytes(std::span(&header, 1))) &&
-      write_whole(file.get(), next, sizeof header, entries)) {
-    ::rename(next.c_str(), (state / kInventoryFile).c_str());
-  }
+  replace_file(state / kInventoryFile, {std::as_bytes(std::span(&header, 1)), entries});
 }
 
 std::optional<uint64_t> Inventory::inode_under(uint64_t name_hash) const {
@@ -126,13 +121,19 @@ InventoryKeeper::InventoryKeeper(EventLoop& loop, fs::path state)
 }
 
 void InventoryKeeper::renew() {
-  if (!renewal_ || renewal_->ends_within(0s)) renewal_.emplace(state_, [] {});
+  if (!renewal_ || renewal_->ends_within(0s)) {
+    renewal_.emplace([state = state_, forgets = renewals_++ % kRenewalsBetweenForgettings == 0] {
+      renew_inventory(state, [] {});
+      if (forgets) RetiredInodes(state / kRetiredFolder).forget_old();
+    });
+  }
   timer_.set(clock_now() + kBetweenRenewals);
 }
 
 bool write_last_inventory(const fs::path& state) {
   const auto has_advanced = std::make_shared<std::atomic<bool>>();
-  const InventoryRenewal renewal(state, [has_advanced] { *has_advanced = true; });
+  const InventoryRenewal renewal(
+      [state, has_advanced] { renew_inventory(state, [&] { *has_advanced = true; }); });
   while (!renewal.ends_within(kLongestStandstill)) {
     if (!has_advanced->exchange(false)) return false;
   }

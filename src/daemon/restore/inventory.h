@@ -36,6 +36,9 @@ class Inventory {
   CalendarTime time() const { return time_; }
   std::optional<uint64_t> inode_under(uint64_t name_hash) const;
 
+  // Only of one that has just been taken.
+  const std::vector<uint64_t>& operators_inodes() const { return operators_inodes_; }
+
  private:
   struct Entry {
     uint64_t name_hash = 0;
@@ -44,12 +47,13 @@ class Inventory {
 
   CalendarTime time_;
   std::vector<Entry> entries_;  // Sorted by name_hash.
+  std::vector<uint64_t> operators_inodes_;
 };
 
 // Takes and writes one inventory on a thread of its own, which is left behind if the disk hangs.
 class InventoryRenewal {
  public:
-  InventoryRenewal(std::filesystem::path state, std::function<void()> note_progress);
+  explicit InventoryRenewal(std::function<void()> work);
   ~InventoryRenewal();
   InventoryRenewal(const InventoryRenewal&) = delete;
   InventoryRenewal& operator=(const InventoryRenewal&) = delete;
@@ -73,6 +77,7 @@ class InventoryKeeper {
 
   std::filesystem::path state_;
   Timer timer_;
+  int renewals_ = 0;
   std::optional<InventoryRenewal> renewal_;
 };
 

@@ -14,6 +14,7 @@
 #include "io/disk/directory_disk.h"
 #include "io/disk/original_mark.h"
 #include "io/disk/receipt_time.h"
+#include "io/disk/retired_inodes.h"
 #include "io/disk/tenant_access.h"
 
 namespace weft {
@@ -166,13 +167,6 @@ bool has_received(const fs::path& state) {
   return std::ranges::any_of(std::array{kRecordsFolder, kArchiveFolder, kOriginalMark}, is_there);
 }
 
-// To the present too, for receipts whose time a power cut has lost, or an earlier release has
-// given.
-void raise_receipt_time(const fs::path& state, CalendarTime least) {
-  const CalendarTime now = std::chrono::system_clock::now();
-  write_receipt_time(state, std::max({least, now, read_receipt_time(state)}));
-}
-
 Status check_copy(const fs::path& state, const std::function<void()>& note_progress) {
   Result<std::unique_ptr<Disk>> opened = open_directory_disk(state);
   if (!opened) return opened.error();
@@ -186,7 +180,9 @@ Status check_copy(const fs::path& state, const std::function<void()>& note_progr
   for (const DatedReceipt& receipt : receipts->all) latest = std::max(latest, receipt.saved_at);
   Status checked = Check(disk, state, std::move(*receipts), std::move(*inventory)).run();
   if (!checked) return checked;
-  raise_receipt_time(state, latest);
+  skip_receipt_times(state, latest);
+  read_lasting_receipt_time(state);  // Before the mark, after which no daemon reads all receipts.
+  RetiredInodes(state / kRetiredFolder).forget_those_in_use();
   // A disk that is full can still tell outcomes, and its first new record makes the mark.
   ::unlink((state / kOriginalMark).c_str());
   std::ignore = mark_as_original(state);
@@ -198,7 +194,7 @@ Status check_copy(const fs::path& state, const std::function<void()>& note_progr
 Status check_restored_receipts(const fs::path& state, const std::function<void()>& note_progress) {
   if (!has_received(state)) return {};
   if (!is_marked_as_original(state)) return check_copy(state, note_progress);
-  raise_receipt_time(state, {});
+  skip_receipt_times(state, {});
   return {};
 }
 

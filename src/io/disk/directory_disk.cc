@@ -34,6 +34,7 @@ using SharedDescriptor = std::shared_ptr<Descriptor>;
 // Its folder is out of tenants' reach, and not one that operators empty.
 constexpr char kArrivingFolder[] = "transfers/partial/";
 constexpr char kRenameNote[] = "transfers/renaming";
+constexpr char kOperatorsFolder[] = "received/";
 
 // Holds the mark of an original, which must be made again if this has been removed.
 constexpr char kMarkedFolder[] = "transfers";
@@ -214,7 +215,8 @@ class RealDirectory final : public Directory {
     fs::create_directories(directory_, reported_below);
     *root_ = Descriptor(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!root_->is_open()) usable_ = disk_error("open the state directory", directory_);
-    if (usable_) receipt_time_ = read_receipt_time(directory_);
+    const CalendarTime now = std::chrono::system_clock::now();
+    if (usable_) receipt_time_ = std::max(now, read_receipt_time(directory_));
     if (usable_) settle_unfinished_rename();
     if (usable_) tenants_.restore_access_lists("users");
     return usable_;
@@ -233,11 +235,12 @@ class RealDirectory final : public Directory {
       // Tenants can reach the top of a shared directory. Other files have their folders'
       // protection.
       const mode_t mode = entry->folder_name.empty() ? 0600 : 0666;
-      const bool may_get_second_name = entry->folder_name == kArrivingFolder;
+      const bool is_arriving = entry->folder_name == kArrivingFolder;
       number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, mode);
-      while (number >= 0 && may_get_second_name &&
+      while (number >= 0 && is_arriving &&
              tenants_.retired_inodes().set_aside(entry->at(), entry->name)) {
         ::close(number);
+        ++steps()->of_jobs;  // There is one turn for each file that has just been removed.
         number = ::openat(entry->at(), entry->name.c_str(), kFlags | O_CREAT, mode);
       }
     }
@@ -295,6 +298,8 @@ class RealDirectory final : public Directory {
     const Result<Entry> target = source ? find_to_change(to) : source;
     const Result<Entry> notes = target ? find(kRenameNote, Intent::kMake) : target;
     if (!notes) return notes.error();
+    // The daemon does not learn when one of the operator's files is removed.
+    if (to.starts_with(kOperatorsFolder)) tenants_.retired_inodes().add(source->at(), source->name);
     return guarded_rename_.run({source->at(), source->name.c_str(), from}, version,
                                {target->at(), target->name.c_str(), to}, notes->at());
   }
@@ -352,12 +357,15 @@ class RealDirectory final : public Directory {
   }
 
   // The one call that is for the node's own thread. A delivery comes after the opening.
-  CalendarTime advance_receipt_time() {
-    return receipt_time_ =
-               std::max<CalendarTime>(std::chrono::system_clock::now(), receipt_time_.load() + 1ns);
-  }
+  CalendarTime advance_receipt_time() { return receipt_time_ = receipt_time_.load() + 1ns; }
 
-  void keep_receipt_time(CalendarTime time) const { write_receipt_time(opened_path(), time); }
+  // No delivery fails for it. The first that is written is covered by the next sync.
+  void keep_receipt_time(CalendarTime time) {
+    Descriptor file = write_receipt_time(opened_path(), time);
+    if (file.is_open() && !std::exchange(has_kept_receipt_time_, true)) {
+      syncer_.note_file(share_descriptor(std::move(file)));
+    }
+  }
 
   const std::shared_ptr<DiskSteps>& steps() const { return syncer_.steps(); }
 
@@ -438,6 +446,8 @@ class RealDirectory final : public Directory {
     if (!mark) return mark.error();
     syncer_.note_file(*mark);
     is_marked_ = true;
+    has_kept_receipt_time_ = false;
+    keep_receipt_time(receipt_time_);
     return {};
   }
 
@@ -449,6 +459,7 @@ class RealDirectory final : public Directory {
   Syncer syncer_;
   TenantFolders tenants_;
   std::atomic<CalendarTime> receipt_time_;
+  bool has_kept_receipt_time_ = false;
   bool is_marked_ = false;  // As an original.
   GuardedRename guarded_rename_;
 };

@@ -20,7 +20,6 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr Clock::duration kSweepPeriod = 1s;
-constexpr Clock::duration kForgettingPeriod = 1h;
 constexpr int kRestAfterSweeping = 100;  // Times as long as the sweep took.
 constexpr Clock::duration kLongestRest = 1min;
 constexpr Clock::duration kMostRestSaved = 5s;
@@ -242,17 +241,12 @@ void HeldFiles::start_sweeping() {
 void HeldFiles::sweep_until_stopped() {
   find_missing();
   Clock::time_point rested;
-  Clock::time_point next_forgetting;
   std::unique_lock lock(mutex_);
   while (!changed_.wait_until(lock, rested, [this] { return is_stopping_; })) {
     changed_.wait_for(lock, kSweepPeriod, [this] { return is_stopping_ || has_new_file_; });
     if (is_stopping_) return;
     has_new_file_ = false;
     lock.unlock();
-    if (Clock::now() >= next_forgetting) {
-      retired_.forget_old();
-      next_forgetting = Clock::now() + kForgettingPeriod;
-    }
     const Clock::time_point start = Clock::now();
     for_each_in(folder_, [this](const fs::path& links) { sweep(links); });
     {

@@ -1,6 +1,8 @@
 #include "io/disk/whole_io.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include "io/descriptor.h"
 
@@ -31,6 +33,20 @@ Status write_whole(int file, const std::string& name, uint64_t offset,
     done += count;
   }
   return {};
+}
+
+void replace_file(const std::filesystem::path& path,
+                  std::initializer_list<std::span<const std::byte>> parts) {
+  // Never through an old name, which a copy may have linked to another file.
+  const std::filesystem::path next = std::filesystem::path(path) += ".next";
+  ::unlink(next.c_str());
+  const Descriptor file(::open(next.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  uint64_t offset = 0;
+  for (const std::span<const std::byte> part : parts) {
+    if (!write_whole(file.get(), next, offset, part)) return;
+    offset += part.size();
+  }
+  ::rename(next.c_str(), path.c_str());
 }
 
 }  // namespace weft
