@@ -134,6 +134,9 @@ Every build reaches 96, and 0.4.1 alone spans nearly all of the supposed loss. S
 Our guess that rank and daemon had come to share a core was wrong: ranks had their own for nearly all calls, in every run.
 In slow runs ranks gave up spinning more often: about 20 times in 3,000 waits at 96 µs, 330 at 147, and always at 284. The middle figure is too few to move a median, so it looks like an effect.
 
+**The second lane has no part in it,** so this is no longer listed as a bug. On kernel switches, with one and two lanes in turn and three starts of each, 2,000 such calls woke the first lane 6,092 to 6,421 times with one lane, and 6,240 to 6,452 with two.
+Its processor time for a call was lower with two in each pair. The second lane ran 21 to 26 times in all. That machine was busy, so these counts say nothing of why one start is quicker than another.
+
 ## A seed that came and went
 
 With shared windows, seed 654 of `--disputes --lanes 2 --lane-lag 4` failed: a host whose own cable had been lossy later called a sound uplink gray. It passes again since later changes that were not aimed at it.

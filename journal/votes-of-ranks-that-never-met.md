@@ -63,3 +63,7 @@ Let ranks 0 and 1 go on without 2, which has met nobody. Host 1 reboots with an 
 | No vote before the roll call | A loss in the first step would end the job again |
 | A date in the id, and no vote without a roll on a daemon that is younger | Safety would rest on clocks, and milliseconds take 32 of the id's 96 secret bits |
 | Every majority without a roll must hold the process that drew the id | Losing that one host would end the job, and a launcher may draw the id |
+| No vote without a roll on a daemon whose disk is new or restored, until it has asked the other hosts | Every daemon of a new fabric is such a one, so a loss in its first step would end the job |
+| The controller keeps the past voters too | A vote would wait for it, or else the same history passes while it is away |
+
+Each of these stops rank 2 in some history in which all keep the rules and it must go on, or leaves the hole. That is no accident, since neither it nor the new process holds anything that differs between the two.

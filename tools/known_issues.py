@@ -27,6 +27,7 @@ class Issue:
     rank: int = 1000
     headline: str = ""
     scripts: dict[str, dict[str, Any]] = field(default_factory=dict)
+    cases: dict[str, str] = field(default_factory=dict)
 
 
 def read_issue(file: Path) -> Issue:

@@ -27,7 +27,7 @@ Reviews of commit 9d21989 found 90 bugs, whose letters give their kind: **W** a 
 
 KNOWN_ISSUES = """# Known issues
 
-These bugs are open, the worst first. Most have [scripts](tests/open_bugs/README.md) that are expected to fail. Most of the rest are known only by reading."""
+These bugs are open, the worst first. Each that can be shown has [a test](tests/open_bugs/README.md) that is expected to fail."""
 
 
 def page(*paragraphs: str) -> str:
@@ -46,8 +46,9 @@ def journal_index(folder: Path, introduction: str) -> str:
 
 
 def list_item(issue: Issue) -> str:
-    scripts = ", ".join(f"[{name}](tests/open_bugs/{name}.py)" for name in issue.scripts)
-    return "- " + " ".join(issue.text.split()) + (f" Shown by {scripts}." if scripts else "")
+    files = {name: f"tests/open_bugs/{name}.py" for name in issue.scripts} | issue.cases
+    tests = ", ".join(f"[{name}]({file})" for name, file in files.items())
+    return "- " + " ".join(issue.text.split()) + (f" Shown by {tests}." if tests else "")
 
 
 def known_issues_page(issues: list[Issue]) -> str:

@@ -1,4 +1,5 @@
 """The known issues and the journal's indexes say what their entries do."""
+import re
 from pathlib import Path
 
 import pytest
@@ -29,6 +30,18 @@ def test_each_script_compiles_and_belongs_to_one_issue() -> None:
     for name, script in read_scripts().items():
         assert {"bug", "seconds", "what"} <= set(script) <= {"bug", "seconds", "what", "cores"}, name
         compile((SCRIPTS / f"{name}.py").read_text(), name, "exec")
+
+
+def test_each_issue_has_a_test_that_is_expected_to_fail() -> None:
+    untested = [issue.name for issue in read_issues() if not issue.scripts and not issue.cases]
+    # That one leaves the very same disk as a history without the bug.
+    assert untested == ["old_half_sent_file_hides_a_change"], "see tests/open_bugs/README.md"
+
+
+def test_the_cases_that_are_expected_to_fail_are_those_of_the_issues() -> None:
+    marked = {(case, str(file.relative_to(ROOT))) for file in ROOT.glob("tests/*/test_*.py")
+              for case in re.findall(r'pytest\.param\("(\w+)"[^()]*marks=pytest\.mark\.xfail', file.read_text())}
+    assert marked == {case for issue in read_issues() for case in issue.cases.items()}
 
 
 def test_an_issue_is_listed_by_its_rank_and_its_headline_reaches_the_readme(checkout: Path) -> None:
