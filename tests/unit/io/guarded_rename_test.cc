@@ -14,7 +14,14 @@ class GuardedRenameTest : public DirectoryDiskTest {
     write("partial/file", 0, "new");
     checked_ = version_of("partial/file");
   }
-  ~GuardedRenameTest() override { EXPECT_TRUE(fs::is_empty(state_ / "transfers")); }
+
+  // Only the empty marks of retired inodes may stay.
+  ~GuardedRenameTest() override {
+    for (const fs::path left : fs::recursive_directory_iterator(state_ / "transfers")) {
+      const fs::path retired = state_ / "transfers/retired";
+      EXPECT_TRUE(left == retired || (left.parent_path() == retired && fs::is_empty(left))) << left;
+    }
+  }
 
   void expect_refusal() {
     const Result<Renamed> renamed = rename_if_unchanged("partial/file", checked_, "received/name");
