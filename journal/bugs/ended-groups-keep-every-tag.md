@@ -17,3 +17,4 @@
 **Cost.** A sender that missed its acknowledgement and was then cut off can [be told that its delivered message failed](forgotten-success-blames-the-receiver.md) sooner than before: if it was not among its group's last, and 87,000 tagged messages of later groups have ended on that host meanwhile.
 
 **Test.** `GroupsThatHaveLongEndedKeepOnlyTheirLastMessages`.
+After the mend, a daemon with 16 lanes grew by 42 MB in a storm of 200 s. That had a fifth of the first one's calls, since the machine was busy, so only the unit test shows the bound.

@@ -92,8 +92,9 @@ std::optional<Inventory> Inventory::take(const fs::path& state, CalendarTime tim
     const std::optional<std::string> name = full_name_at(path.lexically_relative(state));
     if (!name || !S_ISREG(facts.st_mode)) return;
     inventory.entries_.push_back({hash_of_name(*name), facts.st_ino});
-    if (split_full_name(*name).first == kOperator)
+    if (split_full_name(*name).first == kOperator) {
       inventory.operators_inodes_.push_back(facts.st_ino);
+    }
   };
   for (const char* folder : {kReceivedFolder, kTenantsFolder}) {
     if (!walk_tenants_folder(state / folder, visit)) return std::nullopt;
