@@ -54,7 +54,7 @@ std::optional<PathPlan> some_plan(const Shape& shape, Input& input) {
 void check_paths(const PathSet& paths, HostId host, const Shape& shape) {
   for (int leaf = 0; leaf < shape.leaves; ++leaf) {
     std::set<PathId> ids;
-    for (const Path& path : paths.to_leaf[leaf]) {
+    for (const Path& path : paths.to_leaf.list(leaf)) {
       WEFT_CHECK(path.id < shape.spines && ids.insert(path.id).second);
       WEFT_CHECK(path.switches[0] == NodeId::leaf(paths.leaf_of[host]));
       WEFT_CHECK(path.switches[path.length() - 1] == NodeId::leaf(leaf));

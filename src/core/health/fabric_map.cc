@@ -146,31 +146,30 @@ bool FabricMap::is_loss_explained(Link link, NodeId far_leaf, Instant since) con
   return false;
 }
 
-const Path* FabricMap::any_path_to(LeafId leaf) const {
-  const std::span<const Path> paths = paths_to(leaf);
-  return paths.empty() ? nullptr : &paths[random_.below(paths.size())];
+FabricMap::Route FabricMap::any_path_to(LeafId leaf) const {
+  const size_t paths = count_paths_to(leaf);
+  return paths == 0 ? Route() : path_to(leaf, random_.below(paths));
 }
 
-const Path* FabricMap::only_way_to(LeafId leaf) const {
+FabricMap::Route FabricMap::only_way_to(LeafId leaf) const {
   const auto noted = only_ways_.find(leaf);
-  if (noted == only_ways_.end()) return nullptr;
-  const std::span<const Path> paths = paths_to(leaf);
-  const auto path = std::ranges::find(paths, noted->second, &Path::id);
-  return path != paths.end() && links_.has_failed(*path) ? &*path : nullptr;
+  if (noted == only_ways_.end()) return std::nullopt;
+  const Route path = find_path_to(leaf, noted->second);
+  return path && links_.has_failed(*path) ? path : std::nullopt;
 }
 
-const Path* FabricMap::sound_path_to(LeafId leaf, std::span<const Path* const> other_than) const {
-  const std::span<const Path> paths = paths_to(leaf);
+FabricMap::Route FabricMap::sound_path_to(LeafId leaf, std::span<const Route> other_than) const {
+  const size_t paths = count_paths_to(leaf);
   const auto is_drained = [this](const Path& path) {
     return !paths_->drained.empty() && std::ranges::any_of(path.links(), [this](Link link) {
       return std::ranges::binary_search(paths_->drained, link);
     });
   };
-  const uint64_t first = random_.below(paths.size());
-  for (size_t step = 0; step < paths.size(); ++step) {
-    const Path& path = paths[(first + step) % paths.size()];
-    const bool is_taken = std::ranges::count(other_than, &path) > 0;
-    if (!is_taken && !links_.has_failed(path) && !is_drained(path)) return &path;
+  const uint64_t first = random_.below(paths);
+  for (size_t step = 0; step < paths; ++step) {
+    const Path path = path_to(leaf, (first + step) % paths);
+    const bool is_taken = std::ranges::count(other_than, path) > 0;
+    if (!is_taken && !links_.has_failed(path) && !is_drained(path)) return path;
   }
   return any_path_to(leaf);
 }
@@ -188,16 +187,16 @@ bool FabricMap::admit_to(const Ring<Waiting>& queue) {
   return false;
 }
 
-void FabricMap::send_news(Packet packet, HostId to, const Path* path) {
+void FabricMap::send_news(Packet packet, HostId to, const Route& path) {
   enqueue({.packet = std::move(packet), .is_news = true}, to, path);
 }
 
-void FabricMap::send(Packet packet, HostId to, const Path* path) {
+void FabricMap::send(Packet packet, HostId to, const Route& path) {
   if (admit_to(queue_for(packet))) enqueue({std::move(packet)}, to, path);
 }
 
-void FabricMap::enqueue(Waiting waiting, HostId to, const Path* path) {
-  if (path == nullptr && leaf_of(to) != own_leaf()) return;
+void FabricMap::enqueue(Waiting waiting, HostId to, const Route& path) {
+  if (!path && leaf_of(to) != own_leaf()) return;
   Packet& packet = waiting.packet;
   Ring<Waiting>& queue = queue_for(packet);
   packet.protocol = paths_->protocol;
@@ -205,7 +204,7 @@ void FabricMap::enqueue(Waiting waiting, HostId to, const Path* path) {
   packet.path = path_within_rack(plane());
   packet.destination = NodeId::host(to);
   packet.segments = {{NodeId::leaf(own_leaf()), packet.destination}};
-  if (path != nullptr) {
+  if (path) {
     packet.path = path->id;
     std::ranges::copy(path->switches, packet.segments.nodes.begin());
     packet.segments.nodes[path->length()] = packet.destination;
@@ -238,7 +237,7 @@ std::string FabricMap::explain_cut(HostId far, bool own_cable_works) const {
 
 std::string FabricMap::explain_cut_of_leaf(LeafId leaf, bool outwards) const {
   std::vector<Link> failed;
-  for (const Path& path : paths_to(leaf)) {
+  for (const Path& path : list_paths_to(leaf)) {
     const size_t before = failed.size();
     for (const Link out : path.links()) {
       const Link link = outwards ? out : out.reversed();

@@ -66,9 +66,16 @@ class FabricMap {
   bool is_own_leaf_cut_off() const;  // That is all of them.
 
   // Empty for kNoLeaf: a new path set may drop a host to which a message is still owed.
-  std::span<const Path> paths_to(LeafId leaf) const {
-    return leaf == kNoLeaf ? std::span<const Path>() : paths_->to_leaf[leaf];
+  std::vector<Path> list_paths_to(LeafId leaf) const {
+    return leaf == kNoLeaf ? std::vector<Path>() : paths_->to_leaf.list(leaf);
   }
+  size_t count_paths_to(LeafId leaf) const {
+    return leaf == kNoLeaf ? 0 : paths_->to_leaf.count(leaf);
+  }
+  std::optional<Path> find_path_to(LeafId leaf, PathId id) const {
+    return leaf == kNoLeaf ? std::nullopt : paths_->to_leaf.find(leaf, id);
+  }
+  Path path_to(LeafId leaf, size_t index) const { return paths_->to_leaf.at(leaf, index); }
 
   // Who tests a link. All who suspect it ask the same host first, and then the same successors, so
   // it is tested once and the work is spread over the leaf.
@@ -89,28 +96,29 @@ class FabricMap {
   // since that time. Without a far leaf, any path through `link` will do.
   bool is_loss_explained(Link link, NodeId far_leaf, Instant since) const;
 
-  // A path that is believed to work, if there is one, and else any. Null within this host's leaf.
-  const Path* sound_path_to(LeafId leaf, std::span<const Path* const> other_than = {}) const;
-  const Path* any_path_to(LeafId leaf) const;
+  // A path that is believed to work, if there is one, and else any. None within this host's leaf.
+  using Route = std::optional<Path>;
+  Route sound_path_to(LeafId leaf, std::span<const Route> other_than = {}) const;
+  Route any_path_to(LeafId leaf) const;
 
-  // A path that has delivered when none that is believed to work did. Null unless there is one, and
+  // A path that has delivered when none that is believed to work did. None unless there is one, and
   // it is still labelled failed.
   void note_only_way(LeafId leaf, PathId path) { only_ways_[leaf] = path; }
-  const Path* only_way_to(LeafId leaf) const;
+  Route only_way_to(LeafId leaf) const;
 
   // Queues news of a link, however much is waiting. So the caller must keep it while there is no
   // room. Other messages do not count against that room, or a flood of them could starve the news.
-  void send_news(Packet packet, HostId to, const Path* path);
+  void send_news(Packet packet, HostId to, const Route& path);
   bool has_news() const { return news_waiting_ > 0; }
   bool has_room_for_news() const { return news_waiting_ < kLongestOutbox; }
 
   // Queues a question or an answer. A full queue sheds it, and it is asked again.
-  void send(Packet packet, HostId to, const Path* path);
+  void send(Packet packet, HostId to, const Route& path);
   void send(Packet packet, HostId to) { send(std::move(packet), to, sound_path_to(leaf_of(to))); }
 
   // One of several packets goes whole or not at all: if it is admitted, send each part.
   bool admit_message() { return admit_to(outbox_); }
-  void send_part(Packet packet, HostId to, const Path* path) {
+  void send_part(Packet packet, HostId to, const Route& path) {
     enqueue({std::move(packet)}, to, path);
   }
 
@@ -134,7 +142,7 @@ class FabricMap {
   }
   Ring<Waiting>& queue_for(const Packet& packet);
   bool admit_to(const Ring<Waiting>& queue);
-  void enqueue(Waiting waiting, HostId to, const Path* path);
+  void enqueue(Waiting waiting, HostId to, const Route& path);
   std::vector<SegmentList> detours(Link up, bool goes_up) const;
   std::string explain_cut_of_leaf(LeafId leaf, bool outwards) const;
   std::string describe(Link link) const;

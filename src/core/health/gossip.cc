@@ -111,16 +111,16 @@ void Gossip::send(Announcement& announcement, Instant now) {
   const NodeId about = switch_of(announcement.notice.states.front().link);
   for (const LeafId leaf : announcement.unconfirmed) {
     const std::span<const HostId> hosts = map_.hosts_on(leaf);
-    std::vector<const Path*> paths;
-    const size_t copies = std::clamp(map_.paths_to(leaf).size(), kFewestCopies, kMostCopies);
+    std::vector<FabricMap::Route> paths;
+    const size_t copies = std::clamp(map_.count_paths_to(leaf), kFewestCopies, kMostCopies);
     while (paths.size() < copies) paths.push_back(map_.sound_path_to(leaf, paths));
     if (announcement.attempts > 0) {
-      for (const Path& path : map_.paths_to(leaf)) paths.push_back(&path);
+      std::ranges::copy(map_.list_paths_to(leaf), std::back_inserter(paths));
     }
     // Each attempt gives each path the next relay, so that one dead host cannot spoil them all.
     uint64_t relay =
         (mix(about.bits(), leaf) >> 1) + announcement.first_relay + announcement.attempts;
-    for (const Path* path : paths) {
+    for (const FabricMap::Route& path : paths) {
       if (!hosts.empty()) map_.send_news(packet, hosts[relay++ % hosts.size()], path);
     }
   }
@@ -136,7 +136,7 @@ void Gossip::note_if_stranded(const Announcement& announcement) {
   for (const LeafId leaf : announcement.unconfirmed) {
     if (map_.hosts_on(leaf).empty()) continue;
     if (announcement.attempts >= kAttemptsInOnePlane ||
-        (leaf != map_.own_leaf() && std::ranges::all_of(map_.paths_to(leaf), has_failed))) {
+        (leaf != map_.own_leaf() && std::ranges::all_of(map_.list_paths_to(leaf), has_failed))) {
       racks.push_back(leaf - map_.leaf_at(0));
     }
   }
@@ -185,7 +185,7 @@ void Gossip::tell_neighbours(Instant now) {
     for (const Notice& notice : split({.plane = plane}, states)) {
       const Packet packet = notice.to_packet();
       for (const HostId host : map_.hosts_on(map_.own_leaf())) {
-        if (host != map_.self().index()) map_.send_news(packet, host, nullptr);
+        if (host != map_.self().index()) map_.send_news(packet, host, std::nullopt);
       }
     }
   }
@@ -244,13 +244,13 @@ bool Gossip::can_vouch() const {
   return has_caught_up_ && links_.condition_of(map_.own_cable()) != Condition::kBlackholed;
 }
 
-void Gossip::send_table(HostId to, Purpose last_part, const Path* path) {
+void Gossip::send_table(HostId to, Purpose last_part, FabricMap::Route path) {
   if (!map_.admit_message()) return;
   std::vector<Notice> parts =
       split({.subject = links_.digest(), .has_caught_up = can_vouch()}, shared_states());
   parts.back().purpose = last_part;
   // One path keeps the parts in order.
-  if (path == nullptr) path = map_.sound_path_to(map_.leaf_of(to));
+  if (!path) path = map_.sound_path_to(map_.leaf_of(to));
   for (const Notice& part : parts) map_.send_part(part.to_packet(), to, path);
 }
 

@@ -25,7 +25,7 @@ class Gossip {
       : timing_(timing), map_(map), links_(links), random_(random) {}
 
   // Tells a host all that this one knows, by a path of the caller's choice.
-  void update(HostId to, const Path& path) { send_table(to, Notice::Purpose::kUpdate, &path); }
+  void update(HostId to, const Path& path) { send_table(to, Notice::Purpose::kUpdate, path); }
 
   // There is a path set, so others can be asked what this host has missed.
   void start(Instant now);
@@ -91,7 +91,7 @@ class Gossip {
   std::optional<HostId> draw_host_on(LeafId leaf);
   bool can_vouch() const;
   std::vector<LinkState> shared_states() const;
-  void send_table(HostId to, Notice::Purpose last_part, const Path* path = nullptr);
+  void send_table(HostId to, Notice::Purpose last_part, FabricMap::Route path = {});
 
   const Timing& timing_;
   FabricMap& map_;

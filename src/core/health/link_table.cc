@@ -27,8 +27,10 @@ LinkState LinkTable::state_of(Link link) const {
 }
 
 bool LinkTable::has_failed(const Path& path) const {
-  return !entries_.empty() &&
-         std::ranges::any_of(path.links(), [this](Link link) { return has_failed(link); });
+  const auto fails = [this](NodeId from, NodeId to) {
+    return !to.is_none() && has_failed(Link{from, to});
+  };
+  return std::ranges::adjacent_find(path.switches, fails) != path.switches.end();
 }
 
 bool LinkTable::was_failed_since(Link link, Instant time) const {

@@ -27,10 +27,9 @@ constexpr int kDrawsPerTurn = 8;
 void LossReporter::report(Sign sign, HostId peer, PathId path_id, bool outwards, Instant now) {
   if (!map_.knows(peer)) return;
   const HostId self = map_.self().index();
-  const std::span<const Path> paths = map_.paths_to(map_.leaf_of(peer));
-  const auto path = std::ranges::find(paths, path_id, &Path::id);
+  const std::optional<Path> path = map_.find_path_to(map_.leaf_of(peer), path_id);
 
-  std::vector<Link> links = path == paths.end() ? std::vector<Link>() : path->links();
+  std::vector<Link> links = path ? path->links() : std::vector<Link>();
   const size_t between_switches = links.size();
   links.push_back(map_.cable_of(self));
   links.push_back(map_.cable_of(peer).reversed());
@@ -70,9 +69,8 @@ void LossReporter::report_stall(HostId peer, Instant now) {
 
 void LossReporter::report_overflow(HostId peer, PathId path_id, Instant now) {
   if (!map_.knows(peer)) return;
-  const std::span<const Path> paths = map_.paths_to(map_.leaf_of(peer));
-  const auto path = std::ranges::find(paths, path_id, &Path::id);
-  if (path == paths.end()) return;
+  const std::optional<Path> path = map_.find_path_to(map_.leaf_of(peer), path_id);
+  if (!path) return;
   for (const Link link : path->links()) {
     const LeafId far_leaf = link == path->uplink() ? map_.leaf_of(peer) : map_.own_leaf();
     const LossReport report{.link = link, .far_leaf = NodeId::leaf(far_leaf), .overflows = true};
@@ -156,8 +154,8 @@ bool LossReporter::ask(Link link, OpenReport& open, Instant now) {
     // After silence, labels are not trusted every time.
     const LeafId leaf = map_.leaf_of(prober);
     const int silences = open.unanswered++ % 4;
-    const Path* path = silences == 1 || silences == 2 ? map_.only_way_to(leaf) : nullptr;
-    if (path == nullptr) path = silences == 3 ? map_.any_path_to(leaf) : map_.sound_path_to(leaf);
+    FabricMap::Route path = silences == 1 || silences == 2 ? map_.only_way_to(leaf) : std::nullopt;
+    if (!path) path = silences == 3 ? map_.any_path_to(leaf) : map_.sound_path_to(leaf);
     map_.send(report.to_packet(), prober, path);
   }
   return ++open.asks < (link.touches_host() ? kAsksPerBackoff : kMostAsks);

@@ -35,18 +35,19 @@ constexpr size_t kMostAway = 1024;
 // Whether some path by another cable is believed to work, to each leaf and from it.
 bool has_way_round(const FabricMap& map, Link up) {
   for (size_t rack = 0; rack < map.leaves(); ++rack) {
-    std::vector<SegmentList> outwards;
-    std::vector<SegmentList> inwards;
-    const std::span<const Path> paths = map.paths_to(map.leaf_at(rack));
-    for (const Path& path : paths) {
+    const LeafId leaf = map.leaf_at(rack);
+    const size_t paths = map.count_paths_to(leaf);
+    bool has_way_out = paths == 0;
+    bool has_way_in = paths == 0;
+    for (size_t index = 0; index < paths && !(has_way_out && has_way_in); ++index) {
+      const Path path = map.path_to(leaf, index);
       if (path.uplink() == up) continue;
-      outwards.push_back({{path.switches[0], path.switches[1], path.switches[2]}});
-      inwards.push_back({{path.switches[2], path.switches[1], path.switches[0]}});
+      const SegmentList outwards{{path.switches[0], path.switches[1], path.switches[2]}};
+      const SegmentList inwards{{path.switches[2], path.switches[1], path.switches[0]}};
+      has_way_out = has_way_out || map.detours_to_include({&outwards, 1}, up, 1) > 0;
+      has_way_in = has_way_in || map.detours_to_include({&inwards, 1}, up, 1) > 0;
     }
-    if (!paths.empty() && (map.detours_to_include(outwards, up, 1) == 0 ||
-                           map.detours_to_include(inwards, up, 1) == 0)) {
-      return false;
-    }
+    if (!has_way_out || !has_way_in) return false;
   }
   return true;
 }

@@ -25,7 +25,7 @@ constexpr int kControlPayloadBytes = 256;
 }  // namespace
 
 Duration PathChecker::cost_of_check(HostId peer) const {
-  return std::ssize(map_.paths_to(map_.leaf_of(peer))) * timing_.probe_return / kPacketsPerReturn;
+  return static_cast<int64_t>(map_.count_paths_to(map_.leaf_of(peer))) * timing_.probe_return / kPacketsPerReturn;
 }
 
 void PathChecker::report_trouble(HostId peer, Instant now) {
@@ -45,7 +45,7 @@ void PathChecker::report_trouble(HostId peer, Instant now) {
 // the direction, so each host pads its own packets, whichever began the path check.
 void PathChecker::send(PathCheck check, HostId peer) {
   if (!map_.admit_message()) return;
-  const std::span<const Path> paths = map_.paths_to(map_.leaf_of(peer));
+  const std::vector<Path> paths = map_.list_paths_to(map_.leaf_of(peer));
   const bool is_for_data =
       check.step + 1 < PathCheck::kSteps &&
       std::ranges::all_of(paths, [this](const Path& path) { return links_.has_failed(path); });
@@ -62,7 +62,7 @@ void PathChecker::send(PathCheck check, HostId peer) {
     check.heard.assign(part.begin(), part.end());
     Packet packet = check.to_packet();
     packet.lane = static_cast<uint8_t>(lane_.value_or(0));
-    for (const Path& path : paths) map_.send_part(packet, peer, &path);
+    for (const Path& path : paths) map_.send_part(packet, peer, path);
   } while (!left.empty());
 }
 

@@ -333,12 +333,12 @@ void Steering::compare_by_another_plane(Instant now) {
 void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
   if (!messages_.knows(to)) return;
   may_have_packet_ = true;
-  const std::span<const Path> paths = messages_.paths_to(messages_.leaf_of(to));
+  const LeafId leaf = messages_.leaf_of(to);
   // Behind its like, the last one is more likely late than lost, and copies would make that worse.
-  if (!by_every_path || paths.empty() || messages_.has_urgent_backlog()) {
+  if (!by_every_path || messages_.count_paths_to(leaf) == 0 || messages_.has_urgent_backlog()) {
     return messages_.send(packet, to);
   }
-  for (const Path& path : paths) messages_.send(packet, to, &path);
+  for (const Path& path : messages_.list_paths_to(leaf)) messages_.send(packet, to, path);
 }
 
 std::optional<Packet> Steering::next_packet(Instant now) {

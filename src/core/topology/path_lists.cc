@@ -15,6 +15,10 @@ void write_path(const PlannedRoute& route, LeafId from, LeafId to, Path& blank) 
   blank.switches[length] = NodeId::leaf(to);
 }
 
+Path hashed_path(size_t source_port, LeafId from) {
+  return {static_cast<PathId>(source_port), {NodeId::leaf(from)}};
+}
+
 }  // namespace
 
 Path PlannedRoute::between(LeafId from, LeafId to) const {
@@ -25,9 +29,14 @@ Path PlannedRoute::between(LeafId from, LeafId to) const {
 
 PathLists::PathLists(std::shared_ptr<const PlaneMap> map, LeafId home, std::vector<uint16_t> order)
     : map_(std::move(map)), home_(home), order_(std::move(order)), reached_(map_->shape.leaves) {
-  for (const uint16_t route : order_) reached_ |= map_->routes[route].reaches;
+  reached_by_all_ = ~reached_;
+  for (const uint16_t route : order_) {
+    reached_ |= map_->routes[route].reaches;
+    reached_by_all_ &= map_->routes[route].reaches;
+  }
   if (map_->shape.is_hashed()) reached_.set();
   reached_ = as_leaves(reached_).reset(home);
+  reached_by_all_ = as_leaves(reached_by_all_) & reached_;
 }
 
 Bitmap PathLists::as_leaves(Bitmap racks) const {
@@ -42,7 +51,7 @@ std::vector<Path> PathLists::list(size_t leaf) const {
   size_t count = 0;
   paths.resize(map_->shape.source_ports + order_.size());
   for (; std::cmp_less(count, map_->shape.source_ports); ++count) {
-    paths[count] = {static_cast<PathId>(count), {NodeId::leaf(home_)}};
+    paths[count] = hashed_path(count, home_);
   }
   for (const uint16_t index : order_) {
     const PlannedRoute& route = map_->routes[index];
@@ -52,10 +61,28 @@ std::vector<Path> PathLists::list(size_t leaf) const {
   return paths;
 }
 
-const std::vector<Path>& PathLists::operator[](size_t leaf) const {
-  const auto [entry, is_new] = kept_.try_emplace(leaf);
-  if (is_new) entry->second = list(leaf);
-  return entry->second;
+size_t PathLists::count(size_t leaf) const {
+  if (!reaches(leaf)) return 0;
+  if (map_->shape.is_hashed()) return map_->shape.source_ports;
+  if (reached_by_all_[leaf]) return order_.size();
+  return std::ranges::count_if(order_, [&](uint16_t route) { return leads_to(route, leaf); });
+}
+
+Path PathLists::at(size_t leaf, size_t index) const {
+  if (map_->shape.is_hashed()) return hashed_path(index, home_);
+  if (!reached_by_all_[leaf]) return list(leaf).at(index);
+  return map_->routes[order_.at(index)].between(home_, static_cast<LeafId>(leaf));
+}
+
+std::optional<Path> PathLists::find(size_t leaf, PathId id) const {
+  if (!reaches(leaf)) return std::nullopt;
+  if (id < map_->shape.source_ports) return hashed_path(id, home_);
+  for (const uint16_t index : order_) {
+    const PlannedRoute& route = map_->routes[index];
+    if (route.id != id || !leads_to(index, leaf)) continue;
+    return route.between(home_, static_cast<LeafId>(leaf));
+  }
+  return std::nullopt;
 }
 
 std::vector<Link> PathLists::uplinks() const {

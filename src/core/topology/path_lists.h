@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "core/base/bitmap.h"
@@ -62,8 +61,8 @@ struct PathChanges {
 // One host's paths in one plane, by destination leaf: those to use first, then the spares. There
 // are none to its own leaf, nor to one that no cables lead to.
 //
-// In full they can take a megabyte, and most hosts talk to few leaves. So each list is made when it
-// is asked for, and each thread needs a copy of its own.
+// In full they can take a megabyte, and most hosts talk to few leaves. So none is kept: a path is
+// made when it is asked for.
 class PathLists {
  public:
   explicit PathLists(size_t leaves = 0) : reached_(leaves) {}
@@ -75,8 +74,10 @@ class PathLists {
   bool reaches(size_t leaf) const { return reached_[leaf]; }
   std::vector<Path> list(size_t leaf) const;
 
-  // The same, but kept: callers hold one leaf's paths while they send to another.
-  const std::vector<Path>& operator[](size_t leaf) const;
+  // Parts of that list, without the cost of making all of it.
+  size_t count(size_t leaf) const;
+  Path at(size_t leaf, size_t index) const;
+  std::optional<Path> find(size_t leaf, PathId id) const;
 
   // The first links of all its paths, in rising order.
   std::vector<Link> uplinks() const;
@@ -91,12 +92,15 @@ class PathLists {
 
  private:
   Bitmap as_leaves(Bitmap racks) const;
+  bool leads_to(uint16_t route, size_t leaf) const {
+    return map_->routes[route].reaches[*map_->rack_under(leaf)];
+  }
 
   std::shared_ptr<const PlaneMap> map_;
   LeafId home_ = kNoLeaf;
   std::vector<uint16_t> order_;
-  Bitmap reached_;  // By leaf.
-  mutable std::unordered_map<size_t, std::vector<Path>> kept_;
+  Bitmap reached_;         // By leaf.
+  Bitmap reached_by_all_;  // Those that every route in `order_` leads to.
 };
 
 }  // namespace weft

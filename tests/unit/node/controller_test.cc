@@ -178,8 +178,8 @@ TEST_F(ControllerTest, ANewTopologyReplacesThePathsOfRunningHosts) {
   network.start_controller(store);
   network.run_for(20ms);
   EXPECT_TRUE(network.controller().state().is_up(6));
-  EXPECT_EQ(network.paths(0)->to_leaf[1].size(), 2);
-  EXPECT_EQ(network.paths(0)->to_leaf[2].size(), 3);
+  EXPECT_EQ(network.paths(0)->to_leaf.list(1).size(), 2);
+  EXPECT_EQ(network.paths(0)->to_leaf.list(2).size(), 3);
   ASSERT_TRUE(network.drain("spine0"));
   EXPECT_THAT(network.drain("spine1").error().message, HasSubstr("from leaf0 to leaf1"));
 }
@@ -223,7 +223,7 @@ TEST_F(ControllerTest, AHostKeepsItsPathsRatherThanTakeABadPlan) {
   PathPlan other = good;
   other.routes[0].reaches[1] = false;
   offer(other);
-  EXPECT_EQ(network.paths(0)->to_leaf[1].size(), 2) << "a sound plan is taken in the same way";
+  EXPECT_EQ(network.paths(0)->to_leaf.list(1).size(), 2) << "a sound plan is taken in the same way";
 }
 
 TEST_F(ControllerTest, ComesBackWithAnOldOrEmptyDiskAndForgetsNothing) {

@@ -12,7 +12,7 @@ TEST(Planner, LoadsALeafsUplinksEvenlyHoweverFewPathsAreInUse) {
     for (int position = 0; position < kShape.hosts_per_leaf; ++position) {
       const PathSet paths = plan_paths(kShape, kShape.host_at(0, position));
       const int destination = 1 + position % 5;
-      for (int index = 0; index < in_use; ++index) ++users[paths.to_leaf[destination][index].id];
+      for (int index = 0; index < in_use; ++index) ++users[paths.to_leaf.list(destination)[index].id];
     }
     EXPECT_THAT(users, testing::Each(2 * in_use));
   }
@@ -26,8 +26,8 @@ std::vector<PathId> ids_of(const std::vector<Path>& paths) {
 
 TEST(Planner, NamesEverySpineOnceForEachOtherLeaf) {
   const PathSet paths = plan_paths({.leaves = 2, .spines = 5, .hosts_per_leaf = 3}, 4);
-  EXPECT_THAT(ids_of(paths.to_leaf[0]), testing::UnorderedElementsAre(0, 1, 2, 3, 4));
-  EXPECT_THAT(paths.to_leaf[1], testing::IsEmpty());
+  EXPECT_THAT(ids_of(paths.to_leaf.list(0)), testing::UnorderedElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(paths.to_leaf.list(1), testing::IsEmpty());
 }
 
 TEST(Planner, FollowsTheCablesAndBalancesTheUplinksThatAreLeft) {
@@ -45,10 +45,35 @@ TEST(Planner, FollowsTheCablesAndBalancesTheUplinksThatAreLeft) {
   for (const HostId host : {0, 1, 2, 3, 8, 11}) {
     const PathSet paths = plan.paths_of(host, kShape);
     EXPECT_EQ(paths.leaf_of[11], 0);
-    EXPECT_THAT(ids_of(paths.to_leaf[1]), testing::UnorderedElementsAre(0, 2));
-    ++first_choices[paths.to_leaf[2].front().id];
+    EXPECT_THAT(ids_of(paths.to_leaf.list(1)), testing::UnorderedElementsAre(0, 2));
+    ++first_choices[paths.to_leaf.list(2).front().id];
   }
   EXPECT_THAT(first_choices, testing::ElementsAre(2, 0, 2, 2));
+}
+
+void expect_single_paths_as_listed(const PathLists& lists) {
+  for (size_t leaf = 0; leaf < lists.size(); ++leaf) {
+    const std::vector<Path> paths = lists.list(leaf);
+    ASSERT_EQ(lists.count(leaf), paths.size());
+    for (size_t index = 0; index < paths.size(); ++index) {
+      EXPECT_EQ(lists.at(leaf, index), paths[index]);
+    }
+    for (PathId id = 0; id < 10; ++id) {
+      const auto listed = std::ranges::find(paths, id, &Path::id);
+      EXPECT_EQ(lists.find(leaf, id), listed == paths.end() ? std::nullopt : std::optional(*listed));
+    }
+  }
+}
+
+TEST(Planner, GivesSinglePathsAsItListsThem) {
+  constexpr Shape kShape{.leaves = 4, .spines = 4, .hosts_per_leaf = 2, .planes = 2};
+  Topology topology = Topology::fully_cabled(kShape);
+  topology.remove_cable(NodeId::leaf(5), NodeId::spine(6));
+  const PathLists lists = make_plan(topology, kShape).paths_of(1, kShape, 1).to_leaf;
+  EXPECT_EQ(lists.count(5), 3);
+  EXPECT_EQ(lists.count(6), 4);
+  expect_single_paths_as_listed(lists);
+  expect_single_paths_as_listed(plan_paths(Shape::hashed(3, 2, 5), 0).to_leaf);
 }
 
 TEST(Planner, GivesEachPlaneItsOwnPaths) {
@@ -60,8 +85,8 @@ TEST(Planner, GivesEachPlaneItsOwnPaths) {
 
   const PathSet paths = plan.paths_of(0, kShape, 1);
   EXPECT_THAT(paths.leaf_of, testing::ElementsAre(2, 2, 3, kNoLeaf));
-  EXPECT_THAT(ids_of(paths.to_leaf[3]), testing::UnorderedElementsAre(2, 3));
-  EXPECT_THAT(paths.to_leaf[1], testing::IsEmpty());
+  EXPECT_THAT(ids_of(paths.to_leaf.list(3)), testing::UnorderedElementsAre(2, 3));
+  EXPECT_THAT(paths.to_leaf.list(1), testing::IsEmpty());
   EXPECT_EQ(plan.paths_of(3, kShape, 1).to_leaf, PathLists(kShape.all_leaves()));
 
   PathPlan in_two_racks = plan;
