@@ -115,6 +115,10 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
       const auto own = std::span(calls).last(step.calls.size());
       steps.back()["causes"] = call_to_json(own[slowest_of(own)])["causes"];
     }
+    if (step.calls.size() > 1 && job.groups > 1) {
+      Json& seconds = steps.back()["group_seconds"];
+      for (const CallTable& call : step.calls) seconds.push_back(to_seconds(call.took));
+    }
     if (is_drawn) steps.back()["transfers"] = describe_transfers(workload.transfers(index), step);
     if (job.survive) steps.back()["left"] = step.left;
     if (step.status.ok()) slowdowns[index] = steps.back()["seconds"].get<double>() / ideal_seconds;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/units.h"
+#include "core/account/quantile.h"
 #include "core/account/report.h"
 #include "lab/scenario/result.h"
 
@@ -59,6 +60,11 @@ std::string summarize_job(const Json& job) {
     std::string reason = step.contains("error") ? ": " + text(step["error"]) : "";
     if (const auto left = step.value("left", std::vector<int>()); !left.empty()) {
       reason += fmt::format("; host{} left", fmt::join(left, ", host"));
+    }
+    if (const auto groups = step.value("group_seconds", std::vector<double>()); !groups.empty()) {
+      reason += fmt::format("; half of the groups in {}, 90% in {}",
+                            rounded_seconds(quantile_of(groups, 50)),
+                            rounded_seconds(quantile_of(groups, 90)));
     }
     lines += fmt::format(kRow, index + 1, time_or_dash(step["start_s"]),
                          time_or_dash(step["seconds"]), time_or_dash(step["ideal_s"]),

@@ -78,7 +78,7 @@ Result<Record> Simulation::run() {
   const RealClock::time_point started = RealClock::now();
   if (const Status up = bring_up(); !up) return up.error();
   start_scenario();
-  run_jobs();
+  run_jobs(started);
   Record record = make_record();
   note_resources(record, started);
   return record;
@@ -128,10 +128,20 @@ void Simulation::start_scenario() {
   }
 }
 
-void Simulation::run_jobs() {
+void Simulation::run_jobs(RealClock::time_point started) {
   const Instant limit = options_.time_limit == kForever ? kNever : origin_ + options_.time_limit;
   RealClock::time_point next_report = RealClock::now() + 1s;
+  RealClock::time_point steps_reported_at = started;
+  int steps_seen = 0;
   for (uint64_t windows = 0; !std::ranges::all_of(jobs_, &JobRunner::is_over); ++windows) {
+    if (const int steps = steps_ended();
+        std::exchange(steps_seen, steps) != steps && options_.report_steps &&
+        RealClock::now() >= steps_reported_at + options_.between_reports_of_steps) {
+      Record record = make_record();
+      note_resources(record, started);
+      options_.report_steps(record);
+      steps_reported_at = RealClock::now();
+    }
     if (fabric_.next_event() >= limit) {
       const Error error{ErrorCode::kAborted, "the step had not ended when the simulation did"};
       for (JobRunner& job : jobs_) job.abandon(error);
@@ -169,11 +179,18 @@ void Simulation::run_until(Duration time) {
   while (fabric_.next_event() < origin_ + time) run_window();
 }
 
+int Simulation::steps_ended() const {
+  int steps = 0;
+  for (const JobRunner& job : jobs_) steps += job.steps().step();
+  return steps;
+}
+
 void Simulation::report_progress() {
   Record counters;
   for (const SimulatedNode* node : fabric_.nodes()) node->add_counters(counters);
-  Progress progress{.simulated = fabric_.now() - origin_, .data_packets = counters.data_packets};
-  for (const JobRunner& job : jobs_) progress.steps_ended += job.steps().step();
+  Progress progress{.simulated = fabric_.now() - origin_,
+                    .steps_ended = steps_ended(),
+                    .data_packets = counters.data_packets};
   for (const Job& job : scenario_.jobs) progress.steps += job.steps;
   options_.report_progress(progress);
 }

@@ -40,6 +40,11 @@ struct Options {
 
   // Called about once in each second of real time.
   std::function<void(const Progress&)> report_progress;
+
+  // Called when a step ends, with all that has been measured so far, but only once in each minute
+  // of real time. So a run of hours that is cut short has still told something.
+  std::function<void(const Record&)> report_steps;
+  std::chrono::seconds between_reports_of_steps = 60s;
 };
 
 // What the nodes are told, which includes the delays that the scenario gives their cables.
@@ -73,9 +78,10 @@ class Simulation {
   Status bring_up();
   bool is_up(const std::vector<HostId>& started);
   void start_scenario();
-  void run_jobs();
+  void run_jobs(std::chrono::steady_clock::time_point started);
   void run_window();
   std::optional<std::string> find_flaw_in_file(const Task& task);
+  int steps_ended() const;
   void report_progress();
   Record make_record();
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "config/cluster.h"
@@ -33,6 +34,14 @@ std::function<void(const sim::Progress&)> progress_printer() {
                static_cast<double>(now.data_packets) / 1e6, now.steps_ended, now.steps,
                is_terminal ? "\x1b[K\r" : "\n");
   };
+}
+
+// The result so far, with the account of each job's latest step alone.
+void print_steps(const Scenario& scenario, Record record) {
+  for (JobRecord& job : record.jobs) {
+    for (size_t step = 0; step + 1 < job.steps.size(); ++step) job.steps[step].calls.clear();
+  }
+  fmt::print(stderr, "\nSo far:\n{}\n", summarize(make_result(scenario, record)));
 }
 
 // The scenario still says what the network really is, so the two must describe the same one.
@@ -102,8 +111,9 @@ Result<Scenario> SimOptions::load() const {
 }
 
 Result<Record> SimOptions::simulate(const Scenario& loaded) const {
-  const Result<sim::Options> options = options_for(*this, loaded.settings);
+  Result<sim::Options> options = options_for(*this, loaded.settings);
   if (!options) return options.error();
+  options->report_steps = [&loaded](const Record& record) { print_steps(loaded, record); };
   sim::Simulation simulation(loaded, *options);
   Result<Record> record = simulation.run();
   if (isatty(STDERR_FILENO) == 1) fmt::print(stderr, "\x1b[K");

@@ -28,6 +28,23 @@ TEST(Simulation, GivesOneResultWithAnyNumberOfThreads) {
   }
 }
 
+TEST(Simulation, ReportsStepsAsTheyEndAndIsNotChangedByThat) {
+  const std::string text = kSixteenHosts + std::string(R"(
+    job = [{name = 'a', kind = 'allreduce', groups = 4, size = '4MiB', steps = 3}])");
+  std::vector<size_t> steps;
+  const auto note = [&](const Record& record) { steps.push_back(record.jobs[0].steps.size()); };
+  const ScenarioResult result =
+      simulate(text, {.report_steps = note, .between_reports_of_steps = 0s});
+  EXPECT_THAT(steps, testing::ElementsAre(1, 2));
+  EXPECT_EQ(result, simulate(text));
+
+  const auto& step = result["jobs"][0]["steps"][2];
+  const double seconds = step["seconds"];
+  EXPECT_THAT(step["group_seconds"].get<std::vector<double>>(),
+              testing::AllOf(testing::SizeIs(4),
+                             testing::Each(testing::DoubleNear(seconds, seconds / 10))));
+}
+
 TEST(Simulation, GivesAnotherResultWithAnotherSeed) {
   EXPECT_NE(simulate("seed = 1" + kEverythingAtOnce)["jobs"],
             simulate("seed = 2" + kEverythingAtOnce)["jobs"]);
