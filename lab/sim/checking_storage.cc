@@ -307,28 +307,15 @@ std::optional<std::string> CheckingStorage::find_flaw_in_output(uint64_t local) 
   return std::nullopt;
 }
 
-void CheckingStorage::prefetch(Prefetcher& prefetcher) const {
+void CheckingStorage::prefetch(Prefetcher& /*prefetcher*/) const {
   fetch_ahead(this, sizeof(CheckingStorage));
   fetch_ahead(first_ranges_);
   fetch_ahead(stream_of_range_);
-  fetch_ahead(incoming_);
-  fetch_ahead(write_cursors_);
-  prefetcher.later<&CheckingStorage::prefetch_streams>(*this);
 }
 
-void CheckingStorage::prefetch_streams(Prefetcher& prefetcher) const {
-  for (const Incoming& incoming : incoming_) {
-    incoming.unsaved.prefetch();
-    incoming.read_cursor.prefetch();
-  }
-  for (const ProvenanceMap::Cursor& cursor : write_cursors_) cursor.prefetch();
-  prefetcher.later<&CheckingStorage::prefetch_next_runs>(*this);
-}
-
-void CheckingStorage::prefetch_next_runs(Prefetcher& /*prefetcher*/) const {
-  for (const ProvenanceMap::Cursor& cursor : write_cursors_) {
-    if (cursor.run != nullptr) ProvenanceMap::Cursor{cursor.run->next}.prefetch();
-  }
+void CheckingStorage::prefetch_stream(Prefetcher& prefetcher, int incoming) const {
+  prefetcher.follow(incoming_[incoming]);
+  prefetcher.follow(write_cursors_[incoming * local_ranks_.size()]);
 }
 
 }  // namespace weft::sim

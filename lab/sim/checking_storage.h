@@ -32,11 +32,9 @@ class CheckingStorage final : public TaskMemory, public Storage {
     return stream < std::ssize(incoming_) ? incoming_[stream].saved : 0;
   }
   void prefetch(Prefetcher& prefetcher) const override;
+  void prefetch_stream(Prefetcher& prefetcher, int incoming) const override;
 
  private:
-  void prefetch_streams(Prefetcher& prefetcher) const;
-  void prefetch_next_runs(Prefetcher& prefetcher) const;
-
   // Nearly every slot is one piece. One that spans runs carries a list of them as its payload.
   struct Piece {
     Provenance provenance;
@@ -58,6 +56,11 @@ class CheckingStorage final : public TaskMemory, public Storage {
     uint64_t length = 0;
     Ring<Slot> unsaved;
     ProvenanceMap::Cursor read_cursor;  // For terms that it has landed.
+
+    void prefetch(Prefetcher& prefetcher) const {
+      unsaved.prefetch();
+      read_cursor.prefetch(prefetcher);
+    }
   };
 
   bool is_record(Place place) const {

@@ -78,6 +78,9 @@ class ProvenanceMap {
     bool holds(uint64_t address) const { return start <= address && address < end; }
     Provenance at(uint64_t address) const { return at_zero + address; }
     bool operator<(const Run& other) const { return start < other.start; }
+    void prefetch(Prefetcher& /*prefetcher*/) const {
+      if (next != nullptr) fetch_ahead(next, sizeof(Run));
+    }
   };
 
   // Lets a reader or a writer that moves forwards do without a search. It is only a guess, and is
@@ -85,8 +88,8 @@ class ProvenanceMap {
   struct Cursor {
     const Run* run = nullptr;
 
-    void prefetch() const {
-      if (run != nullptr) fetch_ahead(run, sizeof(Run));
+    void prefetch(Prefetcher& prefetcher) const {
+      if (run != nullptr) prefetcher.follow(*run);
     }
   };
 

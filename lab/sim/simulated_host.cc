@@ -8,7 +8,6 @@ constexpr Date kFirstDate = std::chrono::sys_days(std::chrono::year(2030) / 1 / 
 // A smaller fabric stays in the cache, and a host with few arrivals uses little of its state.
 constexpr int kFewestHostsToPrefetch = 128;
 constexpr size_t kFewestArrivalsToPrefetch = 8;
-constexpr size_t kStreamsPerArrival = 4;
 
 }  // namespace
 
@@ -29,7 +28,7 @@ Instant SimulatedHost::advance(Arrivals arrivals, Instant end) {
     const Packet& packet = entry.arrival->packet;
     if (packet.kind == PacketKind::kAck) fetch_ahead(packet.payload.data(), packet.length);
   }
-  prefetch_for(arrivals.size());
+  prefetch_for(arrivals);
   auto arrival = arrivals.begin();
   if (unhandled_.has_jitter()) {
     for (; arrival != arrivals.end(); ++arrival) unhandled_.push(std::move(*arrival->arrival));
@@ -51,11 +50,14 @@ Instant SimulatedHost::advance(Arrivals arrivals, Instant end) {
 
 // In a large fabric each stream has about one packet in a window, and it would meet dozens of cache
 // misses, one after another. See journal/simulating-the-full-size.md.
-void SimulatedHost::prefetch_for(size_t arrivals) {
+void SimulatedHost::prefetch_for(Arrivals arrivals) {
   if (!host_ || context_.settings.shape.hosts() < kFewestHostsToPrefetch) return;
-  if (arrivals < kFewestArrivalsToPrefetch) return;
+  if (arrivals.size() < kFewestArrivalsToPrefetch) return;
   thread_local Prefetcher prefetcher;
-  host_->prefetch(prefetcher, kStreamsPerArrival * arrivals);
+  thread_local std::vector<const Packet*> packets;
+  packets.clear();
+  for (const ArrivalSorter::Entry& entry : arrivals) packets.push_back(&entry.arrival->packet);
+  host_->prefetch(prefetcher, packets);
   prefetcher.run();
 }
 

@@ -60,7 +60,7 @@ class SimulatedHost final : public SimulatedNode {
   void runs_again() override;
   void withhold_processor(Duration length) override { ring_.withhold(now_, length); }
 
-  void prefetch_for(size_t arrivals);
+  void prefetch_for(Arrivals arrivals);
   void handle(Arrival& arrival);
   Instant next_send(Port port) const;
   Instant next_light_change() const;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <iterator>
+#include <utility>
 #include <vector>
 
 namespace weft {
@@ -35,6 +37,14 @@ class Prefetcher {
     later<&Object::prefetch>(object);
   }
 
+  // The same, for an object that many others lead to. Seldom is it followed twice in one run.
+  template <typename Object>
+  void follow_once(const Object& object) {
+    constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+    const uint64_t place = reinterpret_cast<uintptr_t>(&object) * kGoldenRatio >> (64 - kPlaceBits);
+    if (std::exchange(followed_[place], &object) != &object) follow(object);
+  }
+
   // Calls that method after all that are waiting, by when what has just been asked for has come.
   template <auto kMethod, typename Object>
   void later(const Object& object) {
@@ -49,14 +59,18 @@ class Prefetcher {
       steps_[next].call(steps_[next].object, *this);
     }
     steps_.clear();
+    followed_ = {};
   }
 
  private:
+  static constexpr int kPlaceBits = 9;
+
   struct Step {
     const void* object;
     void (*call)(const void*, Prefetcher&);
   };
   std::vector<Step> steps_;
+  std::array<const void*, 1 << kPlaceBits> followed_{};
 };
 
 }  // namespace weft

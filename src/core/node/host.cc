@@ -184,12 +184,12 @@ std::optional<ControlMessage> Host::take_control() {
   return control_.take_message();
 }
 
-void Host::prefetch(Prefetcher& prefetcher, size_t most_streams) const {
+void Host::prefetch(Prefetcher& prefetcher, std::span<const Packet* const> packets) const {
   fetch_ahead(this, sizeof(Host));
   fetch_ahead(transport_.get(), sizeof(Transport));
   for (const Steering& plane : steering_) fetch_ahead(&plane, sizeof(Steering));
   for (int plane = 0; plane < planes_.size(); ++plane) planes_.paths(plane).prefetch();
-  transport_->prefetch(prefetcher, most_streams);
+  transport_->prefetch(prefetcher, packets);
 }
 
 Instant Host::deadline() const {

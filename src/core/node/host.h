@@ -102,8 +102,8 @@ class Host : private Reporter {
   }
   bool doubts_fabric() const { return control_.doubts_fabric(); }
 
-  // Names the state that the next packets will need, unless it has more streams than that.
-  void prefetch(Prefetcher& prefetcher, size_t most_streams) const;
+  // Names the state that these packets will need, and as many that it sends meanwhile.
+  void prefetch(Prefetcher& prefetcher, std::span<const Packet* const> packets) const;
 
   // Time. Calling expire() early is harmless.
   Instant deadline() const;

@@ -25,7 +25,8 @@ constexpr int kControlPayloadBytes = 256;
 }  // namespace
 
 Duration PathChecker::cost_of_check(HostId peer) const {
-  return static_cast<int64_t>(map_.count_paths_to(map_.leaf_of(peer))) * timing_.probe_return / kPacketsPerReturn;
+  return static_cast<int64_t>(map_.count_paths_to(map_.leaf_of(peer))) * timing_.probe_return /
+         kPacketsPerReturn;
 }
 
 void PathChecker::report_trouble(HostId peer, Instant now) {

@@ -464,13 +464,18 @@ void Operation::flush_acks(Instant now) {
 }
 
 void Operation::prefetch(Prefetcher& prefetcher) const {
-  fetch_ahead(saved_.data(), receivers_.size() * sizeof(uint64_t));
   fetch_ahead(senders_.ready());
-  fetch_ahead(request_.schedule.incoming);
-  fetch_ahead(request_.schedule.outgoing);
-  for (const auto& sender : senders_) prefetcher.follow(*sender);
-  for (const Receiver& receiver : receivers_) prefetcher.follow(receiver);
+  fetch_ahead(local_);
   prefetcher.follow(*request_.storage);
+  prefetcher.later<&Operation::prefetch_next_streams>(*this);
+}
+
+void Operation::prefetch_next_streams(Prefetcher& prefetcher) const {
+  constexpr size_t kNextSenders = 16;
+  for (const auto& ready :
+       senders_.ready().first(std::min(senders_.ready().size(), kNextSenders))) {
+    prefetcher.follow_once(*ready);
+  }
 }
 
 }  // namespace weft

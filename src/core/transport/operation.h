@@ -151,6 +151,8 @@ class Operation {
   // have the whole result.
   std::optional<uint64_t> first_byte_held_back() const;
 
+  void prefetch_next_streams(Prefetcher& prefetcher) const;
+
   // In operation_account.cc.
   const char* phase_of(const Receiver& receiver) const;
   void start_account(Instant now);

@@ -85,8 +85,11 @@ class Receiver {
   uint32_t serial() const { return serial_; }  // Of the latest open.
   uint64_t sender_id() const { return sender_id_; }
 
-  void prefetch(Prefetcher& /*prefetcher*/) const {
+  void prefetch(Prefetcher& prefetcher) const {
     map_.prefetch();
+    fetch_ahead(&saved_[index_], sizeof(uint64_t));
+    fetch_ahead(&request_.schedule.incoming[index_], sizeof(Stream));
+    request_.storage->prefetch_stream(prefetcher, index_);
     fetch_ahead(receipts_.data(), (receipts_.size() + 1) * sizeof(Receipt));
     if (bitmap_) fetch_ahead(&(*bitmap_)[received_ / 8 % kBitmapBytes], 1);
   }

@@ -24,6 +24,7 @@ uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
   Entry sent{now, path, 0, State::kInFlight, plane};
   count_in_flight(sent, 1);
   record_of(path).last_slot = slot;
+  first_with_last_slot_ = std::min(first_with_last_slot_, index_of(path));
   if (slot == next_new()) {
     entries_.push(sent);
     return 0;
@@ -40,7 +41,8 @@ uint8_t Scoreboard::record_send(uint64_t slot, PathId path, Instant now) {
 }
 
 std::optional<Scoreboard::Sent> Scoreboard::take_last_on_a_path() {
-  for (const uint16_t place : places_) {
+  while (first_with_last_slot_ < places_.size()) {
+    const uint16_t place = places_[first_with_last_slot_++];
     if (place == 0) continue;
     const uint64_t slot = std::exchange(records_[place - 1].last_slot, kNoSlot);
     if (!holds(slot)) continue;

@@ -109,11 +109,12 @@ class Scoreboard {
   void prefetch() const {
     entries_.prefetch();
     fetch_ahead(places_);
-    fetch_ahead(records_);
+    if (records_.size() <= kMostRecordsFetched) fetch_ahead(records_);
   }
 
  private:
   static constexpr uint64_t kNoSlot = UINT64_MAX;
+  static constexpr size_t kMostRecordsFetched = 96;
 
   enum class State : uint8_t { kInFlight, kArrived, kToRepeat };
 
@@ -135,8 +136,11 @@ class Scoreboard {
     Instant newest_arrived;
     uint64_t last_slot = kNoSlot;
   };
+  size_t index_of(PathId path) const {
+    return is_within_rack(path) ? places_.size() - 1 - (kNoPath - path) : path;
+  }
   PathRecord& record_of(PathId path) {
-    uint16_t& place = places_[is_within_rack(path) ? places_.size() - 1 - (kNoPath - path) : path];
+    uint16_t& place = places_[index_of(path)];
     if (place == 0) {
       records_.emplace_back();
       place = static_cast<uint16_t>(records_.size());
@@ -166,7 +170,8 @@ class Scoreboard {
   // Most streams have far fewer packets in flight than there are paths. So only the paths that have
   // been used since nothing was in flight have records.
   std::vector<PathRecord> records_;
-  std::vector<uint16_t> places_;  // By path, those within a rack last: of its record, from 1.
+  std::vector<uint16_t> places_;     // By path, those within a rack last: of its record, from 1.
+  size_t first_with_last_slot_ = 0;  // In those. No path before it has one.
 
   Instant answered_;
 

@@ -122,6 +122,7 @@ class Sender {
 
   void prefetch(Prefetcher& prefetcher) const {
     map_.prefetch();
+    fetch_ahead(&request_.schedule.outgoing[index_], sizeof(Stream));
     scoreboard_.prefetch();
     ways_.prefetch(prefetcher);
   }

@@ -67,6 +67,7 @@ class Storage {
 
   // Names its own records, not the bytes.
   virtual void prefetch(Prefetcher& /*prefetcher*/) const {}
+  virtual void prefetch_stream(Prefetcher& /*prefetcher*/, int /*incoming*/) const {}
 
   // The rest is for a storage that is slower than the link, and holds only a stretch in memory.
 

@@ -64,7 +64,10 @@ class StreamTable {
     return is_held ? &holders_[index] : nullptr;
   }
 
-  void prefetch() const { fetch_ahead(holders_); }
+  void prefetch(uint64_t stream_id) const {
+    const uint64_t index = stream_id & kIndexMask;
+    if (index < holders_.size()) fetch_ahead(&holders_[index], sizeof(Holder));
+  }
 
  private:
   static constexpr uint64_t kIndexMask = (1 << 24) - 1;

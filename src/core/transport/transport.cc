@@ -476,13 +476,15 @@ std::vector<OperationReport> Transport::operations(Instant now, size_t most) {
   return reports;
 }
 
-void Transport::prefetch(Prefetcher& prefetcher, size_t most_streams) const {
-  for (const auto& [id, operation] : operations_.by_id()) {
-    if (operation->open_streams() >= most_streams) return;
-    most_streams -= operation->open_streams() + 1;
-    prefetcher.follow(*operation);
+void Transport::prefetch(Prefetcher& prefetcher, std::span<const Packet* const> packets) const {
+  for (const Packet* packet : packets) operations_.streams.prefetch(packet->stream_id);
+  for (const Packet* packet : packets) {
+    const StreamTable::Holder* holder = operations_.streams.find(packet->stream_id);
+    if (holder == nullptr) continue;
+    prefetcher.follow_once(*holder->operation);
+    if (holder->sender != nullptr) prefetcher.follow_once(*holder->sender);
+    if (holder->receiver != nullptr) prefetcher.follow_once(*holder->receiver);
   }
-  operations_.streams.prefetch();
 }
 
 }  // namespace weft

@@ -160,7 +160,7 @@ class Transport final : private Lifecycle {
   std::vector<OperationReport> operations(Instant now, size_t most = SIZE_MAX);
 
   // As in Host.
-  void prefetch(Prefetcher& prefetcher, size_t most_streams) const;
+  void prefetch(Prefetcher& prefetcher, std::span<const Packet* const> packets) const;
 
  private:
   struct Ending {

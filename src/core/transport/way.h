@@ -131,7 +131,7 @@ class Way {
   void prefetch(Prefetcher& prefetcher) const {
     fetch_ahead(&destination_, sizeof(Destination));
     fetch_ahead(&share_, sizeof(share_));
-    if (paths_ != nullptr) prefetcher.follow(*paths_);
+    if (paths_ != nullptr) prefetcher.follow_once(*paths_);
   }
   void prefetch_for(const Receipt& receipt) const {
     if (paths_ != nullptr) paths_->prefetch_state(receipt.path);

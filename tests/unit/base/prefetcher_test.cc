@@ -31,5 +31,18 @@ TEST(Prefetcher, GoesBreadthFirstAndThenForgets) {
   EXPECT_THAT(visited, testing::ElementsAre(0, 1, 2, 3, 4, 5, 6));
 }
 
+TEST(Prefetcher, FollowsASharedObjectOnceInEachRun) {
+  std::vector<size_t> visited;
+  std::vector<Node> tree(1);
+  tree.front() = {0, &tree, &visited};
+  Prefetcher prefetcher;
+  for (int run = 1; run <= 2; ++run) {
+    prefetcher.follow_once(tree.front());
+    prefetcher.follow_once(tree.front());
+    prefetcher.run();
+    EXPECT_THAT(visited, testing::SizeIs(run));
+  }
+}
+
 }  // namespace
 }  // namespace weft::prefetcher_test

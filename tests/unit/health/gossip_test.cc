@@ -137,7 +137,8 @@ TEST_P(GossipTest, MoreVerdictsThanFitInOneNoticeAllArrive) {
 
 TEST_P(GossipTest, NewsWaitsForRoomInAFullQueue) {
   FabricMap& map = network.host(kProber).map;
-  while (map.has_room_for_news()) map.send_news(Notice{Purpose::kQuery}.to_packet(), 1, std::nullopt);
+  while (map.has_room_for_news())
+    map.send_news(Notice{Purpose::kQuery}.to_packet(), 1, std::nullopt);
   drop_queries_and([](const Packet& packet, const Notice&) {
     return packet.source.index() != kProber;  // So its neighbours can hear only from itself.
   });

@@ -12,7 +12,8 @@ TEST(Planner, LoadsALeafsUplinksEvenlyHoweverFewPathsAreInUse) {
     for (int position = 0; position < kShape.hosts_per_leaf; ++position) {
       const PathSet paths = plan_paths(kShape, kShape.host_at(0, position));
       const int destination = 1 + position % 5;
-      for (int index = 0; index < in_use; ++index) ++users[paths.to_leaf.list(destination)[index].id];
+      for (int index = 0; index < in_use; ++index)
+        ++users[paths.to_leaf.list(destination)[index].id];
     }
     EXPECT_THAT(users, testing::Each(2 * in_use));
   }
