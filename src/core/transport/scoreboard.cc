@@ -85,10 +85,7 @@ void Scoreboard::apply(const Ack& ack) {
     --arrived_beyond_gap_;
   }
   first_ = std::max(first_, ack.received);
-  if (entries_.empty() && records_.size() > kRecordsWorthForgetting) {
-    records_.clear();
-    std::fill(places_.begin(), places_.end(), 0);
-  }
+  if (records_.size() > kRecordsWorthForgetting + entries_.size()) forget_idle_paths();
 
   uint64_t base = ack.received / 8 * 8;
   for (std::byte byte : ack.bitmap) {
@@ -97,6 +94,24 @@ void Scoreboard::apply(const Ack& ack) {
       if (holds(slot)) mark_arrived(entries_[slot - first_]);
     }
     base += 8;
+  }
+}
+
+// A record matters only while a slot that took its path has yet to arrive.
+void Scoreboard::forget_idle_paths() {
+  const std::vector<uint16_t> places =
+      std::exchange(places_, std::vector<uint16_t>(places_.size()));
+  const std::vector<PathRecord> records = std::exchange(records_, {});
+  records_.reserve(records.size());
+  const auto keep = [&](size_t index) {
+    if (places[index] != 0) record_at(index) = records[places[index] - 1];
+  };
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    if (entries_[index].state != State::kArrived) keep(index_of(entries_[index].path));
+  }
+  // The last slot of a path may since have gone again by another.
+  for (size_t index = first_with_last_slot_; index < places.size(); ++index) {
+    if (places[index] != 0 && holds(records[places[index] - 1].last_slot)) keep(index);
   }
 }
 

@@ -109,12 +109,11 @@ class Scoreboard {
   void prefetch() const {
     entries_.prefetch();
     fetch_ahead(places_);
-    if (records_.size() <= kMostRecordsFetched) fetch_ahead(records_);
+    fetch_ahead(records_);
   }
 
  private:
   static constexpr uint64_t kNoSlot = UINT64_MAX;
-  static constexpr size_t kMostRecordsFetched = 96;
 
   enum class State : uint8_t { kInFlight, kArrived, kToRepeat };
 
@@ -139,8 +138,9 @@ class Scoreboard {
   size_t index_of(PathId path) const {
     return is_within_rack(path) ? places_.size() - 1 - (kNoPath - path) : path;
   }
-  PathRecord& record_of(PathId path) {
-    uint16_t& place = places_[index_of(path)];
+  PathRecord& record_of(PathId path) { return record_at(index_of(path)); }
+  PathRecord& record_at(size_t index) {
+    uint16_t& place = places_[index];
     if (place == 0) {
       records_.emplace_back();
       place = static_cast<uint16_t>(records_.size());
@@ -151,6 +151,7 @@ class Scoreboard {
     in_flight_ += packets;
     in_plane_[entry.plane] += packets;
   }
+  void forget_idle_paths();
   void mark_arrived(Entry& entry);
   void mark_for_repeat(uint64_t slot);
   int mark_run_for_repeat(uint64_t first);
@@ -168,7 +169,7 @@ class Scoreboard {
   Instant newest_arrived_;
 
   // Most streams have far fewer packets in flight than there are paths. So only the paths that have
-  // been used since nothing was in flight have records.
+  // lately been used have records.
   std::vector<PathRecord> records_;
   std::vector<uint16_t> places_;     // By path, those within a rack last: of its record, from 1.
   size_t first_with_last_slot_ = 0;  // In those. No path before it has one.

@@ -56,6 +56,25 @@ TEST_F(Sent, ATailProbeShowsTheLossOfTheLastPacketOnItsPath) {
   EXPECT_EQ(board_.next_repeat(), 17);
 }
 
+// It forgets the records of idle paths several times meanwhile.
+TEST(Scoreboard, RemembersWhatOvertookAPacketAmongManyPaths) {
+  constexpr int kPaths = 200;
+  Scoreboard board(kPaths);
+  board.restart_at(0);
+  std::vector<PathId> lost;
+  for (uint64_t slot = 0; slot < 2 * kPaths; ++slot) {
+    const auto path = static_cast<PathId>(slot / 2);
+    board.record_send(slot, path, Instant(1us * (slot + 1)));
+    if (slot % 2 == 0) continue;
+    const Receipt receipt{.slot = slot, .path = path};
+    board.apply({.received = slot - 1, .receipts = {&receipt, 1}});
+    board.find_losses([](PathId) { return kAllowance; }, {},
+                      [&](const Scoreboard::Loss& loss) { lost.push_back(loss.path); });
+    ASSERT_THAT(std::exchange(lost, {}), ElementsAre(path));
+    ASSERT_EQ(board.take_last_on_a_path().value().slot, slot);
+  }
+}
+
 TEST_F(Sent, ReorderingBetweenPathsIsNotLoss) {
   EXPECT_THAT(acknowledge({3, 7, 2}), IsEmpty());
   EXPECT_EQ(board_.in_flight(), 17);
