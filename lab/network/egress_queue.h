@@ -56,6 +56,8 @@ class EgressQueue {
     counters_.bytes_sent += packet.link_bytes();
   }
 
+  void prefetch_packets() const { data_.prefetch(pool_); }
+
   const PortCounters& counters() const { return counters_; }
 
  private:

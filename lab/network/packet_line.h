@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/base/prefetcher.h"
 #include "core/base/time.h"
 #include "core/wire/packet.h"
 
@@ -57,6 +58,13 @@ class PacketLine {
       pool.places_[last_].next_arrived_at = now;
     }
     last_ = index;
+  }
+
+  // What the next pop() and push() will touch.
+  void prefetch(const PacketPool& pool) const {
+    if (empty()) return;
+    fetch_ahead(&pool.places_[first_], sizeof(PacketPool::Place));
+    __builtin_prefetch(&pool.places_[last_].next);
   }
 
   // The packet must be moved out before the pool is used again.

@@ -66,6 +66,7 @@ class Switch {
   std::optional<ControlMessage> take_control() { return telemetry_.take_answer(); }
 
   void prefetch(Port port) const { fetch_ahead(&queues_[port], sizeof(EgressQueue)); }
+  void prefetch_packets(Port port) const { queues_[port].prefetch_packets(); }
 
   const PortCounters& counters(Port port) const { return queues_[port].counters(); }
 

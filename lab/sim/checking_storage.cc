@@ -314,6 +314,7 @@ void CheckingStorage::prefetch(Prefetcher& /*prefetcher*/) const {
 }
 
 void CheckingStorage::prefetch_stream(Prefetcher& prefetcher, int incoming) const {
+  if (incoming >= std::ssize(incoming_)) return;
   prefetcher.follow(incoming_[incoming]);
   prefetcher.follow(write_cursors_[incoming * local_ranks_.size()]);
 }

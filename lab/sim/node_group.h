@@ -44,9 +44,6 @@ struct alignas(64) NodeGroup {
   std::vector<SentControl> sent_control;
   std::vector<Ending> endings;
 
-  // Scratch state, shared by the nodes since only one of them runs at a time.
-  ArrivalSorter sorter;
-
   alignas(64) std::atomic<bool> has_arrivals = false;  // Set by other threads.
 };
 

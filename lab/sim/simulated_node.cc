@@ -68,11 +68,16 @@ void SimulatedNode::run_next_action() {
 void SimulatedNode::run(const Window& window) {
   window_ = window;
   now_ = std::max(now_, window.start);
-  const Arrivals arrivals = inbox_.open(window, group_.sorter);
+  // One for each thread stays in its cache. It is taken, since a watcher may run another
+  // simulation.
+  thread_local ArrivalSorter spare_sorter;
+  ArrivalSorter sorter = std::move(spare_sorter);
+  const Arrivals arrivals = inbox_.open(window, sorter);
   WEFT_CHECK(arrivals.empty() || arrivals.front().time >= window.start);
   group_.events += arrivals.size() + 1;
   const Instant next_work = advance(arrivals, window.end);
   inbox_.close();
+  spare_sorter = std::move(sorter);
   wake_ = std::min({next_work, next_action_, inbox_.next_arrival()});
 }
 

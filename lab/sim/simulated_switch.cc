@@ -11,7 +11,12 @@ SimulatedSwitch::SimulatedSwitch(const Context& context, NodeId self, NodeGroup&
 Instant SimulatedSwitch::advance(Arrivals arrivals, Instant end) {
   find_next_timer();
   prefetch_ports(arrivals);
-  for (const auto& [time, arrival] : arrivals) {
+  constexpr size_t kFetchedAhead = 8;
+  for (size_t index = 0; index < arrivals.size(); ++index) {
+    if (index + kFetchedAhead < arrivals.size()) {
+      fetch_ahead(arrivals[index + kFetchedAhead].arrival, sizeof(Arrival));
+    }
+    const auto& [time, arrival] = arrivals[index];
     if (links_.background().next_arrival() <= time) admit_background(time);
     if (next_timer_ <= time) run_timers(time);
     now_ = time;
@@ -40,6 +45,7 @@ void SimulatedSwitch::prefetch_ports(Arrivals arrivals) const {
   };
   if (arrivals.size() >= next_start_.size()) {
     for (Port port = 0; port < std::ssize(next_start_); ++port) fetch(port);
+    for (Port port = 0; port < std::ssize(next_start_); ++port) switch_->prefetch_packets(port);
     return;
   }
   for (const auto& [time, arrival] : arrivals) {

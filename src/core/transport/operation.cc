@@ -471,10 +471,10 @@ void Operation::prefetch(Prefetcher& prefetcher) const {
 }
 
 void Operation::prefetch_next_streams(Prefetcher& prefetcher) const {
-  constexpr size_t kNextSenders = 16;
-  for (const auto& ready :
-       senders_.ready().first(std::min(senders_.ready().size(), kNextSenders))) {
-    prefetcher.follow_once(*ready);
+  constexpr size_t kNextSenders = 32;
+  const std::span<const Senders::Entry> ready = senders_.ready();
+  for (const auto& next : ready.first(std::min(ready.size(), kNextSenders))) {
+    prefetcher.follow_once(*next);
   }
 }
 

@@ -61,7 +61,8 @@ void expect_single_paths_as_listed(const PathLists& lists) {
     }
     for (PathId id = 0; id < 10; ++id) {
       const auto listed = std::ranges::find(paths, id, &Path::id);
-      EXPECT_EQ(lists.find(leaf, id), listed == paths.end() ? std::nullopt : std::optional(*listed));
+      EXPECT_EQ(lists.find(leaf, id),
+                listed == paths.end() ? std::nullopt : std::optional(*listed));
     }
   }
 }
