@@ -102,6 +102,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [The protocol in detail](protocol-in-detail.md). The transport's and the probers' exact rules, with their reasons.
 - [Were the replaced fault tests as strict?](replaced-tests.md). A second reader compared each changed fault test with the old one, and tightened those that had weakened.
 - [Showing the collapse under overload in simulation](simulated-overload.md). Processors that pay for every packet, and a fault that starves them, make the simulator collapse as real machines did.
+- [Slices on real machines](slices-on-real-machines.md). A rack that is short of processor time loses by handing its sums to other racks, so work now stays in its rack. Slices then cost the main job no time, and gain it none.
 - [Misbehaving with files in the soak](soak-of-files.md). Operators who tamper with files, and senders who share a name. One seed in 18 breaks the old code.
 - [The soak on plain switches](soak-on-plain-switches.md). Why one seed in 700 failed once hosts did everything: replays taken for delay, probes that starved probes, and single lost queries.
 - [The soak: what it found, and where the checkers were wrong](soak.md). What random faults in simulated time found, and what it took to make groups misbehave.
