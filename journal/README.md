@@ -33,7 +33,8 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Algorithms name extents; one class places the bytes](schedules-from-dataflow.md). Algorithms name extents; one class places the bytes so that every step can be redone.
 - [Shares that fit each host's rate, and a change of plan in mid-step](shares-and-epochs.md). Shares of an all-reduce that fit each host and rack, and a change of plan that keeps finished slices.
 - [Collectives and the simulator on 16,384 hosts](sixteen-thousand-hosts.md). Limits on ranks and lanes, gathers and scatters by racks, and the memory of the largest simulation.
-- [An all-reduce whose owners change slice by slice](sliced-all-reduce.md). The order of summation stays fixed, and each host decides for its own blocks who sums and who spreads them. There is no leader, and no call is aborted. It runs in the daemon as the algorithm `sliced`, and is to become `auto`.
+- [An all-reduce whose owners change slice by slice](sliced-all-reduce.md). The order of summation stays fixed, and each host decides for its own blocks who sums and who spreads them. There is no leader, and no call is aborted. It is [the usual plan of `auto` on large racks](slices-beside-reliefs.md). Below, `auto` stands for the fixed plan with reliefs, and `sliced` for this one.
+- [Slices beside reliefs, and not in their place](slices-beside-reliefs.md). `auto` slices its calls on large racks, and still takes a relief for a cable that is known to be slow. Slices alone lost three public scenarios, so epochs, sponsors and disputes stay.
 - [Not waiting for the slowest host's cable](slow-cables.md). Sparing a host whose cable is slow: finding it, the plan, and how hosts agree on one without a vote.
 - [A failed call's output is spoilt until its error is given](spoilt-outputs.md). One record of failed outputs for each client, which every call and step consults. It costs a call 38 ns.
 - [Steps with one outcome](steps-with-one-outcome.md). The library's half of going on without a host: daemons vote for busy ranks, and newcomers carry tickets.

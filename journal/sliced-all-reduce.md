@@ -1,6 +1,6 @@
 # An all-reduce whose owners change slice by slice
 
-> **Collectives and clients.** The order of summation stays fixed, and each host decides for its own blocks who sums and who spreads them. There is no leader, and no call is aborted. It runs in the daemon as the algorithm `sliced`, and is to become `auto`.
+> **Collectives and clients.** The order of summation stays fixed, and each host decides for its own blocks who sums and who spreads them. There is no leader, and no call is aborted. It is [the usual plan of `auto` on large racks](slices-beside-reliefs.md). Below, `auto` stands for the fixed plan with reliefs, and `sliced` for this one.
 
 ## The problem
 

@@ -314,15 +314,12 @@ typedef enum weft_algorithm {
   WEFT_AUTO = 0,
   WEFT_RING = 1,
   WEFT_HALVING_DOUBLING = 2,
-  /* As WEFT_AUTO, but it heeds no measurement, and so gives the same bits on every run. */
+  /* As WEFT_AUTO, but with the same bits on every run. It spares a slow host less. */
   WEFT_AUTO_FIXED = 3,
   /* The other patterns among which WEFT_AUTO chooses. */
   WEFT_RECURSIVE_DOUBLING = 4,
   WEFT_CIRCULANT = 5,
-  WEFT_TWO_LEVEL = 6,
-  /* The bits of WEFT_AUTO_FIXED. While a large call runs, hosts that are ahead take over the work
-   * of those that are late, paused or slow. */
-  WEFT_SLICED = 7
+  WEFT_TWO_LEVEL = 6
 } weft_algorithm;
 
 /* Every rank starts the same collectives in the same order. Counts are in elements. An input and

@@ -31,7 +31,7 @@ Session draw_sliced_group(const Plan& plan, Random& random) {
     auto task = std::make_shared<sim::Task>(*each);
     const uint64_t slots = one_of(random, {2, 30, 150, 150, 400, 400});
     const uint64_t most = slots * plan.scenario.settings.slot_bytes() / sizeof(float);
-    task->collective = {.algorithm = Algorithm::kSliced, .count = most / 2 + random.below(most)};
+    task->collective = {.algorithm = Algorithm::kAutoFixed, .count = most / 2 + random.below(most)};
     task->slicing = draw_slicing_rules(plan, random);
     each = std::move(task);
   }
@@ -79,9 +79,14 @@ SlicingRules draw_eager_rules(const Plan& plan, Random& random) {
   return rules;
 }
 
-// Whether it is left with any all-reduce.
+// Whether it is left with any all-reduce. Those that are by `auto` may give way to a relief.
 bool slice_all_reduces(const Plan& plan, Random& random, Session& session) {
   using enum CollectiveKind;
+  const bool is_disputed =
+      std::ranges::any_of(session.tasks, [](const auto& task) { return !task->opinions.empty(); });
+  const Algorithm algorithm = is_disputed || mix(plan.scenario.seed, kConversionStream) % 3 > 0
+                                  ? Algorithm::kAuto
+                                  : Algorithm::kAutoFixed;
   bool has_any = false;
   for (std::shared_ptr<const sim::Task>& each : session.tasks) {
     auto task = std::make_shared<sim::Task>(*each);
@@ -93,15 +98,14 @@ bool slice_all_reduces(const Plan& plan, Random& random, Session& session) {
     }
     task->slicing = draw_eager_rules(plan, random);  // Also for hosts that make another call.
     if (call.kind == kAllReduce) {
-      call.algorithm = Algorithm::kSliced;
-      task->opinions.clear();
+      call.algorithm = algorithm;
       has_any = true;
     }
     each = std::move(task);
   }
   for (auto& [host, calls] : session.other_calls) {
     for (size_t position = 0; position < calls.size(); ++position) {
-      if (calls[position].kind == kAllReduce) calls[position].algorithm = Algorithm::kSliced;
+      if (calls[position].kind == kAllReduce) calls[position].algorithm = algorithm;
     }
   }
   return has_any;

@@ -99,7 +99,8 @@ struct Plan {
   // Nothing is broken, and processors run short. The recovery phase then begins with a rest.
   bool is_only_overloaded = false;
 
-  // Each inexact all-reduce of the fault phase must give the bits that it gives with no fault.
+  // Inexact all-reduces of the fault phase, but those by `auto`, must give the bits that it gives
+  // with no fault.
   bool asks_for_fixed_bits = false;
 
   // For modes that draw their calls as they run.

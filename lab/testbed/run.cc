@@ -22,7 +22,7 @@ Status check_limits(const Scenario& scenario, bool is_shaped) {
     if (Status suits = check_fault_suits(fault, scenario.switches, is_shaped); !suits) return suits;
   }
   for (const Job& job : scenario.jobs) {
-    if (job.algorithm <= Algorithm::kAutoFixed || job.algorithm == Algorithm::kSliced) continue;
+    if (job.algorithm <= Algorithm::kAutoFixed) continue;
     return Error{
         ErrorCode::kInvalid,
         fmt::format("only the simulator can force {}, which auto chooses where it is best; "

@@ -175,8 +175,7 @@ Action declare(CLI::App& bench) {
   const std::map<std::string, int> algorithms{{"auto", WEFT_AUTO},
                                               {"ring", WEFT_RING},
                                               {"halving-doubling", WEFT_HALVING_DOUBLING},
-                                              {"auto-fixed", WEFT_AUTO_FIXED},
-                                              {"sliced", WEFT_SLICED}};
+                                              {"auto-fixed", WEFT_AUTO_FIXED}};
   command
       .add_option_function<std::string>(
           "--algorithm",

@@ -84,7 +84,7 @@ uint64_t workspace_bytes(const Collective& collective, const Roster& roster, Buf
       kSlack + std::max(kBytesPerMember * roster.members(), words * sizeof(uint64_t));
   if (!reduces(collective.kind) && collective.kind != CollectiveKind::kRollCall) return fixed;
   const uint64_t if_sliced =
-      kind == kAllReduce && collective.algorithm == Algorithm::kSliced
+      kind == kAllReduce && chooses_by_size(collective.algorithm)
           ? most_workspace_if_sliced(collective, roster, fabric.slot_bytes_in_all_lanes)
           : 0;
   return fixed + std::max({scratch_for_rounds(collective, roster, sizes, fabric),

@@ -49,8 +49,8 @@ soak 200 --lossy
 soak 320 --starved
 
 # Every mode again with sliced all-reduces, on a few seeds each.
-for mode in '' '--lanes 3 --lane-lag 4' --repeats --mixed --uneven --bursts --planes --combined --clients \
-  '--clients --combined --lane-lag 4' --survivor --lossy; do
+for mode in '' '--lanes 3 --lane-lag 4' --disputes '--disputes --lanes 2 --lane-lag 4' --repeats --mixed --uneven --bursts \
+  --planes --combined --clients '--clients --combined --lane-lag 4' --survivor --lossy; do
   soak 640 --with-slices ${mode:+"$mode"}
 done
 soak 1600 --with-slices --starved

@@ -7,8 +7,9 @@
 namespace weft::soak {
 namespace {
 
-// An all-reduce gives the very bits that the same call gives on the same fabric if nothing is
-// faulty and all hosts enter it together. That call is made in a second simulation.
+// An all-reduce that is not by `auto` gives the very bits that the same call gives on the same
+// fabric if nothing is faulty and all hosts enter it together. That call is made in a second
+// simulation.
 class FixedBits final : public Checker {
  public:
   explicit FixedBits(RunState& state) : Checker("fixed bits", state) {}
@@ -16,7 +17,8 @@ class FixedBits final : public Checker {
   void task_ended(const sim::Ending& ending) override {
     const sim::Task& task = *ending.task;
     if (state_.is_recovery_phase || ending.inexact_outputs.empty() ||
-        task.collective.kind != CollectiveKind::kAllReduce) {
+        task.collective.kind != CollectiveKind::kAllReduce ||
+        task.collective.algorithm == Algorithm::kAuto) {
       return;
     }
     const auto [expected, is_new] = without_faults_.try_emplace(task.id);

@@ -198,7 +198,7 @@ Script draw_script(int ranks, bool is_sliced, Random& random) {
   for (uint64_t made = 0; made < calls; ++made) {
     Collective call = draw_call_of_any_kind(ranks, most_count, random);
     if (is_sliced && (call.kind == kAllReduce || random.chance(0.5))) {
-      call = {.algorithm = Algorithm::kSliced, .element = Element::kInt32, .count = call.count};
+      call = {.element = Element::kInt32, .count = call.count};
     }
     add_call(script, call, made, common, random);
   }

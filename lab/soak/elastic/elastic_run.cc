@@ -126,7 +126,6 @@ class ElasticRun final : private sim::Watcher {
     if (random_.chance(0.3)) job.grace = kElasticTimeout / one_of(random_, {1, 5, 5});
     job.begins_with_barrier = !strikes_early_;
     job.has_broadcasts = job.key[0] % 2 == 0;
-    if (plan_.slices_all_reduces()) job.algorithm = Algorithm::kSliced;
     job.has_plain_calls = job.key[0] % 3 == 0;
     job.admits_absentees = job.key[0] % 5 == 0;
     for (int rank = 0; rank < std::ssize(hosts); ++rank) add_rank(job, hosts[rank], rank);

@@ -13,8 +13,7 @@ static_assert(static_cast<int>(Algorithm::kAutoFixed) == WEFT_AUTO_FIXED);
 static_assert(static_cast<int>(Algorithm::kRecursiveDoubling) == WEFT_RECURSIVE_DOUBLING);
 static_assert(static_cast<int>(Algorithm::kCirculant) == WEFT_CIRCULANT);
 static_assert(static_cast<int>(Algorithm::kTwoLevel) == WEFT_TWO_LEVEL);
-static_assert(static_cast<int>(Algorithm::kSliced) == WEFT_SLICED);
-static_assert(kAlgorithmNames.size() == WEFT_SLICED + 1, "validate() accepts all of these");
+static_assert(kAlgorithmNames.size() == WEFT_TWO_LEVEL + 1, "validate() accepts all of these");
 
 // What the calls with one count have in common.
 struct PlainCall {

@@ -39,27 +39,25 @@ enum class CollectiveKind : uint8_t {
   kUnevenScatter,
 };
 
-// For all-reduce. Only kAuto, kAutoFixed, kTwoLevel and kSliced look at the topology; the rest keep
-// the members' order.
+// For all-reduce. Only kAuto, kAutoFixed and kTwoLevel look at the topology; the rest keep the
+// members' order.
 enum class Algorithm : uint8_t {
   kAuto,
   kRing,
   kHalvingDoubling,
-  kAutoFixed,  // As kAuto, but it heeds nothing that is measured, so its bits never change.
+  kAutoFixed,  // As kAuto, but nothing that is measured changes the order of a sum.
   kRecursiveDoubling,
   kCirculant,
   kTwoLevel,
-  kSliced,  // The bits of kAutoFixed, by a plan that grows: see plan_call().
 };
 
-inline constexpr std::array<std::string_view, 8> kAlgorithmNames = {
-    "auto",      "ring",  "halving-doubling", "auto-fixed", "recursive-doubling", "circulant",
-    "two-level", "sliced"};
+inline constexpr std::array<std::string_view, 7> kAlgorithmNames = {
+    "auto",      "ring",     "halving-doubling", "auto-fixed", "recursive-doubling",
+    "circulant", "two-level"};
 
 // Whether the size of the tensor decides the pattern.
 constexpr bool chooses_by_size(Algorithm algorithm) {
-  return algorithm == Algorithm::kAuto || algorithm == Algorithm::kAutoFixed ||
-         algorithm == Algorithm::kSliced;
+  return algorithm == Algorithm::kAuto || algorithm == Algorithm::kAutoFixed;
 }
 
 // Empty for an unknown value.
@@ -155,8 +153,8 @@ struct CallPlan {
   std::unique_ptr<Growth> growth;  // For Request::growth, or null. It refers to the roster.
 };
 
-// The same, but a large all-reduce by kSliced is planned only in part, and the rest while it runs.
-// A restarted daemon calls this afresh.
+// The same, but a call that is_sliced() and has no relief is planned only in part, and the rest
+// while it runs. A restarted daemon calls this afresh.
 Result<CallPlan> plan_call(const Collective& collective, const Roster& roster, HostId self,
                            const Settings& settings, const Relief& relief = {},
                            Finish finish = Finish::kAlone);

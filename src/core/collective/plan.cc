@@ -99,6 +99,7 @@ struct Groundwork {
         slot_bytes(noted(settings.slot_bytes())),
         stripes(noted(stripes_for(collective, roster, settings))),
         goes_by_rates(noted(may_share_by_rates(collective, roster, settings))),
+        is_usually_sliced(!relief.empty() && noted(is_sliced(collective, roster, settings))),
         has_other_plans(may_relieve(collective, roster, settings)) {
     chooser.note(roster.hash_of_leaves());
   }
@@ -113,16 +114,19 @@ struct Groundwork {
   int slot_bytes;
   Stripes stripes;
   bool goes_by_rates;
+  bool is_usually_sliced;  // Known only with a relief.
   bool has_other_plans;
 };
 
-void plan_with_relief(const Planning& planning, const Relief& relief, bool goes_by_rates) {
+void plan_with_relief(const Planning& planning, const Relief& relief,
+                      const Groundwork& groundwork) {
   if (planning.bytes == 0 || planning.collective.kind == CollectiveKind::kBarrier) {
     return plan_relieved_barrier(planning, relief);
   }
   // Otherwise the first epoch's streams count as the second's, and take over none of its progress.
   const bool begins_as_usual_plan =
-      goes_by_rates && usually_takes_two_levels(planning) &&
+      groundwork.goes_by_rates && !groundwork.is_usually_sliced &&
+      usually_takes_two_levels(planning) &&
       !goes_by_measured_round_trip(planning.collective, planning.roster);
   planning.builder.advance_to_epoch(begins_as_usual_plan ? 0 : 1);
   plan_two_levels(planning, relief);
@@ -153,7 +157,7 @@ Result<Schedule> plan_on(Groundwork groundwork, const Collective& collective, co
       return invalid("\"{}\" has no such plan; run one build of Weft on every host",
                      describe(collective, roster));
     }
-    plan_with_relief(planning, relief, groundwork.goes_by_rates);
+    plan_with_relief(planning, relief, groundwork);
   } else if (planning.bytes == 0 && collective.kind != CollectiveKind::kSend &&
              !has_pair_counts(collective.kind)) {
     // Even with no bytes to move the hosts exchange a token, so that one that asked for a different
@@ -199,8 +203,7 @@ Result<Schedule> plan(const Collective& collective, const Roster& roster, HostId
 
 Result<CallPlan> plan_call(const Collective& collective, const Roster& roster, HostId self,
                            const Settings& settings, const Relief& relief, Finish finish) {
-  if (collective.kind == CollectiveKind::kAllReduce && collective.algorithm == Algorithm::kSliced &&
-      relief.empty() && validate(collective, roster) &&
+  if (relief.empty() && validate(collective, roster) &&
       roster.member_at(self) != Roster::kNoMember) {
     if (auto sliced = plan_sliced(collective, roster, self, settings)) return std::move(*sliced);
   }

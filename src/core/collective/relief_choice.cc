@@ -7,6 +7,7 @@
 #include "core/collective/chooser.h"
 #include "core/collective/grid.h"
 #include "core/collective/host_rates.h"
+#include "core/collective/sliced/sliced_all_reduce.h"
 
 namespace weft {
 namespace {
@@ -16,6 +17,9 @@ constexpr uint64_t kFewestLatencies = 4;
 
 // A change of plan changes the last bits of a sum, and the estimates are rough.
 constexpr double kWorthHaving = 1.03;
+
+// Hosts hand over a little late, and their deputies are not loaded quite evenly.
+constexpr double kCostOfHandingOver = 1.07;
 
 // For how long a grid that was made for the `assumed` rates keeps its busiest link in use.
 double busy_time(const Grid& grid, const HostRates& assumed, const HostRates& rates,
@@ -80,6 +84,14 @@ HostId proposer_for(const ReliefChoice& choice, const Relief& in_force, const Ho
   });
 }
 
+// A sliced plan moves work by itself, but leaves its least load on even the slowest host.
+double busy_time_if_sliced(const Grid& grid, const HostRates& rates, uint64_t bytes,
+                           double if_relieved) {
+  const double on_slowest = static_cast<double>(bytes) * least_load_if_sliced(grid.rows.front()) *
+                            kFullRate / std::ranges::min(rates);
+  return kCostOfHandingOver * std::max(if_relieved, on_slowest);
+}
+
 // The relief under which the rest of the call should end soonest.
 Relief quickest(const ReliefChoice& choice, const Relief& in_force, uint64_t bytes_reduced,
                 const HostRates& rates) {
@@ -94,6 +106,18 @@ Relief quickest(const ReliefChoice& choice, const Relief& in_force, uint64_t byt
   const double as_it_is =
       busy_time(epochs.back().grid, in_force.rates(roster.members()), rates, load.bytes);
   const double if_changed = busy_time(grid, rates, rates, load.bytes);
+  const auto part_from = [&](uint64_t offset) {
+    return 1 - static_cast<double>(offset) / static_cast<double>(load.bytes);
+  };
+
+  // None of a sliced plan's progress can be kept, so one that is under way seldom gives way.
+  if (in_force.empty() && is_sliced(choice.collective, roster, choice.settings)) {
+    const double by_slices =
+        std::min(as_it_is, busy_time_if_sliced(current->grid, rates, load.bytes, if_changed));
+    const bool pays = kWorthHaving * (if_changed + grid.idle) <
+                      part_from(bytes_reduced) * by_slices + current->grid.idle;
+    return pays ? change_that_fits(in_force, 0, 0, rates) : in_force;
+  }
 
   // Inputs are half of a slice's work. One that has had enough of them is quicker to finish.
   // The other lanes are about as far with the slices that follow it.
@@ -105,9 +129,6 @@ Relief quickest(const ReliefChoice& choice, const Relief& in_force, uint64_t byt
   const auto epoch = static_cast<size_t>(current - epochs.begin());
   if (epoch + 1 == Relief::kMostEpochs) slices = 0;
 
-  const auto part_from = [&](uint64_t offset) {
-    return 1 - static_cast<double>(offset) / static_cast<double>(load.bytes);
-  };
   const uint64_t start = current->start + slices * length;
   const double time_as_it_is =
       part_from(std::max(start, bytes_reduced)) * as_it_is + (start == 0 ? current->grid.idle : 0);

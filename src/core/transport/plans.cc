@@ -36,7 +36,7 @@ std::optional<uint64_t> Operation::first_byte_held_back() const {
   std::optional<uint64_t> first;
   const auto note = [&](uint64_t offset) { first = std::min(offset, first.value_or(offset)); };
   for (const Receiver& receiver : receivers_) {
-    if (receiver.is_finished()) continue;
+    if (receiver.has_all_so_far()) continue;
     const Stream& stream = request_.schedule.incoming[receiver.index()];
     const uint64_t saved = saved_[receiver.index()];
     if (receiver.index() < request_.schedule.tokens_that_all_need) note(UINT64_MAX);

@@ -258,6 +258,8 @@ TEST_F(ChooseRelief, RelievesOnlyWhereItPays) {
 }
 
 TEST_F(ChooseRelief, LeavesAChangeInMidStepToOneHostWhichKeepsWhatIsDone) {
+  settings_.shape.hosts_per_leaf = 8;  // Too few for slices.
+  roster_ = roster_of(first_hosts(64), settings_);
   set_cable(40, 50);
   const uint64_t half = 1 << 27;
   for (const HostId host : roster_.hosts()) {
@@ -278,8 +280,16 @@ TEST_F(ChooseRelief, LeavesAChangeInMidStepToOneHostWhichKeepsWhatIsDone) {
   set_cable(40, 0, 1);
   for (const HostId host : roster_.hosts()) {
     view_.self = host;
-    EXPECT_EQ(view_.revised({}, half).empty(), host != 32) << host;
+    EXPECT_EQ(view_.revised({}, half).empty(), host != 41) << host;
   }
+}
+
+TEST_F(ChooseRelief, StartsASlicedCallAgainOnlyIfLittleOfItIsDone) {
+  set_cable(40, 50);
+  view_.self = 40;
+  EXPECT_THAT(hosts_relieved_by(view_.at_start(), roster_), testing::ElementsAre(40));
+  EXPECT_EQ(view_.revised({}, 1 << 20), view_.at_start());
+  EXPECT_TRUE(view_.revised({}, 1 << 26).empty());
 }
 
 TEST_F(ChooseRelief, HasANeighbourSpeakForAHostThatIsAloneInItsRack) {

@@ -109,7 +109,7 @@ Status resume_with(const Decisions& record) {
                           .link_rate = Rate::from_bits_per_second(400e9),
                           .slicing = {.fewest_slices = 1}};
   const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3}, settings.shape);
-  const Collective call{.algorithm = Algorithm::kSliced, .count = 1 << 18};
+  const Collective call{.algorithm = Algorithm::kAutoFixed, .count = 1 << 18};
   Result<CallPlan> plan = plan_call(call, roster, 0, settings);
   Schedule& schedule = plan->schedule;
 
@@ -139,9 +139,9 @@ TEST(SlicedAllReduce, RefusesARecordThatNoPlanAllows) {
 }
 
 TEST(SlicedAllReduce, AsksARankThatCopiesForItsInputAheadOfTheStreams) {
-  const Settings settings{.shape = {1, 1, 4}, .link_rate = Rate::from_bits_per_second(400e9)};
-  const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3}, settings.shape);
-  const Collective call{.algorithm = Algorithm::kSliced, .count = 1 << 20};
+  const Settings settings{.shape = {1, 1, 8}, .link_rate = Rate::from_bits_per_second(400e9)};
+  const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3, 4, 5, 6, 7}, settings.shape);
+  const Collective call{.algorithm = Algorithm::kAutoFixed, .count = 1 << 20};
   const Result<CallPlan> plan = plan_call(call, roster, 0, settings);
   ASSERT_NE(plan->growth, nullptr);
 
@@ -173,14 +173,14 @@ Roster draw_roster(const Shape& shape, Random& random) {
 TEST(SlicedAllReduce, FitsTheWorkspaceThatTheLibraryGivesIt) {
   Random random(1);
   int sliced = 0;
-  for (int trial = 0; trial < 300; ++trial) {
+  for (int trial = 0; trial < 900; ++trial) {
     const Settings settings{.shape = {1 + static_cast<int>(random.below(20)), 1 << random.below(6),
                                       1 << random.below(8)},
                             .link_rate = Rate::from_bits_per_second(100e9),
                             .payload_bytes = 1024 << random.below(4),
                             .lanes = 1 << random.below(4)};
     const Roster roster = draw_roster(settings.shape, random);
-    const Collective call{.algorithm = Algorithm::kSliced,
+    const Collective call{.algorithm = Algorithm::kAutoFixed,
                           .element = random.chance(0.5) ? Element::kFloat32 : Element::kByte,
                           .reduction = Reduction::kAverage,
                           .count = 1 + random.below(uint64_t{1} << (18 + random.below(13)))};
@@ -204,17 +204,55 @@ TEST(SlicedAllReduce, BeginsWithStreamsOnlyForItsRowItsColumnAndItsLogs) {
   std::iota(hosts.begin(), hosts.end(), 0);
   const Roster roster = *Roster::make(hosts, settings.shape);
   const Result<CallPlan> plan =
-      plan_call({.algorithm = Algorithm::kSliced, .count = 1 << 28}, roster, 0, settings);
+      plan_call({.algorithm = Algorithm::kAutoFixed, .count = 1 << 28}, roster, 0, settings);
   ASSERT_NE(plan->growth, nullptr);
-  EXPECT_LE(plan->schedule.outgoing.size(), 2 * 31 + 2 * 63 + 39);
+  EXPECT_LE(plan->schedule.outgoing.size(), 2 * 31 + 2 * 63 + 39 + 1);  // And whom it sponsors.
   EXPECT_GT(plan->schedule.most_streams, 1600);
 }
 
-TEST(SlicedAllReduce, LeavesASmallTensorToThePlanOfAutoFixed) {
+// Ranks that come back under an old id are refused by their sponsor, whichever plan they take.
+TEST(SlicedAllReduce, BeginsWithAStreamToEachHostsSponsor) {
+  const Settings settings{.shape = {5, 16, 16}, .link_rate = Rate::from_bits_per_second(400e9)};
+  std::vector<HostId> hosts(78);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  const Roster roster = *Roster::make(hosts, settings.shape);
+  for (const HostId host : hosts) {
+    const Result<CallPlan> plan = plan_call({.count = 1 << 22}, roster, host, settings);
+    ASSERT_NE(plan->growth, nullptr);
+    const auto sponsor = static_cast<HostId>(Relief().sponsor_of(host, roster.members()));
+    const auto is_log_to_sponsor = [&](const Stream& stream) {
+      return stream.peer == sponsor && stream.ordinal == 0 && stream.grows;
+    };
+    EXPECT_TRUE(std::ranges::any_of(plan->schedule.outgoing, is_log_to_sponsor)) << host;
+  }
+}
+
+TEST(SlicedAllReduce, IsChosenOnlyIfMostHostsAreInLargeRacks) {
+  const auto is_chosen = [](Algorithm algorithm, const std::vector<int>& racks) {
+    const Settings settings{.shape = {32, 16, 32}, .link_rate = Rate::from_bits_per_second(400e9)};
+    std::vector<HostId> hosts;
+    for (int rack = 0; rack < std::ssize(racks); ++rack) {
+      for (int each = 0; each < racks[rack]; ++each) {
+        hosts.push_back(settings.shape.host_at(rack, each));
+      }
+    }
+    return is_sliced({.algorithm = algorithm, .count = 1 << 24},
+                     *Roster::make(hosts, settings.shape), settings);
+  };
+  EXPECT_TRUE(is_chosen(Algorithm::kAuto, {16}));
+  EXPECT_TRUE(is_chosen(Algorithm::kAuto, {16, 16, 11}));
+  EXPECT_FALSE(is_chosen(Algorithm::kAuto, {8, 8, 8, 8}));
+  EXPECT_FALSE(is_chosen(Algorithm::kAuto, std::vector(32, 1)));
+  EXPECT_TRUE(is_chosen(Algorithm::kAutoFixed, {8, 8, 8, 8}));
+  EXPECT_FALSE(is_chosen(Algorithm::kAutoFixed, {4, 4, 4, 4}));
+  EXPECT_FALSE(is_chosen(Algorithm::kTwoLevel, {32, 32}));
+}
+
+TEST(SlicedAllReduce, LeavesASmallTensorToAFixedPlan) {
   const Settings settings{.shape = {2, 2, 4}, .link_rate = Rate::from_bits_per_second(400e9)};
   const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3, 4, 5}, settings.shape);
   const Result<CallPlan> sliced =
-      plan_call({.algorithm = Algorithm::kSliced, .count = 1000}, roster, 0, settings);
+      plan_call({.algorithm = Algorithm::kAutoFixed, .count = 1000}, roster, 0, settings);
   EXPECT_EQ(sliced->growth, nullptr);
   EXPECT_EQ(
       sliced->schedule.choices,

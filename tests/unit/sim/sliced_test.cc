@@ -16,16 +16,16 @@ double second_step(const char* algorithm, const std::string& faults = "") {
 }
 
 TEST(SlicedAllReduce, CostsLittleIfAllIsWell) {
-  EXPECT_LT(second_step("sliced"), 1.03 * second_step("auto"));
+  EXPECT_LT(second_step("auto-fixed"), 1.03 * second_step("two-level"));
 }
 
 TEST(SlicedAllReduce, SumsAheadOfALateHostAndSparesIt) {
   const std::string late = "{kind = 'pause', node = 'host9', at = '750us', until = '1400us'}";
-  EXPECT_LT(second_step("sliced", late), second_step("auto", late) - 0.2);
+  EXPECT_LT(second_step("auto-fixed", late), second_step("two-level", late) - 0.2);
 }
 
 TEST(SlicedAllReduce, SurvivesRestartsOfAHomeAndOfItsDeputy) {
-  EXPECT_LT(second_step("sliced",
+  EXPECT_LT(second_step("auto-fixed",
                         "{kind = 'pause', node = 'host9', at = '750us', until = '1100us'},"
                         "{kind = 'kill', node = 'host9', at = '1250us', until = '1260us'},"
                         "{kind = 'kill', node = 'host10', at = '1300us', until = '1310us'}"),
@@ -34,20 +34,70 @@ TEST(SlicedAllReduce, SurvivesRestartsOfAHomeAndOfItsDeputy) {
 
 TEST(SlicedAllReduce, SparesAHostThatIsStarved) {
   const std::string starved = "{kind = 'starve', nodes = 'host9', share = 0.33, freeze = '5us'}";
-  EXPECT_LT(second_step("sliced", starved), 0.8 * second_step("auto", starved));
+  EXPECT_LT(second_step("auto-fixed", starved), 0.8 * second_step("two-level", starved));
+}
+
+TEST(SlicedAllReduce, CostsARackThatIsStarvedNoMoreThanAFixedPlan) {
+  const std::string starved = "{kind = 'starve', nodes = '8-15', share = 0.33, freeze = '5us'}";
+  EXPECT_LT(second_step("auto-fixed", starved), 1.05 * second_step("two-level", starved));
 }
 
 TEST(SlicedAllReduce, JoinsTwoHostsThatHaveNoPlaneInCommon) {
   for (const char* at : {"0s", "100us"}) {
     expect_every_step_ok(
-        simulate(fmt::format("fabric = {{leaves = 2, spines = 4, hosts_per_leaf = 4, link_rate = "
+        simulate(fmt::format("fabric = {{leaves = 2, spines = 4, hosts_per_leaf = 8, link_rate = "
                              "'200Gbps', planes = 2}}\n"
-                             "job = [{{kind = 'allreduce', algorithm = 'sliced', size = '8MB', "
+                             "job = [{{kind = 'allreduce', algorithm = 'auto-fixed', size = '8MB', "
                              "steps = 2, timeout = '20ms'}}]\n"
                              "fault = [{{kind = 'down', link = 'host0-leaf0', at = '{0}'}},"
                              "         {{kind = 'down', link = 'host1-leaf2', at = '{0}'}}]",
                              at)));
   }
+}
+
+// Counts how host0 has been asked to do its calls.
+struct Plans : Watcher {
+  void submitted(HostId host, const Request& request, Instant) override {
+    if (host == 0) kinds += request.growth != nullptr ? 's' : request.relief->empty() ? 'f' : 'r';
+  }
+  std::string kinds;  // Sliced, fixed, or with a relief.
+};
+
+// Two rows of 16. A step takes about 700 us.
+std::pair<ScenarioResult, std::string> run_auto(const std::string& faults, int planes = 1) {
+  Plans plans;
+  ScenarioResult result =
+      simulate(fmt::format("fabric = {{planes = {}, leaves = 2, spines = 16, hosts_per_leaf = 16, "
+                           "link_rate = '{}Gbps'}}\n"
+                           "job = [{{kind = 'allreduce', size = '16MB', steps = 2}}]\nfault = [{}]",
+                           planes, 400 / planes, faults),
+               {.watcher = &plans});
+  expect_every_step_ok(result);
+  return {std::move(result), plans.kinds};
+}
+
+TEST(AutoOnLongRows, SlicesItsCallsAndStartsNoneAgainForAPause) {
+  const auto [result, plans] =
+      run_auto("{kind = 'pause', node = 'host9', at = '800us', until = '1150us'}");
+  EXPECT_EQ(plans, "ss");
+  EXPECT_LT(slowdown_of(result), 1.5);  // To wait would take 1.6.
+}
+
+TEST(AutoOnLongRows, EndsTheCallInWhichACableSlowsAndRelievesItsHostInTheNext) {
+  const auto [result, plans] =
+      run_auto("{kind = 'degrade', link = 'host9-leaf0', share = 0.5, at = '300us'}");
+  EXPECT_EQ(plans, "sr");
+  EXPECT_LT(slowdown_of(result), 1.45);
+  const auto& next = result["jobs"][0]["steps"][1];
+  EXPECT_LT(next["seconds"].get<double>(), 1.15 * next["ideal_s"].get<double>());
+}
+
+TEST(AutoOnLongRows, StartsAgainWithoutTwoHostsThatHaveParted) {
+  const auto [result, plans] = run_auto(
+      "{kind = 'down', link = 'host1-leaf0', at = '100us'},"
+      "{kind = 'down', link = 'host2-leaf2', at = '100us'}",
+      2);
+  EXPECT_THAT(plans, testing::MatchesRegex("sr+"));
 }
 
 }  // namespace

@@ -6,7 +6,7 @@ namespace weft::soak::sliced_test {
 namespace {
 
 // Racks of four, four, three and two hosts, so that rows differ in length. One host has two ranks.
-TEST(SlicedAllReduce, GivesTheBitsOfAutoFixedWhoeverSums) {
+TEST(SlicedAllReduce, GivesTheBitsOfTwoLevelsWhoeverSums) {
   const Result<Scenario> scenario = parse_scenario(
       "fabric = {leaves = 4, spines = 4, hosts_per_leaf = 4, link_rate = '400Gbps'}\n"
       "job = [{kind = 'allreduce', size = '4B'}]",
@@ -19,7 +19,7 @@ TEST(SlicedAllReduce, GivesTheBitsOfAutoFixedWhoeverSums) {
 
   for (const Element element : {Element::kBfloat16, Element::kFloat16, Element::kFloat32}) {
     sim::Task task{.id = {1, 0},
-                   .collective = {.algorithm = Algorithm::kAutoFixed,
+                   .collective = {.algorithm = Algorithm::kTwoLevel,
                                   .element = element,
                                   .count = (2u << 20) / size_of(element) + 3u},
                    .roster = roster,
@@ -27,7 +27,7 @@ TEST(SlicedAllReduce, GivesTheBitsOfAutoFixedWhoeverSums) {
                    .has_inexact_data = true,
                    .timeout = 1s};
     const Result<sim::OutputsByRank> fixed = run_without_faults(fabric, task);
-    task.collective.algorithm = Algorithm::kSliced;
+    task.collective.algorithm = Algorithm::kAutoFixed;
     task.slicing = {.least_lead = -100, .fewest_slices = 1};
     const Result<sim::OutputsByRank> sliced = run_without_faults(fabric, task);
     ASSERT_TRUE(fixed && sliced);

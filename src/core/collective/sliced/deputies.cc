@@ -27,6 +27,12 @@ Seat seat_of(int member, const std::vector<Row>& rows) {
   }
 }
 
+// The rows are in the hosts' order, so the next seat is that of the host's sponsor (see Relief).
+bool is_followed_by(Seat seat, Seat next, const std::vector<Row>& rows) {
+  return seat.position + 1 == rows[seat.row].owners() &&
+         next == Seat{(seat.row + 1) % static_cast<int>(rows.size()), 0};
+}
+
 }  // namespace
 
 std::vector<Seat> workers_of(Seat home, const std::vector<Row>& rows) {
@@ -59,7 +65,8 @@ std::vector<Partner> partners_of(HostId own_host, const std::vector<Row>& rows,
     for (Seat seat{row, 0}; seat.position < rows[row].owners(); ++seat.position) {
       std::vector<Seat> workers = workers_of(seat, rows);
       if (row != self.row && std::ranges::count(workers, self) == 0 &&
-          std::ranges::count(own_workers, seat) == 0) {
+          std::ranges::count(own_workers, seat) == 0 && !is_followed_by(self, seat, rows) &&
+          !is_followed_by(seat, self, rows)) {
         continue;
       }
       const HostId host = roster.hosts()[rows[row].members[seat.position]];

@@ -39,7 +39,8 @@ struct Partner {
 };
 
 // The hosts of this one's row, its deputies, and those whose deputy it is, in the grid's order. Two
-// hosts are each other's partners or neither's.
+// hosts are each other's partners or neither's. A host and its sponsor are too, since every plan
+// that may change needs a stream between them.
 std::vector<Partner> partners_of(HostId own_host, const std::vector<Row>& rows,
                                  const Roster& roster);
 

@@ -9,6 +9,17 @@
 namespace weft {
 namespace {
 
+// In a smaller rack, least_load_if_sliced() is little less than a host's usual load. And in a row
+// that joins several, the records cross the spines.
+constexpr size_t kSmallestRack = 8;
+
+// If a cable slows in mid-call, a relief keeps the work of a fixed plan, but not of this one. In a
+// smaller rack the deputies do not make up for that.
+constexpr size_t kSmallestRackWithRelief = 16;
+
+// The hosts of a shorter row would need much scratch as deputies.
+constexpr int kShortestRow = 6;
+
 // With fewer in each lane, all is decided before anybody can have fallen behind.
 constexpr uint64_t kFewestSlicesInLane = 6;
 
@@ -34,23 +45,42 @@ uint64_t longest_slice(const Grid& grid, Load load, const Costs& costs, const Sl
                    kFewestSlotsInBlock * costs.quiet.slot_bytes * grid.rows.front().owners()});
 }
 
+bool has_large_racks(const Roster& roster, Algorithm algorithm) {
+  const size_t least = algorithm == Algorithm::kAuto ? kSmallestRackWithRelief : kSmallestRack;
+  int64_t in_large = 0;
+  for (const std::vector<int>& rack : roster.by_leaf()) {
+    if (rack.size() >= least) in_large += std::ssize(rack);
+  }
+  return 2 * in_large > roster.members();
+}
+
 // None if slices would gain nothing.
-std::optional<Grid> choose_grid(const Planning& planning, const SlicingRules& rules, Load load) {
+std::optional<Grid> choose_grid(const Collective& collective, const Roster& roster,
+                                const Settings& settings, Chooser& chooser) {
+  const SlicingRules& rules = settings.slicing;
   const bool is_forced = rules.fewest_slices > 0;
-  if (!is_forced && (planning.roster.members() == 2 || !usually_takes_two_levels(planning))) {
+  if (collective.kind != CollectiveKind::kAllReduce || !chooses_by_size(collective.algorithm) ||
+      collective.count == 0 || roster.members() == 1 ||
+      !(is_forced || has_large_racks(roster, collective.algorithm))) {
     return std::nullopt;
   }
-  const HostRates rates(planning.roster.members(), kFullRate);
-  Grid grid = planning.chooser.choose([&](const Costs& costs) {
-    Grid best = Grid::best(planning.roster, rates, load, costs);
+  const Load load = load_of(collective, roster, settings);
+  const HostId anybody = roster.hosts().front();
+  Builder unused(anybody, settings.slot_bytes(), {});
+  if (!is_forced &&
+      !usually_takes_two_levels({collective, roster, anybody, unused, load.bytes, chooser})) {
+    return std::nullopt;
+  }
+  const HostRates rates(roster.members(), kFullRate);
+  Grid grid = chooser.choose([&](const Costs& costs) {
+    Grid best = Grid::best(roster, rates, load, costs);
     best.slice_bytes = std::min(best.slice_bytes, round_up(longest_slice(best, load, costs, rules),
                                                            costs.quiet.slot_bytes));
     return best;
   });
-  if (!is_forced && load.bytes / grid.slice_bytes < kFewestSlicesInLane * load.lanes) {
-    return std::nullopt;
-  }
-  return grid;
+  const bool pays = std::ranges::min(grid.rows, {}, &Row::owners).owners() >= kShortestRow &&
+                    load.bytes / grid.slice_bytes >= kFewestSlicesInLane * load.lanes;
+  return pays || is_forced ? std::optional(std::move(grid)) : std::nullopt;
 }
 
 // If nothing is handed over.
@@ -81,15 +111,17 @@ std::optional<double> room_abroad(const SlicedCall& call, const Settings& settin
 
 }  // namespace
 
+bool is_sliced(const Collective& collective, const Roster& roster, const Settings& settings) {
+  Chooser chooser(Costs::of(settings));
+  return choose_grid(collective, roster, settings, chooser).has_value();
+}
+
 std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const Roster& roster,
                                             HostId self, const Settings& settings) {
-  if (collective.count == 0 || roster.members() == 1) return std::nullopt;
-  const Load load = load_of(collective, roster, settings);
   Chooser chooser(Costs::of(settings));
-  Builder unused(self, settings.slot_bytes(), {});
-  std::optional<Grid> grid =
-      choose_grid({collective, roster, self, unused, load.bytes, chooser}, settings.slicing, load);
+  std::optional<Grid> grid = choose_grid(collective, roster, settings, chooser);
   if (!grid) return std::nullopt;
+  const Load load = load_of(collective, roster, settings);
   chooser.note(kSlicedChoice);
   chooser.note(settings.slot_bytes());
   chooser.note(load.lanes);
@@ -127,10 +159,14 @@ uint64_t most_workspace_if_sliced(const Collective& collective, const Roster& ro
                                   uint64_t slot_bytes_in_all_lanes) {
   constexpr uint64_t kShortestRowOfLargeLeaf = 128;
   const uint64_t bytes = collective.count * size_of(collective.element);
+  if (bytes < kShortestRow * slot_bytes_in_all_lanes ||
+      !has_large_racks(roster, collective.algorithm)) {
+    return 0;
+  }
   const uint64_t longest = std::min(roster.members(), kMostOperands);
   const uint64_t shortest =
       std::clamp<uint64_t>(std::ranges::min(roster.by_leaf(), {}, &std::vector<int>::size).size(),
-                           2, kShortestRowOfLargeLeaf);
+                           kShortestRow, kShortestRowOfLargeLeaf);
   const uint64_t crews = std::min(kMostHomesServed * longest, kMostOperandsOfDeputy);
 
   // For its own blocks, for those of others and for its column; and then partials that wait.

@@ -4,14 +4,23 @@
 
 #include "core/collective/collective.h"
 
-// An all-reduce on the grid of `auto-fixed`, in that one's order of summation, whose work follows
-// the hosts' progress. Each host decides, a few slices ahead, whether it sums and spreads each of
+// An all-reduce on the grid of the two-level one, in its order of summation, whose work follows the
+// hosts' progress. Each host decides, a few slices ahead, whether it sums and spreads each of
 // its blocks itself or has a deputy do so. See journal/sliced-all-reduce.md.
 
 namespace weft {
 
-// For a valid all-reduce in which `self` has a part. None if it is too small for work to change
-// hands, or has only two hosts.
+// Whether this is a valid call's plan while it has no relief. That takes `auto` or `auto-fixed`,
+// and a tensor and rows long enough for work to change hands.
+bool is_sliced(const Collective& collective, const Roster& roster, const Settings& settings);
+
+// In tensors, each way: what a host of such a row carries if it hands over all that it can. Its
+// column and its deputies add three blocks to its input.
+inline double least_load_if_sliced(const Row& row) {
+  return 1 + 3.0 / row.owners();
+}
+
+// For a valid call in which `self` has a part. None unless it is_sliced().
 std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const Roster& roster,
                                             HostId self, const Settings& settings);
 
