@@ -45,7 +45,21 @@ std::string describe(const Settings& settings) {
       settings.policy);
 }
 
-Status check_fit(const Scenario& scenario, const Cluster& cluster) {
+// A scenario's switches and rate describe an IP network only for the ideal, so just hosts count.
+Status check_ip_fit(const Scenario& scenario, const Cluster& cluster) {
+  const int hosts = scenario.settings.shape.hosts();
+  if (hosts == cluster.settings().shape.hosts() && hosts == std::ssize(cluster.topology().hosts()))
+    return {};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("the scenario needs {} hosts in racks of one size, but the fabric in {} "
+                           "has {} in {} racks; change "
+                           "the scenario, or use `weft bench`",
+                           hosts, cluster.directory().string(), cluster.topology().hosts().size(),
+                           cluster.settings().shape.leaves)};
+}
+
+Status check_shape_fit(const Scenario& scenario, const Cluster& cluster) {
+  if (cluster.plan().switches == SwitchKind::kIp) return check_ip_fit(scenario, cluster);
   if (cluster.plan().cabling.is_planned()) {
     return Error{ErrorCode::kInvalid,
                  "scenarios describe full grids, and this fabric has a cabling plan; measure it "
@@ -58,6 +72,11 @@ Status check_fit(const Scenario& scenario, const Cluster& cluster) {
                              describe(scenario.settings), cluster.directory().string(),
                              describe(cluster.settings()))};
   }
+  return {};
+}
+
+Status check_fit(const Scenario& scenario, const Cluster& cluster) {
+  if (Status fits = check_shape_fit(scenario, cluster); !fits) return fits;
   if (scenario.switches != cluster.plan().switches) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("the scenario asks for {0} switches, but the fabric in {1} has {2} "

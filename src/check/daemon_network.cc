@@ -32,6 +32,8 @@ void write_probe(const Probe& probe, size_t id, pb::Probe& out) {
   out.set_id(static_cast<uint32_t>(id));
   for (const NodeId node : std::span(probe.route).subspan(1)) out.add_segments(node.bits());
   out.set_is_full_size(probe.is_full_size);
+  out.set_lane(probe.lane);
+  out.set_ip_bytes(probe.ip_bytes);
   out.set_packets(probe.packets);
   out.set_priority_period(probe.priority_period);
 }

@@ -17,6 +17,10 @@ struct Probe {
   bool is_full_size = false;
   int packets = 1;
   int priority_period = 0;  // Each packet of so many is in the priority class. 0 for none.
+
+  // On an IP network, where a route is just its two hosts.
+  int lane = 0;
+  int ip_bytes = 0;  // Of each packet, or 0 for the least.
 };
 
 // What became of a probe. The times are those of pb::Arrival.

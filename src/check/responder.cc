@@ -30,17 +30,19 @@ double late_queueing_seconds(const std::vector<int64_t>& delays, int64_t least) 
 }  // namespace
 
 Result<std::unique_ptr<Responder>> Responder::open(EventLoop& loop, const Cluster& cluster,
-                                                   NodeId self) {
+                                                   NodeId self, std::shared_ptr<ProbeInbox> inbox) {
   if (!cluster.plan().has_interfaces()) return std::unique_ptr<Responder>();
   const Shape& shape = cluster.settings().shape;
   std::vector<ProbeSocket> sockets;
-  for (Port port = 0; port < shape.planes; ++port) {
+  for (Port port = 0; port < shape.planes && !shape.is_hashed(); ++port) {
     Result<ProbeSocket> socket = ProbeSocket::open(cluster, self, port);
     if (!socket) return socket.error();
     sockets.push_back(std::move(*socket));
   }
-  return std::unique_ptr<Responder>(
+  std::unique_ptr<Responder> responder(
       new Responder(loop, cluster.settings(), self, std::move(sockets)));
+  if (shape.is_hashed()) responder->ip_.emplace(cluster, self, std::move(inbox));
+  return responder;
 }
 
 Responder::Responder(EventLoop& loop, const Settings& settings, NodeId self,
@@ -65,6 +67,7 @@ ControlMessage Responder::answer(const ControlMessage& message) {
     for (ProbeSocket& socket : sockets_) socket.follow_interface();
     ticket_ = fresh_seed();
     round_ = request.round();
+    if (ip_) ip_->inbox().begin_round(round_);
     has_order_ = false;
     unsent_.clear();
     arrivals_.clear();
@@ -93,17 +96,22 @@ void Responder::send_what_is_due() {
     const pb::Probe& probe = unsent_.front();
     const bool is_priority =
         probe.priority_period() > 0 && sent_of_first_ % probe.priority_period() == 0;
-    const SegmentList segments = segments_of(probe);
-    // A plan that is not yet applied may give this host another leaf. Its probes are then lost.
-    ProbeSocket& socket = sockets_[std::max(shape_.port_towards(self_, segments.nodes[0]), 0)];
-    const Duration time = rate_.time_for(
-        socket.send(segments, {round_, probe.id(), is_priority}, probe.is_full_size()));
+    const Duration time = rate_.time_for(send_packet(probe, is_priority));
     next_send_ = std::max(next_send_, loop_.now() - std::max(2 * time, kLongestCatchUp)) + time;
     if (++sent_of_first_ < std::min<uint32_t>(probe.packets(), kMostPacketsInProbe)) continue;
     unsent_.pop_front();
     sent_of_first_ = 0;
   }
   if (!unsent_.empty()) pace_.set(std::max(next_send_, loop_.now() + 1ns));
+}
+
+// Returns the bytes that it costs a link.
+int Responder::send_packet(const pb::Probe& probe, bool is_priority) {
+  if (ip_) return ip_->send(probe, round_, is_priority);
+  const SegmentList segments = segments_of(probe);
+  // A plan that is not yet applied may give this host another leaf. Its probes are then lost.
+  ProbeSocket& socket = sockets_[std::max(shape_.port_towards(self_, segments.nodes[0]), 0)];
+  return socket.send(segments, {round_, probe.id(), is_priority}, probe.is_full_size());
 }
 
 void Responder::receive(ProbeSocket& socket) {
@@ -122,6 +130,13 @@ void Responder::receive(ProbeSocket& socket) {
 }
 
 void Responder::report(pb::Reply& reply) const {
+  if (ip_) {
+    for (const auto& [id, packets] : ip_->inbox().packets_by_probe()) {
+      pb::Arrival& out = *reply.add_arrivals();
+      out.set_id(id);
+      out.set_packets(packets);
+    }
+  }
   for (const auto& [id, arrivals] : arrivals_) {
     int64_t least = INT64_MAX;
     for (const auto* delays : {&arrivals.data_delays, &arrivals.priority_delays}) {

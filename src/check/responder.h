@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "check/ip_prober.h"
 #include "check/messages.pb.h"
 #include "check/probe_socket.h"
 #include "check/protocol.h"
@@ -16,9 +17,9 @@ namespace weft::check {
 // arrive. It needs no paths and no controller, so it can test cables that are not yet in use.
 class Responder {
  public:
-  // Null on a fabric of switch processes.
+  // Null on a fabric of switch processes. On an IP network, the lanes put probes in `inbox`.
   static Result<std::unique_ptr<Responder>> open(EventLoop& loop, const Cluster& cluster,
-                                                 NodeId self);
+                                                 NodeId self, std::shared_ptr<ProbeInbox> inbox);
 
   // For a message from kChecker.
   ControlMessage answer(const ControlMessage& message);
@@ -34,6 +35,7 @@ class Responder {
             std::vector<ProbeSocket> sockets);
 
   void send_what_is_due();
+  int send_packet(const pb::Probe& probe, bool is_priority);
   void receive(ProbeSocket& socket);
   void report(pb::Reply& reply) const;
 
@@ -42,6 +44,7 @@ class Responder {
   const NodeId self_;
   const Shape shape_;
   std::vector<ProbeSocket> sockets_;  // By port.
+  std::optional<IpProber> ip_;        // In place of those.
   std::deque<Watch> watches_;
   Timer pace_;
 

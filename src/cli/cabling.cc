@@ -71,6 +71,11 @@ void print_update(const Cluster& cluster, const Cabling& next) {
 Status update(const Options& options) {
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
+  if (cluster->plan().switches == SwitchKind::kIp) {
+    return Error{
+        ErrorCode::kInvalid,
+        "an IP fabric has no cabling; to change its hosts, make it anew with `weft init --force`"};
+  }
   const Result<cabling::Drawing> drawing = cabling::read_drawing(options.plan);
   if (!drawing) return drawing.error();
   const Result<Cabling> next =

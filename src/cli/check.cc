@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "check/daemon_network.h"
+#include "cli/findings.h"
 #include "cli/operator_options.h"
 
 namespace weft::cli::check_command {
@@ -21,29 +21,34 @@ struct Options : OperatorOptions {
   std::string priority = "some";
 };
 
+Result<json> run_ip_check(const Cluster& cluster) {
+  const std::vector<NodeId> hosts = cluster.topology().hosts();
+  const Result<check::IpReport> report = probe_ip_network(cluster, hosts);
+  if (!report) return report.error();
+  return json{{"findings", as_json(report->findings)},
+              {"hosts", hosts.size()},
+              {"hosts_proven", report->hosts_proven}};
+}
+
 Result<json> run_check(const Cluster& cluster, check::PriorityTest priority) {
+  if (cluster.plan().switches == SwitchKind::kIp) return run_ip_check(cluster);
   if (!cluster.plan().has_interfaces()) {
     return Error{
         ErrorCode::kInvalid,
-        "switch processes have no cables to check; this is for external or kernel switches"};
+        "switch processes have no cables to check; this is for ip, external or kernel switches"};
   }
   const auto network = check::DaemonNetwork::open(cluster);
   if (!network) return network.error();
   const Result<check::Report> report = check::check_network(cluster.plan(), **network, priority);
   if (!report) return report.error();
-  json findings = json::array();
-  for (const auto& [kind, subjects, text, advice] : report->findings) {
-    findings.push_back(
-        {{"kind", kind}, {"subjects", subjects}, {"text", text}, {"advice", advice}});
-  }
-  return json{{"findings", std::move(findings)},
+  return json{{"findings", as_json(report->findings)},
               {"cables", report->cables},
               {"cables_proven", report->cables_proven},
               {"ports_with_priority", report->ports_with_priority},
               {"ports_not_filled", report->ports_not_filled}};
 }
 
-void print(const json& report) {
+void print_cables(const json& report) {
   const auto count = [&](const char* key) { return report[key].get<int>(); };
   fmt::print(
       "Cables      {} of {} lead where the plan says, and carry full packets and their DSCP both "
@@ -55,6 +60,15 @@ void print(const json& report) {
       not_filled == 0
           ? ""
           : fmt::format("; NOT TESTED at {}, whose queues the hosts could not fill", not_filled));
+}
+
+void print(const json& report) {
+  if (report.contains("cables")) {
+    print_cables(report);
+  } else {
+    fmt::print("Hosts       {} of {} answer, and exchange full packets on every lane's port\n",
+               report["hosts_proven"].get<int>(), report["hosts"].get<int>());
+  }
   fmt::print("\n{}\n", report["findings"].empty() ? "No mistake was found." : "Mistakes");
   for (const json& finding : report["findings"]) {
     fmt::print("  {}\n      {}\n", finding["text"].get<std::string>(),

@@ -17,6 +17,24 @@ struct Options {
   PlanOptions plan;
 };
 
+void print_ip_steps(const Cluster& cluster) {
+  int first = INT_MAX;
+  int last = 0;
+  for (const Machine& machine : cluster.machines()) {
+    first = std::min(first, machine.address.port());
+    last =
+        std::max(last, machine.address.port() + machine.ports_needed(cluster.settings().shape) - 1);
+  }
+  fmt::print(
+      "Wrote {0}: {1} hosts on {2} machines, {3} of data in a packet.\n"
+      "Let ports {4} to {5} through between them, in UDP and TCP. Copy that directory to every\n"
+      "machine, and run on each, in any order:\n"
+      "  weft start --fabric {0}\n"
+      "Then run `weft check --fabric {0}`.\n",
+      cluster.directory().string(), cluster.topology().hosts().size(), cluster.machines().size(),
+      format_size(cluster.settings().payload_bytes), first, last);
+}
+
 ExitStatus init(const Options& options) {
   std::error_code ignored;
   if (!options.force && std::filesystem::exists(options.directory + "/cluster.toml", ignored)) {
@@ -31,6 +49,10 @@ ExitStatus init(const Options& options) {
   if (!cluster) return report(cluster.error());
 
   const Settings& settings = cluster->settings();
+  if (plan->switches == SwitchKind::kIp) {
+    print_ip_steps(*cluster);
+    return kSucceeded;
+  }
   if (plan->switches == SwitchKind::kExternal) {
     fmt::print(
         "Wrote {0}: {1} hosts on {2} machines, {3} of data in a packet.\n"
@@ -62,7 +84,8 @@ Action declare(CLI::App& command) {
   declare_fabric_option(command, options->directory);
   command
       .add_option("machines", options->machines,
-                  "Names or addresses, each with an optional :PORT. With external switches and "
+                  "Names or addresses, each with an optional :PORT and, on an IP network, @RACK. "
+                  "With external switches and "
                   "--cabling, only the controllers'")
       ->delimiter(',')
       ->required();

@@ -1,16 +1,15 @@
 #include "cli/plan_options.h"
 
 #include <algorithm>
-#include <set>
 
 #include "cabling/numbering.h"
 #include "cli/scenario_options.h"
 #include "config/units.h"
 #include "core/base/cache.h"
 #include "core/base/invalid.h"
-#include "core/base/text.h"
 #include "daemon/udp/link_socket.h"
 #include "io/clock.h"
+#include "io/udp_socket.h"
 #include "lab/scenario/scenario.h"
 #include "lab/testbed/nodes/planning.h"
 
@@ -38,9 +37,25 @@ Result<int64_t> parse_payload(const std::string& text) {
                            format_size(kMostPayload))};
 }
 
+// The routes of this machine stand for those between the hosts.
+int mtu_of_ip_network(const ClusterPlan& plan) {
+  constexpr int kEthernetMtu = 1500;
+  if (plan.network.mtu > 0) return plan.network.mtu;
+  int least = INT_MAX;
+  for (const Machine& machine : plan.machines) {
+    const int mtu = mtu_towards(machine.address);
+    least = std::min(least, mtu > 0 ? mtu : kEthernetMtu);
+  }
+  return least;
+}
+
 // Only the operator knows the MTU of external switches. Until told, we assume that of RoCE.
 int payload_that_fits(const ClusterPlan& plan, int wanted) {
   if (!plan.is_native()) return std::min(wanted, largest_payload(plan));
+  if (plan.switches == SwitchKind::kIp) {
+    const int headers = ip_header_bytes(plan.machines.front().address.family());
+    return std::min(wanted, (mtu_of_ip_network(plan) - headers) / 8 * 8);
+  }
   if (plan.network.mtu > 0) return std::min(wanted, (plan.network.mtu - kHeaderBytes) / 8 * 8);
   return plan.switches == SwitchKind::kExternal ? plan.settings.payload_bytes : wanted;
 }
@@ -54,19 +69,13 @@ int usual_payload(const ClusterPlan& plan, bool has_scenario) {
   return fits > plan.settings.payload_bytes ? fits - fits % int{kCacheLine} : fits;
 }
 
-// "node7", "10.0.0.7:17000", "fd00::7" or "[fd00::7]:17000".
-Result<Address> parse_machine(std::string text, int port) {
-  const size_t colon = text.rfind(':');
-  if (colon != std::string::npos && (colon == text.find(':') || text[colon - 1] == ']')) {
-    std::string_view digits = std::string_view(text).substr(colon + 1);
-    port = take_number(digits, "").value_or(0);
-    if (!digits.empty() || port < 1 || port > 65535) {
-      return Error{ErrorCode::kInvalid, text + " has no valid port; write it as 10.0.0.7:17000"};
-    }
-    text.resize(colon);
+// Gives each machine its one host, in place of any that it had.
+void place_hosts(ClusterPlan& plan, const std::vector<NodeId>& hosts) {
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    std::vector<NodeId>& nodes = plan.machines[index].nodes;
+    std::erase_if(nodes, std::mem_fn(&NodeId::is_host));
+    nodes.push_back(hosts[index]);
   }
-  std::erase_if(text, [](char letter) { return letter == '[' || letter == ']'; });
-  return Address::resolve(text, port);
 }
 
 int most_spines_in_a_plane(const Topology& topology, const Shape& shape) {
@@ -93,7 +102,9 @@ void PlanOptions::declare(CLI::App& command) {
       .add_option("--planes", planes_,
                   "Ports on each host, each into a network of its own (default 1, or the plan's)")
       ->check(CLI::Range(1, Shape::kMostPlanes));
-  group.add_option("--link-rate", link_rate_, "The rate of every link, each way (default 100Mbps)");
+  group.add_option(
+      "--link-rate", link_rate_,
+      "The rate of every link, each way (default 100Mbps; on an IP network, whatever it carries)");
   group.add_option("--paths", paths_, "Paths in use for each destination (default all)");
   group
       .add_option("--lanes", lanes_,
@@ -102,10 +113,10 @@ void PlanOptions::declare(CLI::App& command) {
   group.add_option("--payload", payload_, "Most data in a packet (default 8896B, or what fits)");
   group.add_option("--policy", policy_, "How hosts choose paths (default weft)");
   group
-      .add_option(
-          "--switches", switches_,
-          "process (the default); kernel, for network namespaces on this machine, which "
-          "needs root; memory, for DPDK on this machine; or external, for a real SRv6 network")
+      .add_option("--switches", switches_,
+                  "process (the default); kernel, for network namespaces on this machine, which "
+                  "needs root; memory, for DPDK on this machine; external, for a real SRv6 "
+                  "network; or ip, for any other real network")
       ->check(CLI::IsMember(
           std::vector<std::string>(std::begin(kSwitchKindNames), std::end(kSwitchKindNames))));
   group
@@ -154,6 +165,10 @@ Status PlanOptions::choose_switches(SwitchKind& switches, bool is_local) const {
   } else if (nic_ == "dpdk" && is_local) {
     switches = SwitchKind::kMemory;
   }
+  if (switches == SwitchKind::kIp && (spines_ || planes_ || !cabling_.empty())) {
+    return invalid(
+        "Weft need not know an IP network's switches; leave out --spines, --planes and --cabling");
+  }
   if (switches != SwitchKind::kExternal) return {};
   if (is_local) {
     return Error{
@@ -188,11 +203,41 @@ Result<Cabling> PlanOptions::choose_cabling(Shape& shape, SwitchKind switches) c
   return cabling::number_nodes(*drawing, shape, nothing, switches == SwitchKind::kExternal);
 }
 
+// On an IP network each machine is one host, unless the options say how many hosts there are.
+Result<HostList::Layout> PlanOptions::choose_layout(const HostList& hosts, Shape shape,
+                                                    SwitchKind switches) const {
+  const bool is_list =
+      switches == SwitchKind::kIp && !hosts.addresses.empty() && !leaves_ && scenario_.empty();
+  if (!hosts.racks.empty() && (!is_list || hosts_per_leaf_)) {
+    return invalid(
+        "@RACK is for --switches ip, and takes the place of --leaves, --hosts-per-leaf and "
+        "--scenario");
+  }
+  if (is_list) return hosts.lay_out(hosts_per_leaf_.value_or(1));
+  Result<Cabling> cabling = choose_cabling(shape, switches);
+  if (!cabling) return cabling.error();
+  return HostList::Layout{shape, std::move(*cabling)};
+}
+
+Status PlanOptions::choose_payload(Scenario& scenario, const NetworkOptions& network,
+                                   const std::vector<Address>& addresses) const {
+  ClusterPlan outline{
+      .settings = scenario.settings, .switches = scenario.switches, .network = network};
+  for (const Address& address : addresses) outline.machines.push_back({address});
+  scenario.settings.payload_bytes = usual_payload(outline, !scenario_.empty());
+  if (scenario.settings.payload_bytes >= kLeastPayload) return {};
+  return invalid("the MTU leaves no room for a payload of {}; give a larger --mtu",
+                 format_size(kLeastPayload));
+}
+
 Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) const {
   Scenario scenario;
   Settings& settings = scenario.settings;
   settings.shape = kDefaultShape;
-  settings.link_rate = Rate::from_bits_per_second(network_.shaped ? kDefaultRate : kNominalRate);
+  NetworkOptions network = network_;
+  if (switches_ == name_of(SwitchKind::kIp) && !link_rate_ && scenario_.empty())
+    network.shaped = false;
+  settings.link_rate = Rate::from_bits_per_second(network.shaped ? kDefaultRate : kNominalRate);
   if (!scenario_.empty()) {
     Result<Scenario> loaded = ScenarioOptions{.path = scenario_}.load();
     if (!loaded) return loaded.error();
@@ -209,49 +254,26 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   if (status) status = apply(link_rate_, parse_rate, settings.link_rate);
   if (status) status = apply(payload_, parse_payload, settings.payload_bytes);
   if (!status) return status.error();
-  const Result<Cabling> cabling = choose_cabling(settings.shape, scenario.switches);
-  if (!cabling) return cabling.error();
-  settings.planned_spines = most_spines_in_a_plane(cabling->topology, settings.shape);
+  const auto hosts = HostList::parse(machines, port_.value_or(kDefaultPort));
+  if (!hosts) return hosts.error();
+  const Result<HostList::Layout> layout = choose_layout(*hosts, settings.shape, scenario.switches);
+  if (!layout) return layout.error();
+  settings.shape = layout->shape;
+  settings.planned_spines = most_spines_in_a_plane(layout->cabling.topology, settings.shape);
   settings.planned_planes = settings.shape.planes;
 
-  std::vector<Address> addresses;
-  std::set<std::string> listed;
-  for (const std::string& word : machines) {
-    // $(cat FILE) leaves the carriage returns of a list that Windows saved.
-    const std::string machine = CLI::detail::trim_copy(word);
-    if (machine.empty() && !addresses.empty()) continue;
-    const Result<Address> address = parse_machine(machine, port_.value_or(kDefaultPort));
-    if (!address) return address.error();
-    if (!listed.insert(address->text()).second) {
-      return invalid("{} is listed twice, as {}; name each machine once", machine, address->text());
-    }
-    addresses.push_back(*address);
-  }
-  const auto local = std::ranges::find_if(addresses, &Address::is_loopback);
-  if (local != addresses.end() && !std::ranges::all_of(addresses, &Address::is_loopback)) {
-    return invalid(
-        "one machine has the address {}, perhaps from /etc/hosts, which the others cannot reach; "
-        "give its real address in place of its name",
-        local->ip());
-  }
-  if (machines.empty()) addresses = {draw_loopback_address(port_.value_or(kDefaultPort))};
+  std::vector<Address> addresses = hosts->addresses;
+  if (addresses.empty()) addresses = {draw_loopback_address(port_.value_or(kDefaultPort))};
 
-  if (!payload_) {
-    ClusterPlan outline{.settings = settings, .switches = scenario.switches};
-    outline.network = network_;
-    for (const Address& address : addresses) outline.machines.push_back({address});
-    settings.payload_bytes = usual_payload(outline, !scenario_.empty());
-    if (settings.payload_bytes < kLeastPayload) {
-      return invalid("the MTU leaves no room for a payload of {}; give a larger --mtu",
-                     format_size(kLeastPayload));
-    }
-  }
+  if (!payload_) status = choose_payload(scenario, network, addresses);
+  if (!status) return status.error();
   const int cores = cores_.value_or(usable_cores());
-  ClusterPlan plan = plan_cluster(settings, addresses, cores, scenario.switches, *cabling);
+  ClusterPlan plan = plan_cluster(settings, addresses, cores, scenario.switches, layout->cabling);
+  if (!layout->hosts.empty()) place_hosts(plan, layout->hosts);
   plan.tuning = scenario.tuning;
   Duration tick = plan.network.tick;
   status = apply(tick_, parse_duration, tick);
-  const NicKind usual_nic = std::exchange(plan.network, network_).nic;
+  const NicKind usual_nic = std::exchange(plan.network, network).nic;
   plan.network.nic = !nic_ ? usual_nic : nic_ == "dpdk" ? NicKind::kDpdk : NicKind::kSockets;
   plan.network.run_length = run_length_.value_or(suitable_run_length(plan, cores));
   plan.settings.lanes =
@@ -261,12 +283,13 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   plan.is_shared = is_shared_;
   set_tick(plan, tick);
   if (plan.switches == SwitchKind::kExternal) suit_to_hardware(plan.settings);
+  if (plan.switches == SwitchKind::kIp) plan.settings.auto_measures = !machines.empty();
   if (status) status = apply(hop_delay_, parse_duration, plan.settings.hop_delay);
   if (status) status = apply(stall_allowance_, parse_duration, plan.settings.stall_allowance);
   if (status) status = apply(telemetry_, parse_duration, plan.telemetry_period);
   if (!status) return status.error();
   plan.network.far_tick = suitable_far_tick(plan);
-  if (!network_.shaped && plan.network.nic == NicKind::kSockets) fit_window_to_sockets(plan);
+  if (!network.shaped && plan.network.nic == NicKind::kSockets) fit_window_to_sockets(plan);
   return plan;
 }
 

@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "cli/host_list.h"
 #include "config/cluster.h"
+#include "lab/scenario/scenario.h"
 
 namespace weft::cli {
 
@@ -20,6 +22,10 @@ class PlanOptions {
 
  private:
   Result<Cabling> choose_cabling(Shape& shape, SwitchKind switches) const;
+  Result<HostList::Layout> choose_layout(const HostList& hosts, Shape shape,
+                                         SwitchKind switches) const;
+  Status choose_payload(Scenario& scenario, const NetworkOptions& network,
+                        const std::vector<Address>& addresses) const;
   Status choose_switches(SwitchKind& switches, bool is_local) const;
 
   CLI::App* group_ = nullptr;

@@ -4,10 +4,12 @@
 #include <memory>
 #include <utility>
 
+#include "cli/findings.h"
 #include "cli/operator_options.h"
 #include "config/units.h"
 #include "controller/operator_client.h"
 #include "core/base/text.h"
+#include "core/control/diagnosis.h"
 
 namespace weft::cli::status_command {
 namespace {
@@ -28,8 +30,7 @@ void print_rest(const json& list, size_t shown) {
   if (list.size() > shown) fmt::print("  and {} more (see --json)\n", list.size() - shown);
 }
 
-void print_heading(const json& status) {
-  const json& fabric = status["fabric"];
+void print_switches(const json& fabric) {
   const int leaves = fabric["leaves"];
   const int spines = fabric["spines"];
   const size_t planes = fabric.value("planes", json()).size();
@@ -41,6 +42,16 @@ void print_heading(const json& status) {
   fmt::print("Fabric      {} leaves, {} spines{}, {} links; {} of {} hosts {}\n", leaves, spines,
              planes > 1 ? fmt::format(" in {} planes", planes) : "", text_of(fabric["link_rate"]),
              fabric["hosts_answering"].get<int>(), fabric["hosts"].get<int>(), switches);
+}
+
+void print_heading(const json& status) {
+  const json& fabric = status["fabric"];
+  if (fabric.value("is_ip", false)) {
+    fmt::print("Fabric      an IP network; {} of {} hosts answer\n",
+               fabric["hosts_answering"].get<int>(), fabric["hosts"].get<int>());
+  } else {
+    print_switches(fabric);
+  }
   const json& controller = status["controller"];
   if (controller["serving"]) {
     fmt::print("Controller  {} serves epoch {}; live page at {}\n", text_of(controller["name"]),
@@ -168,6 +179,29 @@ bool is_well(const json& status) {
          !has_failed_sends(status);
 }
 
+// On an IP network hosts cannot tell why their packets are lost, so they are told to probe it. If
+// they cannot, as while `weft check` runs, the rest of the status still stands.
+void add_probed_problems(const Cluster& outline, json& problems) {
+  const Result<Cluster> cluster = outline.with_cables();
+  if (!cluster) return;
+  std::vector<NodeId> hosts = cluster->topology().hosts();
+  for (json& problem : problems) {
+    if (problem["kind"] != name_of(ProblemKind::kSilentNode)) continue;
+    std::erase(hosts, NodeId::parse(problem.value("subject", "")));
+  }
+  const Result<check::IpReport> report = probe_ip_network(*cluster, hosts);
+  if (!report)
+    return fmt::print(stderr, "weft: ports and MTU were not tested: {}\n", report.error().message);
+  json found = json::array();
+  for (const auto& [kind, subjects, text, advice] : report->findings) {
+    found.push_back({{"kind", kind},
+                     {"subject", subjects.front()},
+                     {"is_host", true},
+                     {"text", fmt::format("{} {}", text, advice)}});
+  }
+  problems.insert(problems.begin(), found.begin(), found.end());
+}
+
 Action declare(CLI::App& command) {
   auto options = std::make_shared<OperatorOptions>();
   options->detail = CablingDetail::kVersion;
@@ -178,7 +212,12 @@ Action declare(CLI::App& command) {
       "down, a send of the operator's has failed unseen, or nothing answers; 2 for bad input.");
   return [options] {
     const auto only = options->as_json ? std::nullopt : std::optional(LeafRange());
-    const auto ask = [&](const Cluster& cluster) { return fetch_status(cluster, only); };
+    const auto ask = [&](const Cluster& cluster) {
+      Result<json> status = fetch_status(cluster, only);
+      if (status && cluster.plan().switches == SwitchKind::kIp)
+        add_probed_problems(cluster, (*status)["problems"]);
+      return status;
+    };
     return options->run(ask, print, is_well);
   };
 }

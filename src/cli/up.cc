@@ -54,11 +54,15 @@ void show_progress(const Cluster& cluster, size_t waiting) {
   }
   if (waiting > 0) return;
   const Settings& settings = cluster.settings();
+  const std::string switches =
+      settings.shape.is_hashed()
+          ? "an IP network"
+          : fmt::format("{} leaves, {} spines", cluster.topology().leaves().size(),
+                        cluster.topology().spines().size());
   fmt::print(
-      "The fabric in {} is up: {} hosts, {} leaves, {} spines{}, links {}.\n"
+      "The fabric in {} is up: {} hosts, {}{}, links {}.\n"
       "Watch it with `weft status` or at http://{}/, and stop it with `weft down`.\n",
-      cluster.directory().string(), cluster.topology().hosts().size(),
-      cluster.topology().leaves().size(), cluster.topology().spines().size(),
+      cluster.directory().string(), cluster.topology().hosts().size(), switches,
       settings.shape.planes > 1 ? fmt::format(" in {} planes", settings.shape.planes) : "",
       cluster.plan().network.shaped ? "of " + format_rate(settings.link_rate) : "unshaped",
       cluster.api_address(NodeId::controller()).text());

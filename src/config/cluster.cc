@@ -12,6 +12,7 @@
 #include "config/version.h"
 #include "core/base/hash.h"
 #include "core/base/invalid.h"
+#include "core/wire/codec.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
 
@@ -24,7 +25,8 @@ constexpr const char* kClusterFile = "cluster.toml";
 constexpr const char* kCablingFile = "cabling.toml";
 
 int ports_of(NodeId node, const Shape& shape) {
-  return node.is_controller() ? 1 : 1 + shape.ports(node);
+  if (node.is_controller()) return 1;
+  return 1 + (shape.is_hashed() ? kMostLanes + shape.source_ports : shape.ports(node));
 }
 
 // Native links use no such ports. So nodes that differ in `planes` still find each other.
@@ -164,8 +166,14 @@ Status check_switches(const ClusterPlan& plan) {
         name_of(plan.switches));
   }
   const bool has_dpdk = plan.network.nic == NicKind::kDpdk;
-  if (has_dpdk && !plan.is_native()) {
+  if (has_dpdk && (!plan.is_native() || plan.switches == SwitchKind::kIp)) {
     return invalid(R"(nic = "dpdk" needs switches = "external", or "memory" on one machine)");
+  }
+  const auto has_another_family = [&](const Machine& machine) {
+    return machine.address.family() != plan.machines.front().address.family();
+  };
+  if (plan.switches == SwitchKind::kIp && std::ranges::any_of(plan.machines, has_another_family)) {
+    return invalid("some machines have IPv4 addresses and some IPv6; give all the same kind");
   }
   if (!has_dpdk && plan.switches == SwitchKind::kMemory) {
     return invalid(R"(switches = "memory" needs nic = "dpdk" in [network])");
@@ -174,6 +182,10 @@ Status check_switches(const ClusterPlan& plan) {
 }
 
 }  // namespace
+
+int ip_header_bytes(int family) {
+  return udp_overhead(family) + kSourceBytes + static_cast<int>(sizeof(OwnHeaderBytes));
+}
 
 int Machine::ports_needed(const Shape& shape) const {
   int ports = 1;
@@ -322,7 +334,7 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
     }
   }
   std::vector<NodeId> nodes = all_nodes(plan.settings, plan.switches);
-  if (plan.has_hosts_in_cabling()) {
+  if (plan.has_hosts_in_cabling() || plan.switches == SwitchKind::kIp) {
     std::erase_if(nodes, [&](NodeId node) {
       return node.is_host() && !plan.cabling.topology.contains(node);
     });
@@ -401,6 +413,10 @@ std::optional<Address> Cluster::address_before_plan(NodeId host) const {
 Address Cluster::link_address(NodeId node, Port port) const {
   const Address first = management_address(node);
   return first.with_port(first.port() + 1 + port);
+}
+
+Address Cluster::source_address(NodeId host, int source_port) const {
+  return link_address(host, kMostLanes + source_port);
 }
 
 fs::path Cluster::state_root() const {

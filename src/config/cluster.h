@@ -23,8 +23,16 @@ inline constexpr int kDefaultPort = 17000;
 // machine.
 inline constexpr int kPlannedHostPort = kDefaultPort + 100;
 
+// On an IP network a datagram begins with its source's number, since an address may have several
+// hosts, and NAT may change it.
+inline constexpr int kSourceBytes = 2;
+
+// All that goes before a payload there, with such addresses.
+int ip_header_bytes(int family);
+
 // One machine of a fabric, and its nodes. It listens on one run of ports, from its address's on:
-// first its launcher's, then for each node in turn one for management and one for each link.
+// first its launcher's, then for each node in turn one for management and one for each link. On an
+// IP network a host has, in place of those for links, one for each lane and then its source ports.
 struct Machine {
   Address address;
   std::vector<NodeId> nodes;
@@ -90,6 +98,11 @@ struct ClusterPlan {
   std::vector<std::string> etcd;
 
   Duration telemetry_period = 1s;
+
+  // Whether, on an IP network, the controller shows status and metrics to other machines that lack
+  // the token. Off, since such a network has strangers on it. Turn it on where it has none, for a
+  // browser that cannot use a tunnel. See journal/plain-ip-sockets.md.
+  bool has_public_page = false;
 
   // Where the nodes keep their state, logs and sockets. Empty means the fabric's directory.
   std::filesystem::path state_root;
@@ -195,6 +208,10 @@ class Cluster {
   Address management_address(NodeId node) const;                                           // UDP.
   Address link_address(NodeId node, Port port) const;                                      // UDP.
   Address api_address(NodeId controller) const { return management_address(controller); }  // TCP.
+
+  // On an IP network: where a host's lane receives, and where the host sends from. Both are UDP.
+  Address lane_address(NodeId host, int lane) const { return link_address(host, lane); }
+  Address source_address(NodeId host, int source_port) const;
 
   // Where a host listens whose label has this address.
   static Result<Address> management_address(const Label& label);

@@ -56,10 +56,23 @@ std::string format_nodes(const std::vector<NodeId>& nodes) {
   return fmt::format("{}", fmt::join(words, " "));
 }
 
+void read_source_ports(TableReader& table, Settings& settings) {
+  Shape& shape = settings.shape;
+  table.integer("source_ports", shape.source_ports, 1, Shape::kMostSourcePorts);
+  if (shape.spines > 0) table.fail("spines", "Weft knows no spines of an IP network; remove it");
+  if (shape.planes > 1) table.fail("planes", "on an IP network a host has one address; remove it");
+  if (settings.paths_in_use > shape.source_ports) {
+    table.fail("paths",
+               fmt::format("each path needs a source port; write at most {}", shape.source_ports));
+  }
+}
+
 void read_fabric(TableReader& table, ClusterPlan& plan) {
   Settings& settings = plan.settings;
-  read_fabric_settings(table, settings);
   table.choice("switches", plan.switches, kSwitchKindNames);
+  if (plan.switches == SwitchKind::kIp) settings.shape.source_ports = Shape::kUsualSourcePorts;
+  read_fabric_settings(table, settings);
+  if (plan.switches == SwitchKind::kIp) read_source_ports(table, settings);
   settings.polls_switches = !plan.is_native();
   table.integer("planned_spines", settings.planned_spines, 1, settings.shape.spines);
   table.integer("planned_planes", settings.planned_planes, 1, Shape::kMostPlanes);
@@ -90,6 +103,7 @@ void read_network(TableReader& table, ClusterPlan& plan) {
 void read_control(TableReader& table, ClusterPlan& plan) {
   plan.etcd = words_of(table.text("etcd").value_or(""));
   table.parsed("telemetry_period", plan.telemetry_period, parse_duration);
+  table.boolean("public_page", plan.has_public_page);
 }
 
 void read_machine(TableReader& table, ClusterPlan& plan) {
@@ -123,7 +137,7 @@ std::string format_nic(const ClusterPlan& plan) {
 
 constexpr const char* kSettingsText = R"([fabric]
 leaves = {}
-spines = {}
+{} = {}
 hosts_per_leaf = {}
 link_rate = "{}"
 payload = "{}"
@@ -192,7 +206,7 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   const Settings& settings = plan.settings;
   const Shape& shape = settings.shape;
   std::string text = "# A Weft fabric. Every machine needs this file, `key`, `token` and `salt`.\n";
-  if (plan.cabling.is_planned()) {
+  if (plan.cabling.is_planned() && !shape.is_hashed()) {
     text += "# The three sizes below are room to grow into. What exists is in cabling.toml.\n";
   }
   if (!plan.id.empty()) {
@@ -203,7 +217,8 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   if (plan.is_shared) text += "shared = true  # Hosts serve every user.\n";
   text += "\n";
   text +=
-      fmt::format(kSettingsText, shape.leaves, shape.spines, shape.hosts_per_leaf,
+      fmt::format(kSettingsText, shape.leaves, shape.is_hashed() ? "source_ports" : "spines",
+                  shape.is_hashed() ? shape.source_ports : shape.spines, shape.hosts_per_leaf,
                   format_rate(settings.link_rate), format_size(settings.payload_bytes),
                   format_size(settings.buffer_bytes), settings.paths(), settings.lanes,
                   settings.policy, settings.controllers, name_of(plan.switches),
@@ -243,6 +258,11 @@ std::string format_cluster_file(const ClusterPlan& plan) {
                       format_duration(network.far_tick), format_duration(network.max_lag),
                       format_nic(plan), quoted(fmt::format("{}", fmt::join(plan.etcd, " "))),
                       format_duration(plan.telemetry_period));
+  if (plan.switches == SwitchKind::kIp) {
+    text +=
+        fmt::format("public_page = {}  # Whether other machines may read it without the token.\n",
+                    plan.has_public_page);
+  }
   for (const Machine& machine : plan.machines) {
     text += fmt::format("\n[[machine]]\naddress = \"{}\"\nport = {}\nnodes = \"{}\"\n",
                         machine.address.ip(), machine.address.port(), format_nodes(machine.nodes));

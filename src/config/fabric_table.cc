@@ -12,7 +12,9 @@ constexpr int kMostSharedCores = 4096;
 
 void read_fabric_settings(TableReader& table, Settings& settings) {
   Shape& shape = settings.shape;
-  for (const char* key : {"leaves", "spines", "hosts_per_leaf"}) table.require(key, "8");
+  table.require("leaves", "8");
+  if (!shape.is_hashed()) table.require("spines", "8");
+  table.require("hosts_per_leaf", "8");
   table.require("link_rate", "\"250Mbps\"");
   table.integer("planes", shape.planes, 1, Shape::kMostPlanes);
   table.integer("leaves", shape.leaves, 1, NodeId::kMostSwitchesPerTier / shape.planes);

@@ -21,8 +21,10 @@ enum class SwitchKind : uint8_t {
   kKernel,    // This machine's Linux, in a network namespace for each switch.
   kExternal,  // An SRv6 network that its owner has configured.
   kMemory,    // One program for each plane, which hosts reach by DPDK through shared memory.
+  kIp,        // An ordinary IP network, whose switches hash. Weft knows nothing of them.
 };
-inline constexpr std::string_view kSwitchKindNames[] = {"process", "kernel", "external", "memory"};
+inline constexpr std::string_view kSwitchKindNames[] = {"process", "kernel", "external", "memory",
+                                                        "ip"};
 
 inline std::string_view name_of(SwitchKind kind) {
   return kSwitchKindNames[static_cast<size_t>(kind)];

@@ -33,8 +33,10 @@ Status run_watched_controller(const Cluster& cluster, NodeId self,
 
   OperatorApi api(**driver);
   RequestChecker checker(*FabricKey::parse(*token), self, !cluster.plan().is_shared);
+  const bool is_public =
+      cluster.plan().switches != SwitchKind::kIp || cluster.plan().has_public_page;
   {
-    const http::Server server(loop, std::move(*listener), make_routes(api, checker));
+    const http::Server server(loop, std::move(*listener), make_routes(api, checker, is_public));
     loop.run();
   }
   // The API may be asking a standby that hangs, and the handover must not wait for that.

@@ -162,9 +162,12 @@ http::Lane choose_lane(const http::Request& request, RequestChecker& checker) {
 
 }  // namespace
 
-http::Server::Handlers make_routes(OperatorApi& api, RequestChecker& checker) {
+http::Server::Handlers make_routes(OperatorApi& api, RequestChecker& checker, bool is_public) {
   return {[&checker](const http::Request& request) { return choose_lane(request, checker); },
-          [&api, &checker](const http::Request& request) {
+          [&api, &checker, is_public](const http::Request& request) {
+            if (!is_public && !request.is_trusted && !request.is_local) {
+              return refusal(403, "other machines need the operator's token: see docs/ip.md");
+            }
             http::Response response = answer_or_refuse(request, api);
             if (request.is_trusted) checker.sign_reply(request, response, clock_now());
             return response;

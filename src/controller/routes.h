@@ -9,6 +9,7 @@
 namespace weft {
 
 // The controller's page, metrics and API. docs/operations.md lists the routes.
-http::Server::Handlers make_routes(OperatorApi& api, RequestChecker& checker);
+// Unless `is_public`, only the controller's own machine may read without the token.
+http::Server::Handlers make_routes(OperatorApi& api, RequestChecker& checker, bool is_public);
 
 }  // namespace weft

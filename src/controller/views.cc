@@ -206,6 +206,7 @@ json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) 
   const auto switches = std::ranges::count_if(term.topology().switches(), answers);
   return {{"leaves", term.topology().leaves().size()},
           {"spines", term.topology().spines().size()},
+          {"is_ip", term.shape().is_hashed()},
           {"planes", planes_view(term)},
           {"leaf_names", names_view(term.topology().leaves())},
           {"spine_names", names_view(term.topology().spines())},

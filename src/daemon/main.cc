@@ -13,12 +13,13 @@
 namespace weft {
 namespace {
 
-Result<Nics> open_nics(EventLoop& loop, const Cluster& cluster, NodeId self) {
+Result<Nics> open_nics(EventLoop& loop, const Cluster& cluster, NodeId self,
+                       const std::shared_ptr<check::ProbeInbox>& probes) {
   if (cluster.plan().network.nic == NicKind::kDpdk) {
     return bypass::open_dpdk_nics(loop, cluster, self);
   }
   if (!cluster.plan().is_native()) return open_udp_nics(loop, cluster, self);
-  return as_nics(NativeNic::open(loop, cluster, self));
+  return as_nics(NativeNic::open(loop, cluster, self, probes));
 }
 
 // Under systemd, gives the socket and the received files names that are the same on every host.
@@ -52,9 +53,10 @@ Status run_daemon(const Cluster& cluster, NodeId self) {
   const SignalWatch signals(loop, {SIGTERM, SIGINT}, [&](int) { loop.stop(); });
 
   // The ports come first: a second daemon for this host fails here, before it touches any file.
-  const Result<Nics> nics = open_nics(loop, cluster, self);
+  const auto probes = std::make_shared<check::ProbeInbox>();
+  const Result<Nics> nics = open_nics(loop, cluster, self, probes);
   if (!nics) return nics.error();
-  const auto responder = check::Responder::open(loop, cluster, self);
+  const auto responder = check::Responder::open(loop, cluster, self, probes);
   if (!responder) return responder.error();
   HostDaemon* receiver = nullptr;
   const auto management = ManagementSocket::open(

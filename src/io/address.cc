@@ -35,6 +35,12 @@ Result<Address> Address::resolve(const std::string& name, int port) {
   return address.with_port(port);
 }
 
+Address Address::of(const in6_addr& ip, int port) {
+  Address address;
+  address.storage_.v6 = {.sin6_family = AF_INET6, .sin6_addr = ip};
+  return address.with_port(port);
+}
+
 Address Address::with_port(int port) const {
   Address address = *this;
   address.storage_.v4.sin_port = htons(static_cast<uint16_t>(port));

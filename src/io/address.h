@@ -16,6 +16,8 @@ class Address {
   // `name` is a numeric address or a machine's name.
   static Result<Address> resolve(const std::string& name, int port = 0);
 
+  static Address of(const in6_addr& ip, int port);
+
   Address with_port(int port) const;
   int port() const { return ntohs(storage_.v4.sin_port); }  // At the same place in both families.
   int family() const { return storage_.any.sa_family; }

@@ -33,6 +33,22 @@ bool set_socket_option(const Descriptor& socket, int level, int option, int valu
   return setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
 }
 
+void forbid_fragments(const Descriptor& socket) {
+  set_socket_option(socket, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  set_socket_option(socket, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+  set_socket_option(socket, SOL_IPV6, IPV6_DONTFRAG, 1);
+}
+
+int mtu_towards(const Address& remote) {
+  const Descriptor socket(::socket(remote.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (connect(socket.get(), remote.raw(), remote.size()) != 0) return 0;
+  int mtu = 0;
+  socklen_t size = sizeof(mtu);
+  const bool is_v4 = remote.family() == AF_INET;
+  getsockopt(socket.get(), is_v4 ? SOL_IP : SOL_IPV6, is_v4 ? IP_MTU : IPV6_MTU, &mtu, &size);
+  return mtu;
+}
+
 int granted_link_buffer() {
   const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   int bytes = kLinkBufferBytes;

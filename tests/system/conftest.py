@@ -15,8 +15,11 @@ def make_fabric(program, tmp_path, pytestconfig):
         fabrics.append(Fabric(program, tmp_path / f"fabric{len(fabrics)}"))
         if pytestconfig.getoption("--dpdk") and not {"--switches", "--nic"} & set(options):
             options += "--nic", "dpdk"
-        fabrics[-1].up("--leaves", leaves, "--spines", spines, "--hosts-per-leaf", hosts_per_leaf,
-                       *options)
+        if pytestconfig.getoption("--ip") and not {"--switches", "--nic"} & set(options):
+            # Tests that act in the middle of a transfer count on the usual rate.
+            options += "--switches", "ip", *(() if {"--link-rate", "--unshaped"} & set(options) else ("--link-rate", "100Mbps"))
+        switches = () if "ip" in options else ("--spines", spines)
+        fabrics[-1].up("--leaves", leaves, *switches, "--hosts-per-leaf", hosts_per_leaf, *options)
         return fabrics[-1]
 
     yield make

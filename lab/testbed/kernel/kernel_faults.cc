@@ -37,7 +37,7 @@ Status check_fault_suits(const Fault& fault, SwitchKind switches, bool is_shaped
                     "\"process\"",
                     name_of(fault.kind), fault.where().empty() ? "" : " ", fault.where(), why)};
   };
-  if (switches == SwitchKind::kExternal &&
+  if ((switches == SwitchKind::kExternal || switches == SwitchKind::kIp) &&
       (fault.is_on_link() || fault.node.is_switch() || fault.node.is_plane())) {
     return refuse("Weft has no control over external switches and their links");
   }

@@ -34,7 +34,7 @@ class NicOpener {
         nics = std::move(*bypassing);
         return open_responder(loop);
       }
-      Result<NativeNic::Set> natives = lane == 0 ? NativeNic::open(loop, cluster_, self_)
+      Result<NativeNic::Set> natives = lane == 0 ? NativeNic::open(loop, cluster_, self_, probes_)
                                                  : first_->open_lane(loop, cluster_, lane);
       if (!natives) return natives.error();
       if (lane == 0) {
@@ -57,7 +57,7 @@ class NicOpener {
 
  private:
   Status open_responder(EventLoop& loop) {
-    auto responder = check::Responder::open(loop, cluster_, self_);
+    auto responder = check::Responder::open(loop, cluster_, self_, probes_);
     if (!responder) return responder.error();
     responder_ = std::move(*responder);
     return {};
@@ -74,6 +74,7 @@ class NicOpener {
   const Cluster& cluster_;
   NodeId self_;
   const NativeNic* first_ = nullptr;
+  std::shared_ptr<check::ProbeInbox> probes_ = std::make_shared<check::ProbeInbox>();
   std::unique_ptr<check::Responder> responder_;
   std::mutex meters_;
 };

@@ -133,6 +133,9 @@ void suit_to_processes(ClusterPlan& plan, int cores) {
 ClusterPlan plan_cluster(const Settings& settings, const std::vector<Address>& addresses, int cores,
                          SwitchKind switches, const Cabling& cabling) {
   ClusterPlan plan{.settings = settings, .switches = switches, .cabling = cabling};
+  if (switches == SwitchKind::kIp) {
+    plan.settings.shape = Shape::hashed(settings.shape.leaves, settings.shape.hosts_per_leaf);
+  }
   if (switches == SwitchKind::kMemory) plan.network.nic = NicKind::kDpdk;
   for (const Address& address : addresses) plan.machines.push_back({address});
   for (const NodeId node : all_nodes(settings, switches)) {

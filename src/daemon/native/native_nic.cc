@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <system_error>
 
+#include "daemon/ip/ip_underlay.h"
+#include "daemon/native/link_sockets.h"
+#include "daemon/native/srv6_underlay.h"
 #include "io/udp_socket.h"
-#include "srv6/addresses.h"
 #include "srv6/host_setup.h"
 
 namespace weft {
@@ -21,47 +23,23 @@ constexpr Duration kRetryFullSendQueue = 100us;
 
 constexpr Duration kComplaintPeriod = 10s;
 
-// How late the daemon's next wake can be.
-constexpr Duration kLateWake = 200us;
-
-// What the kernel may hold for the link. It is only reached if the link is slower than its rate.
-int send_buffer_bytes(const ClusterPlan& plan) {
-  if (!plan.network.shaped) return kLinkBufferBytes;
-  const double queue = plan.settings.link_rate.bytes_in(LinkPacer(plan, kLateWake).longest_queue());
-  return static_cast<int>(std::min<double>(2 * queue, kLinkBufferBytes));
-}
-
-Descriptor open_socket(const ClusterPlan& plan) {
-  Descriptor socket(::socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  set_socket_option(socket, SOL_IPV6, IPV6_UNICAST_HOPS, kHopLimit);
-  set_socket_option(socket, SOL_IPV6, IPV6_AUTOFLOWLABEL, 0);
-  // Never fragment, whatever ICMP says: a link with a wrong MTU is a fault, to be found and named.
-  set_socket_option(socket, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_INTERFACE);
-  set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, send_buffer_bytes(plan));
-  if (!set_socket_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, kLinkBufferBytes)) {
-    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, kLinkBufferBytes);
-    if (granted_link_buffer() < kLinkBufferBytes) {
-      spdlog::warn("event=small_socket_buffer advice=\"as root: sysctl net.core.rmem_max={}\"",
-                   kLinkBufferBytes);
-    }
-  }
-  // Hosts that bypass the kernel send no checksum.
-  set_socket_option(socket, SOL_UDP, UDP_NO_CHECK6_RX, 1);
-  ReceiveBatch::prepare(socket, plan.network.offload);
-  return socket;
-}
-
 }  // namespace
 
-Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, NodeId self) {
-  std::vector<LinkPacer> pacers;
-  for (Port port = 0; port < cluster.settings().shape.planes; ++port) {
-    pacers.emplace_back(cluster.plan(), kLateWake);
+Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, NodeId self,
+                                       const std::shared_ptr<check::ProbeInbox>& probes) {
+  const Shape& shape = cluster.settings().shape;
+  std::vector<HostPort> ports;
+  for (Port port = 0; port < shape.planes; ++port) {
+    Result<std::unique_ptr<Underlay>> underlay = shape.is_hashed()
+                                                     ? open_ip_underlay(cluster, self, probes)
+                                                     : open_srv6_underlay(cluster, self, port);
+    if (!underlay) return underlay.error();
+    ports.push_back({std::move(*underlay), LinkPacer(cluster.plan(), kLateWake)});
   }
-  Result<Set> nics = open(loop, cluster, self, 0, pacers);
-  if (!nics) return nics;
+  Result<Set> nics = open(loop, cluster, self, 0, ports);
+  if (!nics || shape.is_hashed()) return nics;
   for (const NodeId leaf : cluster.topology().neighbours(self)) {
-    const Port port = cluster.settings().shape.plane_of(leaf);
+    const Port port = shape.plane_of(leaf);
     if (const Status ready = srv6::check_port(cluster, self, port); !ready) {
       spdlog::warn("event=port_not_ready port={} error=\"{}\"", port, ready.error().message);
     }
@@ -71,7 +49,13 @@ Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, 
 
 Result<NativeNic::Set> NativeNic::open_lane(EventLoop& loop, const Cluster& cluster,
                                             int lane) const {
-  return open(loop, cluster, self_, lane, pacers_of_ports_);
+  std::vector<HostPort> ports;
+  for (const HostPort& port : ports_of_lane_) {
+    Result<std::unique_ptr<Underlay>> underlay = port.underlay->for_lane(lane);
+    if (!underlay) return underlay.error();
+    ports.push_back({std::move(*underlay), port.pacer});
+  }
+  return open(loop, cluster, self_, lane, ports);
 }
 
 Nic::LaneOpener NativeNic::lane_opener(const Cluster& cluster) const {
@@ -88,20 +72,17 @@ Result<Nics> as_nics(Result<NativeNic::Set> nics) {
 // Each has its own Codec, and so a key session of its own: no two can repeat a nonce, and a slow
 // plane's packets never fall behind a replay window that a fast one has moved.
 Result<NativeNic::Set> NativeNic::open(EventLoop& loop, const Cluster& cluster, NodeId self,
-                                       int lane, const std::vector<LinkPacer>& pacers) {
+                                       int lane, const std::vector<HostPort>& ports) {
   const Result<KeyWatch> keys = KeyWatch::start(cluster);
   if (!keys) return keys.error();
   Set nics;
   for (Port port = 0; port < cluster.settings().shape.planes; ++port) {
-    Descriptor socket = open_socket(cluster.plan());
-    auto binding = srv6::InterfaceBinding::bind(socket, cluster, self, port, port_of_lane(lane));
-    if (!binding) return binding.error();
-    NativeNic& nic =
-        *nics.emplace_back(new NativeNic(loop, cluster.plan(), self, lane, *keys, std::move(socket),
-                                         std::move(*binding), pacers[port].for_another_lane()));
+    const auto& [underlay, pacer] = ports[port];
+    NativeNic& nic = *nics.emplace_back(
+        new NativeNic(loop, cluster.plan(), self, lane, *keys, underlay, pacer.for_another_lane()));
     nic.port_ = port;
     nic.decoder_ = &nics.front()->codec_;
-    nic.pacers_of_ports_ = pacers;
+    nic.ports_of_lane_ = ports;
   }
   return nics;
 }
@@ -111,22 +92,20 @@ bool NativeNic::may_group(const ClusterPlan& plan) {
 }
 
 NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
-                     Descriptor socket, srv6::InterfaceBinding binding, LinkPacer pacer)
+                     std::shared_ptr<Underlay> underlay, LinkPacer pacer)
     : loop_(loop),
       self_(self),
       lane_(lane),
       keys_(std::move(keys)),
       codec_(keys_.keys(), self, fresh_seed()),
-      socket_(std::move(socket)),
-      binding_(std::move(binding)),
-      wake_on_arrival_(loop, socket_.get(), [](uint32_t) {}),
-      outgoing_(port_of_lane(lane),
-                may_group(plan) && set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0),
+      underlay_(std::move(underlay)),
+      wake_on_arrival_(loop, underlay_->socket().get(), [](uint32_t) {}),
+      outgoing_(*underlay_,
+                may_group(plan) && set_socket_option(underlay_->socket(), SOL_UDP, UDP_SEGMENT, 0),
                 plan.settings.packet_time()),
-      packets_per_message_(static_cast<int>(
-          outgoing_.most_in_message(sizeof(OwnHeaderBytes) + plan.settings.slot_bytes()))),
+      packets_per_message_(static_cast<int>(outgoing_.most_in_message(plan.settings.slot_bytes()))),
       fixed_run_length_(std::min(plan.network.run_length, packets_per_message_)),
-      receive_capacity_(packets_held_by(socket_, plan.settings.slot_bytes())),
+      receive_capacity_(packets_held_by(underlay_->socket(), plan.settings.slot_bytes())),
       pacer_(std::move(pacer)) {}
 
 void NativeNic::receive(const Receiver& receiver) {
@@ -134,7 +113,7 @@ void NativeNic::receive(const Receiver& receiver) {
   thread_local ReceiveBatch incoming;
   keys_.refresh(codec_);
   for (size_t packets = 0; packets < kMostPacketsAtOnce;) {
-    const std::span messages = incoming.read(socket_);
+    const std::span messages = incoming.read(underlay_->socket());
     if (!messages.empty()) loop_.refresh_now();
     for (const ReceiveBatch::Message& message : messages) {
       packets += decode(message);
@@ -146,7 +125,6 @@ void NativeNic::receive(const Receiver& receiver) {
 }
 
 size_t NativeNic::decode(const ReceiveBatch::Message& message) {
-  const std::optional<NodeId> source = srv6::node_at(message.from);
   // Packets that different processors took in may be stamped a little out of order.
   last_arrival_ = std::max(last_arrival_, message.arrived_at);
   overflows_ = message.overflows;
@@ -155,9 +133,12 @@ size_t NativeNic::decode(const ReceiveBatch::Message& message) {
   do {
     const size_t size = std::min(message.each, rest.size());
     Packet packet{.segments = {{self_}}, .hop_limit = static_cast<uint8_t>(message.hop_limit)};
+    std::span datagram = rest.first(size);
+    const std::optional<NodeId> source = underlay_->take_source(message, datagram);
     if (!source) {
       ++from_strangers_;
-    } else if (decoder_->decode_datagram(*source, rest.first(size), packet) == Decoded::kAccepted) {
+    } else if (!source->is_none() &&
+               decoder_->decode_datagram(*source, datagram, packet) == Decoded::kAccepted) {
       // The port is outside the tag, so somebody may have moved a packet to another lane's.
       if (packet.lane == lane_) arrivals_.add({last_arrival_, std::move(packet)});
     }
@@ -178,19 +159,19 @@ void NativeNic::send(const Burst& burst, Instant start) {
 
 Instant NativeNic::flush() {
   // A lane that only receives meets no error that would tell it to look.
-  binding_.follow(socket_, loop_.now());
+  const Instant next_look = underlay_->follow_interface(loop_.now());
   const Instant held_since = pacer_.held_since(loop_.now());
   is_dark_ = false;
-  if (outgoing_.empty()) return binding_.deadline();
+  if (outgoing_.empty()) return next_look;
   if (clock_now() > held_since + kLongestHold) outgoing_.drop_data();
-  if (const int refusal = outgoing_.flush(socket_); refusal != 0) complain(refusal);
+  if (const int refusal = outgoing_.flush(); refusal != 0) complain(refusal);
   // With the cable pulled, the kernel holds packets for seconds while it seeks the leaf. Probes
   // must be lost meanwhile, not kept waiting, or the port would not be found dead.
-  is_dark_ = !outgoing_.empty() && !binding_.has_carrier(socket_);
+  is_dark_ = !outgoing_.empty() && !underlay_->has_carrier();
   if (is_dark_) outgoing_.drop_all();
   if (!outgoing_.empty()) return pacer_.block(loop_.refresh_now(), kRetryFullSendQueue);
   pacer_.unblock();
-  return binding_.deadline();
+  return next_look;
 }
 
 Discards NativeNic::discards() const {
@@ -202,11 +183,8 @@ Discards NativeNic::discards() const {
 void NativeNic::complain(int refusal) {
   if (loop_.now() < next_complaint_) return;
   next_complaint_ = loop_.now() + kComplaintPeriod;
-  spdlog::error(
-      "event=cannot_send error=\"{}\" port={} advice=\"the interface has lost its address, route "
-      "or MTU; "
-      "as root, run `weft setup` again\"",
-      std::generic_category().message(refusal), port_);
+  spdlog::error("event=cannot_send error=\"{}\" port={} advice=\"{}\"",
+                std::generic_category().message(refusal), port_, underlay_->advice_on_refusal());
 }
 
 }  // namespace weft

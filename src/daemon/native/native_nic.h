@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "check/probe_inbox.h"
 #include "config/cluster.h"
 #include "config/key_watch.h"
 #include "daemon/arrival_batch.h"
@@ -10,18 +11,18 @@
 #include "daemon/native/send_queue.h"
 #include "daemon/nic.h"
 #include "io/event_loop.h"
-#include "srv6/interface_binding.h"
 
 namespace weft {
 
-// A NIC for a real SRv6 network: one ordinary UDP socket, on an interface that `weft setup` has
-// prepared. Each packet is sent to the address that spells its path.
+// A NIC on the kernel's UDP sockets, for a real network. Its Underlay says how a packet is given
+// its path: by an SRv6 address, or on an ordinary IP network by a source port.
 class NativeNic final : public Nic {
  public:
   using Set = std::vector<std::unique_ptr<NativeNic>>;  // One lane's, by port.
 
   // The sockets belong to the calling thread's network namespace. Needs no privilege.
-  static Result<Set> open(EventLoop& loop, const Cluster& cluster, NodeId self);
+  static Result<Set> open(EventLoop& loop, const Cluster& cluster, NodeId self,
+                          const std::shared_ptr<check::ProbeInbox>& probes);
 
   // More sockets on the same links, for a side lane. The result may be used on another thread.
   Result<Set> open_lane(EventLoop& loop, const Cluster& cluster, int lane) const;
@@ -34,7 +35,7 @@ class NativeNic final : public Nic {
   bool is_backed_up() const override { return pacer_.is_blocked(); }
   bool is_dark() const override { return is_dark_; }
   int packets_per_message() const override { return packets_per_message_; }
-  std::string device() const override { return binding_.device(socket_); }
+  std::string device() const override { return underlay_->device(); }
   int fixed_run_length() const override { return fixed_run_length_; }
   int receive_capacity() const override { return receive_capacity_; }
   Discards discards() const override;
@@ -50,10 +51,16 @@ class NativeNic final : public Nic {
   static bool may_group(const ClusterPlan& plan);
 
  private:
+  // What a lane's NIC is made from.
+  struct HostPort {
+    std::shared_ptr<Underlay> underlay;
+    LinkPacer pacer;
+  };
+
   NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int lane, KeyWatch keys,
-            Descriptor socket, srv6::InterfaceBinding binding, LinkPacer pacer);
+            std::shared_ptr<Underlay> underlay, LinkPacer pacer);
   static Result<Set> open(EventLoop& loop, const Cluster& cluster, NodeId self, int lane,
-                          const std::vector<LinkPacer>& pacers);
+                          const std::vector<HostPort>& ports);
 
   size_t decode(const ReceiveBatch::Message& message);
   void complain(int refusal);
@@ -65,8 +72,7 @@ class NativeNic final : public Nic {
   KeyWatch keys_;
   Codec codec_;
   Codec* decoder_ = nullptr;  // The first port's, so that no packet can be replayed at another.
-  Descriptor socket_;
-  srv6::InterfaceBinding binding_;
+  std::shared_ptr<Underlay> underlay_;
   Watch wake_on_arrival_;
   uint64_t overflows_ = 0;
   ArrivalBatch arrivals_;
@@ -76,7 +82,7 @@ class NativeNic final : public Nic {
   int receive_capacity_;
 
   LinkPacer pacer_;
-  std::vector<LinkPacer> pacers_of_ports_;  // For the side lanes.
+  std::vector<HostPort> ports_of_lane_;  // For the side lanes.
   bool is_dark_ = false;
 
   Instant last_arrival_{};

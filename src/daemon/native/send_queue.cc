@@ -7,7 +7,7 @@
 #include <cstring>
 #include <utility>
 
-#include "srv6/addresses.h"
+#include "config/cluster.h"
 
 namespace weft {
 namespace {
@@ -35,8 +35,11 @@ constexpr Duration kShortestPacketToSendAlone = 16us;
 // Trains of full-size probes measure rates by how far links spread them out. A shaper in the kernel
 // passes a whole message at once, and so hides its rate. But on a fast link, probes that are sent
 // one by one are spread out by the sending itself, and a sound link would seem slow.
-SendQueue::SendQueue(uint16_t port, bool groups, Duration packet_time)
-    : port_(port), groups_(groups), splits_trains_(packet_time >= kShortestPacketToSendAlone) {}
+SendQueue::SendQueue(const Addressing& addressing, bool groups, Duration packet_time)
+    : addressing_(addressing),
+      header_bytes_(sizeof(OwnHeaderBytes) + (addressing.names_source() ? kSourceBytes : 0)),
+      groups_(groups),
+      splits_trains_(packet_time >= kShortestPacketToSendAlone) {}
 
 void SendQueue::push(const Burst& burst, Codec& codec, Instant departure,
                      std::optional<Rate> rate) {
@@ -51,17 +54,17 @@ void SendQueue::push(const Burst& burst, Codec& codec, Instant departure,
 void SendQueue::add(const OwnHeaderBytes& header, const Packet& packet) {
   const bool goes_alone = splits_trains_ && packet.kind == PacketKind::kProbe && packet.length > 0;
   if (goes_alone || runs_.empty() || !can_join(runs_.back(), packet)) {
-    runs_.push_back({packet.segments, packet.traffic_class_on_wire(), false, datagrams_.size(), 0});
+    runs_.push_back(
+        {Heading::of(packet), packet.traffic_class_on_wire(), false, datagrams_.size(), 0});
   }
-  datagrams_.push_back({header, packet.length, packet.payload});
+  datagrams_.push_back({packet.source.bits(), header, packet.length, packet.payload});
   Run& run = runs_.back();
-  const size_t each = datagrams_[run.first].size();
-  run.is_closed =
-      ++run.count >= most_in_message(each) || goes_alone || datagrams_.back().size() < each;
+  const size_t each = datagrams_[run.first].length;
+  run.is_closed = ++run.count >= most_in_message(each) || goes_alone || packet.length < each;
 }
 
 bool SendQueue::can_join(const Run& run, const Packet& packet) const {
-  return !run.is_closed && run.segments == packet.segments &&
+  return !run.is_closed && run.heading == Heading::of(packet) &&
          run.traffic_class == packet.traffic_class_on_wire() &&
          packet.length <= datagrams_[run.first].length;
 }
@@ -90,27 +93,28 @@ void SendQueue::stop_grouping() {
   groups_ = false;
   for (const Run& run : std::exchange(runs_, {})) {
     for (size_t index = run.first; index < run.first + run.count; ++index) {
-      runs_.push_back({run.segments, run.traffic_class, true, index, 1});
+      runs_.push_back({run.heading, run.traffic_class, true, index, 1});
     }
   }
 }
 
-size_t SendQueue::most_in_message(size_t each) const {
-  return groups_ ? std::min(kMostSegmentsInSend, kMostBytes / each) : 1;
+size_t SendQueue::most_in_message(size_t length) const {
+  return groups_ ? std::min(kMostSegmentsInSend, kMostBytes / (header_bytes_ + length)) : 1;
 }
 
 void SendQueue::add_message(const Run& run) {
   Envelope& envelope = envelopes_[messages_.size()];
-  envelope.to = {.sin6_family = AF_INET6,
-                 .sin6_port = htons(port_),
-                 .sin6_addr = srv6::address_of(run.segments)};
-  msghdr message{.msg_name = &envelope.to,
-                 .msg_namelen = sizeof(envelope.to),
+  envelope.exit = addressing_.exit_for(run.heading);
+  Address& to = envelope.exit.to;
+  msghdr message{.msg_name = to.raw(),
+                 .msg_namelen = to.size(),
                  .msg_iov = &pieces_[2 * run.first],
                  .msg_iovlen = 2 * run.count,
                  .msg_control = envelope.control.data()};
-  add_option(message, SOL_IPV6, IPV6_TCLASS, int{run.traffic_class});
-  const auto each = static_cast<uint16_t>(datagrams_[run.first].size());
+  const bool is_v4 = to.family() == AF_INET;
+  add_option(message, is_v4 ? SOL_IP : SOL_IPV6, is_v4 ? IP_TOS : IPV6_TCLASS,
+             int{run.traffic_class});
+  const auto each = static_cast<uint16_t>(header_bytes_ + datagrams_[run.first].length);
   if (run.count > 1) add_option(message, SOL_UDP, UDP_SEGMENT, each);
   messages_.push_back({.msg_hdr = message});
 }
@@ -118,7 +122,10 @@ void SendQueue::add_message(const Run& run) {
 std::span<mmsghdr> SendQueue::lay_out() {
   pieces_.clear();
   for (Datagram& datagram : datagrams_) {
-    pieces_.push_back({datagram.header.data(), datagram.header.size()});
+    static_assert(offsetof(Datagram, header) == kSourceBytes);
+    auto* const end =
+        reinterpret_cast<std::byte*>(&datagram) + kSourceBytes + sizeof(OwnHeaderBytes);
+    pieces_.push_back({end - header_bytes_, header_bytes_});
     pieces_.push_back({const_cast<std::byte*>(datagram.body.data()), datagram.length});
   }
   messages_.clear();
@@ -127,13 +134,21 @@ std::span<mmsghdr> SendQueue::lay_out() {
   return messages_;
 }
 
-int SendQueue::flush(const Descriptor& socket) {
+size_t SendQueue::messages_for_one_socket(size_t first) const {
+  const int socket = envelopes_[first].exit.socket;
+  size_t end = first + 1;
+  while (end < messages_.size() && envelopes_[end].exit.socket == socket) ++end;
+  return end - first;
+}
+
+int SendQueue::flush() {
   int refusal = 0;
   size_t done = 0;
   bool tries_singly = false;
   bool has_met_hole = false;
   for (std::span rest = lay_out(); !rest.empty();) {
-    const int sent = sendmmsg(socket.get(), rest.data(), rest.size(), 0);
+    const int sent =
+        sendmmsg(envelopes_[done].exit.socket, rest.data(), messages_for_one_socket(done), 0);
     if (sent < 0 && errno == EAGAIN) break;
     // A tenant has punched a hole in its memory, which only a copy in user mode gets filled. Other
     // users' packets may be in the same message.
@@ -150,7 +165,7 @@ int SendQueue::flush(const Descriptor& socket) {
   runs_.erase(runs_.begin(), runs_.begin() + static_cast<ptrdiff_t>(done));
   keep_only_waiting_datagrams();
   if (tries_singly) stop_grouping();
-  return has_met_hole || tries_singly ? flush(socket) : refusal;
+  return has_met_hole || tries_singly ? flush() : refusal;
 }
 
 }  // namespace weft

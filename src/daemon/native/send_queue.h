@@ -9,18 +9,19 @@
 
 #include "core/base/rate.h"
 #include "core/wire/burst.h"
+#include "core/wire/bytes.h"
 #include "core/wire/codec.h"
-#include "io/descriptor.h"
+#include "daemon/native/underlay.h"
 
 namespace weft {
 
-// Packets on their way into a UDP socket, each addressed to its own segment list. A flush is one
-// system call, and copies no payload.
+// Packets on their way into UDP sockets, each by its own path. A flush copies no payload, and is
+// one system call for as many packets in a row as share a socket.
 class SendQueue {
  public:
   // With `groups`, packets in a row for one path go to the kernel as one message
   // that it cuts up as late as it can (GSO). `packet_time` is that of a full packet on the link.
-  SendQueue(uint16_t port, bool groups, Duration packet_time);
+  SendQueue(const Addressing& addressing, bool groups, Duration packet_time);
 
   // Tags a burst that has the link from `departure` on. `rate` is empty if the link is unshaped.
   //
@@ -38,29 +39,29 @@ class SendQueue {
 
   // Keeps whatever a full socket will not take. A packet that the kernel refuses for any other
   // reason is lost, as on a cable that leads nowhere. Returns the last such errno, or 0.
-  int flush(const Descriptor& socket);
+  int flush();
 
   // The messages that a flush would now give the kernel. They last until the next change.
   std::span<mmsghdr> lay_out();
 
   bool empty() const { return runs_.empty(); }
 
-  // How many datagrams of this size can share a message.
-  size_t most_in_message(size_t each) const;
+  // How many packets with such a payload can share a message.
+  size_t most_in_message(size_t length) const;
 
  private:
   struct Datagram {
+    BigEndian<uint16_t> source;  // Sent only if Addressing::names_source().
     OwnHeaderBytes header;
     uint16_t length;
     Payload body;
 
-    size_t size() const { return header.size() + length; }
     bool borrows() const { return length > 0 && body.is_borrowed(); }
   };
 
   // Datagrams in a row that share a message. All but the last are of one size.
   struct Run {
-    SegmentList segments;
+    Heading heading;
     uint8_t traffic_class;
     bool is_closed;
     size_t first;
@@ -69,17 +70,19 @@ class SendQueue {
 
   // What a message points to, apart from its bytes.
   struct Envelope {
-    sockaddr_in6 to;
+    Addressing::Exit exit;
     alignas(cmsghdr) std::array<std::byte, 2 * CMSG_SPACE(sizeof(int))> control;
   };
 
   void add(const OwnHeaderBytes& header, const Packet& packet);
   bool can_join(const Run& run, const Packet& packet) const;
   void add_message(const Run& run);
+  size_t messages_for_one_socket(size_t first) const;
   void keep_only_waiting_datagrams();
   void stop_grouping();
 
-  uint16_t port_;
+  const Addressing& addressing_;
+  size_t header_bytes_;  // Of each datagram.
   bool groups_;
   bool splits_trains_;
   std::vector<Datagram> datagrams_;

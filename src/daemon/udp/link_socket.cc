@@ -16,10 +16,6 @@ constexpr size_t kMostInBatch = 256;  // Packets in one system call.
 constexpr size_t kMostSegments = 64;  // The kernel's limit for GSO.
 constexpr int kLeastMtu = 576;        // What every IPv4 host must accept.
 
-int udp_overhead(int family) {
-  return family == AF_INET ? 28 : 48;
-}
-
 bool set_option(const Descriptor& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
 }
@@ -121,17 +117,6 @@ std::vector<Frame> with_own_bodies(std::span<const Frame> frames) {
     if (borrows(frame)) frame.body = Payload::copy_of({frame.body.data(), frame.body_size});
   }
   return copies;
-}
-
-// The MTU of the route to `remote`, as far as the kernel knows. 0 if there is no route.
-int mtu_towards(const Address& remote) {
-  const Descriptor socket(::socket(remote.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (connect(socket.get(), remote.raw(), remote.size()) != 0) return 0;
-  int mtu = 0;
-  socklen_t size = sizeof(mtu);
-  const bool is_v4 = remote.family() == AF_INET;
-  getsockopt(socket.get(), is_v4 ? SOL_IP : SOL_IPV6, is_v4 ? IP_MTU : IPV6_MTU, &mtu, &size);
-  return mtu;
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ struct Request {
   Fields headers;
   std::string body;
   bool is_trusted = false;  // A server sets it, for a request in its trusted lanes.
+  bool is_local = false;    // And this, if the client is on its own machine.
 
   // A server sets this too. It says that the client has hung up, or that the server is closing.
   std::function<bool()> is_abandoned;

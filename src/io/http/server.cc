@@ -32,6 +32,17 @@ Response refusal(int status, std::string_view reason) {
       status, {{"content-type", "application/json"}}, fmt::format(R"({{"error":"{}"}})", reason)};
 }
 
+// The kernel gives a connection to one of its own addresses that address as its source too.
+bool has_local_peer(const Descriptor& socket) {
+  Address own;
+  Address peer;
+  socklen_t own_size = sizeof(own);
+  socklen_t peer_size = sizeof(peer);
+  return getsockname(socket.get(), own.raw(), &own_size) == 0 &&
+         getpeername(socket.get(), peer.raw(), &peer_size) == 0 &&
+         (peer.is_loopback() || peer.with_port(0) == own.with_port(0));
+}
+
 }  // namespace
 
 struct Server::Connection {
@@ -134,6 +145,7 @@ void Server::dispatch(Connection& connection, Request request) {
   if (request.headers.contains("content-encoding")) {
     return start_reply(connection, refusal(415, "send the body without compression"));
   }
+  request.is_local = has_local_peer(connection.socket);
   const Lane lane = handlers_.choose_lane(request);
   Pool& pool = *pools_[static_cast<size_t>(lane)];
   if (pool.room == 0) {

@@ -13,6 +13,12 @@ const NodeId kHost = NodeId::host(0);
 constexpr uint16_t kLength = 4000 - kHeaderBytes - kEthernetBytes;  // It takes 4 us at this rate.
 const Rate kRate = Rate::from_bits_per_second(8e9);
 
+struct Nowhere final : Addressing {
+  Exit exit_for(const Heading& /*heading*/) const override { return {}; }
+  bool names_source() const override { return false; }
+};
+const Nowhere kNowhere;
+
 Codec make_codec() {
   return {KeyRing::of(FabricKey{}), kHost, 1};
 }
@@ -63,14 +69,14 @@ std::vector<std::pair<int, int64_t>> departures(SendQueue& queue) {
 
 size_t messages_for_four(PacketKind kind, uint16_t length, Duration packet_time = 130us) {
   Codec codec = make_codec();
-  SendQueue queue(1, /*groups=*/true, packet_time);
+  SendQueue queue(kNowhere, /*groups=*/true, packet_time);
   for (int count = 0; count < 4; ++count) queue.push(by_spine(0, kind, length), codec, kStart, {});
   return queue.lay_out().size();
 }
 
 TEST(SendQueue, EachRunOfABurstIsAMessageAndPacketsLeaveInTheOrderOfTheirStamps) {
   Codec codec = make_codec();
-  SendQueue queue(1, /*groups=*/true, 4us);
+  SendQueue queue(kNowhere, /*groups=*/true, 4us);
   queue.push(runs_of(2, 3), codec, kStart, kRate);
   EXPECT_EQ(queue.lay_out().size(), 3);
   EXPECT_THAT(departures(queue), ElementsAre(Pair(0, 0), Pair(0, 4), Pair(1, 8), Pair(1, 12),
@@ -79,7 +85,7 @@ TEST(SendQueue, EachRunOfABurstIsAMessageAndPacketsLeaveInTheOrderOfTheirStamps)
 
 TEST(SendQueue, NoPacketOvertakesAnotherToJoinItsPathsMessage) {
   Codec codec = make_codec();
-  SendQueue queue(1, /*groups=*/true, 4us);
+  SendQueue queue(kNowhere, /*groups=*/true, 4us);
   queue.push(by_spine(0), codec, kStart, kRate);
   queue.push(by_spine(1, PacketKind::kReference, 0), codec, kStart + 4us, kRate);
   queue.push(by_spine(0), codec, kStart + 5us, kRate);
@@ -89,14 +95,14 @@ TEST(SendQueue, NoPacketOvertakesAnotherToJoinItsPathsMessage) {
 
 TEST(SendQueue, AProbeKeepsTheStampThatItCameWith) {
   Codec codec = make_codec();
-  SendQueue queue(1, /*groups=*/true, 4us);
+  SendQueue queue(kNowhere, /*groups=*/true, 4us);
   queue.push(by_spine(0, PacketKind::kProbe), codec, kStart + 9us, kRate);
   EXPECT_THAT(departures(queue), ElementsAre(Pair(0, 0)));
 }
 
 TEST(SendQueue, AMessageEndsWhenItIsFullAndWhereTheSizeChanges) {
   Codec codec = make_codec();
-  SendQueue queue(1, /*groups=*/true, 4us);
+  SendQueue queue(kNowhere, /*groups=*/true, 4us);
   queue.push(runs_of(17, 1), codec, kStart, {});
   for (const uint16_t length : {100, 100, 200}) {
     queue.push(by_spine(0, PacketKind::kData, length), codec, kStart, {});
@@ -121,7 +127,7 @@ TEST(SendQueue, OnAFastLinkATrainSharesOneSinceSeveralWouldSpreadItOut) {
 
 TEST(SendQueue, DropsDataAndKeepsThePriorityClass) {
   Codec codec = make_codec();
-  SendQueue queue(1, /*groups=*/false, 130us);
+  SendQueue queue(kNowhere, /*groups=*/false, 130us);
   for (const PacketKind kind : {PacketKind::kData, PacketKind::kProbe, PacketKind::kData}) {
     queue.push(by_spine(0, kind), codec, kStart, {});
   }

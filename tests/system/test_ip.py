@@ -1,0 +1,163 @@
+"""Weft on an ordinary IP network, as a new user meets it: a list of hosts, and no root."""
+import contextlib
+import json
+import os
+import re
+import socket
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from c_api import Library, check_sum
+from fabrics import PATIENCE, Fabric, wait_for
+from namespaces import WITHOUT_PRIVILEGE, Namespace, needs_root, new_namespace
+from scenarios import FILES, TRAIN, outcomes, write_scenario
+
+# These run again here, on the `fabric` below. `pytest --ip` runs all the others so too.
+from test_api import test_every_collective_in_and_out_of_place  # noqa: F401
+from test_api_faults import restart, test_daemons_killed_at_random_under_load  # noqa: F401
+
+HOSTS = range(4)
+
+
+@pytest.fixture
+def fabric(make_fabric: Callable[..., Fabric]) -> Fabric:
+    return make_fabric("--switches", "ip", "--link-rate", "100Mbps", "--lanes", 2)
+
+
+class Site:
+    """Four machines round a router, each in a network namespace. Nothing of Weft runs on the router."""
+
+    def __init__(self, fabric: Fabric, stack: contextlib.ExitStack, version: int, mtu: int) -> None:
+        self.fabric = fabric
+        self.router = stack.enter_context(new_namespace())
+        self.machines = [stack.enter_context(new_namespace()) for _ in HOSTS]
+        networks = [f"10.9.{host}." if version == 4 else f"fd09:{host + 1}::" for host in HOSTS]
+        self.addresses = [network + "2" for network in networks]
+        length = "/24" if version == 4 else "/64 nodad"
+        self.router.run("sysctl -q net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0")
+        for host, (machine, network) in enumerate(zip(self.machines, networks, strict=True)):
+            # Without offloads the router sees single packets, as on a wire.
+            self.router.run(f"ip link add port{host} mtu {mtu} type veth peer name eth0 mtu {mtu} gso_max_segs 1 netns {machine.path}\n"
+                            f"ip address add {network}1{length} dev port{host}; ip link set port{host} up")
+            machine.run(f"ip link set lo up; ip link set eth0 up; ip address add {network}2{length} dev eth0\n"
+                        f"ip route add default via {network}1")
+
+    def start(self, host: int, *command: object) -> subprocess.Popen[str]:
+        return self.fabric.spawn(*self.machines[host].enter, *WITHOUT_PRIVILEGE, *command)
+
+    def weft(self, *arguments: object, status: int = 0) -> str:
+        """Runs a command on the first machine."""
+        process = self.start(0, self.fabric.program, *arguments)
+        output, errors = process.communicate(timeout=PATIENCE)
+        assert process.returncode == status, output + errors
+        return output
+
+    def bring_up(self, *options: object, racks: str = "") -> None:
+        hosts = [f"{address}@rack-{rack}" for address, rack in zip(self.addresses, racks, strict=False)]
+        self.weft("init", "--switches", "ip", *options, *(hosts or self.addresses))
+        self.launchers = [self.start(host, self.fabric.program, "start") for host in HOSTS]
+        for launcher in self.launchers:
+            assert launcher.stderr
+            assert any("nodes are up" in line for line in launcher.stderr)
+
+    def findings(self) -> list[tuple[str, list[str]]]:
+        return [(found["kind"], found["subjects"]) for found in json.loads(self.weft("check", "--json", status=1))["findings"]]
+
+    def packets_fragmented(self) -> int:
+        counters = "".join(node.run("nstat -asz IpFragCreates Ip6FragCreates") for node in (self.router, *self.machines[:3]))
+        return sum(map(int, re.findall(r"Creates +(\d+)", counters)))
+
+
+@pytest.fixture
+def make_site(program: Path, tmp_path: Path) -> Iterator[Callable[..., Site]]:
+    with contextlib.ExitStack() as stack:
+        fabric = Fabric(program, tmp_path / "fabric")
+        yield lambda version=4, mtu=1500: Site(fabric, stack, version, mtu)
+        fabric.close()
+
+
+@needs_root
+@pytest.mark.parametrize(("version", "mtu", "payload"), [(4, 1500, "1416B"), (6, 1280, "1176B"), (4, 9000, "8896B")])
+def test_a_list_of_hosts_is_enough(make_site: Callable[..., Site], tmp_path: Path, version: int, mtu: int, payload: str) -> None:
+    site = make_site(version, mtu)
+    site.bring_up()
+    assert f'payload = "{payload}"' in (site.fabric.directory / "cluster.toml").read_text()
+    assert "4 of 4 answer" in site.weft("check")
+    scenario = write_scenario(tmp_path, [TRAIN, FILES], switches="ip")
+    site.weft("run", scenario, "--fabric", site.fabric.directory, "--json", tmp_path / "result.json")
+    result = json.loads((tmp_path / "result.json").read_text())
+    assert outcomes(result) == ["ok"] * 4
+    assert set(outcomes(result, job=1)) == {"ok"}
+    assert "an IP network; 4 of 4 hosts answer" in site.weft("status")
+    assert site.packets_fragmented() == 0
+
+
+@needs_root
+def test_racks_may_differ_in_size(make_site: Callable[..., Site], library: Library) -> None:
+    site = make_site()
+    site.bring_up(racks="abbb")
+    check_sum(library.form(site.fabric, [0, 3, 4, 5]), 300_000)
+    assert json.loads(site.weft("status", "--json"))["fabric"]["leaf_names"] == ["rack-a", "rack-b"]
+
+
+@needs_root
+def test_a_blocked_port_a_small_mtu_and_a_silent_host_are_named(make_site: Callable[..., Site]) -> None:
+    site = make_site(mtu=9000)
+    site.bring_up("--lanes", 2)
+    rule = f"to {site.addresses[1]} ipproto udp dport 17003 blackhole"
+    site.router.run(f"ip rule add {rule}")
+    assert site.findings() == [("blocked_port", ["host1"])]
+    assert "UDP port 17003 on the way to host1 (10.9.1.2)" in site.weft("status", status=1)
+
+    site.router.run(f"ip rule del {rule}; ip link set port2 mtu 1500")
+    assert site.findings() == [("wrong_mtu", ["host2"])] * 2  # To it and from it.
+    assert re.search(r'host2 .* 1500 bytes arrive.* "1416B"', site.weft("status", status=1))
+
+    site.router.run("ip link set port2 mtu 9000; ip link set port1 down")
+    assert site.findings() == [("silent_host", ["host1"])]
+    assert "host1" in site.weft("status", status=1)
+
+
+def page_seen_from(machine: Namespace, address: str, *options: str) -> str:
+    return machine.run(f"curl -s --noproxy '*' -o /dev/null -w '%{{http_code}}' {' '.join(options)} http://{address}:17001/api/status")
+
+
+@needs_root
+def test_the_page_is_closed_to_other_machines_without_the_token(make_site: Callable[..., Site]) -> None:
+    site = make_site()
+    site.bring_up()
+    token = (site.fabric.directory / "token").read_text().strip()
+    controller = site.addresses[-1]
+    assert page_seen_from(site.router, controller) == "403"
+    assert page_seen_from(site.router, controller, f"-H 'Authorization: Bearer {token}'") == "200"
+    assert page_seen_from(site.machines[-1], controller) == "200"
+
+
+def test_a_stranger_is_counted_and_gets_no_answer(fabric: Fabric, library: Library) -> None:
+    found = re.search(r'address = "(.*)"', (fabric.directory / "cluster.toml").read_text())
+    assert found
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger:
+        as_host1 = b"\x80\x01\x50" + os.urandom(11) + bytes(100)
+        for datagram in b"", b"\x80", as_host1, b"\xff\xff" + as_host1[2:], b"\x3f\xfe" + as_host1[2:]:
+            stranger.sendto(datagram, (found[1], 17003))
+        wait_for(lambda: len(json.loads(fabric.run("status", "--json", status=None).stdout)["discards"]) >= 2, "their count")
+        check_sum(library.form(fabric, HOSTS), 10_000)
+        with pytest.raises(BlockingIOError):
+            stranger.recv(100, socket.MSG_DONTWAIT)
+
+
+@pytest.mark.parametrize(("arguments", "complaint"), [
+    ("127.0.0.2@a 127.0.0.3", "give each its @RACK"),
+    ("127.0.0.2@host1 127.0.0.3@b", "cannot be a rack's name"),
+    ("127.0.0.2 ::1", "give all the same kind"),
+    ("--spines 4 127.0.0.2", "leave out --spines"),
+    ("--leaves 2 127.0.0.2@a", "takes the place of"),
+    ("--nic dpdk 127.0.0.2", "dpdk"),
+    ("--paths 500 127.0.0.2", "needs a source port")])
+def test_a_bad_list_is_refused(program: Path, tmp_path: Path, arguments: str, complaint: str) -> None:
+    fabric = Fabric(program, tmp_path / "fabric")
+    assert complaint in fabric.run("init", "--switches", "ip", *arguments.split(), status=2).stderr
+    assert not fabric.directory.exists()
