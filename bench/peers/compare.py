@@ -33,7 +33,7 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
-    add("--with", dest="contenders", nargs="+", choices=[*weft_run.VARIANTS, *rivals.NAMES, *rivals.TORCH],
+    add("--with", dest="contenders", nargs="+", choices=[*weft_run.VARIANTS, *rivals.WEFT_ON_IP, *rivals.NAMES, *rivals.TORCH],
         default=["weft-ring", "weft-auto", *rivals.NAMES], help="what to time; weft-ring always is")
     add("--sizes", nargs="+", type=size_in_bytes, default=[16 << 20], help="such as 4KiB 1MiB")
     add("--lanes", nargs="+", type=int, default=[None],
@@ -41,6 +41,7 @@ def parse_options():
     add("--placement", choices=["striped", "random", "packed"], default="striped", help="of ranks")
     add("--fault", choices=["loss", "blackhole", "spine", "daemon"], help="see README.md")
     add("--unshaped", action="store_true", help="let links run as fast as the machine can")
+    add("--bare-list", action="store_true", help="tell weft-ip-* neither the racks nor the links' rate")
     add("--congestion-control", default="cubic", help="TCP's")
     add("--rehash", action="store_true", help="let TCP draw a new path after a timeout")
     add("--weft", type=Path, default=ROOT / "build/weft", help="the program")
@@ -114,7 +115,7 @@ def main():
         signal.signal(number, lambda *_: sys.exit(1))  # Unwind, so that the namespaces are removed.
     rows = []
     with tempfile.TemporaryDirectory() as programs:
-        rivals.compile_ranks(Path(programs))
+        rivals.compile_ranks(Path(programs), options.weft)
         print(ROW.format("bytes", "contender", "run", "status", "p50 ms", "worst ms", "x floor",
                          "CPU-s/GB", "others"))
         for size in options.sizes:

@@ -19,7 +19,7 @@ sys.dont_write_bytecode = True  # They would belong to root.
 from compare import NOMINAL_MBPS, ROOT, size_in_bytes
 from measures import stolen_seconds
 from namespaces import Fabric, run
-from rivals import compile_rank, finished_steps
+from rivals import compile_rank, compile_weft_rank, finished_steps
 
 LARGEST_SMALL = 64 << 10
 PATIENCE_S = 120
@@ -137,7 +137,7 @@ def time_ranks(case: Case, fabric: Fabric, program: Path, arguments: list[list[o
 
 def time_weft(case: Case, fabric: Fabric, programs: Path) -> dict[str, float]:
     return {memory: time_ranks(case, fabric, programs / "weft_rank",
-                               [[memory, fabric.directory / f"host{host}/socket"] for host in (0, 1)])
+                               [[memory, fabric.directory / f"host{host}/socket", "auto", 0, 1] for host in (0, 1)])
             for memory in case.targets()}
 
 
@@ -182,9 +182,9 @@ def main() -> int:
         signal.signal(number, lambda *_: sys.exit(1))  # Unwind, so that the namespaces are removed.
     kept = []
     with contextlib.ExitStack() as outer:
-        programs, library = Path(outer.enter_context(tempfile.TemporaryDirectory())), options.weft.resolve().parent
+        programs = Path(outer.enter_context(tempfile.TemporaryDirectory()))
         compile_rank(programs, "gloo_rank", "-lgloo")
-        compile_rank(programs, "weft_rank", f"-I{ROOT}/include", f"-L{library}", f"-Wl,-rpath,{library}", "-lweft")
+        compile_weft_rank(programs, options.weft)
         # The peers' fabric has daemons too, which are idle and are not held to the measured cores.
         theirs = outer.enter_context(Fabric(options, lanes=1, arguments=["--mtu", 9000]))
         theirs.add_ecmp()

@@ -1,10 +1,12 @@
-"""Times Gloo and Open MPI over kernel TCP, and PyTorch over Gloo or Weft."""
+"""Times Gloo and Open MPI over kernel TCP, Weft over the same ECMP, and PyTorch over Gloo or Weft."""
+import contextlib
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
 
+from ip_fabric import ip_fabric
 from measures import Outcome, busy_cpu_seconds, floor_seconds
 from namespaces import Fabric, run
 
@@ -21,6 +23,7 @@ MPI = {"mpi-default": {}, "mpi-ring": MPI_RING, "mpi-ring-eager": MPI_RING | MPI
        "mpi-ring-striped": MPI_RING | MPI_STRIPED}
 NAMES = [*GLOO, *MPI]
 TORCH = {"torch-gloo": "gloo", "torch-weft": "weft"}
+WEFT_ON_IP = {"weft-ip-ring": "ring", "weft-ip-auto": "auto"}
 WITH_LANES = ["gloo-ring", "torch-weft"]
 
 # What mpirun uses in place of ssh: it enters the host's namespace, under a host name of its own.
@@ -35,7 +38,13 @@ def compile_rank(folder: Path, name: str, *flags: str, compiler: str = "g++") ->
     run(compiler, "-std=c++17", "-O3", "-pthread", HERE / f"{name}.cc", *flags, "-o", folder / name)
 
 
-def compile_ranks(folder):
+def compile_weft_rank(folder: Path, weft: Path) -> None:
+    library = weft.resolve().parent
+    compile_rank(folder, "weft_rank", f"-I{HERE.parents[1]}/include", f"-L{library}", f"-Wl,-rpath,{library}", "-lweft")
+
+
+def compile_ranks(folder, weft):
+    compile_weft_rank(folder, weft)
     compile_rank(folder, "gloo_rank", "-lgloo")
     compile_rank(folder, "mpi_rank", "-DOMPI_SKIP_MPICXX", compiler="mpicxx")
 
@@ -50,6 +59,10 @@ def torch_command(name, fabric, host, arguments):
 def commands(name, fabric, hosts, programs, work, arguments):
     if name in TORCH:
         return [torch_command(name, fabric, host, [*arguments, rank, len(hosts)])
+                for rank, host in enumerate(hosts)]
+    if name in WEFT_ON_IP:
+        return [fabric.inside(f"host{host}", programs / "weft_rank", *arguments, rank, "shared",
+                              work / f"ip/host{host}/socket", WEFT_ON_IP[name], *hosts)
                 for rank, host in enumerate(hosts)]
     if name in GLOO:
         return [fabric.inside(f"host{host}", programs / "gloo_rank", *arguments, rank, len(hosts),
@@ -105,11 +118,21 @@ def follow(options, size, fabric, processes, work):
     return outcome
 
 
+def start_weft_on_ip(fabric: Fabric, directory: Path) -> contextlib.AbstractContextManager[list[Path]]:
+    options = fabric.options
+    hosts = {address + ("" if options.bare_list else f"@rack{host // options.hosts_per_leaf}"): fabric.inside(f"host{host}")
+             for host, address in enumerate(fabric.addresses)}
+    rate = [] if options.unshaped or options.bare_list else ["--link-rate", f"{options.mbps}Mbps"]
+    return ip_fabric(options.weft, directory, hosts, *rate, "--lanes", 1)  # The hosts share this machine's cores.
+
+
 def measure(name, options, size, ranks, programs, lanes):
     """One run, with new connections and so new hashes. `ranks` lists host numbers in rank order."""
-    with tempfile.TemporaryDirectory() as folder, Fabric(options, lanes=lanes) as fabric:
+    with tempfile.TemporaryDirectory() as folder, Fabric(options, lanes=lanes) as fabric, contextlib.ExitStack() as stack:
         work = Path(folder)
         fabric.add_ecmp()
+        if name in WEFT_ON_IP:
+            stack.enter_context(start_weft_on_ip(fabric, work / "ip"))
         ranks = [host for host in ranks for _ in range(options.ranks_per_host)]
         with open(work / "log", "w") as log:
             processes = [

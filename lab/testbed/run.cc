@@ -53,7 +53,7 @@ Status check_ip_fit(const Scenario& scenario, const Cluster& cluster) {
   return Error{ErrorCode::kInvalid,
                fmt::format("the scenario needs {} hosts in racks of one size, but the fabric in {} "
                            "has {} in {} racks; change "
-                           "the scenario, or use `weft bench`",
+                           "one to match the other",
                            hosts, cluster.directory().string(), cluster.topology().hosts().size(),
                            cluster.settings().shape.leaves)};
 }

@@ -22,6 +22,7 @@ Result<Record> run_where_asked(const Options& options, Scenario& scenario) {
   if (!timeout) return timeout.error();
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
+  if (cluster->plan().switches == SwitchKind::kIp) scenario.switches = SwitchKind::kIp;
   // `weft init` fits the payload to the real network. Only a scenario that names one limits it.
   const int asked = scenario.settings.payload_bytes;
   const int fits = cluster->settings().payload_bytes;

@@ -86,7 +86,7 @@ def test_a_list_of_hosts_is_enough(make_site: Callable[..., Site], tmp_path: Pat
     site.bring_up()
     assert f'payload = "{payload}"' in (site.fabric.directory / "cluster.toml").read_text()
     assert "4 of 4 answer" in site.weft("check")
-    scenario = write_scenario(tmp_path, [TRAIN, FILES], switches="ip")
+    scenario = write_scenario(tmp_path, [TRAIN, FILES])
     site.weft("run", scenario, "--fabric", site.fabric.directory, "--json", tmp_path / "result.json")
     result = json.loads((tmp_path / "result.json").read_text())
     assert outcomes(result) == ["ok"] * 4

@@ -226,7 +226,9 @@ Status MachineAgent::begin(Connection& connection, const Begin& parameters) {
   }
   Result<Scenario> scenario = parse_scenario(parameters.scenario(), "the scenario");
   if (!scenario) return scenario.error();
-  if (scenario->settings.shape != cluster_.settings().shape ||
+  const Shape& asked = scenario->settings.shape;
+  const Shape& shape = cluster_.settings().shape;
+  if ((shape.is_hashed() ? asked.hosts() != shape.hosts() : asked != shape) ||
       parameters.group_ids_size() != std::ssize(scenario->jobs) ||
       scenario->faults.size() > Launcher::kMostFaults) {
     return Error{ErrorCode::kInvalid,
