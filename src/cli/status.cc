@@ -75,7 +75,7 @@ void print_load(const json& load) {
              uncounted > 0 ? fmt::format("; {} of the hosts not counted yet", uncounted) : "");
 }
 
-void print_last_step(const json& steps) {
+void print_last_step(const json& steps, bool knows_rate) {
   if (steps.empty()) return;
   const json& step = steps.back();
   const double seconds = step["seconds"];
@@ -83,6 +83,8 @@ void print_last_step(const json& steps) {
   fmt::print("Last step   {}: ", text_of(step["description"]));
   if (step["error"] != "") {
     fmt::print("FAILED: {}\n", text_of(step["error"]));
+  } else if (!knows_rate) {
+    fmt::print("{}\n", rounded_seconds(seconds));
   } else if (ideal > 0) {
     fmt::print("{}, {:.2f} times the ideal\n", rounded_seconds(seconds), seconds / ideal);
   } else {
@@ -149,7 +151,7 @@ void print(const json& status) {
   print_heading(status);
   print_releases(status);
   print_load(status.value("load_summary", json()));
-  print_last_step(status["steps"]);
+  print_last_step(status["steps"], status["fabric"].value("knows_rate", true));
   if (!status["drains"].empty()) {
     fmt::print("Drained     {}\n",
                fmt::join(status["drains"].get<std::vector<std::string>>(), " "));

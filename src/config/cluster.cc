@@ -336,7 +336,7 @@ Result<Cluster> Cluster::arrange(const fs::path& directory, ClusterPlan plan) {
   std::vector<NodeId> nodes = all_nodes(plan.settings, plan.switches);
   if (plan.has_hosts_in_cabling() || plan.switches == SwitchKind::kIp) {
     std::erase_if(nodes, [&](NodeId node) {
-      return node.is_host() && !plan.cabling.topology.contains(node);
+      return node.is_host() && !plan.cabling.topology.contains(node) && !cluster.contains(node);
     });
   }
   for (const NodeId node : nodes) {

@@ -88,6 +88,13 @@ Result<json> send_change(const Cluster& cluster, const char* path, json body, Du
                       timeout + 15s);
 }
 
+Status check_switches_are_known(const Cluster& cluster) {
+  if (cluster.plan().switches != SwitchKind::kIp) return {};
+  return Error{ErrorCode::kInvalid,
+               "Weft knows no switches or links of an IP network. `weft status` names the hosts "
+               "and racks whose paths suffer"};
+}
+
 // The leader has named those that it can see.
 void name_unfit_standbys(const Cluster& cluster, const json& leader, json& problems) {
   if (cluster.settings().controllers == 1 || !cluster.read_token()) return;
@@ -143,6 +150,7 @@ Result<json> fetch_key_holders(const Cluster& cluster) {
 }
 
 Result<json> fetch_trace(const Cluster& cluster, const std::string& from, const std::string& to) {
+  if (const Status known = check_switches_are_known(cluster); !known) return known.error();
   return ask(cluster, {.path = "/api/trace", .query = {{"from", from}, {"to", to}}},
              [&](OperatorApi& api) { return api.trace(from, to); });
 }
@@ -159,6 +167,7 @@ Result<json> fetch_explanation(const Cluster& cluster, const ExplainRequest& req
 }
 
 Result<json> send_drain(const Cluster& cluster, const DrainRequest& request) {
+  if (const Status known = check_switches_are_known(cluster); !known) return known.error();
   // This machine's cabling may not be the one in force, so a controller has the last word on names.
   if (!cluster.plan().cabling.is_planned() || !find_leader(cluster)) {
     if (const Result<Cluster> named = cluster.with_cables(); !named) return named.error();

@@ -213,6 +213,7 @@ json fabric_view(const LeaderTerm& term, const Settings& settings, Instant now) 
           {"cabling_version", term.topology().version().number},
           {"hosts", term.poller().hosts().size()},
           {"link_rate", format_rate(settings.link_rate)},
+          {"knows_rate", !(settings.rate_is_nominal && settings.shape.is_hashed())},
           {"policy", settings.policy},
           {"protocol", term.config().protocol},
           {"hosts_answering", hosts},

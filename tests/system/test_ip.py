@@ -149,6 +149,11 @@ def test_a_stranger_is_counted_and_gets_no_answer(fabric: Fabric, library: Libra
             stranger.recv(100, socket.MSG_DONTWAIT)
 
 
+def test_commands_about_switches_say_that_there_are_none(fabric: Fabric) -> None:
+    for command in "drain leaf0", "trace host0 host3", "export linux", "fault blackhole host0>leaf0":
+        assert "switches" in fabric.run(*command.split(), status=2).stderr
+
+
 @pytest.mark.parametrize(("arguments", "complaint"), [
     ("127.0.0.2@a 127.0.0.3", "give each its @RACK"),
     ("127.0.0.2@host1 127.0.0.3@b", "cannot be a rack's name"),

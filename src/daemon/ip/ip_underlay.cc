@@ -32,10 +32,12 @@ class IpUnderlay final : public Underlay {
     return std::unique_ptr<Underlay>(std::move(underlay));
   }
 
-  // An answer may take its path from a packet, so any number must do.
+  // An answer may take these from a packet, so any numbers must do. The kernel refuses a blank
+  // address.
   Exit exit_for(const Heading& heading) const override {
     const auto& [sockets, first_lanes] = *outlets_;
-    const Address& first = first_lanes.at(heading.destination.index());
+    const size_t host = heading.destination.index();
+    const Address first = host < first_lanes.size() ? first_lanes[host] : Address();
     return {sockets[flow_of(heading.path).source_port % sockets.size()].get(),
             first.with_port(first.port() + heading.lane)};
   }
