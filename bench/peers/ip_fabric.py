@@ -1,5 +1,6 @@
 """Weft's daemons on an IP network of namespaces, set up as a user would: from a list of hosts."""
 import contextlib
+import json
 import subprocess
 import sys
 import time
@@ -9,6 +10,12 @@ from pathlib import Path
 from namespaces import run
 
 PATIENCE_S = 60
+
+
+def hosts_in_sync(weft: list[str | Path], directory: Path) -> int:
+    done = subprocess.run([*weft, "status", "--json", "--fabric", directory], capture_output=True, check=False)
+    controller = json.loads(done.stdout).get("controller", {})
+    return int(min(controller.get("members", 0), controller.get("hosts_in_sync", 0)))
 
 
 @contextlib.contextmanager
@@ -24,7 +31,7 @@ def ip_fabric(weft: Path, directory: Path, hosts: dict[str, list[str]], *options
             process = stack.enter_context(subprocess.Popen([*map(str, command), "--fabric", directory], stderr=log))
             stack.callback(process.kill)
         deadline = time.monotonic() + PATIENCE_S
-        while not all(map(Path.exists, sockets)):
+        while hosts_in_sync([*entrances[-1], weft], directory) < len(hosts):
             if time.monotonic() > deadline:
                 sys.exit(f"the daemons did not start: {(directory / 'log').read_text()[-2000:]}")
             time.sleep(0.05)

@@ -4,6 +4,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 from ip_fabric import ip_fabric
@@ -123,7 +124,9 @@ def start_weft_on_ip(fabric: Fabric, directory: Path) -> contextlib.AbstractCont
     hosts = {address + ("" if options.bare_list else f"@rack{host // options.hosts_per_leaf}"): fabric.inside(f"host{host}")
              for host, address in enumerate(fabric.addresses)}
     rate = [] if options.unshaped or options.bare_list else ["--link-rate", f"{options.mbps}Mbps"]
-    return ip_fabric(options.weft, directory, hosts, *rate, "--lanes", 1)  # The hosts share this machine's cores.
+    # Hosts and switches share this machine's cores, so packets cross in runs as long as `weft up` chose for it.
+    run_length = tomllib.loads((fabric.directory / "cluster.toml").read_text())["network"]["run_length"]
+    return ip_fabric(options.weft, directory, hosts, *rate, "--lanes", 1, "--run-length", run_length)
 
 
 def measure(name, options, size, ranks, programs, lanes):
