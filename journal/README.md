@@ -180,6 +180,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [One watermark against late processes](one-watermark.md). One rule keeps late processes from making bursts. On slow links it costs more than it gives.
 - [Overload: three causes](overload-by-fewer-rules.md). No sender can learn of a crowded link in time, so the first tell the rest. Unused windows made last hops creep.
 - [Performance before 0.3](performance-before-0.3.md). The real runs of the first two releases.
+- [Real hosts on an ordinary IP network](plain-ip-sockets.md). Sockets, ports and checks for a network whose switches hash, and its times beside Gloo and Open MPI.
 - [Planes on real hosts, and for operators](planes-on-real-hosts.md). How a daemon finds its ports, and how plans, drains and the diagnosis treat planes.
 - [Spraying over planes](planes.md). How data, control packets and verdicts choose among a host's planes.
 - [The promises, as measured up to 0.3](promises-measured-up-to-0.3.md). How each promise is kept, and the runs that kept or broke it.
