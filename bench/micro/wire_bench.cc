@@ -5,6 +5,7 @@
 
 #include "core/wire/codec.h"
 #include "core/wire/ip_header.h"
+#include "core/wire/word_sum.h"
 #include "lab/network/transit.h"
 
 namespace weft {
@@ -71,13 +72,26 @@ std::vector<std::byte> bytes_of(const Packet& packet, const FabricKey& key, uint
 void udp_checksum(benchmark::State& state) {
   const Packet packet = packet_of(state);
   HeaderBytes header{};
-  for (auto _ : state) write_ip_and_udp(packet, header, packet.body());
+  for (auto _ : state) write_ip_and_udp(packet, header, sum_of_words(packet.body()));
 }
 
 void sender(benchmark::State& state) {
   Codec codec(KeyRing::of({}), kSender, 1);
   const Packet packet = packet_of(state);
   for (auto _ : state) benchmark::DoNotOptimize(codec.encode_header(packet));
+}
+
+// A slot of a tensor, for so many hosts in turn.
+void sender_of_a_slot(benchmark::State& state, int receivers) {
+  Codec codec(KeyRing::of({}), kSender, 1);
+  const Packet owner = packet_of(state);
+  Packet packet = owner;
+  packet.payload = Payload::borrow(owner.payload.data());
+  int turn = 0;
+  for (auto _ : state) {
+    packet.destination = NodeId::host(1 + turn++ % receivers);
+    benchmark::DoNotOptimize(codec.encode_header(packet));
+  }
 }
 
 void leaf(benchmark::State& state) {
@@ -107,7 +121,7 @@ void receiver(benchmark::State& state, bool is_forged) {
 }
 
 void sizes(benchmark::internal::Benchmark* benchmark) {
-  benchmark->Arg(32)->Arg(4096);
+  benchmark->Arg(32)->Arg(4096)->Arg(8896);
 }
 
 BENCHMARK_CAPTURE(library_mac, hmac_sha256, {"HMAC", 32, "digest", "SHA256"})->Apply(sizes);
@@ -118,6 +132,8 @@ BENCHMARK_CAPTURE(library_mac, gmac, {"GMAC", 16, "cipher", "AES-128-GCM"})->App
 BENCHMARK(gmac)->Apply(sizes);
 BENCHMARK(udp_checksum)->Apply(sizes);
 BENCHMARK(sender)->Apply(sizes);
+BENCHMARK_CAPTURE(sender_of_a_slot, to_one, 1)->Apply(sizes);
+BENCHMARK_CAPTURE(sender_of_a_slot, to_a_row, 31)->Apply(sizes);
 BENCHMARK(leaf)->Apply(sizes);
 BENCHMARK_CAPTURE(receiver, genuine, false)->Apply(sizes);
 BENCHMARK_CAPTURE(receiver, forged, true)->Apply(sizes);

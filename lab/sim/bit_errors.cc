@@ -21,7 +21,7 @@ bool model_bit_flip(Packet& packet, int bit) {
   }
   // These two headers need no key and no payload, so the real code can judge them.
   HeaderBytes header{};
-  write_ip_and_udp(packet, header, /*body=*/{});
+  write_ip_and_udp(packet, header, /*sum_of_body=*/0);
   flip_bit(header, bit);
   if (read_udp_source(header, packet.size()) != packet.source) packet.destination = {};
   return read_network_fields(std::span(header).first<kIpv6Bytes>(), packet.size(), packet);

@@ -11,6 +11,7 @@
 #include "core/base/random.h"
 #include "core/topology/node_id.h"
 #include "core/wire/closed_windows.h"
+#include "core/wire/kept_hashes.h"
 #include "core/wire/key_ring.h"
 #include "core/wire/mac.h"
 #include "core/wire/replay_window.h"
@@ -45,6 +46,12 @@ class Authenticator {
   Tag tag(const TagParameters& parameters, NodeId destination, std::span<const std::byte> header,
           std::span<const std::byte> body, SideWork side = {});
 
+  // The same tag. It is quicker for a body that has just been sent to another host, from the same
+  // address. The header is of whole blocks.
+  Tag tag_and_keep_hash(const TagParameters& parameters, NodeId destination,
+                        std::span<const std::byte> header, std::span<const std::byte> body,
+                        SideWork side);
+
   enum class Finding : uint8_t { kNew, kReplayed, kBadTag };
 
   // Whether `source` made this tag for this host. A packet that fails costs at most one key
@@ -54,6 +61,7 @@ class Authenticator {
                  const std::byte* upcoming = nullptr);
 
   uint64_t keys_derived() const { return keys_derived_; }
+  uint64_t hashes_reused() const { return kept_.reuses(); }
 
  private:
   // There is a key and a window, about 3 KB, for each host that has been heard and this many more,
@@ -81,6 +89,7 @@ class Authenticator {
   };
 
   void derive(SessionKey& key, const SessionId& id);
+  Gmac& own_gmac(const TagParameters& parameters);
   std::list<Session>::iterator find(const SessionId& id);
   std::list<Session>::iterator keep_candidate(std::optional<uint32_t> highest_seen);
   void close_longest_idle();
@@ -93,6 +102,7 @@ class Authenticator {
   uint32_t first_counter_;
   std::vector<uint32_t> counters_;  // By destination, so that each sees an unbroken run.
   SessionKey own_;
+  KeptHashes kept_;  // Under that key.
 
   std::list<Session> sessions_;  // That which last had a new packet comes first.
   std::unordered_map<SessionId, std::list<Session>::iterator, Hash> by_id_;

@@ -63,7 +63,11 @@ class Codec {
   // What it has not accepted.
   const Discards& discards() const { return discards_; }
 
+  // How many payloads it has not had to hash again. See KeptHashes.
+  uint64_t hashes_reused() const { return authenticator_.hashes_reused(); }
+
  private:
+  OwnHeaderBytes encode_with(const Packet& packet, SideWork side);
   Decoded malformed();
   Decoded decode_at_port(uint16_t port, std::span<const std::byte, kHeaderBytes> header,
                          std::span<const std::byte> body, const std::byte* upcoming,

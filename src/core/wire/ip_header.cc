@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/wire/bytes.h"
+#include "core/wire/word_sum.h"
 
 namespace weft {
 namespace {
@@ -38,29 +39,6 @@ struct UdpHeader {
 };
 static_assert(sizeof(UdpHeader) == kUdpBytes);
 
-// A number that folds to the one's complement sum of `bytes` (RFC 1071).
-uint64_t sum_of(std::span<const std::byte> bytes) {
-  using Lanes = uint32_t __attribute__((vector_size(16)));
-
-  // Each lane sums both halves of its words at once. Summing the high halves apart as well shows
-  // what the low ones came to, however often the lane has wrapped.
-  Lanes words{};
-  Lanes high_halves{};
-  const auto add = [&](const std::byte* next) {
-    const auto lanes = load<Lanes>(next);
-    words += lanes;
-    high_halves += lanes >> 16;
-  };
-  const size_t whole = bytes.size() / sizeof(Lanes) * sizeof(Lanes);
-#pragma GCC unroll 4
-  for (size_t at = 0; at < whole; at += sizeof(Lanes)) add(&bytes[at]);
-  std::array<std::byte, sizeof(Lanes)> last{};
-  std::ranges::copy(bytes.subspan(whole), last.begin());
-  add(last.data());
-  const Lanes sums = words - (high_halves << 16) + high_halves;
-  return uint64_t{sums[0]} + sums[1] + sums[2] + sums[3];
-}
-
 uint16_t checksum_of(uint64_t sum) {
   while (sum > 0xffff) sum = (sum & 0xffff) + (sum >> 16);
   return sum == 0xffff ? 0xffff : static_cast<uint16_t>(~sum);  // UDP reserves 0 for "none".
@@ -85,15 +63,16 @@ void write_for_adapter(const Packet& packet, std::span<std::byte, kHeaderBytes> 
 }
 
 void write_ip_and_udp(const Packet& packet, std::span<std::byte, kHeaderBytes> header,
-                      std::span<const std::byte> body) {
+                      uint64_t sum_of_body) {
   const uint16_t udp_length = write_final_ip(packet, header.data());
   UdpHeader udp{.length = udp_length};
   store(udp, &header[kIpv6Bytes]);
 
   // The pseudo-header is the two addresses, the length and the protocol. At this point the header
   // still holds the final address.
-  udp.checksum = checksum_of(sum_of(header.subspan(offsetof(Ipv6Header, source))) + sum_of(body) +
-                             in_network_order(udp_length) + in_network_order(uint16_t{kUdp}));
+  udp.checksum =
+      checksum_of(sum_of_words(header.subspan(offsetof(Ipv6Header, source))) + sum_of_body +
+                  in_network_order(udp_length) + in_network_order(uint16_t{kUdp}));
   store(udp, &header[kIpv6Bytes]);
   write_network_fields(packet, header.first<kIpv6Bytes>());
 }

@@ -20,13 +20,13 @@ constexpr uint16_t port_of_lane(int lane) {
   return static_cast<uint16_t>(kUdpPort + lane);
 }
 
-// Writes both headers into `header`, the rest of which must already hold ours. `body` is needed
-// only for the checksum.
+// Writes both headers into `header`, the rest of which must already hold ours. The body's
+// sum_of_words() is needed for the checksum.
 //
 // The checksum is computed over the address that the packet will have when it arrives (RFC 8200,
 // section 8.1), so the receiver's kernel accepts it though switches shift the address on the way.
 void write_ip_and_udp(const Packet& packet, std::span<std::byte, kHeaderBytes> header,
-                      std::span<const std::byte> body);
+                      uint64_t sum_of_body);
 
 // The same between the ports of the packet's lane, and with no checksum, as RoCE sends none. An
 // adapter would sum the address that the packet leaves with, and the tag notices all that a sum

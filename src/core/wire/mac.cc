@@ -10,6 +10,7 @@
 #include "core/base/cache.h"
 #include "core/base/check.h"
 #include "core/wire/gmac_engine.h"
+#include "core/wire/word_sum.h"
 
 namespace weft {
 namespace {
@@ -46,6 +47,7 @@ class OpenSslGmac final : public Gmac::Engine {
           std::span<const std::byte> body, SideWork side) override {
     if (side.upcoming != body.data()) fetch_lines(side.upcoming, 0, body.size());
     if (side.copy != nullptr) body = {side.copy, std::copy(body.begin(), body.end(), side.copy)};
+    if (side.sum != nullptr) *side.sum = sum_of_words(body);
     GCM128_CONTEXT* gcm = gcm_.get();
     CRYPTO_gcm128_setiv(gcm, raw(nonce), nonce.size());
     CRYPTO_gcm128_aad(gcm, raw(header), header.size());
@@ -104,6 +106,10 @@ Tag Gmac::tag(const Nonce& nonce, std::span<const std::byte> header,
               std::span<const std::byte> body, SideWork side) {
   if (side.upcoming == nullptr) side.upcoming = body.data();
   return engine_->tag(nonce, header, body, side);
+}
+
+BodyHasher* Gmac::body_hasher() {
+  return engine_->body_hasher();
 }
 
 struct Cmac::State {

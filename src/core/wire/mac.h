@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <vector>
@@ -19,20 +20,54 @@ using Tag = std::array<std::byte, 12>;
 // Takes the same time wherever the tags differ, so timing tells a forger nothing.
 bool are_equal(const Tag& one, const Tag& other);
 
-// Waits for memory that hide behind a tag's arithmetic.
+// Work on a body that hides behind its tag's multiplications.
 struct SideWork {
   // As many bytes as the body has are asked of the cache. They need not exist.
   const std::byte* upcoming = nullptr;
 
   // The body is copied here. The tag is that of the copy, even if the body changes meanwhile.
   std::byte* copy = nullptr;
+
+  // Is given the body's sum_of_words().
+  uint64_t* sum = nullptr;
+};
+
+// What there is to know of a body, under one key, without reading it again.
+struct BodyDigest {
+  AesBlock hash{};
+  uint64_t sum = 0;
+  uint64_t fingerprint = 0;
+};
+
+// GMAC's hash is linear, so a body that has been hashed can be put behind any header for the cost
+// of one multiplication. Bodies must not be empty.
+//
+// A fingerprint takes a third of a hash's time. It is NH (RFC 4418): for whoever does not know
+// `secret`, two bodies of one length have the same with a chance of at most 2^-32. The secret is as
+// long as the body, rounded up to whole cache lines.
+class BodyHasher {
+ public:
+  using Nonce = std::array<std::byte, 12>;
+
+  // Both leave SideWork::sum alone.
+  virtual BodyDigest digest(std::span<const std::byte> body, const std::byte* secret,
+                            SideWork side) = 0;
+  virtual uint64_t fingerprint(std::span<const std::byte> body, const std::byte* secret,
+                               SideWork side) = 0;
+
+  // The header is of whole blocks.
+  virtual Tag tag_by_digest(const Nonce& nonce, std::span<const std::byte> header,
+                            size_t body_bytes, const BodyDigest& digest) = 0;
+
+ protected:
+  ~BodyHasher() = default;
 };
 
 // AES-128-GMAC (NIST SP 800-38D). It is fast, but two messages under one key and one nonce let an
 // eavesdropper forge under that key.
 class Gmac {
  public:
-  using Nonce = std::array<std::byte, 12>;
+  using Nonce = BodyHasher::Nonce;
 
   // The tags are the same whichever computes them: OpenSSL, or our loop on vectors of so many bits.
   enum class Method { kOpenSsl, kVectors128, kVectors256, kVectors512 };
@@ -50,6 +85,9 @@ class Gmac {
   // The tag of `header` followed by `body`.
   Tag tag(const Nonce& nonce, std::span<const std::byte> header, std::span<const std::byte> body,
           SideWork side = {});
+
+  // Under the same key. Null for OpenSSL, which does not show its hashes.
+  BodyHasher* body_hasher();
 
   class Engine;
 

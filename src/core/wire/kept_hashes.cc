@@ -1,0 +1,48 @@
+#include "core/wire/kept_hashes.h"
+
+#include <bit>
+
+#include "core/base/cache.h"
+#include "core/base/random.h"
+#include "core/base/rounding.h"
+
+namespace weft {
+
+void KeptHashes::restart(uint64_t seed) {
+  seed_ = seed;
+  secret_.clear();
+  entries_.clear();
+}
+
+// It begins a cache line, so that no load of it spans two. A longer one gives other fingerprints.
+const std::byte* KeptHashes::secret_for(size_t bytes) {
+  if (const size_t words = (round_up(bytes, kCacheLine) + kCacheLine) / sizeof(uint64_t);
+      secret_.size() < words) {
+    secret_.resize(words);
+    Random random(seed_);
+    for (uint64_t& word : secret_) word = random.next();
+    entries_.assign(kEntries, {});
+  }
+  const auto* first = reinterpret_cast<const std::byte*>(secret_.data());
+  return first + -std::bit_cast<uintptr_t>(first) % kCacheLine;
+}
+
+Tag KeptHashes::tag(BodyHasher& hasher, NodeId destination, const Gmac::Nonce& nonce,
+                    std::span<const std::byte> header, std::span<const std::byte> body,
+                    SideWork side) {
+  const std::byte* const secret = secret_for(body.size());
+  Entry& entry = entries_[std::bit_cast<uintptr_t>(body.data()) / body.size() % kEntries];
+  // What goes to the same host again is nearly always the next call's, and not worth a look.
+  if (entry.body == body.data() && entry.bytes == body.size() &&
+      entry.first_sent_to != destination &&
+      entry.digest.fingerprint == hasher.fingerprint(body, secret, side)) {
+    ++reuses_;
+  } else {
+    entry = {body.data(), static_cast<uint32_t>(body.size()), destination,
+             hasher.digest(body, secret, side)};
+  }
+  if (side.sum != nullptr) *side.sum = entry.digest.sum;
+  return hasher.tag_by_digest(nonce, header, body.size(), entry.digest);
+}
+
+}  // namespace weft
