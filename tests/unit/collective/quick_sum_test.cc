@@ -23,13 +23,10 @@ struct Layout {
   uint32_t infinity() const { return sign() - binade(); }
 };
 
-class QuickSumTest : public testing::TestWithParam<Layout> {
+class QuickSumTest : public testing::TestWithParam<std::tuple<Layout, QuickSum::Vectors>> {
  protected:
   void SetUp() override {
-#if defined(__x86_64__)
-    if (__builtin_cpu_supports("avx2")) return;
-#endif
-    GTEST_SKIP() << "this processor has only the general loops";
+    if (vectors > QuickSum::widest_vectors()) GTEST_SKIP() << "this processor lacks them";
   }
 
   // From `binades` in a row, so that sums have ties and cancel.
@@ -43,14 +40,16 @@ class QuickSumTest : public testing::TestWithParam<Layout> {
     return numbers;
   }
 
-  Layout layout = GetParam();
+  Layout layout = std::get<Layout>(GetParam());
+  QuickSum::Vectors vectors = std::get<QuickSum::Vectors>(GetParam());
   Random random{1};
 };
 
 // Hosts with different processors must give the same bits.
 TEST_P(QuickSumTest, GivesTheBitsOfTheGeneralLoopsAndWritesNothingElse) {
   for (int trial = 0; trial < 4000; ++trial) {
-    const QuickSum quick{layout.element, trial % 2 == 0 ? Reduction::kSum : Reduction::kAverage};
+    const QuickSum quick{layout.element, trial % 2 == 0 ? Reduction::kSum : Reduction::kAverage, 0,
+                         vectors};
     const bool is_aligned = random.chance(0.5);
     const size_t count = is_aligned ? 32 * (1 + random.below(8)) : 32 + random.below(200);
     const uint32_t usable = layout.infinity() / layout.binade() - 5;
@@ -78,7 +77,7 @@ TEST_P(QuickSumTest, LeavesAloneJustWhatHeadroomWouldNotCallOrdinary) {
   for (const int ranks : {1, 2, 8, 1000}) {
     const Headroom headroom(layout.element, Reduction::kSum,
                             static_cast<int>(std::bit_width(ranks - 1U)));
-    const QuickSum quick{layout.element, Reduction::kSum, headroom.binades()};
+    const QuickSum quick{layout.element, Reduction::kSum, headroom.binades(), vectors};
     const uint32_t limit = layout.infinity() - headroom.binades() * layout.binade();
     for (size_t index = 0; index < kCount; ++index) {
       const auto takes = [&](uint32_t one, uint32_t other) {
@@ -95,6 +94,21 @@ TEST_P(QuickSumTest, LeavesAloneJustWhatHeadroomWouldNotCallOrdinary) {
       EXPECT_FALSE(takes(limit - 1, layout.sign() + limit));
       EXPECT_FALSE(takes(layout.sign() - 1, 0)) << "a NaN";
     }
+  }
+}
+
+TEST_P(QuickSumTest, NoticesAHugeNumberAnywhereInAStride) {
+  constexpr size_t kBytes = 7 * kCacheLine;
+  const QuickSum quick{layout.element, Reduction::kSum, 2, vectors};
+  const uint32_t huge = layout.infinity() - 1;
+  const uint32_t opposite = layout.sign() + huge;
+  for (size_t at = 0; at < kBytes; at += layout.size()) {
+    Bytes first(kBytes), second(kBytes), zeros(kBytes), sum(kBytes);
+    const std::array<Partial, 3> all{{{first.data()}, {zeros.data()}, {second.data()}}};
+    ASSERT_TRUE(quick(all, sum.data(), kBytes, Stores::kCached));
+    std::memcpy(&first[at], &huge, layout.size());
+    std::memcpy(&second[at], &opposite, layout.size());
+    ASSERT_FALSE(quick(all, sum.data(), kBytes, Stores::kCached)) << at;
   }
 }
 
@@ -116,18 +130,23 @@ TEST_P(QuickSumTest, KeepsASmallNumberBesideLargeOnesThatCancel) {
       operands.push_back({small.data()});
       operands.insert(operands.end(), pairs, {minus.data()});
       Bytes sum(kCacheLine);
-      const QuickSum quick{layout.element, Reduction::kSum};
+      const QuickSum quick{layout.element, Reduction::kSum, 0, vectors};
       ASSERT_TRUE(quick(operands, sum.data(), sum.size(), Stores::kCached));
       ASSERT_TRUE(sum == small) << pairs << " pairs, " << apart << " binades apart";
     }
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Floats, QuickSumTest,
-                         testing::Values(Layout{Element::kFloat32, 23},
-                                         Layout{Element::kBfloat16, 7},
-                                         Layout{Element::kFloat16, 10}),
-                         [](const auto& each) { return std::string(name_of(each.param.element)); });
+INSTANTIATE_TEST_SUITE_P(
+    Floats, QuickSumTest,
+    testing::Combine(testing::Values(Layout{Element::kFloat32, 23}, Layout{Element::kBfloat16, 7},
+                                     Layout{Element::kFloat16, 10}),
+                     testing::Values(QuickSum::Vectors::kAvx2, QuickSum::Vectors::kAvx512)),
+    [](const auto& each) {
+      const bool is_wide = std::get<1>(each.param) == QuickSum::Vectors::kAvx512;
+      return std::string(name_of(std::get<0>(each.param).element)) +
+             (is_wide ? "_avx512" : "_avx2");
+    });
 
 TEST(CopySlot, CopiesExactlyItsBytesAtEveryLengthAndAlignment) {
   Random random(1);
