@@ -16,10 +16,13 @@ namespace weft {
 // still have its fingerprint. A stale one would cost a packet, and make a sound link look lossy.
 class KeptHashes {
  public:
+  // A shorter body is hashed about as quickly as its hash is found.
+  static constexpr size_t kLeastBytes = 512;
+
   // Forgets all hashes, which were made under another key. Nobody else may know `seed`.
   void restart(uint64_t seed);
 
-  // As Gmac::tag(), for a header of whole blocks and a body that is not empty.
+  // As Gmac::tag(), for a header of whole blocks and a body of at least kLeastBytes.
   Tag tag(BodyHasher& hasher, NodeId destination, const Gmac::Nonce& nonce,
           std::span<const std::byte> header, std::span<const std::byte> body, SideWork side);
 

@@ -25,8 +25,9 @@ class KeptHashesTest : public testing::Test {
     if (Gmac().body_hasher() == nullptr) GTEST_SKIP() << "OpenSSL does not show its hashes";
   }
 
-  void send(int receiver, size_t slot = 0, uint16_t length = kSlot) {
+  void send(int receiver, size_t slot = 0, uint16_t length = kSlot, uint8_t attempt = 0) {
     const Packet borrowing{
+        .attempt = attempt,
         .source = kSender,
         .destination = NodeId::host(receiver),
         .length = length,
@@ -72,6 +73,12 @@ TEST_F(KeptHashesTest, APayloadThatHasChangedIsHashedAgain) {
   EXPECT_EQ(hashes_made(), 3);
 }
 
+TEST_F(KeptHashesTest, ARepeatIsHashedAfresh) {
+  send(1);
+  send(2, 0, kSlot, /*attempt=*/1);
+  EXPECT_EQ(hashes_made(), 2);
+}
+
 TEST_F(KeptHashesTest, AHashIsUsedOnlyUnderItsKey) {
   send(1);
   plain_.set_keys(keys_named("second"));
@@ -96,7 +103,8 @@ TEST_F(KeptHashesTest, PayloadsOfManyLengthsMayShareAnAddress) {
   std::ranges::fill(words_, 0);
   words_[0] = 1;
   int receiver = 0;
-  for (const uint16_t length : {100, 0, 120, 8896, 8890, 1, 100, 8896}) send(++receiver, 0, length);
+  for (const uint16_t length : {1000, 0, 1020, 8896, 8890, 1, 1000, 8896})
+    send(++receiver, 0, length);
 }
 
 }  // namespace
