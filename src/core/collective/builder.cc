@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/cache.h"
 #include "core/base/invalid.h"
 #include "core/base/rounding.h"
 #include "core/collective/guard_bits.h"
@@ -64,6 +65,11 @@ std::vector<Gate> Builder::first_bytes_from_peers() const {
 }
 
 Place Builder::allocate_scratch(uint64_t bytes, unsigned widening) {
+  // Only whole cache lines can be written past the caches. Small pieces are not worth the gap.
+  constexpr uint64_t kLeastBytesAligned = 16 << 10;
+  if (bytes >= kLeastBytesAligned) {
+    schedule_.scratch_bytes = round_up(schedule_.scratch_bytes, kCacheLine);
+  }
   const Place place{
       .offset = schedule_.scratch_bytes, .widening = widening, .buffer = Buffer::kScratch};
   schedule_.scratch_bytes += round_up(bytes << widening, alignof(uint64_t));
