@@ -1,5 +1,6 @@
 #include "daemon/ip/ip_underlay.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "check/protocol.h"
@@ -10,6 +11,8 @@
 
 namespace weft {
 namespace {
+
+constexpr int kTimeToLive = 64;
 
 // What all lanes of a host share. It never changes.
 struct Outlets {
@@ -54,6 +57,12 @@ class IpUnderlay final : public Underlay {
     return std::nullopt;
   }
 
+  // A switch that only bridges counts no hop, and there is at least one.
+  uint8_t hop_limit_of(const ReceiveBatch::Message& message) const override {
+    return static_cast<uint8_t>(kHopLimit -
+                                std::clamp(kTimeToLive - message.hop_limit, 1, kHopLimit - 1));
+  }
+
   const char* advice_on_refusal() const override {
     return "a route is missing, a firewall forbids it, or the MTU is too small; run `weft check`";
   }
@@ -78,6 +87,8 @@ Result<std::unique_ptr<Underlay>> open_ip_underlay(const Cluster& cluster, NodeI
     if (!socket) return socket.error();
     prepare_to_send(*socket, cluster.plan());
     forbid_fragments(*socket);
+    set_socket_option(*socket, SOL_IP, IP_TTL, kTimeToLive);
+    set_socket_option(*socket, SOL_IPV6, IPV6_UNICAST_HOPS, kTimeToLive);
     // The kernel then draws the label from the addresses and ports, for switches that hash it.
     set_socket_option(*socket, SOL_IPV6, IPV6_AUTOFLOWLABEL, 1);
     outlets->by_source_port.push_back(std::move(*socket));

@@ -128,11 +128,12 @@ size_t NativeNic::decode(const ReceiveBatch::Message& message) {
   // Packets that different processors took in may be stamped a little out of order.
   last_arrival_ = std::max(last_arrival_, message.arrived_at);
   overflows_ = message.overflows;
+  const uint8_t hop_limit = underlay_->hop_limit_of(message);
   size_t packets = 0;
   std::span rest = message.bytes;
   do {
     const size_t size = std::min(message.each, rest.size());
-    Packet packet{.segments = {{self_}}, .hop_limit = static_cast<uint8_t>(message.hop_limit)};
+    Packet packet{.segments = {{self_}}, .hop_limit = hop_limit};
     std::span datagram = rest.first(size);
     const std::optional<NodeId> source = underlay_->take_source(message, datagram);
     if (!source) {

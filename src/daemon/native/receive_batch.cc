@@ -29,6 +29,7 @@ void ReceiveBatch::prepare(const Descriptor& socket, bool offload) {
   set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_socket_option(socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
   set_socket_option(socket, SOL_IPV6, IPV6_RECVHOPLIMIT, 1);
+  set_socket_option(socket, SOL_IP, IP_RECVTTL, 1);
   if (offload) set_socket_option(socket, SOL_UDP, UDP_GRO, 1);
 }
 
@@ -82,7 +83,7 @@ ReceiveBatch::Message ReceiveBatch::describe(size_t index, Instant now, Duration
       return note->cmsg_level == level && note->cmsg_type == type;
     };
     if (is(SOL_UDP, UDP_GRO)) message.each = load<int>(value);
-    if (is(SOL_IPV6, IPV6_HOPLIMIT)) message.hop_limit = load<int>(value);
+    if (is(SOL_IPV6, IPV6_HOPLIMIT) || is(SOL_IP, IP_TTL)) message.hop_limit = load<int>(value);
     if (is(SOL_SOCKET, SO_RXQ_OVFL)) message.overflows = load<uint32_t>(value);
     if (is(SOL_SOCKET, SCM_TIMESTAMPNS)) {
       const Duration age = calendar_time - within_period(load<timespec>(value));

@@ -52,6 +52,11 @@ class Underlay : public Addressing {
   virtual std::optional<NodeId> take_source(const ReceiveBatch::Message& message,
                                             std::span<const std::byte>& datagram) = 0;
 
+  // As Packet::hop_limit has it: kHopLimit, less the switches that the message has crossed.
+  virtual uint8_t hop_limit_of(const ReceiveBatch::Message& message) const {
+    return static_cast<uint8_t>(message.hop_limit);
+  }
+
   // Keeps up with changes to the interface. Returns when to call it again.
   virtual Instant follow_interface(Instant /*now*/) { return kNever; }
 
