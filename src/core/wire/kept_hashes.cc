@@ -7,6 +7,12 @@
 #include "core/base/rounding.h"
 
 namespace weft {
+namespace {
+
+// A shorter body is hashed about as quickly as its hash is found.
+constexpr size_t kLeastBytes = 512;
+
+}  // namespace
 
 void KeptHashes::restart(uint64_t seed) {
   seed_ = seed;
@@ -27,22 +33,28 @@ const std::byte* KeptHashes::secret_for(size_t bytes) {
   return first + -std::bit_cast<uintptr_t>(first) % kCacheLine;
 }
 
-Tag KeptHashes::tag(BodyHasher& hasher, NodeId destination, const Gmac::Nonce& nonce,
+Tag KeptHashes::tag(Gmac& gmac, NodeId destination, const Gmac::Nonce& nonce,
                     std::span<const std::byte> header, std::span<const std::byte> body,
                     SideWork side) {
+  BodyHasher* const hasher = gmac.body_hasher();
+  if (hasher == nullptr || body.size() < kLeastBytes) return gmac.tag(nonce, header, body, side);
   const std::byte* const secret = secret_for(body.size());
   Entry& entry = entries_[std::bit_cast<uintptr_t>(body.data()) / body.size() % kEntries];
-  // What goes to the same host again is nearly always the next call's, and not worth a look.
-  if (entry.body == body.data() && entry.bytes == body.size() &&
-      entry.first_sent_to != destination &&
-      entry.digest.fingerprint == hasher.fingerprint(body, secret, side)) {
+  // A digest takes a third longer than a tag, and most payloads have one receiver. What goes to the
+  // same host again is nearly always the next call's.
+  if (entry.body != body.data() || entry.bytes != body.size() ||
+      entry.first_sent_to == destination) {
+    entry = {body.data(), static_cast<uint32_t>(body.size()), destination};
+    return gmac.tag(nonce, header, body, side);
+  }
+  if (entry.has_digest && entry.digest.fingerprint == hasher->fingerprint(body, secret, side)) {
     ++reuses_;
   } else {
-    entry = {body.data(), static_cast<uint32_t>(body.size()), destination,
-             hasher.digest(body, secret, side)};
+    entry.digest = hasher->digest(body, secret, side);
+    entry.has_digest = true;
   }
   if (side.sum != nullptr) *side.sum = entry.digest.sum;
-  return hasher.tag_by_digest(nonce, header, body.size(), entry.digest);
+  return hasher->tag_by_digest(nonce, header, body.size(), entry.digest);
 }
 
 }  // namespace weft

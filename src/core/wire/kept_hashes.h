@@ -9,21 +9,18 @@
 
 namespace weft {
 
-// Hashes a payload once for all the hosts that are sent it.
+// Once a payload goes to a second host, keeps its hash for all the others that are sent it.
 //
 // Payloads lie in an application's memory, where the daemon and the application may both write at
 // any time. So no promise is taken that they stay the same: a hash is used again only if the bytes
 // still have its fingerprint. A stale one would cost a packet, and make a sound link look lossy.
 class KeptHashes {
  public:
-  // A shorter body is hashed about as quickly as its hash is found.
-  static constexpr size_t kLeastBytes = 512;
-
   // Forgets all hashes, which were made under another key. Nobody else may know `seed`.
   void restart(uint64_t seed);
 
-  // As Gmac::tag(), for a header of whole blocks and a body of at least kLeastBytes.
-  Tag tag(BodyHasher& hasher, NodeId destination, const Gmac::Nonce& nonce,
+  // As Gmac::tag(), for a header of whole blocks.
+  Tag tag(Gmac& gmac, NodeId destination, const Gmac::Nonce& nonce,
           std::span<const std::byte> header, std::span<const std::byte> body, SideWork side);
 
   uint64_t reuses() const { return reuses_; }
@@ -36,6 +33,7 @@ class KeptHashes {
     const std::byte* body = nullptr;
     uint32_t bytes = 0;
     NodeId first_sent_to;
+    bool has_digest = false;
     BodyDigest digest;
   };
 

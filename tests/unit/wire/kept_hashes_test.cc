@@ -48,6 +48,11 @@ class KeptHashesTest : public testing::Test {
     EXPECT_EQ(plain_.hashes_reused(), 0);
   }
 
+  void have_hash_kept() {
+    for (const int receiver : {1, 2, 3}) send(receiver);
+    EXPECT_EQ(keeping_.hashes_reused(), 1);
+  }
+
   uint64_t hashes_made() const { return packets_ - keeping_.hashes_reused(); }
 
   std::vector<uint32_t> words_ = std::vector<uint32_t>(4 * kSlot);
@@ -56,42 +61,43 @@ class KeptHashesTest : public testing::Test {
   uint64_t packets_ = 0;
 };
 
-TEST_F(KeptHashesTest, AResultIsHashedOnceForAllItsReceivers) {
+TEST_F(KeptHashesTest, AResultIsHashedOnlyForItsFirstTwoReceivers) {
   for (int receiver = 1; receiver <= kReceivers; ++receiver) {
     for (size_t slot = 0; slot < 16; ++slot) send(receiver, slot);
   }
-  EXPECT_EQ(hashes_made(), 16);
+  EXPECT_EQ(hashes_made(), 2 * 16);
 }
 
 // Otherwise its packet would be lost, and a link blamed for it.
 TEST_F(KeptHashesTest, APayloadThatHasChangedIsHashedAgain) {
-  send(1);
+  have_hash_kept();
   words_[kSlot / 4 - 1] ^= 1;
-  send(2);
+  send(4);
   std::swap(words_[0], words_[16]);  // No checksum shows this.
-  send(3);
-  EXPECT_EQ(hashes_made(), 3);
+  send(5);
+  send(6);
+  EXPECT_EQ(keeping_.hashes_reused(), 2);
 }
 
 TEST_F(KeptHashesTest, ARepeatIsHashedAfresh) {
-  send(1);
-  send(2, 0, kSlot, /*attempt=*/1);
-  EXPECT_EQ(hashes_made(), 2);
+  have_hash_kept();
+  send(4, 0, kSlot, /*attempt=*/1);
+  EXPECT_EQ(keeping_.hashes_reused(), 1);
 }
 
 TEST_F(KeptHashesTest, AHashIsUsedOnlyUnderItsKey) {
-  send(1);
+  have_hash_kept();
   plain_.set_keys(keys_named("second"));
   keeping_.set_keys(keys_named("second"));
-  send(2);
-  EXPECT_EQ(hashes_made(), 2);
+  send(4);
+  EXPECT_EQ(keeping_.hashes_reused(), 1);
 }
 
 TEST_F(KeptHashesTest, AHashIsUsedOnlyInItsSession) {
   Authenticator plain(keys_named("first"), kSender, 7, UINT32_MAX - 1);
   Authenticator keeping(keys_named("first"), kSender, 7, UINT32_MAX - 1);
   const std::span body = std::as_bytes(std::span(words_)).first(kSlot);
-  for (const int receiver : {1, 2, 1, 2, 3}) {  // The third uses up its receiver's counter.
+  for (const int receiver : {1, 2, 3, 3, 4, 5}) {  // The fourth uses up its receiver's counter.
     const NodeId to = NodeId::host(receiver);
     EXPECT_EQ(keeping.tag_and_keep_hash(keeping.next_parameters(to), to, {}, body, {}),
               plain.tag(plain.next_parameters(to), to, {}, body));
@@ -102,9 +108,10 @@ TEST_F(KeptHashesTest, AHashIsUsedOnlyInItsSession) {
 TEST_F(KeptHashesTest, PayloadsOfManyLengthsMayShareAnAddress) {
   std::ranges::fill(words_, 0);
   words_[0] = 1;
-  int receiver = 0;
-  for (const uint16_t length : {1000, 0, 1020, 8896, 8890, 1, 1000, 8896})
-    send(++receiver, 0, length);
+  for (const uint16_t length : {1000, 0, 1020, 8896, 8890, 1, 1000, 8896}) {
+    for (const int receiver : {1, 2, 3}) send(receiver, 0, length);
+  }
+  EXPECT_EQ(keeping_.hashes_reused(), 6);
 }
 
 }  // namespace
