@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/sim/hashed_network.h"
 #include "lab/soak/draws.h"
 #include "lab/soak/plan.h"
 
@@ -13,7 +14,8 @@ constexpr uint64_t kHashingStream = 0xec3b;
 // A plan may leave one spine that works. So many ports then miss it once in nine million times.
 constexpr int kPortsPerSpine = 16;
 
-void follow_known_racks(Session& session, const Shape& shape) {
+void hide_switches(Session& session, const Scenario& scenario) {
+  const Shape shape = scenario.known_shape();
   std::map<const Roster*, std::shared_ptr<const Roster>> remade;
   const std::vector<std::shared_ptr<const sim::Task>> before = session.tasks;
   for (std::shared_ptr<const sim::Task>& each : session.tasks) {
@@ -25,6 +27,9 @@ void follow_known_racks(Session& session, const Shape& shape) {
     }
     auto task = std::make_shared<sim::Task>(*each);
     task->roster = roster;
+    for (auto& [host, settings] : task->other_settings) {
+      settings = sim::known_settings(*scenario.hashing, settings);
+    }
     each = std::move(task);
   }
 }
@@ -47,7 +52,7 @@ Plan with_hashing(Plan plan) {
   plan.asks_for_exact_verdicts = false;
   plan.recablings.clear();
   for (std::vector<Session>* phase : {&plan.fault_phase, &plan.recovery_phase}) {
-    for (Session& session : *phase) follow_known_racks(session, plan.scenario.known_shape());
+    for (Session& session : *phase) hide_switches(session, plan.scenario);
   }
   return plan;
 }

@@ -254,7 +254,7 @@ Action declare(CLI::App& command) {
   command.add_flag("--lossy", options->lossy, "Draw a link that loses 2% of a long message");
   command
       .add_flag("--hashed", options->hashed, "In any mode, use switches that hash, and not SRv6")
-      ->excludes("--planes", "--mixed", "--exact-verdicts");
+      ->excludes("--planes", "--exact-verdicts");
   command.add_option("--lanes", options->lanes, "How many lanes each host has")
       ->check(CLI::Range(1, kMostLanes))
       ->capture_default_str();

@@ -48,6 +48,16 @@ soak 20 --combined
 soak 200 --lossy
 soak 320 --starved
 
+# On switches that hash.
+soak 64 --hashed
+soak 320 --hashed --lanes 3
+soak 320 --hashed --survivor
+for mode in '--survivor --lanes 2' --disputes --uneven --bursts --lossy --with-slices --clients; do
+  soak 1280 --hashed "$mode"
+done
+soak 3200 --hashed --starved
+soak 3200 --hashed --elastic
+
 # Every mode again with sliced all-reduces, on a few seeds each.
 for mode in '' '--lanes 3 --lane-lag 4' --disputes '--disputes --lanes 2 --lane-lag 4' --repeats --mixed --uneven --bursts \
   --planes --combined --clients '--clients --combined --lane-lag 4' --survivor --lossy; do

@@ -64,6 +64,9 @@ class Completes final : public Checker {
     if (may_time_out && (code == kTimedOut || code == kUnavailable)) {
       culprits = state_.partitions.culprits_of_silence(task.roster->hosts(), task.timeout, now);
     }
+    if (!culprits.empty() && state_.plan.scenario.hashing) {
+      culprits.merge(hosts_without_witness(task.timeout, now));
+    }
     if (code == kRefused) culprits.merge(absent_hosts(task));
     if (task.durable) {
       culprits.merge(culprits_of_file(task, code));
@@ -78,6 +81,22 @@ class Completes final : public Checker {
     // Ranks call nothing more after a failure, and the news of it can be lost with their daemon.
     if (code == kPeerLost || code == kTimedOut) culprits.merge(Nodes(failed_[task.id.group]));
     return culprits;
+  }
+
+  // Where switches hash, only a third host can show which of two is cut off. A host that no other
+  // can answer may name itself, and in a fabric of two it names its peer.
+  Nodes hosts_without_witness(Duration timeout, Duration now) const {
+    Nodes hosts;
+    const int all = state_.plan.shape().hosts();
+    for (int host = 0; host < all; ++host) {
+      bool is_alone = true;
+      for (int other = 0; other < all && is_alone; ++other) {
+        is_alone =
+            other == host || state_.partitions.were_ever_apart(host, other, now - timeout, now);
+      }
+      if (is_alone) hosts.insert(NodeId::host(host));
+    }
+    return hosts;
   }
 
   Nodes absent_hosts(const sim::Task& task) const {
@@ -153,7 +172,7 @@ class Completes final : public Checker {
 
   // Other settings excuse nothing unless they lead to other choices.
   Nodes hosts_that_plan_apart(const Session& session) const {
-    const Settings usual = sim::settings_in_simulation(state_.plan.scenario);
+    const Settings usual = sim::settings_of_hosts(state_.plan.scenario);
     Nodes hosts;
     for (const auto& task : session.tasks) {
       for (const auto& [odd_host, settings] : task->other_settings) {

@@ -15,6 +15,11 @@ constexpr int kMostCheckDoublings = 3;
 constexpr int kPacketsPerReturn = 8;
 constexpr int kReturnsSaved = 8;
 
+// Hashed paths are many, and most share a route with another. So a check takes only a few, and
+// twice as many after each that has no answer. Its id ends in the number of doublings.
+constexpr size_t kFewestHashedPaths = 16;
+constexpr size_t kHashedPathsOfLastStep = 4;  // They are known to deliver.
+
 constexpr size_t kMostSteps = 1024;
 
 // Trouble that outlasts so many checks may come from a path that passes them, but drops opens and
@@ -24,27 +29,39 @@ constexpr int kControlPayloadBytes = 256;
 
 }  // namespace
 
-Duration PathChecker::cost_of_check(HostId peer) const {
-  return static_cast<int64_t>(map_.count_paths_to(map_.leaf_of(peer))) * timing_.probe_return /
-         kPacketsPerReturn;
+// How many paths a check takes, from the first.
+size_t PathChecker::width_of(uint32_t check, HostId peer) const {
+  const size_t all = map_.count_paths_to(map_.leaf_of(peer));
+  const uint32_t doublings = check & kMostCheckDoublings;
+  if (!settings_.shape.is_hashed() || doublings == kMostCheckDoublings) return all;
+  return std::min(all, kFewestHashedPaths << doublings);
+}
+
+Duration PathChecker::cost_of(uint32_t check, HostId peer) const {
+  return static_cast<int>(width_of(check, peer)) * timing_.probe_return / kPacketsPerReturn;
 }
 
 void PathChecker::report_trouble(HostId peer, Instant now) {
   Trouble& trouble = troubles_[peer];
   if (++trouble.signs < kSignsPerPathCheck || now < trouble.next_check_at) return;
   if (paid_until_ >= now + kReturnsSaved * timing_.probe_return) return;
-  paid_until_ = std::max(paid_until_, now) + cost_of_check(peer);
   const Duration pause = kSignsPerPathCheck * timing_.probe_return;
   const bool goes_on = now < trouble.next_check_at + pause * (1 << kMostCheckDoublings);
   const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostCheckDoublings) : 0;
-  trouble = {0, doublings, now + pause * (1 << doublings)};
+  // On an overloaded network no answer is a late one, and a wider check would make it later.
+  const int unanswered = goes_on && !timing_.is_overloaded() ? trouble.unanswered : 0;
+  trouble = {0, doublings, now + pause * (1 << doublings),
+             std::min(unanswered + 1, kMostCheckDoublings)};
 
-  send({.id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count()))}, peer);
+  auto id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count()));
+  if (settings_.shape.is_hashed()) id = (id & ~kMostCheckDoublings) | unanswered;
+  paid_until_ = std::max(paid_until_, now) + cost_of(id, peer);
+  send({.id = id}, peer);
 }
 
 // Data will follow the result only if no path is sound, and then its size matters. That depends on
 // the direction, so each host pads its own packets, whichever began the path check.
-void PathChecker::send(PathCheck check, HostId peer) {
+void PathChecker::send(PathCheck check, HostId peer, std::span<const PathId> only_by) {
   if (!map_.admit_message()) return;
   const std::vector<Path> paths = map_.list_paths_to(map_.leaf_of(peer));
   const bool is_for_data =
@@ -63,7 +80,11 @@ void PathChecker::send(PathCheck check, HostId peer) {
     check.heard.assign(part.begin(), part.end());
     Packet packet = check.to_packet();
     packet.lane = static_cast<uint8_t>(lane_.value_or(0));
-    for (const Path& path : paths) map_.send_part(packet, peer, path);
+    for (const Path& path : std::span(paths).first(width_of(check.id, peer))) {
+      if (only_by.empty() || std::ranges::count(only_by, path.id) > 0) {
+        map_.send_part(packet, peer, path);
+      }
+    }
   } while (!left.empty());
 }
 
@@ -86,9 +107,12 @@ void PathChecker::count_check(HostId peer, Instant now) {
 bool PathChecker::is_late(const PathCheck& check, HostId peer, size_t paths, Instant now) {
   const auto [first, is_new] = first_copies_.try_emplace({peer, check.id, check.step}, now);
   const Duration sending = static_cast<int>(paths) * timing_.packet;
+  // Enough hashed paths have been heard by the time that the answer leaves.
+  if (!is_new && settings_.shape.is_hashed()) return now - first->second >= timing_.round_trip;
   if (!is_new) return now - first->second > timing_.probe_return + sending;
+  if (check.step == 1) troubles_[peer].unanswered = 0;
   if (check.step + 1 < PathCheck::kSteps) count_check(peer, now);
-  if (check.step == 1 && !timing_.is_overloaded()) paid_until_ -= cost_of_check(peer);
+  if (check.step == 1 && !timing_.is_overloaded()) paid_until_ -= cost_of(check.id, peer);
   steps_.push_back(first->first);
   if (steps_.size() > kMostSteps) {
     first_copies_.erase(steps_.front());
@@ -100,7 +124,7 @@ bool PathChecker::is_late(const PathCheck& check, HostId peer, size_t paths, Ins
 const Path* PathChecker::receive(const PathCheck& check, HostId peer, PathId path, Instant now) {
   PathGroup* group = paths_.to_host(peer);
   if (group == nullptr || !group->contains(path)) return nullptr;
-  if (is_late(check, peer, group->ids().size(), now)) return nullptr;
+  if (is_late(check, peer, width_of(check.id, peer), now)) return nullptr;
   if (check.step > 0) paths_.prove(peer, check.id, check.heard, lane_);
   if (check.step + 1 == PathCheck::kSteps) return only_way(check, *group);
 
@@ -108,6 +132,11 @@ const Path* PathChecker::receive(const PathCheck& check, HostId peer, PathId pat
   const PathCheck next{.id = check.id, .step = static_cast<uint8_t>(check.step + 1)};
   Answer& answer =
       answers_.try_emplace({peer, next.step}, Answer{next, now + timing_.round_trip}).first->second;
+  if (settings_.shape.is_hashed()) {
+    answer.only_by = check.heard;
+    answer.only_by.resize(std::min(check.heard.size(), kHashedPathsOfLastStep));
+    if (answer.check.heard.size() == kFewestHashedPaths) return nullptr;
+  }
   if (std::ranges::count(answer.check.heard, path) == 0) answer.check.heard.push_back(path);
   return only_way(check, *group);
 }
@@ -127,8 +156,9 @@ Instant PathChecker::deadline() const {
 
 void PathChecker::expire(Instant now) {
   std::erase_if(answers_, [&](const auto& each) {
-    if (now >= each.second.due_at) send(each.second.check, each.first.first);
-    return now >= each.second.due_at;
+    const auto& [check, due_at, only_by] = each.second;
+    if (now >= due_at) send(check, each.first.first, only_by);
+    return now >= due_at;
   });
 }
 

@@ -43,10 +43,12 @@ class PathChecker {
   struct Answer {
     PathCheck check;
     Instant due_at;
+    std::vector<PathId> only_by;  // Or empty, for all the paths that the check takes.
   };
 
-  Duration cost_of_check(HostId peer) const;
-  void send(PathCheck check, HostId peer);
+  size_t width_of(uint32_t check, HostId peer) const;
+  Duration cost_of(uint32_t check, HostId peer) const;
+  void send(PathCheck check, HostId peer, std::span<const PathId> only_by = {});
   void count_check(HostId peer, Instant now);
   bool is_late(const PathCheck& check, HostId peer, size_t paths, Instant now);
   const Path* only_way(const PathCheck& check, const PathGroup& group);
@@ -62,6 +64,7 @@ class PathChecker {
     int signs = 0;
     int doublings = 0;  // Of the pause between path checks.
     Instant next_check_at;
+    int unanswered = 0;  // Checks in a row.
   };
   std::map<HostId, Trouble> troubles_;
   Instant paid_until_;

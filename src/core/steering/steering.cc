@@ -14,6 +14,10 @@ constexpr size_t kRacksOfADeadPlane = 4;
 // The first may go only by a port that is dead too. Later ones take turns on a busy carrier.
 constexpr int kUrgentReminders = 2;
 
+// Each copy of a message may be answered by as many, and hashed paths are far more than routes. The
+// next repeat draws others.
+constexpr int kCopiesByHashedPaths = 4;
+
 }  // namespace
 
 Steering::Steering(const Settings& settings, Timing& timing, HostId self, uint64_t seed,
@@ -337,6 +341,10 @@ void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
   // Behind its like, the last one is more likely late than lost, and copies would make that worse.
   if (!by_every_path || messages_.count_paths_to(leaf) == 0 || messages_.has_urgent_backlog()) {
     return messages_.send(packet, to);
+  }
+  if (is_hashed()) {
+    for (int copy = 0; copy < kCopiesByHashedPaths; ++copy) messages_.send(packet, to);
+    return;
   }
   for (const Path& path : messages_.list_paths_to(leaf)) messages_.send(packet, to, path);
 }

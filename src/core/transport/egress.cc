@@ -23,6 +23,9 @@ Egress::Egress(Context& context, const OperationTable& operations, Timers& timer
       timers_(timers),
       outbox_(operations.streams, context.timing),
       forwarding_(context, std::bind_front(&Egress::queue_at_its_port, this)),
+      witnesses_(context.settings.shape.is_hashed()
+                     ? std::make_unique<Witnesses>(context.steering, context.random)
+                     : nullptr),
       ports_(context.steering.size()) {}
 
 UserId Egress::user_of(GroupId group) const {
@@ -86,12 +89,28 @@ bool Egress::transmit(Port port, Instant now, Instant start, Burst& burst) {
     Packet& packet = burst.first();
     if (!context_.forwarders.empty()) forwarding_.copy(burst, now);
     if (packet.segments.current().is_none()) continue;
+    if (witnesses_ && ask_witnesses(packet, now)) continue;
     if (ports_.size() > 1 && !packet.is_for_a_receiver()) copy_to_other_planes(packet, now);
     if (context_.steering.plane_of(packet.path) == port) return true;
     queue_at_its_port(std::move(packet), now);
   }
   own.is_idle = !take_waiting();
   return !own.is_idle;
+}
+
+// Returns whether the packet is an echo that must wait for them.
+bool Egress::ask_witnesses(const Packet& packet, Instant now) {
+  if (packet.destination != packet.source) return false;
+  std::vector<Packet> questions = witnesses_->ask(packet);
+  for (Packet& question : questions) {
+    if (!question.segments.current().is_none()) queue_at_its_port(std::move(question), now);
+  }
+  return !questions.empty();
+}
+
+void Egress::hear_witness(const Packet& answer, Instant now) {
+  if (!witnesses_) return;
+  if (auto echo = witnesses_->receive(answer)) queue_at_its_port(std::move(*echo), now);
 }
 
 void Egress::copy_to_other_planes(const Packet& packet, Instant now) {

@@ -9,6 +9,7 @@
 #include "core/transport/port_queue.h"
 #include "core/transport/timers.h"
 #include "core/transport/turns.h"
+#include "core/transport/witnesses.h"
 #include "core/wire/burst.h"
 
 namespace weft {
@@ -33,6 +34,9 @@ class Egress {
 
   // In place of a receiver, for a stream that has none here.
   void answer_open(const Packet& open_packet, const Ack& ack, Instant now);
+
+  // The answer to a check, which may be a witness's.
+  void hear_witness(const Packet& answer, Instant now);
 
   Outbox& outbox_of(UserId user, bool for_answers = false);
   UserId user_of(GroupId group) const;  // Whose outbox its packets take.
@@ -62,6 +66,7 @@ class Egress {
     bool is_idle = true;  // It got nothing when it last asked, so only a deadline brings it back.
   };
 
+  bool ask_witnesses(const Packet& packet, Instant now);
   void copy_to_other_planes(const Packet& packet, Instant now);
   void queue_at_its_port(Packet packet, Instant now);
   bool next_burst(Port port, Instant now, Burst& burst);
@@ -77,6 +82,7 @@ class Egress {
   std::map<UserId, Outbox> tenants_answers_;  // To offers of files. `outbox_` serves them.
   Turns turns_;  // The operations that have started and have something to send.
   Forwarding forwarding_;
+  std::unique_ptr<Witnesses> witnesses_;  // Only where switches hash.
   std::vector<PortState> ports_;
   int bytes_owed_to_data_ = 0;  // In return for control packets that have filled the link.
   bool news_was_last_ = false;

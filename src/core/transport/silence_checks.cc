@@ -24,7 +24,9 @@ constexpr uint64_t kOfScout = 1;  // Beside the token, in a packet's offset.
 
 void SilenceChecks::watch(Port port, HostId peer, PathId path, Instant now) {
   const PathSet& paths = steering_.paths(port).path_set();
-  const int far_end = path == kNoPath || paths.map->shape.is_hashed() ? peer : paths.leaf_of[peer];
+  // A check needs a priority class to compare with, and a dead link has many hashed paths.
+  if (paths.map->shape.is_hashed()) return;
+  const int far_end = path == kNoPath ? peer : paths.leaf_of[peer];
   const Subject subject{port, path, far_end};
   const auto [entry, is_new] = tokens_.try_emplace(subject);
   Token& token = entry->second;

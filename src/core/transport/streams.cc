@@ -13,6 +13,7 @@ void Streams::receive_data(const Arrival& arrival, Instant now) {
     return context_.data_echoes.receive(packet, now);
   }
   if (SilenceChecks::is_check(packet)) {
+    egress_.hear_witness(packet, now);
     if (auto answer = context_.silence_checks.receive(packet, now)) {
       egress_.send(std::move(*answer), {packet.source.index()});
     }

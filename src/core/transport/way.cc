@@ -241,6 +241,8 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
   if (const std::optional<PathId> path = paths_->take_scout(now)) {
     if (paths_->is_suspended(*path)) scouted_since_.try_emplace(*path, now);
     packet.kind = PacketKind::kScout;
+    // No probe will find a wrong MTU there.
+    if (paths_->path(*path).is_hashed()) packet.pad_to(static_cast<uint16_t>(context_.slot_bytes));
     table_.address(packet, peer_, *path);
   } else if (const std::optional<PathId> again = paths_->take_retry()) {
     scouted_since_.try_emplace(*again, now);

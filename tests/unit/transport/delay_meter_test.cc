@@ -45,6 +45,27 @@ TEST_F(Delays, FollowTheDriftOfTheClocks) {
   EXPECT_LT(error_in_microseconds(5us), 1);
 }
 
+// A mean of such references would hide the queue at once, and a plain moving minimum in the end.
+TEST_F(Delays, ShowAStandingQueueInWhichTheReferencesWaitToo) {
+  for (int sent = 0; sent < 20'000; ++sent, now_ += 100us) {
+    const Duration queued = sent < 20 ? 0us : 12us;
+    const Duration round_trip = 20us + queued + scaled(1us, random_.unit());
+    EXPECT_LT(meter_.add_queued_reference(one_way(queued), round_trip, now_), 21us);
+  }
+  EXPECT_LT(error_in_microseconds(12us), 1.5);
+  offset_ += 3s;
+  meter_.add_queued_reference(one_way(0us), 20us, now_);
+  EXPECT_LT(error_in_microseconds(5us), 1.5);
+}
+
+TEST_F(Delays, TakeALongerRouteForAQueueOnlyForAWhile) {
+  meter_.add_queued_reference(one_way(0us), 20us, now_);
+  for (int sent = 0; sent < 1100; ++sent, now_ += 10ms) {
+    meter_.add_queued_reference(one_way(30us), 50us, now_);
+  }
+  EXPECT_LT(meter_.queueing_delay(one_way(30us), 0s), 1500ns);
+}
+
 TEST_F(Delays, AreNotHiddenByOneStall) {
   send_references(20);
   send_references(1, 3us, 50ms);
