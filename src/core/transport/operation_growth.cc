@@ -121,7 +121,8 @@ void Operation::follow_growth(Receiver& receiver, Instant now) {
     std::erase(gated_, &receiver);
   } else if (receiver.peer() != context_.self) {
     watch_gates(receiver);
-    outbox_.for_acks().arrange_ack(receiver, receiver.review_limit(), now);
+    // Otherwise the grant goes with the acknowledgement of what is still to come.
+    if (had_all) outbox_.for_acks().arrange_ack(receiver, receiver.review_limit(), now);
   } else if (had_all && !receiver.has_all_so_far()) {
     local_.push_back({&receiver});
   }

@@ -26,7 +26,8 @@ Balance make_balance(const std::vector<Seat>& workers, std::optional<double> roo
 }
 
 Standing with_left(uint32_t to_receive, uint32_t to_send = 60) {
-  return {{to_receive * kCost, to_send * kCost}, (60 - to_send) * kCost};
+  return {{to_receive * kCost, to_send * kCost},
+          {(60 - to_receive) * kCost, (60 - to_send) * kCost}};
 }
 
 TEST(Balance, HandsOverWhileBehindAndTakesItsWorkBackAfterwards) {
@@ -57,6 +58,18 @@ TEST(Balance, HandsOverByItsPaceBeforeItHasFallenFarBehind) {
     balance.hear(1, with_left(60, 60 - quarters));
   }
   EXPECT_EQ(choose(balance, kSpread), 1);
+}
+
+TEST(Balance, HandsSumsOverByWhatItReceivesButNotToAHostThatIsCatchingUp) {
+  for (const uint32_t backlog : {0, 10}) {
+    Balance balance = make_balance({{0, 0}, {0, 1}});
+    for (const uint32_t duties : {1, 2, 3}) {
+      balance.note_done(kSum, 0, int64_t{backlog} * kCost + duties * kCost / 2);
+      balance.hear(1, with_left(60 - duties));
+    }
+    EXPECT_EQ(choose(balance, kSum), backlog == 0 ? 1 : kHomeItself);
+    EXPECT_EQ(choose(balance, kSpread), kHomeItself);
+  }
 }
 
 TEST(Balance, HandsOverAtOnceIfItsCablesAreKnownToBeSlower) {

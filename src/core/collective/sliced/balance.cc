@@ -1,8 +1,6 @@
 #include "core/collective/sliced/balance.h"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -60,9 +58,10 @@ int64_t Balance::Tally::note(size_t stream, int64_t slots) {
 }
 
 Standing Balance::standing() const {
-  Standing standing{.sent = static_cast<uint32_t>(own_[kSpread].done.total)};
+  Standing standing;
   for (const Duty duty : kDuties) {
     const auto& [expected, planned, done] = own_[duty];
+    standing.done[duty] = static_cast<uint32_t>(done.total);
     standing.left[duty] = static_cast<uint32_t>(
         std::clamp<int64_t>(expected + planned.total - done.total, 0, UINT32_MAX));
   }
@@ -72,18 +71,20 @@ Standing Balance::standing() const {
 // Who began first says nothing of pace, so that counts only from when both have.
 void Balance::hear(int deputy, const Standing& standing) {
   Report& report = deputies_[deputy];
-  if (report.sent > 0 && report.done_here[kSpread] > 0) {
-    const auto there = static_cast<double>(std::max<int64_t>(0, standing.sent - report.sent));
-    const auto here = static_cast<double>(
-        std::max<int64_t>(0, own_[kSpread].done.total - report.done_here[kSpread]));
-    const double kept = kMemoryOfPace / (kMemoryOfPace + std::max(there, here) / unit_);
-    report.lately = kept * (report.lately + there);
-    report.lately_here = kept * (report.lately_here + here);
+  for (const Duty duty : kDuties) {
+    const int64_t there = standing.done[duty] - report.done[duty];
+    const int64_t here = own_[duty].done.total - report.done_here[duty];
+    if (report.done[duty] > 0 && report.done_here[duty] > 0 && there >= 0 && here >= 0) {
+      const auto longer = static_cast<double>(std::max(there, here));
+      const double kept = kMemoryOfPace / (kMemoryOfPace + longer / unit_);
+      report.lately[duty] = kept * (report.lately[duty] + static_cast<double>(there));
+      report.lately_here[duty] = kept * (report.lately_here[duty] + static_cast<double>(here));
+    }
+    report.done[duty] = standing.done[duty];
+    report.done_here[duty] = own_[duty].done.total;
   }
   report.left = {standing.left[kSum], standing.left[kSpread]};
-  report.sent = standing.sent;
   report.rate = standing.rate;
-  report.done_here = {own_[kSum].done.total, own_[kSpread].done.total};
 }
 
 void Balance::note_given(Duty duty, int deputy, int64_t cost) {
@@ -97,14 +98,22 @@ bool Balance::may_help(const Report& report, const Standing& own) const {
   return !loads_uplinks(report) || (own.rate > 0 && report.rate > kLeastKnownPace * own.rate);
 }
 
-// Over this host's. A deputy that only seems slower may be waiting for this host.
-double Balance::pace_of(const Report& report, const Standing& own) const {
-  const double known = own.rate > 0 && report.rate > 0 ? 1.0 * report.rate / own.rate : 1;
-  if (loads_uplinks(report)) return std::min(known, kMostPace);
+// Over this host's. Zero for a deputy that seems slower, since it may be waiting for this host.
+double Balance::measured_pace(const Report& report, Duty direction) const {
   const double prior = kPriorOfPace * unit_;
-  const double noise = kNoiseOfPace * report.lately_here + kJitterOfProgress * unit_;
-  const double measured = (report.lately - noise + prior) / (report.lately_here + prior);
-  return std::min(std::max(known, measured > 1 ? measured : 0), kMostPace);
+  const double here = report.lately_here[direction];
+  const double noise = kNoiseOfPace * here + kJitterOfProgress * unit_;
+  const double pace = (report.lately[direction] - noise + prior) / (here + prior);
+  return pace > 1 ? pace : 0;
+}
+
+double Balance::pace_of(const Report& report, Duty duty, const Standing& own) const {
+  double pace = own.rate > 0 && report.rate > 0 ? 1.0 * report.rate / own.rate : 1;
+  if (!loads_uplinks(report)) pace = std::max(pace, measured_pace(report, kSpread));
+  if (duty == kSum && !report.is_abroad && report.done[kSum] >= report.done_here[kSum]) {
+    pace = std::max(pace, measured_pace(report, kSum));
+  }
+  return std::min(pace, kMostPace);
 }
 
 // How many duties more it could do by the time that this host has finished.
@@ -112,7 +121,7 @@ double Balance::lead_of(const Report& report, Duty duty, const Standing& own) co
   const double since = std::min(static_cast<double>(own_[duty].done.total - report.done_here[duty]),
                                 kMostProgressAssumed * unit_);
   const auto left = static_cast<double>(report.left.value()[duty]);
-  return (pace_of(report, own) * (own.left[duty] + since) - left) / unit_;
+  return (pace_of(report, duty, own) * (own.left[duty] + since) - left) / unit_;
 }
 
 // A row that waits for one late host has much left to receive, and no deputy can help with that. So
@@ -123,6 +132,20 @@ double Balance::margin_of(const Report& report, Duty duty, const Standing& own) 
   const double lead = lead_of(report, duty, own);
   if (!report.is_abroad) return lead - least;
   return std::min(lead, lead_of(report, kSpread, own)) - least;
+}
+
+std::array<Balance::Side, 2> Balance::compare_with_sides(Duty duty, const Standing& own) const {
+  std::array<Side, 2> sides;
+  for (const Report& report : deputies_) {
+    if (!may_help(report, own)) continue;
+    sides[report.is_abroad].margins += margin_of(report, duty, own);
+    ++sides[report.is_abroad].deputies;
+  }
+  return sides;
+}
+
+bool Balance::is_behind(Duty duty, const Standing& own) const {
+  return std::ranges::max(compare_with_sides(duty, own), {}, &Side::mean).margins > 0;
 }
 
 int Balance::take_turn(Duty duty, const std::vector<double>& margins) {
@@ -143,19 +166,8 @@ int Balance::take_turn(Duty duty, const std::vector<double>& margins) {
 // give one several duties in a row, for which its window is too small.
 int Balance::choose(Duty duty, int64_t cost, Standing& own,
                     const std::function<bool(int)>& has_room) {
-  struct Side {
-    double margins = 0;
-    int deputies = 0;
-
-    double mean() const { return deputies > 0 ? margins / deputies : -HUGE_VAL; }
-  };
-  std::array<Side, 2> sides;  // In the row, and abroad.
-  for (const Report& report : deputies_) {
-    if (!may_help(report, own)) continue;
-    sides[report.is_abroad].margins += margin_of(report, duty, own);
-    ++sides[report.is_abroad].deputies;
-  }
-  const bool is_behind = std::max(sides[0].mean(), sides[1].mean()) > -kLeadToGoOn;
+  std::array<Side, 2> sides = compare_with_sides(duty, own);
+  const bool is_nearly_behind = std::max(sides[0].mean(), sides[1].mean()) > -kLeadToGoOn;
   if (sides[0].mean() > kPartOfLeadInRow * sides[1].mean()) sides[1].margins = 0;
 
   double& room = duties_for_uplinks_[duty];
@@ -170,7 +182,7 @@ int Balance::choose(Duty duty, int64_t cost, Standing& own,
     margins[deputy] = std::max(margin_of(report, duty, own), 0.0);
   }
   const int chosen = take_turn(duty, margins);
-  is_handing_over_[duty] = chosen != kHomeItself || (is_handing_over_[duty] && is_behind);
+  is_handing_over_[duty] = chosen != kHomeItself || (is_handing_over_[duty] && is_nearly_behind);
   if (chosen == kHomeItself) return chosen;
   if (deputies_[chosen].is_abroad) --room;
   note_given(duty, chosen, cost);

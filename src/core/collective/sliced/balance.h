@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <cmath>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -13,7 +15,7 @@ namespace weft {
 // How far a host has come, in slots.
 struct Standing {
   ByDuty<uint32_t> left{};  // To receive, and to send.
-  uint32_t sent = 0;
+  ByDuty<uint32_t> done{};
   uint32_t rate = 0;  // That its cables are known to have, in percent of a port. Zero if none is.
 };
 
@@ -22,8 +24,8 @@ struct Standing {
 //
 // It needs no clock, and no verdict on anybody. A host is behind if it would finish after its
 // deputies, by what each has left and by its pace: how much each has lately sent beside the other,
-// or what their cables are known to carry.
-// What a host receives says nothing of its pace, since it may be waiting for others.
+// or what their cables are known to carry. What a host receives says less, since it may be waiting
+// for others. It counts only for sums, and beside a host of the same row that has received more.
 class Balance {
  public:
   // `unit` is the slots of a usual duty, and `least_lead` counts in those. `room_abroad` is as in
@@ -43,6 +45,11 @@ class Balance {
   Standing standing() const;
   void hear(int deputy, const Standing& standing);
   void note_given(Duty duty, int deputy, int64_t cost);  // By another home.
+
+  // Whether choose() would now hand a duty over, if deputies had room for it.
+  bool is_behind(Duty duty, const Standing& own) const;
+
+  bool is_handing_over(Duty duty) const { return is_handing_over_[duty]; }
 
   // The worker for a duty of `cost` slots. If it is a deputy, takes them off `own`.
   int choose(Duty duty, int64_t cost, Standing& own,
@@ -65,17 +72,27 @@ class Balance {
   struct Report {
     bool is_abroad = false;
     std::optional<ByDuty<int64_t>> left;  // With what it is known to have been given since.
-    int64_t sent = 0;
+    ByDuty<int64_t> done{};
     uint32_t rate = 0;
     ByDuty<int64_t> done_here{};  // When it came.
-    double lately = 0;            // Sent between its reports. The older count for less.
-    double lately_here = 0;
+    ByDuty<double> lately{};      // Done between its reports. The older count for less.
+    ByDuty<double> lately_here{};
     ByDuty<double> credit{};  // Its due of this host's duties, less those that it has had.
   };
 
+  // The deputies in this host's row, or those abroad.
+  struct Side {
+    double margins = 0;
+    int deputies = 0;
+
+    double mean() const { return deputies > 0 ? margins / deputies : -HUGE_VAL; }
+  };
+
+  std::array<Side, 2> compare_with_sides(Duty duty, const Standing& own) const;
   bool loads_uplinks(const Report& report) const { return report.is_abroad && room_abroad_; }
   bool may_help(const Report& report, const Standing& own) const;
-  double pace_of(const Report& report, const Standing& own) const;
+  double measured_pace(const Report& report, Duty direction) const;
+  double pace_of(const Report& report, Duty duty, const Standing& own) const;
   double lead_of(const Report& report, Duty duty, const Standing& own) const;
   double margin_of(const Report& report, Duty duty, const Standing& own) const;
   int take_turn(Duty duty, const std::vector<double>& margins);  // By worker.

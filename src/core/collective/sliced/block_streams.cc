@@ -1,8 +1,21 @@
 #include "core/collective/sliced/block_streams.h"
 
 #include <algorithm>
+#include <climits>
 
 namespace weft {
+namespace {
+
+// The first and the last, of those that are in use.
+std::pair<int, int> indices_of(const auto& channels) {
+  std::pair<int, int> indices{INT_MAX, 0};
+  for (const Channel& channel : channels) {
+    if (channel.index >= 0) indices = {std::min(indices.first, channel.index), channel.index};
+  }
+  return indices;
+}
+
+}  // namespace
 
 BlockStreams::BlockStreams(const SlicedCall& call, const Planning& planning, Columns& columns,
                            Crews& crews, const std::vector<Slice>& slices)
@@ -18,10 +31,8 @@ BlockStreams::BlockStreams(const SlicedCall& call, const Planning& planning, Col
   for (const Partner& partner : call.partners) {
     homes_.push_back({partner, std::vector<int16_t>(partner.workers.size())});
   }
-  for (const Outlet& outlet : crews.open(call.own, kHomeItself, kSpread).results_out) {
-    if (outlet.index >= 0)
-      own_results_ = {std::min(own_results_.first, outlet.index), outlet.index};
-  }
+  own_operands_ = indices_of(crews.open(call.own, kHomeItself, kSum).operands_in);
+  own_results_ = indices_of(crews.open(call.own, kHomeItself, kSpread).results_out);
   plan_columns(call.bytes_ahead(static_cast<int>(slices.size())));
 }
 
@@ -58,7 +69,7 @@ void BlockStreams::assign(int home, Duty duty, int worker) {
   auto& [partner, sums, decided] = homes_[home];
   const int slice = decided[duty]++;
   if (duty == kSum) ++sums[worker];
-  if (!crews_.has_part(home, worker) || block_of(partner.seat, slice).length == 0) return;
+  if (!crews_.has_part(home, worker, duty) || block_of(partner.seat, slice).length == 0) return;
   Crew& crew = crews_.open(home, worker, duty);
   duty == kSum ? assign_sum(partner.seat, partner.workers[worker], crew, slice)
                : assign_spreading(partner.seat, partner.workers[worker], crew, slice);
@@ -104,7 +115,7 @@ Gate BlockStreams::sum(Seat home, Crew& crew, Extent block, Place to) {
 // A relayed result may overwrite a partial of the worker's, which went into it and so is saved.
 void BlockStreams::assign_spreading(Seat home, Seat worker, Crew& crew, int slice) {
   const Extent block = block_of(home, slice);
-  const bool is_relayed = !crews_.shares_result(home, worker);
+  const bool is_relayed = crew.relay_in.index >= 0;
   if (worker == self_) {
     // The ranks get another row's block from their own row, and each byte only once (see
     // StagingTracker).
@@ -112,17 +123,17 @@ void BlockStreams::assign_spreading(Seat home, Seat worker, Crew& crew, int slic
     if (home.row != self_.row) relayed.to.rank = 0;
     const Gate gate = is_relayed ? builder_.add(crew.relay_in, relayed, block.offset)
                                  : results_.by_slice[slice].gate;
-    builder_.set_turn(slices_[slice].turn_of_results());
+    builder_.set_turn(are_operands_first_ ? slices_.back().turn_of_results() + slice
+                                          : slices_[slice].turn_of_results());
     for (Seat seat{home.row, 0}; seat.position < std::ssize(crew.results_out); ++seat.position) {
       if (seat == self_ || seat == home) continue;
       builder_.add(crew.results_out[seat.position], sending_result(block, gate), block.offset);
     }
-  } else if (home == self_) {
-    if (!is_relayed) return;
+  } else if (crew.relay_out.index >= 0) {
     builder_.set_turn(kTurnOfRelays);
     builder_.add(crew.relay_out, sending_result(block, results_.by_slice[slice].gate),
                  block.offset);
-  } else if (home.row == self_.row) {
+  } else if (home != self_) {
     builder_.add(crew.results_in, receiving_result(block), block.offset);
   }
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <climits>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "core/collective/sliced/crews.h"
@@ -21,10 +21,16 @@ class BlockStreams {
   bool may_assign(int home, Duty duty, int worker, int already_chosen = 0) const;
   void assign(int home, Duty duty, int worker);  // For the home's next block.
 
+  // While this host is slow, every row waits for its operands, and only its own for its results.
+  void put_operands_first(bool is_slow) { are_operands_first_ = is_slow; }
+
   Extent block_of(Seat home, int slice) const {
     return columns_.blocks_of(slices_[slice], home.row).part(home.position);
   }
 
+  bool feeds_own_sums(int incoming) const {
+    return incoming >= own_operands_.first && incoming <= own_operands_.second;
+  }
   bool spreads_own_blocks(int outgoing) const {
     return outgoing >= own_results_.first && outgoing <= own_results_.second;
   }
@@ -76,7 +82,9 @@ class BlockStreams {
   std::vector<Place> places_of_partials_;  // By slice.
   Gates partials_;
   Gates results_;
-  std::pair<int, int> own_results_{INT_MAX, 0};  // The first and the last of those streams.
+  bool are_operands_first_ = false;
+  std::pair<int, int> own_operands_;  // The first and the last of those streams.
+  std::pair<int, int> own_results_;
 };
 
 }  // namespace weft

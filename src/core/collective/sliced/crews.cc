@@ -16,9 +16,7 @@ constexpr int kFirstOrdinal = 3;
 
 uint64_t Crews::bytes_for(const SlicedCall& call) {
   size_t crews = 0;
-  for (const Partner& home : call.partners) {
-    crews += home.seat.row == call.seat().row ? home.workers.size() : 1;
-  }
+  for (const Partner& home : call.partners) crews += home.workers.size();
   return crews * kDuties.size() * sizeof(Use);
 }
 
@@ -37,7 +35,7 @@ Crews::Crews(const SlicedCall& call, Planning& planning, int lane, int slices, u
     const auto& [seat, host, workers] = call.partners[home];
     first_of_.push_back(static_cast<int>(crews_.size()));
     crews_.resize(crews_.size() + workers.size());
-    if (seat.row == self_.row) most_streams_ += kDuties.size() * (workers.size() - 1);
+    most_streams_ += (seat.row == self_.row ? kDuties.size() : 1) * (workers.size() - 1);
 
     if (const auto own = std::ranges::find(workers, self_); own != workers.end()) {
       const uint64_t room =
@@ -55,9 +53,21 @@ Crews::Crews(const SlicedCall& call, Planning& planning, int lane, int slices, u
   }
 }
 
-bool Crews::has_part(int home, int worker) const {
+bool Crews::has_part(int home, int worker, Duty duty) const {
   const Partner& partner = call_.partners[home];
-  return partner.seat.row == self_.row || partner.workers[worker] == self_;
+  return partner.seat.row == self_.row || partner.workers[worker] == self_ ||
+         (duty == kSpread && relay_of(home, worker) == self_);
+}
+
+// A home that hands over is short of time, and its deputies in other rows have the same result.
+std::optional<Seat> Crews::relay_of(int home, int worker) const {
+  const auto& [seat, host, workers] = call_.partners[home];
+  if (shares_result(seat, workers[worker])) return std::nullopt;
+  const auto abroad =
+      std::ranges::find_if_not(workers, [row = seat.row](Seat each) { return each.row == row; });
+  if (workers[worker].row != seat.row || abroad == workers.end()) return seat;
+  const Seat other = abroad[worker % (workers.end() - abroad)];
+  return shares_result(seat, other) ? other : seat;
 }
 
 bool Crews::shares_result(Seat home, Seat worker) const {
@@ -96,8 +106,8 @@ void Crews::resume(Storage& storage) {
     Use use;
     std::memcpy(&use, order_.data(), sizeof use);
     if (use.home < call_.partners.size() && use.duty < kDuties.size() &&
-        use.worker < call_.partners[use.home].workers.size() && has_part(use.home, use.worker) &&
-        use.worker != kHomeItself) {
+        use.worker < call_.partners[use.home].workers.size() &&
+        has_part(use.home, use.worker, kDuties[use.duty]) && use.worker != kHomeItself) {
       open(use.home, use.worker, kDuties[use.duty]);
     }
   }
@@ -118,8 +128,9 @@ Crew& Crews::open(int home, int worker, Duty duty) {
   return *crew;
 }
 
-// One end of a stream is in the home's row and the other is the worker. Two homes of one row have
-// the same worker under the same number only if they are neighbours.
+// One end of a stream is the worker, and one is in the home's row. Two homes of one row have the
+// same worker under the same number only if they are neighbours. A relay from another row is as
+// long as the home's, and so has other numbers for the deputies that it has in that row.
 uint16_t Crews::ordinal_of(int home, int worker, Leg leg) const {
   const int parity = call_.partners[home].seat.position % 2;
   return static_cast<uint16_t>((kFirstOrdinal + (2 * worker + parity) * kLegs + leg) * call_.lanes +
@@ -135,11 +146,14 @@ void Crews::open_for_stream(HostId peer, uint16_t ordinal) {
   for (int home = 0; home < std::ssize(call_.partners); ++home) {
     const auto& [seat, host, workers] = call_.partners[home];
     if (worker >= std::ssize(workers) || ordinal_of(home, worker, leg) != ordinal) continue;
+    const auto is_peer = [&](std::optional<Seat> at) { return at && call_.host_at(*at) == peer; };
+    const std::vector<int>& row = call_.grid.rows[seat.row].members;
+    const bool is_to_worker = leg == kRelay
+                                  ? is_peer(relay_of(home, worker))
+                                  : leg == kOperands && std::ranges::count(row, member) > 0;
+    const bool is_from_worker = (leg == kPartials || leg == kResults) && is_peer(workers[worker]);
     const bool is_its_crew =
-        leg == kOperands || leg == kRelay
-            ? workers[worker] == self_ &&
-                  std::ranges::count(call_.grid.rows[seat.row].members, member) > 0
-            : seat.row == self_.row && call_.host_at(workers[worker]) == peer;
+        (is_to_worker && workers[worker] == self_) || (is_from_worker && seat.row == self_.row);
     if (is_its_crew) open(home, worker, leg == kOperands || leg == kPartials ? kSum : kSpread);
   }
 }
@@ -156,13 +170,14 @@ void Crews::add_streams(int home, int worker, Duty duty, Crew& crew) {
         call_.host_at(peer), ordinal_of(home, worker, leg),
         leg == kOperands || leg == kPartials ? kPhasesOfRow.operands : kPhasesOfRow.results);
   };
-  const bool is_relayed = duty == kSpread && !shares_result(at_home, at_work);
+  const std::optional<Seat> relay = duty == kSpread ? relay_of(home, worker) : std::nullopt;
 
+  if (relay == self_) crew.relay_out = to(at_work, kRelay);
   if (at_work != self_) {
+    if (at_home.row != self_.row) return;
     if (duty == kSum) crew.operands_out = to(at_work, kOperands);
     if (at_home != self_ && duty == kSpread) crew.results_in = from(at_work, kResults);
     if (at_home == self_ && duty == kSum) crew.partials_in = from(at_work, kPartials);
-    if (at_home == self_ && is_relayed) crew.relay_out = to(at_work, kRelay);
     return;
   }
   for (Seat seat{at_home.row, 0}; seat.position < call_.length_of_row(at_home); ++seat.position) {
@@ -174,7 +189,7 @@ void Crews::add_streams(int home, int worker, Duty duty, Crew& crew) {
   }
   if (duty == kSum) crew.collector->let_grow();
   if (at_home != self_ && duty == kSum) crew.partials_out = to(at_home, kPartials);
-  if (is_relayed) crew.relay_in = from(at_home, kRelay);
+  if (relay) crew.relay_in = from(*relay, kRelay);
 }
 
 }  // namespace weft

@@ -18,9 +18,8 @@ struct Crew {
   Outlet operands_out;
   Inlet results_in;
 
-  // Of the home. A worker that has no result from its own column is sent it.
-  Inlet partials_in;
-  Outlet relay_out;
+  Inlet partials_in;  // Of the home.
+  Outlet relay_out;   // Of the host that Crews::relay_of() names.
 
   // Of the worker. The lists go by position in the home's row.
   std::vector<Inlet> operands_in;
@@ -57,8 +56,11 @@ class Crews {
   // A peer may hear of a decision first. Does nothing if no decision could lead to that stream.
   void open_for_stream(HostId peer, uint16_t ordinal);
 
-  bool has_part(int home, int worker) const;
-  bool shares_result(Seat home, Seat worker) const;
+  bool has_part(int home, int worker, Duty duty) const;
+
+  // Who sends a worker the result that it is to spread. Nobody, if that comes from its own column.
+  std::optional<Seat> relay_of(int home, int worker) const;
+
   int most_sums_of_deputy(int home) const;
 
  private:
@@ -73,6 +75,7 @@ class Crews {
   enum Leg : uint8_t { kOperands, kPartials, kRelay, kResults, kLegs };
 
   std::unique_ptr<Crew>& slot_of(int home, int worker) { return crews_[first_of_[home] + worker]; }
+  bool shares_result(Seat home, Seat worker) const;
   uint16_t ordinal_of(int home, int worker, Leg leg) const;
   void set_scratch_aside(int home, Crew& crew, uint64_t ring_bytes);
   void add_streams(int home, int worker, Duty duty, Crew& crew);

@@ -28,6 +28,9 @@ constexpr uint64_t kFewestSlicesInLane = 6;
 constexpr uint64_t kSlicesWanted = 32;
 constexpr uint64_t kFewestSlotsInBlock = 8;
 
+// The end of each block costs an acknowledgement, and amid losses a few tail probes.
+constexpr uint64_t kDearSlicesWanted = 16;
+
 // Scratch holds so many, or hosts could not get far enough ahead to be given work.
 constexpr uint64_t kSlicesAhead = 8;
 
@@ -37,10 +40,18 @@ constexpr uint64_t kMostSlices = 2048;
 // Tells this plan's Schedule::choices from those of any other on the same grid.
 constexpr uint64_t kSlicedChoice = 0x511ced;
 
-uint64_t longest_slice(const Grid& grid, Load load, const Costs& costs, const SlicingRules& rules) {
+// Hops take this long only where nodes are processes that wait for a processor.
+bool are_packets_dear(const Settings& settings) {
+  constexpr Duration kHopOfSoftware = 50us;
+  return settings.packet_cost > 0s || settings.hop_delay >= kHopOfSoftware;
+}
+
+uint64_t longest_slice(const Grid& grid, Load load, const Costs& costs, const Settings& settings) {
+  const SlicingRules& rules = settings.slicing;
   if (rules.fewest_slices > 0) return divide_up(load.bytes, rules.fewest_slices);
-  const uint64_t wanted =
-      std::min(divide_up(load.bytes, kSlicesWanted), rules.most_bytes_ahead / kSlicesAhead);
+  const uint64_t wanted = std::min(
+      divide_up(load.bytes, are_packets_dear(settings) ? kDearSlicesWanted : kSlicesWanted),
+      rules.most_bytes_ahead / kSlicesAhead);
   return std::max({wanted / load.lanes, divide_up(load.bytes, kMostSlices), costs.latency_bytes / 2,
                    kFewestSlotsInBlock * costs.quiet.slot_bytes * grid.rows.front().owners()});
 }
@@ -74,8 +85,9 @@ std::optional<Grid> choose_grid(const Collective& collective, const Roster& rost
   const HostRates rates(roster.members(), kFullRate);
   Grid grid = chooser.choose([&](const Costs& costs) {
     Grid best = Grid::best(roster, rates, load, costs);
-    best.slice_bytes = std::min(best.slice_bytes, round_up(longest_slice(best, load, costs, rules),
-                                                           costs.quiet.slot_bytes));
+    best.slice_bytes =
+        std::min(best.slice_bytes,
+                 round_up(longest_slice(best, load, costs, settings), costs.quiet.slot_bytes));
     return best;
   });
   const bool pays = std::ranges::min(grid.rows, {}, &Row::owners).owners() >= kShortestRow &&
@@ -140,7 +152,7 @@ std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const 
       .lanes = std::min(load.lanes, slices),
       .slices = slices,
       .slices_in_latency = std::min(1.0, latency / static_cast<double>(grid->slice_bytes)),
-      .are_packets_dear = settings.packet_cost > 0s || settings.stall_allowance > 0s,
+      .are_packets_dear = are_packets_dear(settings),
       .rules = settings.slicing,
       .chooser = chooser,
       .grid = std::move(*grid),

@@ -40,10 +40,11 @@ struct SlicedCall {
     return grid.rows.size() > 1 ? widening_for_rows(collective) : 0;
   }
 
-  // How far into the tensor a lane of so many slices may be ahead of a late host.
+  // How far into the tensor a lane of so many slices may be ahead of a late host. Where
+  // processors are the limit, a first call pays for every page of scratch that it touches.
   uint64_t bytes_ahead(int slices_of_lane) const {
     return std::min(slices_of_lane * std::min(grid.slice_bytes, bytes),
-                    divide_up(rules.most_bytes_ahead, lanes));
+                    divide_up(rules.most_bytes_ahead, are_packets_dear ? 2 * lanes : lanes));
   }
 
   // As Stream::precedence. Streams that are at one turn go side by side, a few packets of each.
