@@ -144,10 +144,6 @@ std::array<Balance::Side, 2> Balance::compare_with_sides(Duty duty, const Standi
   return sides;
 }
 
-bool Balance::is_behind(Duty duty, const Standing& own) const {
-  return std::ranges::max(compare_with_sides(duty, own), {}, &Side::mean).margins > 0;
-}
-
 int Balance::take_turn(Duty duty, const std::vector<double>& margins) {
   const double in_all = std::reduce(margins.begin(), margins.end());
   int chosen = kHomeItself;

@@ -46,9 +46,6 @@ class Balance {
   void hear(int deputy, const Standing& standing);
   void note_given(Duty duty, int deputy, int64_t cost);  // By another home.
 
-  // Whether choose() would now hand a duty over, if deputies had room for it.
-  bool is_behind(Duty duty, const Standing& own) const;
-
   bool is_handing_over(Duty duty) const { return is_handing_over_[duty]; }
 
   // The worker for a duty of `cost` slots. If it is a deputy, takes them off `own`.

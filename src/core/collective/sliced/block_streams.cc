@@ -7,7 +7,7 @@ namespace weft {
 namespace {
 
 // The first and the last, of those that are in use.
-std::pair<int, int> indices_of(const auto& channels) {
+std::pair<int, int> indices_of(const std::vector<Outlet>& channels) {
   std::pair<int, int> indices{INT_MAX, 0};
   for (const Channel& channel : channels) {
     if (channel.index >= 0) indices = {std::min(indices.first, channel.index), channel.index};
@@ -31,7 +31,6 @@ BlockStreams::BlockStreams(const SlicedCall& call, const Planning& planning, Col
   for (const Partner& partner : call.partners) {
     homes_.push_back({partner, std::vector<int16_t>(partner.workers.size())});
   }
-  own_operands_ = indices_of(crews.open(call.own, kHomeItself, kSum).operands_in);
   own_results_ = indices_of(crews.open(call.own, kHomeItself, kSpread).results_out);
   plan_columns(call.bytes_ahead(static_cast<int>(slices.size())));
 }

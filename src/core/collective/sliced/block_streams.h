@@ -28,9 +28,6 @@ class BlockStreams {
     return columns_.blocks_of(slices_[slice], home.row).part(home.position);
   }
 
-  bool feeds_own_sums(int incoming) const {
-    return incoming >= own_operands_.first && incoming <= own_operands_.second;
-  }
   bool spreads_own_blocks(int outgoing) const {
     return outgoing >= own_results_.first && outgoing <= own_results_.second;
   }
@@ -83,8 +80,7 @@ class BlockStreams {
   Gates partials_;
   Gates results_;
   bool are_operands_first_ = false;
-  std::pair<int, int> own_operands_;  // The first and the last of those streams.
-  std::pair<int, int> own_results_;
+  std::pair<int, int> own_results_;  // The first and the last of those streams.
 };
 
 }  // namespace weft

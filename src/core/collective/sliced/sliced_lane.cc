@@ -20,9 +20,7 @@ namespace {
 constexpr double kSumsAhead = 1.5;
 constexpr double kSpreadsAhead = 1.3;
 
-// A host that would keep a duty decides no more of them while it has this much of its own still to
-// receive from every peer, or to deliver. By then it can tell whether it is behind.
-constexpr double kMostUnsummed = 3;
+// A host decides no more spreading while it has this much of its own still to deliver.
 constexpr double kMostUnspread = 6;
 
 // A record costs a packet to every partner. So one that is due decides further: by a slice, or by
@@ -137,7 +135,6 @@ class SlicedLane final : public Growth {
       with_news_.push_back(*writer);
     } else if (is_remote_[incoming]) {
       balance_.note_done(kSum, incoming, in_slots(offset));
-      if (streams_.feeds_own_sums(incoming)) summable_ = std::max(summable_, in_slots(offset));
     }
   }
 
@@ -239,9 +236,6 @@ class SlicedLane final : public Growth {
     if (home == own_ && duty == kSpread && worker == kHomeItself) {
       unspread_ += cost_of(own_, duty, streams_.decided(home, duty));
     }
-    if (home == own_ && duty == kSum && worker == kHomeItself) {
-      to_sum_ += load_of(own_, duty, streams_.decided(home, duty));
-    }
     duties_handed_over_ += home == own_ && worker != kHomeItself ? 1 : 0;
     streams_.assign(home, duty, worker);
   }
@@ -285,29 +279,12 @@ class SlicedLane final : public Growth {
     }
     if (const std::optional<int> deputy = as_own_deputy(partners_[home].seat)) {
       balance_.hear(*deputy, record.standing);
-      is_behind_ = {};
     }
     if (has_decided_all(home)) {
       logs_.close(home);
       --open_logs_;
     }
     return true;
-  }
-
-  Standing standing() const {
-    Standing own = balance_.standing();
-    own.rate = static_cast<uint32_t>(std::lround(100 * rate_of_cables_()));
-    return own;
-  }
-
-  // Cuts the slices that are `wanted` down to what it may keep with so many slots of `backlog`.
-  int within_backlog(Duty duty, int wanted, int64_t backlog, int further) {
-    const double room = (duty == kSum ? kMostUnsummed : kMostUnspread) -
-                        static_cast<double>(backlog) / static_cast<double>(usual_cost_);
-    const int most = streams_.decided(own_, duty) + further + static_cast<int>(std::floor(room));
-    if (wanted <= std::max(most, streams_.decided(own_, duty))) return wanted;
-    if (!is_behind_[duty]) is_behind_[duty] = balance_.is_behind(duty, standing());
-    return *is_behind_[duty] ? wanted : most;
   }
 
   // For how many slices this host should have decided, or may if it looks `further`. Its operands
@@ -317,15 +294,15 @@ class SlicedLane final : public Growth {
     const double by_operands =
         std::min(operands_sent_ + kSumsAhead + call_->slices_in_latency + further,
                  1 + kQuickestStart * operands_sent_);
-    const int64_t unsummed = (to_sum_ - summable_) * call_->length_of_row(call_->seat());
-    const int sums =
-        std::max(within_backlog(kSum, static_cast<int>(by_operands), unsummed, further),
-                 streams_.count_partials(storage) + 1);
+    const int sums = std::max(static_cast<int>(by_operands), streams_.count_partials(storage) + 1);
     const int results = streams_.count_results(storage);
-    const int ahead = static_cast<int>(kSpreadsAhead + call_->slices_in_latency) + further;
     // Results may come all at once, and then only what this host has spread shows its pace.
-    const int spreads = within_backlog(
-        kSpread, std::max(results + 1, std::min(results + ahead, sums - 1)), unspread_, further);
+    const auto unspread = static_cast<double>(unspread_) / static_cast<double>(usual_cost_);
+    const int by_backlog = streams_.decided(own_, kSpread) + further +
+                           static_cast<int>(std::floor(kMostUnspread - unspread));
+    const int ahead = static_cast<int>(kSpreadsAhead + call_->slices_in_latency) + further;
+    const int spreads =
+        std::min(by_backlog, std::max(results + 1, std::min(results + ahead, sums - 1)));
     return {std::min(sums, slice_count()),
             sums == 1 && results == 0 ? 0 : std::min(spreads, slice_count())};
   }
@@ -348,8 +325,8 @@ class SlicedLane final : public Growth {
 
   void write_record(Storage& storage) {
     const ByDuty<int> wanted = slices_to_decide(storage, further_in_record());
-    Decisions record{.standing = standing()};
-    is_behind_ = {};
+    Decisions record{.standing = balance_.standing()};
+    record.standing.rate = static_cast<uint32_t>(std::lround(100 * rate_of_cables_()));
     for (const Duty duty : kDuties) {
       const int first = streams_.decided(own_, duty);
       const int blocks = std::clamp(wanted[duty] - first, 0, Decisions::kMostBlocks);
@@ -391,9 +368,6 @@ class SlicedLane final : public Growth {
   double operands_sent_ = 0;  // In slices, to the worker that has taken most.
   int64_t unspread_ = 0;      // Slots of the results that it has kept to itself, and not delivered.
   int64_t usual_cost_ = in_slots(call_->grid.slice_bytes);
-  int64_t to_sum_ = 0;                     // Slots from each peer, for the sums that it has kept.
-  int64_t summable_ = 0;                   // Of those, what has come from the quickest.
-  ByDuty<std::optional<bool>> is_behind_;  // Since the last record.
   int duties_handed_over_ = 0;
   std::function<double()> rate_of_cables_ = [] { return 0; };
   Forecast forecast_;
