@@ -60,14 +60,16 @@ TEST(Balance, HandsOverByItsPaceBeforeItHasFallenFarBehind) {
   EXPECT_EQ(choose(balance, kSpread), 1);
 }
 
-TEST(Balance, HandsSumsOverByWhatItReceivesButNotToAHostThatIsCatchingUp) {
-  for (const uint32_t backlog : {0, 10}) {
+TEST(Balance, HandsSumsOverByWhatItReceivesOnlyIfItLagsInTheRowsResults) {
+  for (const bool lags : {false, true}) {
     Balance balance = make_balance({{0, 0}, {0, 1}});
     for (const uint32_t duties : {1, 2, 3}) {
-      balance.note_done(kSum, 0, int64_t{backlog} * kCost + duties * kCost / 2);
-      balance.hear(1, with_left(60 - duties));
+      balance.note_done(kSum, 0, int64_t{duties} * kCost / 2);
+      Standing deputy = with_left(60 - duties);
+      deputy.results = lags ? kCost : 0;
+      balance.hear(1, deputy);
     }
-    EXPECT_EQ(choose(balance, kSum), backlog == 0 ? 1 : kHomeItself);
+    EXPECT_EQ(choose(balance, kSum), lags ? 1 : kHomeItself);
     EXPECT_EQ(choose(balance, kSpread), kHomeItself);
   }
 }

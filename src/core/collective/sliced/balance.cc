@@ -31,6 +31,7 @@ constexpr double kPartOfLeadInRow = 0.5;
 // A deputy that has sent only so much more, and this part of the whole, has kept the same pace.
 constexpr double kJitterOfProgress = 0.6;
 constexpr double kNoiseOfPace = 0.05;
+constexpr double kLagInResults = 0.25;
 constexpr double kMostPace = 2;
 constexpr double kLeastKnownPace = 1.1;
 
@@ -58,7 +59,7 @@ int64_t Balance::Tally::note(size_t stream, int64_t slots) {
 }
 
 Standing Balance::standing() const {
-  Standing standing;
+  Standing standing{.results = static_cast<uint32_t>(results_)};
   for (const Duty duty : kDuties) {
     const auto& [expected, planned, done] = own_[duty];
     standing.done[duty] = static_cast<uint32_t>(done.total);
@@ -85,6 +86,8 @@ void Balance::hear(int deputy, const Standing& standing) {
   }
   report.left = {standing.left[kSum], standing.left[kSpread]};
   report.rate = standing.rate;
+  report.has_more_results =
+      !report.is_abroad && static_cast<double>(standing.results - results_) > kLagInResults * unit_;
 }
 
 void Balance::note_given(Duty duty, int deputy, int64_t cost) {
@@ -110,7 +113,7 @@ double Balance::measured_pace(const Report& report, Duty direction) const {
 double Balance::pace_of(const Report& report, Duty duty, const Standing& own) const {
   double pace = own.rate > 0 && report.rate > 0 ? 1.0 * report.rate / own.rate : 1;
   if (!loads_uplinks(report)) pace = std::max(pace, measured_pace(report, kSpread));
-  if (duty == kSum && !report.is_abroad && report.done[kSum] >= report.done_here[kSum]) {
+  if (duty == kSum && report.has_more_results) {
     pace = std::max(pace, measured_pace(report, kSum));
   }
   return std::min(pace, kMostPace);

@@ -16,6 +16,7 @@ namespace weft {
 struct Standing {
   ByDuty<uint32_t> left{};  // To receive, and to send.
   ByDuty<uint32_t> done{};
+  uint32_t results = 0;  // Of what it has received, those that are sent to its whole row.
   uint32_t rate = 0;  // That its cables are known to have, in percent of a port. Zero if none is.
 };
 
@@ -25,7 +26,8 @@ struct Standing {
 // It needs no clock, and no verdict on anybody. A host is behind if it would finish after its
 // deputies, by what each has left and by its pace: how much each has lately sent beside the other,
 // or what their cables are known to carry. What a host receives says less, since it may be waiting
-// for others. It counts only for sums, and beside a host of the same row that has received more.
+// for others. It counts only for sums, and only while this host lags in the results that reach its
+// whole row at once.
 class Balance {
  public:
   // `unit` is the slots of a usual duty, and `least_lead` counts in those. `room_abroad` is as in
@@ -41,6 +43,8 @@ class Balance {
   int64_t note_done(Duty duty, int stream, int64_t slots) {
     return own_[duty].done.note(stream, slots);
   }
+
+  void note_results(int64_t slots) { results_ += slots; }
 
   Standing standing() const;
   void hear(int deputy, const Standing& standing);
@@ -71,6 +75,7 @@ class Balance {
     std::optional<ByDuty<int64_t>> left;  // With what it is known to have been given since.
     ByDuty<int64_t> done{};
     uint32_t rate = 0;
+    bool has_more_results = false;
     ByDuty<int64_t> done_here{};  // When it came.
     ByDuty<double> lately{};      // Done between its reports. The older count for less.
     ByDuty<double> lately_here{};
@@ -95,6 +100,7 @@ class Balance {
   int take_turn(Duty duty, const std::vector<double>& margins);  // By worker.
 
   ByDuty<Direction> own_;
+  int64_t results_ = 0;
   std::vector<Report> deputies_;  // By worker.
   double unit_;
   double least_lead_;

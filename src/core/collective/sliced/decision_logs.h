@@ -12,7 +12,7 @@ namespace weft {
 
 // One record of a host's log, as it lies in scratch and in a packet.
 struct Decisions {
-  static constexpr int kMostBlocks = 9;
+  static constexpr int kMostBlocks = 7;
 
   Standing standing;  // Of its writer.
 

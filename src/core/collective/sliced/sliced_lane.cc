@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <string_view>
 #include <utility>
 
 #include "core/collective/sliced/balance.h"
@@ -133,8 +134,9 @@ class SlicedLane final : public Growth {
   void note_saved(int incoming, uint64_t offset) override {
     if (const std::optional<int> writer = logs_.writer_of(incoming)) {
       with_news_.push_back(*writer);
-    } else if (is_remote_[incoming]) {
-      balance_.note_done(kSum, incoming, in_slots(offset));
+    } else if (arrivals_[incoming] != Arrivals::kNone) {
+      const int64_t news = balance_.note_done(kSum, incoming, in_slots(offset));
+      if (arrivals_[incoming] == Arrivals::kResults) balance_.note_results(news);
     }
   }
 
@@ -157,7 +159,7 @@ class SlicedLane final : public Growth {
     if (!status_) return status_.error();
     if (with_news_.empty() && !unknown_stream_ && !is_record_due(storage)) return ChangedStreams();
     const ChangedStreams changed = builder_.extend(schedule, [&] {
-      if (is_remote_.empty()) take_stock(storage);
+      if (arrivals_.empty()) take_stock(storage);
       if (const auto stream = std::exchange(unknown_stream_, std::nullopt)) {
         crews_.open_for_stream(stream->first, stream->second);
       }
@@ -171,6 +173,8 @@ class SlicedLane final : public Growth {
   }
 
  private:
+  enum class Arrivals : uint8_t { kNone, kResults, kOther };  // Of data from other hosts.
+
   int slice_count() const { return static_cast<int>(slices_.size()); }
   std::optional<int> as_own_deputy(Seat seat) const {
     const std::vector<Seat>& workers = partners_[own_].workers;
@@ -199,11 +203,12 @@ class SlicedLane final : public Growth {
     const auto slots_of = [&](const Stream& stream) {
       return in_slots(stream.length(builder_.slot_bytes()));
     };
-    is_remote_.resize(schedule.incoming.size());
+    arrivals_.resize(schedule.incoming.size());
     for (const int index : changed.incoming) {
       const Stream& stream = schedule.incoming[index];
-      is_remote_[index] = stream.peer != planning_.self;
-      if (logs_.writer_of(index) || !is_remote_[index]) continue;
+      if (logs_.writer_of(index) || stream.peer == planning_.self) continue;
+      const bool has_results = std::string_view(stream.phase) == kPhasesOfRow.results;
+      arrivals_[index] = has_results ? Arrivals::kResults : Arrivals::kOther;
       balance_.note_length(kSum, index, slots_of(stream));
     }
     for (const int index : changed.outgoing) {
@@ -361,8 +366,8 @@ class SlicedLane final : public Growth {
   BlockStreams streams_;
   Balance balance_;
 
-  std::vector<bool> is_remote_;  // By incoming stream.
-  std::vector<int> with_news_;   // Partners whose logs may have records that have not been taken.
+  std::vector<Arrivals> arrivals_;  // By incoming stream.
+  std::vector<int> with_news_;  // Partners whose logs may have records that have not been taken.
   std::optional<std::pair<HostId, uint16_t>> unknown_stream_;  // That a peer has just opened.
   int64_t open_logs_;
   double operands_sent_ = 0;  // In slices, to the worker that has taken most.
