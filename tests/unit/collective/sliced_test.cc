@@ -124,7 +124,7 @@ Status resume_with(const Decisions& record) {
                           .link_rate = Rate::from_bits_per_second(400e9),
                           .slicing = {.fewest_slices = 1}};
   const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3}, settings.shape);
-  const Collective call{.algorithm = Algorithm::kAutoFixed, .count = 1 << 18};
+  const Collective call{.algorithm = Algorithm::kAutoFixed, .count = 1 << 17};
   Result<CallPlan> plan = plan_call(call, roster, 0, settings);
   Schedule& schedule = plan->schedule;
 
