@@ -16,7 +16,7 @@ constexpr int kUrgentReminders = 2;
 
 // Each copy of a message may be answered by as many, and hashed paths are far more than routes. The
 // next repeat draws others.
-constexpr int kCopiesByHashedPaths = 4;
+constexpr int kCopiesByHashedPaths = 3;
 
 }  // namespace
 
@@ -337,15 +337,17 @@ void Steering::compare_by_another_plane(Instant now) {
 void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
   if (!messages_.knows(to)) return;
   may_have_packet_ = true;
-  const LeafId leaf = messages_.leaf_of(to);
   // Behind its like, the last one is more likely late than lost, and copies would make that worse.
-  if (!by_every_path || messages_.count_paths_to(leaf) == 0 || messages_.has_urgent_backlog()) {
-    return messages_.send(packet, to);
-  }
-  if (is_hashed()) {
-    for (int copy = 0; copy < kCopiesByHashedPaths; ++copy) messages_.send(packet, to);
+  by_every_path &= !messages_.has_urgent_backlog();
+  if (PathGroup* const hashed = is_hashed() ? paths_.to_host(to) : nullptr) {
+    messages_.send(packet, to, hashed->path(hashed->choose_for_control()));
+    for (int copy = 0; by_every_path && copy < kCopiesByHashedPaths; ++copy) {
+      messages_.send(packet, to);
+    }
     return;
   }
+  const LeafId leaf = messages_.leaf_of(to);
+  if (!by_every_path || messages_.count_paths_to(leaf) == 0) return messages_.send(packet, to);
   for (const Path& path : messages_.list_paths_to(leaf)) messages_.send(packet, to, path);
 }
 

@@ -41,6 +41,12 @@ constexpr int kScoutsPerSilence = 8;
 // A link that takes longer over a packet than this many times the usual is failed as too slow.
 constexpr int kSlowestUsableLink = 10;
 
+// Those of a hashed path are rare. With so many slots behind it, a scout's stream will hardly end
+// before its receipt, so its loss counts for as much as a repeated one's.
+constexpr uint64_t kSlotsThatOutlastAScout = 16;
+
+constexpr int kHopsOfAHashedPath = 6;  // As in three tiers.
+
 // Long waits for scouts take no more than one part in so many of the time.
 constexpr int kPausesPerLongWait = 16;
 
@@ -241,8 +247,12 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
   if (const std::optional<PathId> path = paths_->take_scout(now)) {
     if (paths_->is_suspended(*path)) scouted_since_.try_emplace(*path, now);
     packet.kind = PacketKind::kScout;
-    // No probe will find a wrong MTU there.
-    if (paths_->path(*path).is_hashed()) packet.pad_to(static_cast<uint16_t>(context_.slot_bytes));
+    // No probe will find a hashed path's wrong MTU.
+    if (paths_->path(*path).is_hashed()) {
+      packet.pad_to(static_cast<uint16_t>(context_.slot_bytes));
+      wait_for_scout(*path, slots_unsent, now);
+      if (slots_unsent >= kSlotsThatOutlastAScout) missed_on_.insert(*path);
+    }
     table_.address(packet, peer_, *path);
   } else if (const std::optional<PathId> again = paths_->take_retry()) {
     scouted_since_.try_emplace(*again, now);
@@ -280,7 +290,8 @@ Packet Way::make_search_scout(PathId path, PathSearch::Size size, Instant now) c
 void Way::wait_for_scout(PathId path, uint64_t slots_unsent, Instant now) {
   const Timing& timing = context_.timing;
   const bool is_urgent = paths_->uses_failed_paths();
-  const int hops = static_cast<int>(paths_->path(path).length()) + 1;
+  const Path& route = paths_->path(path);
+  const int hops = route.is_hashed() ? kHopsOfAHashedPath : static_cast<int>(route.length()) + 1;
   Duration wait = (hops + (is_urgent ? kSlowestUsableLink : 0)) * timing.packet;
   const Duration delay = PathSearch::least_patience(timing);
   const bool allows_delay =
