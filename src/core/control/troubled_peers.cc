@@ -93,11 +93,11 @@ void find_troubled_ends(std::span<const TroubledPair> pairs, const Shape& shape,
   std::vector<TroubledPair> left(pairs.begin(), pairs.end());
   for (int named = 1; !left.empty(); ++named) {
     const SharedEnd end = commonest_end(left, shape);
-    const auto explained = std::ranges::partition(left, [&](const TroubledPair& pair) {
+    const auto explained = std::partition(left.begin(), left.end(), [&](const TroubledPair& pair) {
       return named < kMostTroubledEnds && std::ranges::count(ends_of(pair, shape), end) == 0;
     });
-    problems.push_back(problem_of(explained, end.is_sender, shape));
-    left.erase(explained.begin(), explained.end());
+    problems.push_back(problem_of({explained, left.end()}, end.is_sender, shape));
+    left.erase(explained, left.end());
   }
 }
 
