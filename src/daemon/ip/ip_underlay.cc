@@ -83,9 +83,11 @@ Result<std::unique_ptr<Underlay>> open_ip_underlay(const Cluster& cluster, NodeI
   const Shape& shape = cluster.settings().shape;
   auto outlets = std::make_shared<Outlets>();
   for (int index = 0; index < shape.source_ports; ++index) {
+    // KernelQueue keeps the queue short, so a socket's buffer need only have room. It reads
+    // nothing.
     Result<Descriptor> socket = open_udp_socket(cluster.source_address(self, index), 0);
     if (!socket) return socket.error();
-    prepare_to_send(*socket, cluster.plan());
+    set_socket_option(*socket, SOL_SOCKET, SO_SNDBUF, kLinkBufferBytes);
     forbid_fragments(*socket);
     set_socket_option(*socket, SOL_IP, IP_TTL, kTimeToLive);
     set_socket_option(*socket, SOL_IPV6, IPV6_UNICAST_HOPS, kTimeToLive);

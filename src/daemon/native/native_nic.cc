@@ -21,6 +21,8 @@ constexpr size_t kMostPacketsAtOnce = 128;
 
 constexpr Duration kRetryFullSendQueue = 100us;
 
+constexpr int64_t kLeastPacketsInKernel = 4;
+
 constexpr Duration kComplaintPeriod = 10s;
 
 }  // namespace
@@ -106,7 +108,14 @@ NativeNic::NativeNic(EventLoop& loop, const ClusterPlan& plan, NodeId self, int 
       packets_per_message_(static_cast<int>(outgoing_.most_in_message(plan.settings.slot_bytes()))),
       fixed_run_length_(std::min(plan.network.run_length, packets_per_message_)),
       receive_capacity_(packets_held_by(underlay_->socket(), plan.settings.slot_bytes())),
-      pacer_(std::move(pacer)) {}
+      pacer_(std::move(pacer)) {
+  if (!plan.settings.shape.is_hashed()) return;
+  // The kernel may charge twice a packet's size, and the pacer's own queue must never fill it.
+  const double paced = pacer_.rate() ? pacer_.rate()->bytes_in(pacer_.longest_queue()) : 0;
+  kernel_queue_.emplace(std::max<int64_t>(kLeastPacketsInKernel * plan.settings.slot_bytes(),
+                                          static_cast<int64_t>(4 * paced)),
+                        KernelQueue::ask_kernel);
+}
 
 void NativeNic::receive(const Receiver& receiver) {
   // Its 2 MiB stay in memory once bursts have filled them, so a lane's planes share one.
@@ -150,22 +159,30 @@ size_t NativeNic::decode(const ReceiveBatch::Message& message) {
 }
 
 Instant NativeNic::next_start(Instant ready_at) const {
+  if (kernel_queue_ && kernel_queue_->is_full()) return kNever;
   return pacer_.next_start(ready_at, loop_.now());
 }
 
 void NativeNic::send(const Burst& burst, Instant start) {
   const Instant departure = pacer_.take_link(burst.link_bytes(), start, loop_.now());
   outgoing_.push(burst, codec_, departure, pacer_.rate());
+  if (kernel_queue_) kernel_queue_->add(burst.link_bytes());
 }
 
 Instant NativeNic::flush() {
+  const Instant again = send_waiting();
+  if (!kernel_queue_ || !kernel_queue_->is_full()) return again;
+  return std::min(again, kernel_queue_->review(loop_.refresh_now()));
+}
+
+Instant NativeNic::send_waiting() {
   // A lane that only receives meets no error that would tell it to look.
   const Instant next_look = underlay_->follow_interface(loop_.now());
   const Instant held_since = pacer_.held_since(loop_.now());
   is_dark_ = false;
   if (outgoing_.empty()) return next_look;
   if (clock_now() > held_since + kLongestHold) outgoing_.drop_data();
-  if (const int refusal = outgoing_.flush(); refusal != 0) complain(refusal);
+  if (const int refusal = outgoing_.flush(kernel_queue_); refusal != 0) complain(refusal);
   // With the cable pulled, the kernel holds packets for seconds while it seeks the leaf. Probes
   // must be lost meanwhile, not kept waiting, or the port would not be found dead.
   is_dark_ = !outgoing_.empty() && !underlay_->has_carrier();

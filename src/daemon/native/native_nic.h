@@ -63,6 +63,7 @@ class NativeNic final : public Nic {
                           const std::vector<HostPort>& ports);
 
   size_t decode(const ReceiveBatch::Message& message);
+  Instant send_waiting();
   void complain(int refusal);
 
   EventLoop& loop_;
@@ -82,7 +83,8 @@ class NativeNic final : public Nic {
   int receive_capacity_;
 
   LinkPacer pacer_;
-  std::vector<HostPort> ports_of_lane_;  // For the side lanes.
+  std::optional<KernelQueue> kernel_queue_;  // If it has many sockets.
+  std::vector<HostPort> ports_of_lane_;      // For the side lanes.
   bool is_dark_ = false;
 
   Instant last_arrival_{};

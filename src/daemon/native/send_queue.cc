@@ -141,14 +141,15 @@ size_t SendQueue::messages_for_one_socket(size_t first) const {
   return end - first;
 }
 
-int SendQueue::flush() {
+int SendQueue::flush(std::optional<KernelQueue>& behind) {
   int refusal = 0;
   size_t done = 0;
   bool tries_singly = false;
   bool has_met_hole = false;
   for (std::span rest = lay_out(); !rest.empty();) {
-    const int sent =
-        sendmmsg(envelopes_[done].exit.socket, rest.data(), messages_for_one_socket(done), 0);
+    const int socket = envelopes_[done].exit.socket;
+    if (behind) behind->note_socket(socket);
+    const int sent = sendmmsg(socket, rest.data(), messages_for_one_socket(done), 0);
     if (sent < 0 && errno == EAGAIN) break;
     // A tenant has punched a hole in its memory, which only a copy in user mode gets filled. Other
     // users' packets may be in the same message.
@@ -165,7 +166,7 @@ int SendQueue::flush() {
   runs_.erase(runs_.begin(), runs_.begin() + static_cast<ptrdiff_t>(done));
   keep_only_waiting_datagrams();
   if (tries_singly) stop_grouping();
-  return has_met_hole || tries_singly ? flush() : refusal;
+  return has_met_hole || tries_singly ? flush(behind) : refusal;
 }
 
 }  // namespace weft

@@ -11,6 +11,7 @@
 #include "core/wire/burst.h"
 #include "core/wire/bytes.h"
 #include "core/wire/codec.h"
+#include "daemon/native/kernel_queue.h"
 #include "daemon/native/underlay.h"
 
 namespace weft {
@@ -39,7 +40,8 @@ class SendQueue {
 
   // Keeps whatever a full socket will not take. A packet that the kernel refuses for any other
   // reason is lost, as on a cable that leads nowhere. Returns the last such errno, or 0.
-  int flush();
+  // `behind` is told which sockets have been used.
+  int flush(std::optional<KernelQueue>& behind);
 
   // The messages that a flush would now give the kernel. They last until the next change.
   std::span<mmsghdr> lay_out();
