@@ -66,6 +66,7 @@ TEST(Balance, HandsSumsOverByWhatItReceivesOnlyIfItLagsInTheRowsResults) {
     for (const uint32_t duties : {1, 2, 3}) {
       balance.note_done(kSum, 0, int64_t{duties} * kCost / 2);
       Standing deputy = with_left(60 - duties);
+      deputy.left[kSum] += kCost;  // So that what is left is no reason by itself.
       deputy.results = lags ? kCost : 0;
       balance.hear(1, deputy);
     }
@@ -100,6 +101,25 @@ TEST(Balance, KeepsItsSumsInARowThatOnlyWaitsForALateHost) {
   EXPECT_EQ(choose(balance), kHomeItself);
   balance.hear(1, with_left(30, 30));
   EXPECT_EQ(choose(balance), 1);
+}
+
+TEST(Balance, GivesNothingToARowThatHasLostALeafToo) {
+  Balance balance = make_balance({{0, 0}, {0, 1}, {1, 0}}, /*room_abroad=*/1);
+  const auto choose_at = [&](uint32_t rate) {
+    Standing own = balance.standing();
+    own.rate = rate;
+    return balance.choose(kSum, kCost, own, [](int) { return true; });
+  };
+  Standing deputy = with_left(30, 30);
+  deputy.rate = 400;
+  for (const int worker : {1, 2}) balance.hear(worker, deputy);
+  EXPECT_EQ(choose_at(400), 1);
+  EXPECT_EQ(choose_at(300), 2) << "its neighbour has not reported since";
+  balance.hear(1, deputy);
+  EXPECT_EQ(choose_at(300), 1) << "only its own port has died";
+  deputy.rate = 300;
+  balance.hear(1, deputy);
+  EXPECT_EQ(choose_at(300), 2);
 }
 
 TEST(Balance, LeavesItsRackOnlyForSlowerCablesAndWithinTheRoomOfItsUplinks) {

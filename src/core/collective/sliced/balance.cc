@@ -15,7 +15,7 @@ constexpr double kMostProgressAssumed = 4;
 
 // A deputy in another row needs new streams and windows with the home's whole row, and uplinks.
 // So one in the row need lead by so much less than `least_lead`.
-constexpr double kCostOfNewPeers = 1;
+constexpr double kCostOfNewPeers = 2;
 
 // A host that is handing over has its streams open, and goes on for a smaller lead.
 constexpr double kLeadToGoOn = 0.5;
@@ -37,6 +37,10 @@ constexpr double kLeastKnownPace = 1.1;
 
 // Room on the uplinks that is not used is kept for so many duties.
 constexpr double kMostDutiesForUplinks = 2;
+
+bool is_known_faster(uint32_t rate, uint32_t own_rate) {
+  return own_rate > 0 && rate > kLeastKnownPace * own_rate;
+}
 
 }  // namespace
 
@@ -86,6 +90,7 @@ void Balance::hear(int deputy, const Standing& standing) {
   }
   report.left = {standing.left[kSum], standing.left[kSpread]};
   report.rate = standing.rate;
+  report.may_have_slowed = false;
   report.has_more_results =
       !report.is_abroad && static_cast<double>(standing.results - results_) > kLagInResults * unit_;
 }
@@ -98,7 +103,7 @@ void Balance::note_given(Duty duty, int deputy, int64_t cost) {
 // slows a whole rack for no known reason may be those uplinks, or processors that forward for them.
 bool Balance::may_help(const Report& report, const Standing& own) const {
   if (!report.left) return false;
-  return !loads_uplinks(report) || (own.rate > 0 && report.rate > kLeastKnownPace * own.rate);
+  return !loads_uplinks(report) || is_known_faster(report.rate, own.rate);
 }
 
 // Over this host's. Zero for a deputy that seems slower, since it may be waiting for this host.
@@ -137,13 +142,25 @@ double Balance::margin_of(const Report& report, Duty duty, const Standing& own) 
   return std::min(lead, lead_of(report, kSpread, own)) - least;
 }
 
+// What has slowed this host's cables may have slowed its whole row's, which has yet to say so.
+void Balance::follow_own_rate(uint32_t rate) {
+  if (!is_known_faster(std::exchange(own_rate_, rate), rate)) return;
+  for (Report& report : deputies_) {
+    report.may_have_slowed = !report.is_abroad;
+  }
+}
+
 std::array<Balance::Side, 2> Balance::compare_with_sides(Duty duty, const Standing& own) const {
   std::array<Side, 2> sides;
   for (const Report& report : deputies_) {
     if (!may_help(report, own)) continue;
     sides[report.is_abroad].margins += margin_of(report, duty, own);
     ++sides[report.is_abroad].deputies;
+    if (report.may_have_slowed || !is_known_faster(report.rate, own.rate)) continue;
+    ++sides[report.is_abroad].with_faster_cables;
   }
+  // In a row that has lost a leaf, one host seems ahead of another only by chance.
+  if (sides[1].has_faster_cables() && !sides[0].has_faster_cables()) sides[0] = {};
   return sides;
 }
 
@@ -165,6 +182,7 @@ int Balance::take_turn(Duty duty, const std::vector<double>& margins) {
 // give one several duties in a row, for which its window is too small.
 int Balance::choose(Duty duty, int64_t cost, Standing& own,
                     const std::function<bool(int)>& has_room) {
+  follow_own_rate(own.rate);
   std::array<Side, 2> sides = compare_with_sides(duty, own);
   const bool is_nearly_behind = std::max(sides[0].mean(), sides[1].mean()) > -kLeadToGoOn;
   if (sides[0].mean() > kPartOfLeadInRow * sides[1].mean()) sides[1].margins = 0;

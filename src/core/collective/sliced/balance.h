@@ -75,6 +75,7 @@ class Balance {
     std::optional<ByDuty<int64_t>> left;  // With what it is known to have been given since.
     ByDuty<int64_t> done{};
     uint32_t rate = 0;
+    bool may_have_slowed = false;
     bool has_more_results = false;
     ByDuty<int64_t> done_here{};  // When it came.
     ByDuty<double> lately{};      // Done between its reports. The older count for less.
@@ -86,10 +87,13 @@ class Balance {
   struct Side {
     double margins = 0;
     int deputies = 0;
+    int with_faster_cables = 0;
 
+    bool has_faster_cables() const { return 2 * with_faster_cables > deputies; }
     double mean() const { return deputies > 0 ? margins / deputies : -HUGE_VAL; }
   };
 
+  void follow_own_rate(uint32_t rate);
   std::array<Side, 2> compare_with_sides(Duty duty, const Standing& own) const;
   bool loads_uplinks(const Report& report) const { return report.is_abroad && room_abroad_; }
   bool may_help(const Report& report, const Standing& own) const;
@@ -101,6 +105,7 @@ class Balance {
 
   ByDuty<Direction> own_;
   int64_t results_ = 0;
+  uint32_t own_rate_ = 0;
   std::vector<Report> deputies_;  // By worker.
   double unit_;
   double least_lead_;

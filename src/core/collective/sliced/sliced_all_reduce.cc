@@ -109,7 +109,7 @@ double part_between_racks(const SlicedCall& call, const Shape& shape) {
 // If a rack's hosts hand the part p of their duties to other rows, each has 2 - p tensors on its
 // ports, and adds p to the 2 / m of its column on the uplinks. Those must stay the less busy.
 std::optional<double> room_abroad(const SlicedCall& call, const Settings& settings) {
-  constexpr double kMostLoadOfUplinks = 0.8;
+  constexpr double kMostLoadOfUplinks = 1;
   const int length = call.length_of_row(call.seat());
   const auto in_rack = std::ranges::count_if(call.partners, [&](const Partner& partner) {
     return partner.seat.row == call.seat().row &&

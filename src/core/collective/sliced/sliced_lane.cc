@@ -22,7 +22,11 @@ constexpr double kSumsAhead = 1.5;
 constexpr double kSpreadsAhead = 1.3;
 
 // A host decides no more spreading while it has this much of its own still to deliver.
-constexpr double kMostUnspread = 6;
+constexpr double kMostUnspread = 8;
+
+// As Slice::inputs_ahead, which rises to this. While the last sums of a host that lags a little go
+// through its column, all hosts then still have results to send.
+constexpr int kInputsAheadAtEnd = 6;
 
 // A record costs a packet to every partner. So one that is due decides further: by a slice, or by
 // as many as make this many packets of data for each of those, but not by a large part of the
@@ -43,6 +47,11 @@ std::vector<Slice> slices_of_lane(const SlicedCall& call, int lane) {
                       .number_in_lane = number / call.lanes,
                       .phase = golden_fraction(number),
                       .turn_of_columns = kTurnOfColumns});
+  }
+  for (Slice& slice : slices) {
+    const auto to_come = static_cast<int>(slices.size()) - 1 - slice.number_in_lane;
+    slice.inputs_ahead = std::clamp(kInputsAheadAtEnd - (to_come - kInputsAheadAtEnd) / 2,
+                                    Slice::kInputsAhead, kInputsAheadAtEnd);
   }
   return slices;
 }
@@ -70,7 +79,7 @@ void stagger_columns(const SlicedCall& call, Schedule& schedule) {
 
 // Where packets are dear, hosts are also late by chance, and new streams cost them more.
 double least_lead_of(const SlicedCall& call) {
-  return call.rules.least_lead * (call.are_packets_dear ? 5.0 / 3 : 1);
+  return call.rules.least_lead * (call.are_packets_dear ? 2 : 1);
 }
 
 class SlicedLane final : public Growth {
