@@ -89,8 +89,9 @@ WEFT_SUM_INLINE Words load_words(const std::byte* bytes) {
 }
 
 // The loads of a stride, the first of each line with a request for what comes later.
-WEFT_SUM_INLINE Words load_in_stride(const std::byte* stride, size_t vector) {
-  if (vector % kVectorsInLine == 0) fetch_line(stride, vector * kVector + kFetchAhead);
+WEFT_SUM_INLINE Words load_in_stride(const std::byte* stride, size_t vector,
+                                     size_t ahead = kFetchAhead) {
+  if (vector % kVectorsInLine == 0) fetch_line(stride, vector * kVector + ahead);
   return load_words(stride + vector * kVector);
 }
 
@@ -149,6 +150,10 @@ struct SumOfMany {
   std::span<const Partial> operands;
   unsigned ranks = 1;
 
+  // Many operands keep the memory busy with less of each on its way. A sum is often of one slot,
+  // whose start nobody has asked for, and whose sequel has not landed yet.
+  size_t ahead = std::clamp(4 * kFetchAhead / operands.size(), kFetchAhead / 8, kFetchAhead);
+
   // Division is slow, and by a power of two a multiplication gives the same.
   WEFT_SUM_INLINE Doubles finish(Doubles total) const {
     if (!kIsAverage) return total;
@@ -171,7 +176,8 @@ struct SumOfMany {
       for (size_t index = 0; index < kFloats; ++index) {
         const int part = index % Format::kParts;
         if (part == 0) {
-          stored = greatest.note(load_in_stride(operand.bytes + offset, index / Format::kParts));
+          stored =
+              greatest.note(load_in_stride(operand.bytes + offset, index / Format::kParts, ahead));
         }
         low[index] += doubles_of(Format::widen(stored, part), 0) * weight;
         high[index] += doubles_of(Format::widen(stored, part), 1) * weight;
@@ -213,7 +219,7 @@ class SumOfManyShort {
       const auto weight = static_cast<float>(kIsAverage ? operand.ranks : 1);
 #pragma GCC unroll 2
       for (size_t vector = 0; vector < kCount; ++vector) {
-        totals[vector].add(load_in_stride(operand.bytes + offset, vector), weight);
+        totals[vector].add(load_in_stride(operand.bytes + offset, vector, sum_.ahead), weight);
       }
     }
 #pragma GCC unroll 2
