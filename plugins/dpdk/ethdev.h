@@ -60,16 +60,6 @@ class EthdevQueues : public FrameQueues {
  public:
   std::span<const ReceivedFrame> receive() final;
   void release() final;
-  void* keep(const std::byte* payload) final {
-    for (uint16_t index = 0; index < count_; ++index) {
-      rte_mbuf* frame = received_[index];
-      if (rte_pktmbuf_mtod(frame, const std::byte*) + 110 != payload) continue;
-      received_[index] = received_[--count_];
-      return frame;
-    }
-    return nullptr;
-  }
-  void let_go(void* frame) final { rte_pktmbuf_free(static_cast<rte_mbuf*>(frame)); }
   std::byte* add(TrafficClass traffic_class, int size) final;
   bool send() final;
   void drop_unsent(TrafficClass traffic_class) final;

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kPatienceAtStart = 2s;
 
 // More than one turn of a lane can send or receive.
-constexpr unsigned kMbufsPerLane = 4096;
+constexpr unsigned kMbufsPerLane = 1024;
 
 // A lane's pool. An mbuf has a buffer only from when it is allocated until it is sent or freed.
 struct LanePool {

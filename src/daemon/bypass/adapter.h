@@ -39,8 +39,6 @@ class FrameQueues {
   // in the order of their arrival. They last until release(), which must come before the next call.
   virtual std::span<const ReceivedFrame> receive() = 0;
   virtual void release() = 0;
-  virtual void* keep(const std::byte*) { return nullptr; }
-  virtual void let_go(void*) {}
 
   // Room for a frame, which the next send() offers to the adapter. Null if there is no buffer.
   virtual std::byte* add(TrafficClass traffic_class, int size) = 0;

@@ -10,7 +10,6 @@
 #include <bit>
 #include <vector>
 
-#include "core/base/trial.h"
 #include "core/collective/guard_bits.h"
 #include "core/collective/operations/operations.h"
 #include "core/collective/patterns/patterns.h"
@@ -138,13 +137,6 @@ std::optional<SmallPlan> choose_rounds(const Planning& planning, const Costs& co
 
 void run_ring(const Planning& planning, Dataflow& flow, const Team& team) {
   const Collective& call = planning.collective;
-  if (team.size() == 2 && trial::has(64)) {
-    Outlet outlet = planning.builder.outlet_to(team.host(team.own_position() ^ 1));
-    Inlet inlet = planning.builder.inlet_from(team.host(team.own_position() ^ 1));
-    flow.send(outlet, {Extent{0, planning.bytes}});
-    flow.receive_and_reduce(inlet, {Extent{0, planning.bytes}}, Outcome::kResult);
-    return;
-  }
   std::vector<unsigned> guard_bits;
   if (call.element == Element::kFloat32 && is_total(call.reduction) && team.size() > 3) {
     guard_bits = guard_bits_in_ring(team.size());
