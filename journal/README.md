@@ -156,6 +156,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [The baseline](baseline.md). Commit `6773153`, the first that did the main job, and its figures.
 - [Polling in small operations](brief-polling.md). A daemon polls just after a request, and only while that pays.
 - [Bursts, batches and small operations](bursts.md). Bursts and batches as the unit of bookkeeping, and fewer messages in a small operation.
+- [Fewer bytes through memory](bytes-through-memory.md). Kept hashes, operands that land past the caches, and wider sums. Lending payloads, runs and sums in frames gained nothing, since the machine's memory is the limit.
 - [Cheaper packets: vector tags, and runs for one path](cheap-packets.md). Vector tags, and runs of packets for one path while the processor is the limit.
 - [Checking a sum without its bytes](checking-without-payloads.md). Three billion packets, each checked.
 - [Copies on AMD, and what bounds sockets](copies-on-amd.md). Pointers are checked by mapping and copies avoid 4K aliasing. What bounds two cores and run-fast.
