@@ -62,6 +62,23 @@ To the disputes, the sliced plan is only another least plan. That took three thi
 | two racks of 16, 16 MB: a cable falls to half in mid-step; the next step | 1.35; 1.11 | 1.39; 1.11 |
 | the same with 64 MB | 1.17 | 1.24 |
 
+Cut to three or four racks, these public scenarios keep their limits with slices: rough-auto 1.055, oversubscribed 1.057, the first two steps of planes-faults 1.059 and 1.106, and survivors 1.07, with a longest step of 28 ms.
+
+## Every collective may forward
+
+Only a call with a relief or with slices could ask a third host to forward. So `auto-fixed` would have succeeded between parted hosts on large racks, and failed on small ones, as all other collectives did. That condition is gone.
+Simulated, on 8 hosts with two planes of 25 Gb/s, of which two have no plane in common. These are later steps, in ms. Before, all but `auto` timed out.
+
+| | 8 KiB | 8 MiB |
+|---|---|---|
+| `auto`, by a relief; its ideal | 0.04 | 3.0; 2.7 |
+| `auto-fixed` | 0.06 | 5.4 |
+| halving-doubling | 0.08 | 9 to 14 |
+| ring | 0.11 | 29 |
+| all-to-all | 0.01 | 3.9 to 4.7 |
+
+Forwarded data earns no receipts, which is the likely reason why it is so slow.
+
 ## What stands in the way
 
 - A group with one slow cable or dead port has a fixed plan, and waits for late hosts as before. Slices on a relief's grid would mend that. They need guests and unequal shares.

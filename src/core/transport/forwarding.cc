@@ -62,7 +62,7 @@ size_t most_to_try(const Sender& sender, Planes& planes) {
 
 void Operation::ask_for_forwarding(const Sender& sender, Instant now) {
   Planes& planes = context_.steering;
-  if ((!request_.relief && request_.growth == nullptr) || planes.size() == 1) return;
+  if (request_.is_file() || queue_of(request_.id.sequence) != 0 || planes.size() == 1) return;
   const HostId peer = sender.peer();
   const bool needs_nudge = sender.has_stalled() && bytes_in_all_ <= kLargestCallToNudge &&
                            (now - started_at_) / kTimeoutsOfNudging < timeout_;

@@ -9,9 +9,9 @@
 
 namespace weft {
 
-// How a collective ends if two of its hosts lose their last common plane when it is too late to
-// change its plan. A third host of the group then forwards what they still owe each other. Later
-// calls are planned without that pair, so this carries little.
+// How a collective ends if two of its hosts have no plane in common, and it has no other plan, or
+// it is too late for one. A third host of the group then forwards what they owe each other. That is
+// slow, since forwarded data earns no receipts.
 class Forwarding {
  public:
   using Queue = std::function<void(Packet packet, Instant now)>;

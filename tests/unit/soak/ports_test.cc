@@ -86,6 +86,32 @@ TEST(PartedHosts, PassBarriersWhileOnlySomeHaveTheNews) {
   }
 }
 
+// These have no other plan, so third hosts forward all that the parted ones owe each other.
+TEST(PartedHosts, TakePartInEveryCollective) {
+  using enum CollectiveKind;
+  Plan plan = plan_with_parted_hosts(1);
+  const auto roster = std::make_shared<const Roster>(
+      *Roster::make(std::vector<HostId>{0, 1, 2, 3, 4, 5}, plan.shape()));
+  for (const uint64_t count : {3, 20'000}) {
+    for (Collective call : std::vector<Collective>{{.algorithm = Algorithm::kAutoFixed},
+                                                   {.algorithm = Algorithm::kRing},
+                                                   {.kind = kReduceScatter},
+                                                   {.kind = kAllGather},
+                                                   {.kind = kAllToAll},
+                                                   {.kind = kBroadcast, .root = 4},
+                                                   {.kind = kReduce, .root = 5}}) {
+      call.count = count;
+      SCOPED_TRACE(describe(call, *roster));
+      plan.fault_phase = {{.start = 2ms}};
+      plan.fault_phase[0].tasks = {std::make_shared<const sim::Task>(
+          sim::Task{.id = {1, 0}, .collective = call, .roster = roster, .timeout = plan.timeout})};
+      const Outcome outcome = run_plan(plan);
+      EXPECT_FALSE(outcome.violation) << outcome.violation->what;
+      EXPECT_EQ(outcome.tasks_failed, 0);
+    }
+  }
+}
+
 // No path leads from host3 to host1, and every plane has one from host1 to host3. A barrier's token
 // goes one way only, so host3 may have nothing for host1 but answers.
 TEST(PartedHosts, PassBarriersIfPartedInOneDirectionOnly) {
