@@ -26,7 +26,7 @@ from test_slow_cables import relieved
 MakeFabric = Callable[..., Fabric]
 COUNT = 1_200_003  # Enough for the library to copy it while the call runs.
 ROW = 8  # The shortest that is sliced.
-HOSTS = [0, 1, *range(1, ROW)]
+HOSTS = [0, 1, *range(1, 2 * ROW)]
 
 
 def sum_up(ranks: list[Any], algorithm: int = AUTO_FIXED, at_once: int = 1) -> set[bytes]:
@@ -66,7 +66,7 @@ def is_spared_after_a_pause(fabric: Fabric, ranks: list[Any], algorithm: int, ex
 @pytest.fixture(params=[pytest.param([], id="one lane"), pytest.param(["--lanes", 2], id="two lanes"),
                         pytest.param(["--lanes", 2, "--switches", "kernel"], id="threads", marks=needs_root)])
 def fabric(make_fabric: MakeFabric, request: pytest.FixtureRequest) -> Fabric:
-    return make_fabric("--link-rate", "200Mbps", *request.param, leaves=1, hosts_per_leaf=ROW)
+    return make_fabric("--link-rate", "200Mbps", *request.param, hosts_per_leaf=ROW)
 
 
 def test_a_host_that_pauses_hands_its_work_over(fabric: Fabric, library: Library) -> None:
@@ -89,18 +89,18 @@ def test_daemons_are_killed_and_paused_while_work_changes_hands(fabric: Fabric, 
         job = pool.submit(play)
         chance = random.Random(1)
         try:
-            for host in 1, 4, 0, 2, 5, 1:
+            for host in 1, 12, 0, 7, 13, 1:
                 with paused(fabric, host):
                     calm.wait(0.4)
                 calm.wait(chance.uniform(0, 0.2))
                 # Its neighbour is one of its deputies.
-                for killed in host, (host + 1) % ROW:
+                for killed in host, host // ROW * ROW + (host + 1) % ROW:
                     restart(fabric, killed)
                     calm.wait(chance.uniform(0, 0.2))
         finally:
             calm.set()
         job.result()
-    assert any(has_handed_over(fabric, host) for host in range(ROW))
+    assert any(has_handed_over(fabric, host) for host in range(2 * ROW))
 
 
 def test_auto_hands_over_for_a_pause_and_changes_its_plan_for_a_cable(make_fabric: MakeFabric, library: Library) -> None:

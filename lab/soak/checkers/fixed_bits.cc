@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include "core/settings/timing.h"
 #include "lab/sim/simulation.h"
@@ -7,23 +8,27 @@
 namespace weft::soak {
 namespace {
 
-// An all-reduce that is not by `auto` gives the very bits that the same call gives on the same
+// An all-reduce that has had no relief gives the very bits that the same call gives on the same
 // fabric if nothing is faulty and all hosts enter it together. That call is made in a second
 // simulation.
 class FixedBits final : public Checker {
  public:
   explicit FixedBits(RunState& state) : Checker("fixed bits", state) {}
 
+  void submitted(HostId, const Request& request, Instant) override {
+    if (request.relief && !request.relief->empty()) relieved_.insert(request.id);
+  }
+
   void task_ended(const sim::Ending& ending) override {
     const sim::Task& task = *ending.task;
     if (state_.is_recovery_phase || ending.inexact_outputs.empty() ||
-        task.collective.kind != CollectiveKind::kAllReduce ||
-        task.collective.algorithm == Algorithm::kAuto) {
+        task.collective.kind != CollectiveKind::kAllReduce || relieved_.contains(task.id)) {
       return;
     }
     const auto [expected, is_new] = without_faults_.try_emplace(task.id);
     if (is_new) {
       sim::Task plain = task;
+      plain.opinions.clear();
       plain.timeout = std::max(task.timeout, state_.plan.timeout);
       if (plain.slicing) plain.slicing = SlicingRules{.fewest_slices = task.slicing->fewest_slices};
       Result<sim::OutputsByRank> outputs = run_without_faults(state_.plan.scenario, plain);
@@ -39,6 +44,7 @@ class FixedBits final : public Checker {
 
  private:
   std::map<OperationId, sim::OutputsByRank> without_faults_;
+  std::set<OperationId> relieved_;
 };
 
 }  // namespace

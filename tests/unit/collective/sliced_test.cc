@@ -284,8 +284,10 @@ TEST(SlicedAllReduce, IsChosenOnlyIfMostHostsAreInLargeRacks) {
 }
 
 TEST(SlicedAllReduce, LeavesASmallTensorToAFixedPlan) {
-  const Settings settings{.shape = {2, 2, 4}, .link_rate = Rate::from_bits_per_second(400e9)};
-  const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3, 4, 5}, settings.shape);
+  const Settings settings{.shape = {1, 2, 8}, .link_rate = Rate::from_bits_per_second(400e9)};
+  const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3, 4, 5, 6, 7}, settings.shape);
+  EXPECT_TRUE(is_sliced({.algorithm = Algorithm::kAutoFixed, .count = 1 << 20}, roster, settings));
+  EXPECT_FALSE(is_sliced({.algorithm = Algorithm::kAutoFixed, .count = 1 << 17}, roster, settings));
   const Result<CallPlan> sliced =
       plan_call({.algorithm = Algorithm::kAutoFixed, .count = 1000}, roster, 0, settings);
   EXPECT_EQ(sliced->growth, nullptr);
