@@ -194,7 +194,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Switches that wake less often on a busy machine](switches-follow-the-load.md). A switch sleeps longer while the hosts on its machine wait for cores, which saves a crowd much of its switches' time. It is a gain of the testbed, and none of the product.
 - [Several users on one daemon](tenants.md). Users share a daemon without the key: their names are hashed apart, files go by descriptor and access list, and each may hold no more than it leaves.
 - [Testing the package under systemd and Slurm](testing-the-service.md). The package runs under the real systemd and Slurm in containers made of plain namespaces.
-- [The target on 16,384 hosts, to its end](the-target-to-its-end.md). Six steps of `sim-planes-full-size.toml`, and what it took to fit them into 64 GiB.
+- [The target on 16,384 hosts, to its end](the-target-to-its-end.md). Six steps of `sim-planes-full-size.toml` take 1.11 to 1.19 of the ideal, in 58 GiB and 37 minutes on 32 cores.
 - [Tickets: a repeated small operation skips its handshake](tickets.md). A repeated exchange of one packet skips its handshake.
 - [How often a process wakes](ticks.md). Shaping links exactly with processes that wake late, and seldom.
 - [Two planes across machines](two-planes-across-machines.md). Whether a slow or dead leaf's machine still sets the pace.

@@ -49,7 +49,7 @@ Instant SimulatedHost::advance(Arrivals arrivals, Instant end) {
 }
 
 // In a large fabric each stream has about one packet in a window, and it would meet dozens of cache
-// misses, one after another. See journal/simulating-the-full-size.md.
+// misses, one after another. See journal/the-target-to-its-end.md.
 void SimulatedHost::prefetch_for(Arrivals arrivals) {
   if (!host_ || context_.settings.shape.hosts() < kFewestHostsToPrefetch) return;
   if (arrivals.size() < kFewestArrivalsToPrefetch) return;
