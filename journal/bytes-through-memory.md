@@ -3,7 +3,7 @@
 > **The two drivers.** Kept hashes, operands that land past the caches, and wider sums. Lending payloads, runs and sums in frames gained nothing, since the machine's memory is the limit.
 
 **The problem.** Through DPDK two hosts summed at 52, 66 and 72 Gb/s on 4, 8 and 14 cores each, against limits of 65, 85 and 100. On sockets, a daemon with 31 peers spent [1.9 core-seconds on a GB](cost-with-many-peers.md), against 1.2.
-An earlier trial had promised 88 on eight cores from lending payloads to the adapter, hashing a result once, and runs. **Those limits are still missed.** Many hosts gained a sixth, and two hosts nothing.
+An earlier trial had promised 88 on eight cores from lending payloads to the adapter, hashing a result once, and runs. **Those limits are still missed.** Many hosts gained an eighth, and two hosts nothing.
 
 Rates are from a quiet VM of 32 Zen 3 cores, with variants in turn. Loops were timed on a crowded Zen 4, which has AVX-512.
 The commit "Try lending, runs, a quicker plane, one exchange and sums in frames, with variants" has the variants, some of them unsafe, and the scripts that time them.
@@ -19,7 +19,7 @@ A lane's nanoseconds for each 4 KiB that it sends and receives, before any chang
 | 14 cores | 770 | 910 | 1,240 | 1,780 | 1,110 |
 | eight hosts, 3 cores each | 870 | 1,460 | 1,210 | 920 | 1,090, with the sums |
 
-A tag's arithmetic is under 300 of each of those, so every phase waits for memory, and waits longer the more cores run.
+A tag's arithmetic is only 200 to 300 of each of those, so every phase waits for memory, and waits longer the more cores run.
 
 ## What was kept
 
@@ -96,9 +96,9 @@ A scratch of 8 MiB for the sliced plan, written through the caches, gave 18, 18,
 ## What stands between Weft and 400 Gb/s
 
 1. **The bytes that cross to memory.** For 256 MiB, each of two hosts reads its input, writes its output, reads half of that again, and is sent 256 MiB of frames: 896 MiB. The roofline moves 512, in 17 ms, and so predicts 30 ms. A step takes 29.
-   All hosts of a VM together carry about 170 Gb/s each way, be they two or eight. At 400 Gb/s one host would move 175 GB/s, and this VM gives all its hosts about 70.
-2. **Lanes have equal shares, and cores are not equal.** On eight cores the busiest lane idles for 2 to 7% of a step, and the quickest for 30 to 57%. Which lane is last changes from run to run. Lanes that took work from each other could gain up to a quarter. That is a change to the transport.
-3. **Tags.** Two hashes of each byte take a Zen 3 core 0.14 ns, so 400 Gb/s needs seven cores for them alone, even if memory were free. Only an adapter that tags, or wider multipliers, can change that.
+   All hosts of a VM together carry about 170 Gb/s each way, be they two or eight. At 400 Gb/s one host would move 175 GB/s, and this VM gives all its hosts about 65.
+2. **Lanes have equal shares, and cores are not equal.** On eight cores the busiest lane idles for 3 to 8% of a step, and the quickest for 30 to 57%. Which lane is last changes from run to run. Lanes that took work from each other could gain up to a quarter. That is a change to the transport.
+3. **Tags.** Two hashes of each byte take a Zen 4 core 0.1 ns, so 400 Gb/s needs five cores for them alone, even if memory were free. Only an adapter that tags, or wider multipliers, can change that.
 
 The protocol is not in the way: [alone it passes 400 on eight cores](shared-windows.md#on-real-cores).
 

@@ -45,7 +45,7 @@ class Case:
     def targets(self) -> dict[str, tuple[float, float]]:
         """For each kind of memory, the limit and the aim of Weft's time over the yardstick's."""
         if self.nic == "dpdk" and self.size > LARGEST_SMALL:
-            return {"shared": (2.0, 1.43), "ordinary": (3.0, 2.06)} if self.yardstick() == "floor" else {"shared": (0.5, 0.35)}
+            return {"shared": (1.6, 1.2), "ordinary": (3.0, 2.06)} if self.yardstick() == "floor" else {"shared": (0.5, 0.35)}
         if self.size <= LARGEST_SMALL:
             return {"shared": (0.8, 0.4)}
         return {"shared": (0.85, 0.7), "ordinary": (1.3, 1.0)}
