@@ -194,8 +194,9 @@ int Balance::choose(Duty duty, int64_t cost, Standing& own,
   std::vector<double> margins(deputies_.size());
   for (int deputy = 1; cost > 0 && deputy < std::ssize(deputies_); ++deputy) {
     const Report& report = deputies_[deputy];
-    if (!may_help(report, own) || sides[report.is_abroad].margins <= 0 || !has_room(deputy))
+    if (!may_help(report, own) || sides[report.is_abroad].margins <= 0 || !has_room(deputy)) {
       continue;
+    }
     margins[deputy] = std::max(margin_of(report, duty, own), 0.0);
   }
   const int chosen = take_turn(duty, margins);
