@@ -124,9 +124,10 @@ void plan_with_relief(const Planning& planning, const Relief& relief,
     return plan_relieved_barrier(planning, relief);
   }
   // Otherwise the first epoch's streams count as the second's, and take over none of its progress.
+  // A first epoch with no slower hosts would be taken for the sliced plan's.
+  const bool follows_slices = groundwork.is_usually_sliced && relief.epochs.front().slower.empty();
   const bool begins_as_usual_plan =
-      groundwork.goes_by_rates && !groundwork.is_usually_sliced &&
-      usually_takes_two_levels(planning) &&
+      groundwork.goes_by_rates && !follows_slices && usually_takes_two_levels(planning) &&
       !goes_by_measured_round_trip(planning.collective, planning.roster);
   planning.builder.advance_to_epoch(begins_as_usual_plan ? 0 : 1);
   plan_two_levels(planning, relief);

@@ -283,6 +283,27 @@ TEST(SlicedAllReduce, IsChosenOnlyIfMostHostsAreInLargeRacks) {
   EXPECT_FALSE(is_chosen(Algorithm::kTwoLevel, {32, 32}));
 }
 
+TEST(SlicedAllReduce, LeavesAReliefItsProgressWhenAnotherCableSlows) {
+  const Settings settings{.shape = {2, 16, 16}, .link_rate = Rate::from_bits_per_second(400e9)};
+  std::vector<HostId> hosts(settings.shape.hosts());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  const Roster roster = *Roster::make(hosts, settings.shape);
+  const Collective call{.count = 1 << 23};
+  ASSERT_TRUE(is_sliced(call, roster, settings));
+  const auto keeps_any = [&](const Relief& before, const Relief& after) {
+    const Schedule schedule = *plan(call, roster, 0, settings, after);
+    return std::ranges::any_of(schedule.incoming, [&](const Stream& stream) {
+      return stream.most_kept(after.epochs_shared_with(before), settings.slot_bytes()) > 0;
+    });
+  };
+  HostRates rates(hosts.size(), kFullRate);
+  rates[3] = kFullRate / 2;
+  const Relief first = Relief::of(rates);
+  rates[20] = kFullRate / 2;
+  EXPECT_TRUE(keeps_any(first, first.changed_at(0, 4, rates)));
+  EXPECT_FALSE(keeps_any({}, Relief().changed_at(0, 4, rates))) << "that plan was sliced";
+}
+
 TEST(SlicedAllReduce, LeavesASmallTensorToAFixedPlan) {
   const Settings settings{.shape = {1, 2, 8}, .link_rate = Rate::from_bits_per_second(400e9)};
   const Roster roster = *Roster::make(std::vector<HostId>{0, 1, 2, 3, 4, 5, 6, 7}, settings.shape);
