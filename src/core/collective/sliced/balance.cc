@@ -23,13 +23,13 @@ constexpr double kLeadToGoOn = 0.5;
 // A pace is taken over about this much, and begins as if the two hosts had kept pace for the
 // second.
 constexpr double kMemoryOfPace = 8;
-constexpr double kPriorOfPace = 2;
+constexpr double kPriorOfPace = 1.5;
 
 // Work stays in the row if that leads by this part of what the others do.
 constexpr double kPartOfLeadInRow = 0.5;
 
 // A deputy that has sent only so much more, and this part of the whole, has kept the same pace.
-constexpr double kJitterOfProgress = 0.6;
+constexpr double kJitterOfProgress = 0.5;
 constexpr double kNoiseOfPace = 0.05;
 constexpr double kLagInResults = 0.25;
 constexpr double kMostPace = 2;

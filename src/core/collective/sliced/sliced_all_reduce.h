@@ -15,7 +15,7 @@ namespace weft {
 bool is_sliced(const Collective& collective, const Roster& roster, const Settings& settings);
 
 // In tensors, each way: what a host of such a row carries if it hands over all that it can. Its
-// column and its deputies add three blocks to its input.
+// column and its deputies add at most three blocks to its input.
 inline double least_load_if_sliced(const Row& row) {
   return 1 + 3.0 / row.owners();
 }
