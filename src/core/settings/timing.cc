@@ -1,6 +1,7 @@
 #include "core/settings/timing.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/wire/packet.h"
 
@@ -60,6 +61,7 @@ Duration Timing::before_doubt() const {
 void Timing::set_round_trip(Duration measured, Duration deviation) {
   if (whole_link_ != nullptr) whole_link_->set_round_trip(measured, deviation);
   round_trip = measured;
+  deviation_ = deviation;
   reordering = round_trip + kDeviationsOfReordering * deviation;
   ack_delay = std::max(round_trip / 4, batch * 5 / 4);
 
@@ -81,6 +83,13 @@ void Timing::set_round_trip(Duration measured, Duration deviation) {
   steering_loop =
       std::max(feedback, std::min(scaled(feedback, caution), kPacketsInCalmSteering * packet));
   set_harmless_loads();
+}
+
+void Timing::set_slowness(double slowness) {
+  if (whole_link_ != nullptr) whole_link_->set_slowness(slowness);
+  const double change = slowness / std::exchange(slowness_, slowness);
+  for (Duration* each : {&packet, &full_queue, &longest_unit}) *each = scaled(*each, change);
+  set_round_trip(round_trip, deviation_);
 }
 
 void Timing::set_receive_wait(Duration wait) {

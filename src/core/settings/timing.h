@@ -25,6 +25,9 @@ struct Timing {
   // Works out again the intervals that follow from the round trip, which at first is only a guess.
   void set_round_trip(Duration measured, Duration deviation);
 
+  // The same for a network that is so many times slower than configured. See SlownessMeter.
+  void set_slowness(double slowness);
+
   // The same for how long packets wait for this host's own processor. Answers and probes wait too,
   // and must not be taken for lost meanwhile.
   void set_receive_wait(Duration wait);
@@ -116,6 +119,8 @@ struct Timing {
   Duration stall_allowance_;
   Duration configured_round_trip_;
   Duration receive_wait_{};
+  Duration deviation_{};
+  double slowness_ = 1;
   LatenessEstimate lateness_;
 };
 

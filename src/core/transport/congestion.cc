@@ -22,10 +22,16 @@ Congestion::Congestion(const Settings& settings, Timing& timing,
       law_(settings, timing.whole_link()),
       shared_(std::move(shared)) {
   if (timing.lanes() > 1 && !shared_) shared_ = std::make_shared<SharedWindows>();
+  if (settings.shape.is_hashed()) slowness_.emplace(timing);
   for (int plane = 0; plane < settings.shape.planes; ++plane) {
-    uplinks_.push_back({make_window(-1 - plane, kFabricWindows, timing.census.hosts_on_leaf),
+    uplinks_.push_back({make_window(-1 - plane, kFabricWindows, most_on_uplinks(timing.census)),
                         Pacer(settings, timing)});
   }
+}
+
+// Where switches hash, nobody knows who shares a link.
+int Congestion::most_on_uplinks(const Census& census) const {
+  return settings_.shape.is_hashed() ? census.hosts : census.hosts_on_leaf;
 }
 
 Window Congestion::make_window(int key, float scale, int most_contenders) {
@@ -35,8 +41,8 @@ Window Congestion::make_window(int key, float scale, int most_contenders) {
 }
 
 void Congestion::set_census(const Census& census) {
-  if (census.hosts_on_leaf != timing_.census.hosts_on_leaf) {
-    for (Uplinks& each : uplinks_) each.window.set_floor(census.hosts_on_leaf);
+  if (most_on_uplinks(census) != most_on_uplinks(timing_.census)) {
+    for (Uplinks& each : uplinks_) each.window.set_floor(most_on_uplinks(census));
   }
   timing_.set_census(census);
 }
@@ -77,6 +83,27 @@ void Congestion::learn_delay(Destination& to, Duration delay, int packets, Insta
   const Duration in_fabric = to.is_crowded ? Duration() : common;
   uplinks_[to.plane].delay += (in_fabric - uplinks_[to.plane].delay) / kDelaysInMean;
   uplinks_[to.plane].window.learn(in_fabric, delay, packets, to.part_of_planes);
+}
+
+void Congestion::learn_delivered(const Destination& to, int packets, Instant now) {
+  const Duration queue = to.delays.mean_delay();
+  if (to.crosses_spines) {
+    pacer(to.plane).packets_delivered(packets, to.is_crowded ? Duration() : queue, now);
+  }
+  if (!slowness_) return;
+  if (const auto slowness = slowness_->packets_delivered(packets, queue, timing_.round_trip, now)) {
+    timing_.set_slowness(*slowness);
+    law_ = WindowLaw(settings_, timing_.whole_link());
+  }
+}
+
+void Congestion::learn_answer(HostId from, Duration delay, Instant now) {
+  timing_.note_answer(from, delay, now);
+  if (!settings_.shape.is_hashed()) return;
+  const auto known = destinations_.find(from);
+  if (known == destinations_.end()) return;
+  // Unlike a reference, it is answered at once.
+  known->second.delays.add_open(delay + timing_.ack_delay);
 }
 
 void Congestion::learn_noise(Duration error) {

@@ -10,6 +10,7 @@
 #include "core/transport/request.h"
 #include "core/transport/round_trip_meter.h"
 #include "core/transport/shared_windows.h"
+#include "core/transport/slowness_meter.h"
 #include "core/transport/standing_queue.h"
 #include "core/transport/window.h"
 
@@ -113,16 +114,11 @@ class Congestion {
   // A stream starts where no packets are in flight, so what was known of delays there is old.
   void start_measuring(Destination& to) const;
   void learn_delay(Destination& to, Duration delay, int packets, Instant now);
-  void learn_delivered(const Destination& to, int packets, Instant now) {
-    pacer(to.plane).packets_delivered(packets, to.is_crowded ? Duration() : to.delays.mean_delay(),
-                                      now);
-  }
+  void learn_delivered(const Destination& to, int packets, Instant now);
   // `error` is how far a reference's delay was from what earlier ones had led to expect.
   void learn_noise(Duration error);
   void learn_round_trip(const Destination& to, Duration sample);
-  void learn_answer(HostId from, Duration delay, Instant now) {
-    timing_.note_answer(from, delay, now);
-  }
+  void learn_answer(HostId from, Duration delay, Instant now);
   Duration shortest_round_trip() const { return round_trip_.shortest(); }
 
   // A short stream may end before it has measured any delay, but its packets meet the same uplinks
@@ -141,11 +137,13 @@ class Congestion {
   const WindowLaw& law() const { return law_; }
 
  private:
+  int most_on_uplinks(const Census& census) const;
   Window make_window(int key, float scale, int most_contenders);
 
   const Settings& settings_;
   Timing& timing_;
   RoundTripMeter round_trip_;
+  std::optional<SlownessMeter> slowness_;  // Only where switches hash.
   WindowLaw law_;
   std::shared_ptr<SharedWindows> shared_;  // Null if this lane has the link to itself.
 

@@ -48,14 +48,16 @@ Duration DelayMeter::add_reference(Timestamp one_way_delay, Duration extra_lengt
 // does.
 Duration DelayMeter::add_queued_reference(Timestamp one_way_delay, Duration round_trip,
                                           Instant now) {
-  constexpr Duration kPeriod = 5s;
-  if (now >= period_ends_) {
-    shortest_ = {round_trip, shortest_[0]};
-    period_ends_ = now + kPeriod;
+  // The first reference may already find a full queue, as in an incast. A smaller excess over the
+  // open's round trip may be the hosts' jitter, and would leave the base too low for good.
+  const bool is_first = shortest_round_trip_.value() == Duration::max();
+  if (is_first && round_trip - std::max(timing_->feedback, timing_->full_queue / 2) > opened_in_) {
+    shortest_round_trip_.add(opened_in_, now);
   }
-  shortest_[0] = std::min(shortest_[0], round_trip);
-  const Duration excess = round_trip - std::ranges::min(shortest_);
-  const Duration queued = std::clamp(queueing_delay(one_way_delay, {}), Duration(), excess);
+  shortest_round_trip_.add(round_trip, now);
+  const Duration excess = round_trip - shortest_round_trip_.value();
+  const Duration queued =
+      is_first ? excess : std::clamp(queueing_delay(one_way_delay, {}), Duration(), excess);
   anchor_ = one_way_delay;
   base_ = -queued;
   references_ = std::min(references_ + 1, kSettled);

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "core/settings/timing.h"
+#include "core/transport/recent_best.h"
 #include "core/wire/messages.h"
 #include "core/wire/timestamp.h"
 
@@ -48,6 +48,10 @@ class DelayMeter {
   // Returns that round trip as it would have been without queues.
   Duration add_queued_reference(Timestamp one_way_delay, Duration round_trip, Instant now);
 
+  // An open goes ahead of its stream's data, and so may be the only packet to find the queues
+  // empty.
+  void add_open(Duration round_trip) { opened_in_ = std::min(opened_in_, round_trip); }
+
   Duration queueing_delay(Timestamp one_way_delay, Duration extra_length) const {
     return one_way_delay.since(anchor_) - base_ - extra_length;
   }
@@ -88,9 +92,8 @@ class DelayMeter {
   int references_ = 0;
   int late_in_a_row_ = 0;
 
-  // The shortest round trips of this period and of the one before, since routes can change.
-  std::array<Duration, 2> shortest_{Duration::max(), Duration::max()};
-  Instant period_ends_ = Instant::min();
+  Duration opened_in_ = Duration::max();
+  RecentBest<> shortest_round_trip_{Duration::max()};  // Only recent, since routes can change.
 };
 
 }  // namespace weft

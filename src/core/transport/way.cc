@@ -319,7 +319,7 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
   }
   if (is_sending_ && !ack.receipts.empty()) destination_.window.follow_contenders(contenders());
   if (outcome.has_data_arrived) note_missing_scouts(now);
-  if (outcome.delivered > 0 && paths_ != nullptr) {
+  if (outcome.delivered > 0) {
     context_.congestion.learn_delivered(destination_, outcome.delivered, context_.arrived_at);
   }
   for (const Receipt& receipt : ack.receipts) {

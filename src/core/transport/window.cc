@@ -11,6 +11,14 @@ constexpr float kMostBuffers = 16;  // As one does on a link at a sixteenth of i
 constexpr float kLongestStep = 0.5F;
 constexpr float kLeastResponsiveness = 0.14F;
 
+// A cut takes a window's unused room first, but leaves this many times what would fill its share.
+constexpr float kRoomKept = 2;
+constexpr float kRoomKeptIfNearlyFull = 0.5F;
+
+// So many meet in a queue by chance. Hosts that share a link must not fill its buffer with them.
+constexpr float kPacketsBeyondChance = 32;
+constexpr float kHostsInABuffer = 8;
+
 float ticks(Duration duration, double factor = 1) {
   return static_cast<float>(static_cast<double>(duration.count()) * factor);
 }
@@ -33,7 +41,10 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       incast_allowance(static_cast<float>(settings.tuning.incast_allowance) * full_rate),
       incast_target(static_cast<float>(settings.tuning.incast_target)),
       buffer(ticks(timing.full_queue) / ticks(timing.packet)),
-      floor(static_cast<float>(settings.tuning.window_floor) * full_rate) {}
+      floor(static_cast<float>(settings.tuning.window_floor) * full_rate),
+      is_hashed(settings.shape.is_hashed()),
+      nearly_full(is_hashed ? ticks(timing.full_queue, 0.5) : INFINITY),
+      least_packets(is_hashed ? std::min(kPacketsBeyondChance, buffer / kHostsInABuffer) : 0) {}
 
 void Window::learn(Duration delay, Duration delay_in_all, int packets, float part_of_planes) {
   State& state = shared();
@@ -48,6 +59,9 @@ void Window::learn(Duration delay, Duration delay_in_all, int packets, float par
   const int receipts_until_growth = std::max(*state.receipts_until_growth - packets, 0);
   state.receipts_until_growth.set(receipts_until_growth);
   if (error >= 0 && (size >= largest() || receipts_until_growth > 0)) return;
+  if (error >= 0 && law_->is_hashed &&
+      2 * static_cast<float>(in_flight_on_all_lanes() + packets) < size)
+    return;
 
   // Packets that left under a larger window all tell of one queue, and must not each halve it.
   if (error < 0 && size < 1) {
@@ -62,8 +76,9 @@ void Window::learn(Duration delay, Duration delay_in_all, int packets, float par
 
   // Room that is not in use must go first, or the first cuts would change nothing. Among many
   // senders, it would take milliseconds of overload to use it up.
+  const float kept = ticks(delay) > law_->nearly_full ? kRoomKeptIfNearlyFull : kRoomKept;
   const float in_use = std::max(static_cast<float>(in_flight_on_all_lanes() + 1),
-                                2 * law_->full_rate / static_cast<float>(*state.contenders));
+                                kept * law_->full_rate / static_cast<float>(*state.contenders));
   resize((error < 0 ? std::min(size, in_use) : size) + static_cast<float>(packets) * step);
 }
 

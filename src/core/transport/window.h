@@ -28,6 +28,13 @@ struct WindowLaw {
   float incast_target;
   float buffer;
   float floor;  // For a sender alone.
+
+  // Where switches hash, no count of links gives a host a share to pace itself to, and an overflow
+  // loses control packets too. So a window keeps closer to what is in flight: it grows only while
+  // half of it is used, and loses more of the rest when a buffer is nearly full.
+  bool is_hashed;
+  float nearly_full;    // A delay, in ticks.
+  float least_packets;  // Such paths meet by chance, and that must not shrink a window far.
 };
 
 // Limits the packets that one host has in flight through one kind of queue.
@@ -152,7 +159,9 @@ class Window {
   // Neither bound is stored, since the law changes with the measured round trip.
   float largest() const { return scale_ * law_->largest; }
   float smallest() const {
-    return std::min(static_cast<float>(law_->floor / *state().most_contenders), largest());
+    const auto share = static_cast<float>(law_->floor / *state().most_contenders);
+    return std::min(std::max(share, law_->least_packets / static_cast<float>(*state().contenders)),
+                    largest());
   }
   void pace(Instant now, Duration pause) {
     sent_at_ = paused_until_ = now;

@@ -70,6 +70,14 @@ TEST_P(HashedPaths, OneRouteInEightEachWayIsSoonAsGoodAsAll) {
   }
 }
 
+// Opens have grown rare by the time that a check of all paths is due.
+TEST_P(HashedPaths, TheLastFewPortsAreFoundHoweverLongTheOthersHaveBeenTried) {
+  hosts.loses = [this](const Packet& packet) {
+    return packet.path < 120 || hosts.now() < Instant(2s);
+  };
+  send_a_message(/*slots=*/1);
+}
+
 TEST_P(HashedPaths, AWrongMtuOnSomeIsReportedUntilItIsMended) {
   send_for(2s);
   EXPECT_FALSE(report());

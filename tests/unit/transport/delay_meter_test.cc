@@ -58,6 +58,12 @@ TEST_F(Delays, ShowAStandingQueueInWhichTheReferencesWaitToo) {
   EXPECT_LT(error_in_microseconds(5us), 1.5);
 }
 
+TEST_F(Delays, ShowAQueueThatFilledBetweenTheOpenAndTheFirstReference) {
+  meter_.add_open(20us);
+  meter_.add_queued_reference(one_way(timing_.full_queue), 20us + timing_.full_queue, now_);
+  EXPECT_LT(error_in_microseconds(timing_.full_queue), 1.5);
+}
+
 TEST_F(Delays, TakeALongerRouteForAQueueOnlyForAWhile) {
   meter_.add_queued_reference(one_way(0us), 20us, now_);
   for (int sent = 0; sent < 1100; ++sent, now_ += 10ms) {
