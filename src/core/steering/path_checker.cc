@@ -18,6 +18,7 @@ constexpr int kReturnsSaved = 8;
 // Hashed paths are many, and most share a route with another. So a check takes only a few, and
 // twice as many after each that has no answer. Its id ends in the number of doublings.
 constexpr size_t kFewestHashedPaths = 16;
+constexpr int kChecksPerWideOne = 4;          // On an overloaded host.
 constexpr size_t kHashedPathsOfLastStep = 4;  // They are known to deliver.
 
 constexpr size_t kMostSteps = 1024;
@@ -48,13 +49,15 @@ void PathChecker::report_trouble(HostId peer, Instant now) {
   const Duration pause = kSignsPerPathCheck * timing_.probe_return;
   const bool goes_on = now < trouble.next_check_at + pause * (1 << kMostCheckDoublings);
   const int doublings = goes_on ? std::min(trouble.doublings + 1, kMostCheckDoublings) : 0;
-  // On an overloaded network no answer is a late one, and a wider check would make it later.
-  const int unanswered = goes_on && !timing_.is_overloaded() ? trouble.unanswered : 0;
-  trouble = {0, doublings, now + pause * (1 << doublings),
-             std::min(unanswered + 1, kMostCheckDoublings)};
+  // On an overloaded network the answer is most likely late, and wide checks would make it later.
+  // But that can last, so some are wide even then.
+  const bool may_widen =
+      !timing_.is_overloaded() || (trouble.unanswered + 1) % kChecksPerWideOne == 0;
+  const int widenings = may_widen ? std::min(trouble.unanswered, kMostCheckDoublings) : 0;
+  trouble = {0, doublings, now + pause * (1 << doublings), trouble.unanswered + 1};
 
   auto id = static_cast<uint32_t>(mix(peer, now.time_since_epoch().count()));
-  if (settings_.shape.is_hashed()) id = (id & ~kMostCheckDoublings) | unanswered;
+  if (settings_.shape.is_hashed()) id = (id & ~kMostCheckDoublings) | widenings;
   paid_until_ = std::max(paid_until_, now) + cost_of(id, peer);
   send({.id = id}, peer);
 }
