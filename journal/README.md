@@ -20,6 +20,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [CUDA tensors in the PyTorch backend](cuda-tensors.md). The library slices, the backend stages in pinned memory, and a lazy device stands in for a GPU.
 - [What the code assumed of GPUs and adapters that it has never met](gpu-and-adapter-mismatches.md). Suspected mismatches with PyTorch, CUDA, NCCL, mlx5 and Linux: which are real, and what was done about each.
 - [A float32 ring that errs no more than a tree, and products that do not overflow](guard-bits.md). A float32 ring that errs no more than a tree, and premultiplied sums that do not overflow.
+- [Helpers for a host's several ranks](helpers-for-ranks.md). The daemon's helper threads sum ahead of the lanes and copy results behind them, on the ranks' cores. Eight ranks gain up to half, and still miss their limit.
 - [Lost hosts in PyTorch](lost-hosts-in-pytorch.md). Shrinking, reconfiguring with no store, torchrun's rendezvous, and DDP that takes a host back.
 - [Naming a late rank](naming-a-late-rank.md). Progress reports carry its number, so the error no longer depends on a race of timeouts.
 - [Fitting NCCL's connections onto groups](nccl-plugin.md). Fitting PyTorch and NCCL onto the C API.

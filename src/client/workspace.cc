@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "core/collective/collector.h"
+#include "core/collective/rank_work.h"
 #include "core/collective/sliced/sliced_all_reduce.h"
 #include "core/collective/summation.h"
 #include "core/wire/packet.h"
@@ -80,8 +81,10 @@ uint64_t workspace_bytes(const Collective& collective, const Roster& roster, Buf
   const bool may_change_plan = kind == kAllReduce || kind == kBarrier || kind == kRollCall;
   const uint64_t words =
       may_change_plan ? 2 * most_streams_with_relief(roster.members(), kMostLanes) : 0;
+  const uint64_t for_helpers =
+      RoomForHelpers::of(collective, roster, static_cast<HostId>(fabric.host)).bytes();
   const uint64_t fixed =
-      kSlack + std::max(kBytesPerMember * roster.members(), words * sizeof(uint64_t));
+      kSlack + for_helpers + std::max(kBytesPerMember * roster.members(), words * sizeof(uint64_t));
   if (!reduces(collective.kind) && collective.kind != CollectiveKind::kRollCall) return fixed;
   const uint64_t if_sliced =
       kind == kAllReduce && chooses_by_size(collective.algorithm)

@@ -73,7 +73,11 @@ MachineTimes read_machine_times() {
   return {ticks[kStealColumn] / ticks_per_second, ticks[kDiskColumn] / ticks_per_second};
 }
 
+// A thread that an operator has since moved stays where it was put.
 Unconfined::Unconfined() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  if (confinement && !CPU_EQUAL(&cores, &confinement->share)) confinement.reset();
   if (confinement) run_on(confinement->all);
 }
 

@@ -36,6 +36,7 @@ def as_argument(value):
 
 class Library:
     def __init__(self, path):
+        self.path = path
         self.raw = load(path)
         self.clients = []
         self.in_use = {}  # By request: the arrays that the library may yet read or write.

@@ -14,6 +14,7 @@ namespace weft::soak {
 namespace {
 
 constexpr Duration kLongestTurn = 2ms;
+constexpr Duration kLongestPause = 100ms;
 constexpr int kTimeoutsOfAHang = 5;  // After the last outage.
 
 // A client's progress thread. Anything may happen between its taking a copy, making it and saying
@@ -46,6 +47,7 @@ struct Application {
   Fate fate = Fate::kLives;
   Instant fate_at = kNever;
   bool has_gone = false;
+  Instant paused_until{};  // All its threads, as by SIGSTOP.
   int socket = -1;
   std::deque<ScriptedRank> ranks;
   Copier copier;
@@ -82,7 +84,7 @@ class ClientRun {
   sim::SimulatedHost& node(HostId host) { return simulation_.fabric().host(host); }
 
   void add_host(HostId host) {
-    hosts_.emplace_back(node(host), settings_);
+    hosts_.emplace_back(node(host), settings_, mix(plan_.scenario.seed, 2 + host));
     for (uint64_t left = 1 + random_.below(2); left > 0; --left) add_application(host);
     node(host).at(simulation_.origin() + kLongestTurn, [this, host] { take_turn(host); });
   }
@@ -129,6 +131,7 @@ class ClientRun {
   void take_turn(HostId host) {
     for (Application& application : applications_) {
       if (application.host != host || application.has_gone) continue;
+      if (is_paused(application)) continue;
       clients::Client& client = *application.client;
       if (random_.chance(0.3)) client.watch_daemon();
       if (!client.has_met_daemon()) continue;
@@ -141,6 +144,14 @@ class ClientRun {
     hosts_[host].serve();
     node(host).at(node(host).now() + up_to(random_, kLongestTurn),
                   [this, host] { take_turn(host); });
+  }
+
+  bool is_paused(Application& application) {
+    const Instant now = node(application.host).now();
+    if (now < simulation_.origin() + plan_.fault_phase_ends && pauses_.chance(0.004)) {
+      application.paused_until = now + up_to(pauses_, kLongestPause);
+    }
+    return now < application.paused_until;
   }
 
   static void meet_fate(Application& application) {
@@ -217,6 +228,7 @@ class ClientRun {
   const TraceOptions& trace_;
   const Settings settings_;
   Random random_;
+  Random pauses_{mix(plan_.scenario.seed, 0x9a05e)};
   sim::Simulation simulation_;
   std::deque<ServedHost> hosts_;
   std::deque<ScriptedRank::Group> groups_;

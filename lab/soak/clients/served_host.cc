@@ -4,17 +4,26 @@
 
 #include <array>
 
+#include "lab/soak/draws.h"
+
 namespace weft::soak {
 
-ServedHost::ServedHost(sim::SimulatedHost& host, const Settings& settings)
-    : host_(host), settings_(settings) {
+ServedHost::ServedHost(sim::SimulatedHost& host, const Settings& settings, uint64_t seed)
+    : host_(host),
+      settings_(settings),
+      random_(seed),
+      pace_of_helpers_(one_of(random_, {0.02, 0.5, 0.9, 0.99})) {
   host.leave_completions_to_others([this] { life_.reset(); });
 }
 
 ServedHost::Life* ServedHost::life() {
   if (life_ == nullptr && host_.machine() != nullptr) {
-    life_ = std::make_unique<Life>(clients::Daemon{*host_.machine(), settings_, host_.id().index()},
-                                   host_);
+    clients::Daemon daemon{*host_.machine(), settings_, host_.id().index()};
+    daemon.helpers = {
+        .least_bytes = 256,
+        .least_bits_per_second = random_.chance(0.8) ? 0 : 1e15,
+        .run = [this](Worker::Job job) { jobs_of_helpers_.push_back(std::move(job)); }};
+    life_ = std::make_unique<Life>(daemon, host_);
   }
   return life_.get();
 }
@@ -45,8 +54,19 @@ bool ServedHost::read(clients::Session& session, Instant now) {
   return true;
 }
 
+// A job may get its turn long after its operation, or its daemon, has ended.
+void ServedHost::let_helpers_work() {
+  while (!jobs_of_helpers_.empty() && random_.chance(pace_of_helpers_)) {
+    std::swap(jobs_of_helpers_[random_.below(jobs_of_helpers_.size())], jobs_of_helpers_.back());
+    Worker::Job job = std::move(jobs_of_helpers_.back());
+    jobs_of_helpers_.pop_back();
+    if (!job()) jobs_of_helpers_.push_back(std::move(job));
+  }
+}
+
 void ServedHost::serve() {
   if (!host_.is_running()) return;
+  let_helpers_work();
   Life& own = *life();
   const Instant now = host_.own_now();
   own.sessions.remove_if([&](clients::Session& session) { return !read(session, now); });

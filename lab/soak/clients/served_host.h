@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/base/random.h"
 #include "daemon/clients/session.h"
 #include "lab/sim/simulated_host.h"
 
@@ -12,7 +13,7 @@ namespace weft::soak {
 // Gives a simulated host the daemon's own sessions, which live and die with its state machine.
 class ServedHost {
  public:
-  ServedHost(sim::SimulatedHost& host, const Settings& settings);
+  ServedHost(sim::SimulatedHost& host, const Settings& settings, uint64_t seed);
   ServedHost(const ServedHost&) = delete;
 
   // The client's end of a new connection, unless the daemon is dead.
@@ -42,10 +43,14 @@ class ServedHost {
   };
 
   Life* life();
+  void let_helpers_work();
   bool read(clients::Session& session, Instant now);
 
   sim::SimulatedHost& host_;
   const Settings& settings_;
+  Random random_;
+  double pace_of_helpers_;
+  std::vector<Worker::Job> jobs_of_helpers_;
   std::unique_ptr<Life> life_;
   uint64_t changes_of_plan_ = 0;
   std::vector<char> buffer_ = std::vector<char>(clients::kLongestMessage);

@@ -58,7 +58,7 @@ class ElasticRun final : private sim::Watcher {
       return {Violation{"the fabric comes up", up.error().message}};
     }
     for (HostId host = 0; host < plan_.shape().hosts(); ++host) {
-      daemons_.emplace_back(fabric_.host(host), settings_);
+      daemons_.emplace_back(fabric_.host(host), settings_, host);
       fabric_.host(host).at(fabric_.now(), [this, host] { take_turn(host); });
     }
     add_job(plan_.shape().hosts());

@@ -10,6 +10,7 @@
 #include "core/base/result.h"
 #include "core/collective/collective.h"
 #include "core/collective/headroom.h"
+#include "core/collective/rank_work.h"
 #include "core/collective/staging_tracker.h"
 #include "core/transport/storage.h"
 
@@ -29,7 +30,16 @@ struct OperationMemory {
   std::vector<RankMemory> ranks;
   std::span<std::byte> scratch;  // May hold anything at the start.
   std::span<uint64_t> progress;  // Zeros at the start; left as they are to resume.
+
+  // Empty, or as much as RoomForHelpers says. It may hold anything at the start, and must be the
+  // same under every plan and daemon. Any lane calls the function when work waits for helpers.
+  std::span<std::byte> for_helpers{};
+  std::function<void()> call_helpers{};
+  // If not, the lanes do all the work, unless an earlier daemon may have left copies to be made.
+  bool do_helpers_pay = true;
 };
+
+Error overwritten_progress(HostId host);
 
 // Turns an earlier plan's words of progress, and those of its deliveries (rank_records.h), into
 // those of `schedule`. To do this again changes nothing, so a daemon may die in the middle of it.
@@ -58,13 +68,24 @@ class MemoryStorage final : public Storage {
   void saved_by_receiver(int stream, uint64_t offset) override;
   std::span<std::byte> records() override { return records_; }
   void follow_growth(int index, const Stream& stream) override;
-  bool awaits_input() const override { return staging_ && staging_->awaits_input(); }
+  bool awaits_input() const override;
   uint64_t input_present(Place place, uint64_t bytes) const override;
+
+  // With room for helpers, the outputs are whole only once this work's copies are complete.
+  RankWork& rank_work() { return work_; }
+
+  // As in Requesters. A resumed operation may begin with any number of copies to make, and a lane
+  // must not be left with them all. It polls meanwhile, as for an input.
+  bool may_finish_streams() const;
 
  private:
   MemoryStorage(const Collective& collective, const Roster& roster, HostId self, int slot_bytes,
                 OperationMemory memory, std::vector<uint64_t> saved);
 
+  void share_work(const RoomForHelpers& room);
+  void track(const Schedule& schedule);
+  bool reduce_ahead(uint64_t offset, uint64_t bytes, unsigned widening, std::byte* to) const;
+  void reduce_inputs(uint64_t offset, uint64_t bytes, unsigned widening, std::byte* to) const;
   Payload input_of(size_t rank, uint64_t offset, uint64_t bytes) const;
   Payload bytes_at(Place place, uint64_t bytes) const;
   Payload operand_at(Place place, uint64_t bytes, unsigned widening) const;
@@ -93,6 +114,8 @@ class MemoryStorage final : public Storage {
   OperationMemory memory_;
   std::span<std::byte> records_;
   std::optional<StagingTracker> staging_;
+  mutable RankWork work_;
+  bool is_resumed_ = false;
   std::vector<uint64_t> saved_;  // The shared words are read only once, since they are untrusted.
 };
 

@@ -1,5 +1,7 @@
 #include "core/collective/staging_tracker.h"
 
+#include <utility>
+
 #include "core/collective/memory_storage.h"
 
 namespace weft {
@@ -7,10 +9,21 @@ namespace weft {
 using enum StagingBoard::Input;
 
 StagingTracker::StagingTracker(const Schedule& schedule, int slot_bytes,
-                               std::span<const RankMemory> ranks)
+                               std::span<const RankMemory> ranks, ResultCopies* copies)
     : slot_bytes_(slot_bytes), framed_input_of_(ranks.size(), -1) {
   for (uint64_t index = 0; index < ranks.size(); ++index) {
-    for (const Staging& staging : ranks[index].staging) track(ranks[index], index, staging);
+    for (const Staging& staging : ranks[index].staging) {
+      track(ranks[index], index, staging, copies != nullptr && index > 0);
+    }
+  }
+  if (copies != nullptr) {
+    const size_t pieces = divide_up(copies->bytes(), copies->piece_bytes());
+    tensors_.push_back({.buffer = Buffer::kOutput,
+                        .bytes = copies->bytes(),
+                        .slice_bytes = copies->piece_bytes(),
+                        .uses_left = std::vector<std::atomic<uint64_t>>(pieces),
+                        .is_reached = std::vector<std::atomic<bool>>(pieces),
+                        .copies = copies});
   }
   if (schedule.is_growing) {
     expect_result(schedule);
@@ -22,13 +35,14 @@ StagingTracker::StagingTracker(const Schedule& schedule, int slot_bytes,
   for (Uses& uses : outgoing_) want_ahead(uses);
 }
 
-void StagingTracker::track(const RankMemory& rank, uint64_t index, const Staging& staging) {
+void StagingTracker::track(const RankMemory& rank, uint64_t index, const Staging& staging,
+                           bool is_output_copied) {
   StagingBoard& board = *staging.board;
   const uint32_t round = ++board.round;
   const auto add = [&](Buffer buffer, uint64_t bytes) {
     const uint64_t slice_bytes = board.slice_bytes(bytes);
     const size_t slices = divide_up(bytes, slice_bytes);
-    tensors_.push_back({buffer, index, board, staging.wake, round, bytes, slice_bytes,
+    tensors_.push_back({buffer, index, &board, staging.wake, round, bytes, slice_bytes,
                         std::vector<std::atomic<uint64_t>>(slices),
                         std::vector<std::atomic<bool>>(slices)});
   };
@@ -39,16 +53,41 @@ void StagingTracker::track(const RankMemory& rank, uint64_t index, const Staging
     tensors_.back().reuses_frames = lead_bytes > 0;
     if (lead_bytes > 0) framed_input_of_[index] = static_cast<int>(tensors_.size()) - 1;
   }
-  if (board.takes_output != 0) add(Buffer::kOutput, rank.output.size());
+  if (board.takes_output == 0) return;
+  add(Buffer::kOutput, rank.output.size());
+  if (!is_output_copied) return;
+  copied_outputs_.emplace_back(std::move(tensors_.back())).expect_each_byte_once();
+  tensors_.pop_back();
+}
+
+void StagingTracker::Tensor::expect_each_byte_once() {
+  uint64_t left = bytes;
+  for (std::atomic<uint64_t>& uses : uses_left) left -= uses = std::min(left, slice_bytes);
+}
+
+void StagingTracker::note_copied(uint64_t offset, uint64_t bytes) {
+  for (Tensor& tensor : copied_outputs_) {
+    for (uint64_t at = offset; at < offset + bytes;) {
+      const size_t slice = at / tensor.slice_bytes;
+      const uint64_t next = std::min(offset + bytes, (slice + 1) * tensor.slice_bytes);
+      if ((tensor.uses_left[slice] -= next - std::exchange(at, next)) == 0) tensor.finish(slice);
+    }
+  }
+}
+
+uint64_t StagingTracker::end_of_gap(uint64_t offset, uint64_t bytes) const {
+  for (const Tensor& tensor : tensors_) {
+    if (tensor.buffer != Buffer::kInput) continue;
+    for (size_t slice = offset / tensor.slice_bytes; slice * tensor.slice_bytes < offset + bytes;
+         ++slice) {
+      if (tensor.board->input[slice] != kPresent) return (slice + 1) * tensor.slice_bytes;
+    }
+  }
+  return 0;
 }
 
 void StagingTracker::expect_result(const Schedule& schedule) {
-  for (Tensor& tensor : tensors_) {
-    uint64_t left = tensor.bytes;
-    for (std::atomic<uint64_t>& uses : tensor.uses_left) {
-      left -= uses = std::min(left, tensor.slice_bytes);
-    }
-  }
+  for (Tensor& tensor : tensors_) tensor.expect_each_byte_once();
   for (const Stream& stream : schedule.incoming) list_results(stream, incoming_.emplace_back());
   incoming_.resize(schedule.incoming_words());
 }
@@ -75,12 +114,12 @@ void StagingTracker::follow_growth(int incoming, const Stream& stream, uint64_t 
 
 bool StagingTracker::Tensor::lacks(size_t slice) const {
   // In this order, since a slice is spent only after its last use.
-  return board.input[slice] != kPresent && uses_left[slice] > 0;
+  return board->input[slice] != kPresent && uses_left[slice] > 0;
 }
 
 // In this order, since the rank may be taking a spent slice's frame back.
 void StagingTracker::Tensor::want(size_t slice) const {
-  std::atomic<StagingBoard::Input>& state = board.input[slice];
+  std::atomic<StagingBoard::Input>& state = board->input[slice];
   StagingBoard::Input seen = state;
   if (seen == kSpent && state.compare_exchange_strong(seen, kPresent)) return;
   if (seen == kAbsent && state.compare_exchange_strong(seen, kWanted)) wake();
@@ -96,11 +135,12 @@ void StagingTracker::Tensor::want_from(uint64_t offset, uint64_t lead) const {
 }
 
 void StagingTracker::Tensor::finish(size_t slice) const {
+  if (copies != nullptr) return copies->note_final(slice);
   if (buffer == Buffer::kOutput) {
-    board.output_finished_in[slice] = round;
+    board->output_finished_in[slice] = round;
   } else if (reuses_frames) {
     StagingBoard::Input present = kPresent;
-    board.input[slice].compare_exchange_strong(present, kSpent);
+    board->input[slice].compare_exchange_strong(present, kSpent);
   } else {
     return;
   }
@@ -142,7 +182,7 @@ StagingTracker::Stretch StagingTracker::find_input(size_t rank, uint64_t offset)
   const uint64_t slice = offset >> std::countr_zero(tensor.slice_bytes);
   const uint64_t start = slice * tensor.slice_bytes;
   const uint64_t length = std::min(tensor.slice_bytes, tensor.bytes - start);
-  const uint64_t frame = tensor.board.frame_of[slice] * tensor.slice_bytes;
+  const uint64_t frame = tensor.board->frame_of[slice] * tensor.slice_bytes;
   return {std::min(frame, tensor.bytes - length) + (offset - start), length - (offset - start)};
 }
 

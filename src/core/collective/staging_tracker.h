@@ -10,6 +10,7 @@
 
 namespace weft {
 
+class ResultCopies;
 struct RankMemory;
 
 // For a rank that copies while the operation runs. Any lane calls `wake` when the board has news.
@@ -22,12 +23,18 @@ struct Staging {
 // streams of its own.
 class StagingTracker {
  public:
-  // Keeps no reference to its arguments but the boards.
-  StagingTracker(const Schedule& schedule, int slot_bytes, std::span<const RankMemory> ranks);
+  // Keeps no reference to its arguments but the boards and `copies`. If there are those, it tells
+  // them what is final in the first rank's output, and hears from them of the others'.
+  StagingTracker(const Schedule& schedule, int slot_bytes, std::span<const RankMemory> ranks,
+                 ResultCopies* copies = nullptr);
 
   // As in Storage.
   bool awaits_input() const;
   uint64_t input_present(Place place, uint64_t bytes) const;
+
+  // For helpers, on any thread. The first is as in SumsAhead, and asks no rank for anything.
+  uint64_t end_of_gap(uint64_t offset, uint64_t bytes) const;
+  void note_copied(uint64_t offset, uint64_t bytes);
 
   // For a schedule that grows, which is that of an all-reduce. Nobody can say beforehand which
   // streams will read or write a slice. But each byte of the result is written to every rank once,
@@ -52,7 +59,7 @@ class StagingTracker {
   struct Tensor {
     Buffer buffer;
     uint64_t rank;
-    StagingBoard& board;
+    StagingBoard* board;  // Null for the output that `copies` are made from.
     std::function<void()> wake;
     uint32_t round;
     uint64_t bytes;
@@ -60,6 +67,7 @@ class StagingTracker {
     std::vector<std::atomic<uint64_t>> uses_left;  // By slice: bytes yet to be read, or written.
     std::vector<std::atomic<bool>> is_reached;     // By any stream.
     bool reuses_frames = false;
+    ResultCopies* copies = nullptr;
 
     bool holds(Place place) const {
       return place.buffer == buffer && (place.rank == rank || place.rank == Place::kEveryRank);
@@ -68,6 +76,7 @@ class StagingTracker {
     void want(size_t slice) const;
     void want_from(uint64_t offset, uint64_t lead) const;
     void finish(size_t slice) const;
+    void expect_each_byte_once();
   };
 
   // A stretch of a stream that reads an input, or writes an output.
@@ -88,7 +97,7 @@ class StagingTracker {
     size_t first_unwanted = 0;
   };
 
-  void track(const RankMemory& rank, uint64_t index, const Staging& staging);
+  void track(const RankMemory& rank, uint64_t index, const Staging& staging, bool is_output_copied);
   void expect_result(const Schedule& schedule);
   static void list_results(const Stream& stream, Uses& uses);
   Uses count_uses(const Stream& stream);
@@ -99,6 +108,7 @@ class StagingTracker {
 
   int slot_bytes_;
   std::vector<Tensor> tensors_;
+  std::vector<Tensor> copied_outputs_;  // No stream writes these.
   std::vector<Uses> incoming_;
   std::vector<Uses> outgoing_;  // None if the schedule grows.
 

@@ -57,7 +57,7 @@ Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const
                              join.rank, daemon_.name())};
   }
   const GroupId id = user.group_id(join.key);
-  UserState& own = users_[user.id()];
+  UserState& own = users_.try_emplace(user.id(), daemon_).first->second;
   if (const auto known = groups_.find(id); known == groups_.end()) {
     forget_idle_groups(own);
   } else if (known->second.user != user.id() ||
@@ -73,7 +73,7 @@ Result<LocalGroup*> GroupTable::join(const User& user, const Owner& owner, const
 
   Entry& entry = groups_[id];
   if (entry.group == nullptr) {
-    entry.group = std::make_unique<LocalGroup>(daemon_, memberships_, own.planner, id,
+    entry.group = std::make_unique<LocalGroup>(daemon_, memberships_, own.planner, own.helpers, id,
                                                user.group_id(key_of_successor(join.key)),
                                                user.share_id(), std::move(*roster));
     entry.user = user.id();
@@ -94,7 +94,9 @@ void GroupTable::depart(const GroupRank& rank, UserId user, Departure how, Insta
   if (group == nullptr) return;
   group->depart(rank.rank, how, now);
   votes_.detach(*group, rank.rank, now);
-  if (!group->has_ranks()) users_[entry->second.user].vacant[entry->second.last_join] = rank.group;
+  if (!group->has_ranks()) {
+    users_.at(entry->second.user).vacant[entry->second.last_join] = rank.group;
+  }
 }
 
 void GroupTable::note_departure_elsewhere(const GroupRank& rank) {

@@ -71,7 +71,10 @@ class GroupTable : public RankDirectory, private RankService {
 
   // Kept apart, so that no user pushes out another's records, or keeps its plans waiting.
   struct UserState {
+    explicit UserState(const Daemon& daemon) : helpers(daemon.helpers) {}
+
     Planner planner;
+    Helpers helpers;
     std::map<uint64_t, GroupId, std::greater<>> vacant;  // With no rank present, by last join.
   };
 

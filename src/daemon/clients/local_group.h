@@ -24,6 +24,7 @@ struct Daemon {
   const Settings& settings;
   HostId self = 0;
   std::string device{};  // See Nic::device().
+  Helpers::Rules helpers{};
 
   std::string name() const { return NodeId::host(self).name(); }
 };
@@ -34,11 +35,12 @@ enum class Departure { kLeft, kLost, kUnseen };
 // A group, as one host sees it: which of its ranks are here, and their unfinished operations.
 class LocalGroup {
  public:
-  LocalGroup(const Daemon& daemon, const MembershipTable& memberships, Planner& planner, GroupId id,
-             GroupId successor, UserId share, Roster roster)
+  LocalGroup(const Daemon& daemon, const MembershipTable& memberships, Planner& planner,
+             Helpers& helpers, GroupId id, GroupId successor, UserId share, Roster roster)
       : daemon_(daemon),
         memberships_(memberships),
         planner_(planner),
+        helpers_(helpers),
         id_(id),
         successor_(successor),
         share_(share),
@@ -171,6 +173,7 @@ class LocalGroup {
   const Daemon& daemon_;
   const MembershipTable& memberships_;
   Planner& planner_;
+  Helpers& helpers_;
   GroupId id_;
   GroupId successor_;
   UserId share_;                          // That its packets count against.

@@ -105,7 +105,7 @@ Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now
   if (awaits_opening(sequence)) return now + kGatheringCheckPeriod;
   // Until its first start it has waited for this host alone, and its peers get the whole timeout.
   operation.note_progress(operation.has_run() ? progress_before(sequence) : LastProgress{now});
-  Result<Request> request = operation.start({id_, sequence}, daemon_.settings);
+  Result<Request> request = operation.start({id_, sequence}, daemon_.settings, helpers_);
   if (!request) return request.error();
   request->user = share_;
   request->entry.job = job();

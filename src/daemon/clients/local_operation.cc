@@ -237,21 +237,29 @@ void LocalOperation::give_up_plan(const Relief& greater) {
   refund();
   plan_ = nullptr;
   ranges_.reset();
+  helpers_.reset();
   storage_ = nullptr;
 }
 
-Result<Request> LocalOperation::start(OperationId id, const Settings& settings) {
+Result<Request> LocalOperation::start(OperationId id, const Settings& settings, Helpers& helpers) {
   if (Status waiting = check_waiting(); !waiting) return waiting.error();
   Result<Schedule>& schedule = *plan_->schedule;
   if (!schedule) return schedule.error();
 
-  const Result<Workspace> workspace = open_workspace(*schedule, settings);
+  const RoomForHelpers room = RoomForHelpers::of(collective_, roster_, self_);
+  const bool is_helped = room.bytes_of_further_ranks() >= helpers.least_bytes();
+  const Result<Workspace> workspace =
+      open_workspace(*schedule, settings, is_helped ? room.bytes() : 0);
   if (!workspace) return workspace.error();
   if (Status same = identify_ranks(workspace->deliveries); !same) return same.error();
-  auto storage = MemoryStorage::make(collective_, roster_, self_, *schedule, settings.slot_bytes(),
-                                     {rank_memories(), workspace->scratch, workspace->progress});
+  const Helpers::Place place = is_helped ? place_for(helpers, settings) : Helpers::Place();
+  auto storage =
+      MemoryStorage::make(collective_, roster_, self_, *schedule, settings.slot_bytes(),
+                          {rank_memories(), workspace->scratch, workspace->progress,
+                           workspace->for_helpers, [this] { helpers_->call(); }, place.pays});
   if (!storage) return storage.error();
   storage_ = std::move(*storage);
+  if (is_helped) helpers_.emplace(helpers, place, storage_->rank_work()).call();
   streams_unstored_ = std::ranges::count_if(
       schedule->incoming, [](const Stream& stream) { return !stream.ranges.empty(); });
   return Request{.id = id,
@@ -281,6 +289,12 @@ Result<Request> LocalOperation::start(OperationId id, const Settings& settings) 
                  .known_as = id,
                  .line_moved_at = [this] { return copy_advanced_at_; },
                  .entry = entry_};
+}
+
+Helpers::Place LocalOperation::place_for(const Helpers& helpers, const Settings& settings) const {
+  std::vector<pid_t> processes;
+  std::ranges::transform(parts_, std::back_inserter(processes), &Part::process);
+  return helpers.place_for(processes, settings);
 }
 
 Status LocalOperation::identify_ranks(std::span<uint64_t> deliveries) {
@@ -381,14 +395,17 @@ Status LocalOperation::check_workspace(size_t bytes) {
 }
 
 Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule& schedule,
-                                                                 const Settings& settings) {
+                                                                 const Settings& settings,
+                                                                 uint64_t for_helpers) {
   // What another plan takes over must stay where it is.
   const auto words_for = [&](size_t streams) {
     return schedule.sponsor ? most_streams_with_relief(roster_.members(), settings.lanes) : streams;
   };
   const size_t words = words_for(schedule.incoming_words()) + words_for(schedule.outgoing_words());
   const size_t scratch_at = round_up(PlanRecords::kBytes + words * sizeof(uint64_t), kCacheLine);
-  if (Status fits = check_workspace(scratch_at + schedule.scratch_bytes); !fits) {
+  if (Status fits =
+          check_workspace(round_up(scratch_at + schedule.scratch_bytes, kCacheLine) + for_helpers);
+      !fits) {
     return fits.error();
   }
   const std::span<std::byte> workspace = first_part().workspace;
@@ -397,7 +414,8 @@ Result<LocalOperation::Workspace> LocalOperation::open_workspace(const Schedule&
   const Workspace opened{
       state.first(schedule.incoming_words()),
       state.subspan(words_for(schedule.incoming_words()), schedule.outgoing_words()),
-      workspace.subspan(scratch_at, schedule.scratch_bytes)};
+      workspace.subspan(scratch_at, schedule.scratch_bytes),
+      workspace.first(workspace.size() / kCacheLine * kCacheLine).last(for_helpers)};
 
   const uint64_t fingerprint = mix(plan_->fingerprint, schedule.choices) | 1;
   std::atomic<uint64_t>& recorded = plan_records().current().fingerprint;
@@ -462,16 +480,29 @@ void LocalOperation::note_stream_stored() {
 
 // If a rank has given up, claim_success() says so.
 bool LocalOperation::may_finish_streams() const {
+  if (helpers_) return storage_->may_finish_streams();
   const Part* const part = receive();
   if (part == nullptr || !check_waiting()) return true;
   const int32_t copy = part->reply.slot().found;
   return copy != kOutputCopyNeeded && copy != kOutputCopyDue && copy != kOutputCopyAdvanced;
 }
 
+// Little is left by now: see MemoryStorage::may_finish_streams().
+Status LocalOperation::finish_outputs() {
+  if (!helpers_) return {};
+  std::optional<ResultCopies>& copies = storage_->rank_work().copies;
+  while (copies && copies->help()) {
+  }
+  helpers_->end();
+  if (!copies || copies->is_complete()) return {};
+  return overwritten_progress(self_);
+}
+
 // Each rank has its own word, so one may give up after another's success has been claimed. That
 // success stands, and its bytes are right. But a send must not succeed without its receive, which
 // is therefore claimed first.
 Status LocalOperation::claim_success() {
+  if (Status whole = finish_outputs(); !whole) return whole;
   if (Status waiting = check_waiting(); !waiting) return waiting;
   if (Status same = read_rolls(); !same) return same;
   for (const bool receives : {true, false}) {
@@ -495,6 +526,7 @@ void LocalOperation::note_wait_for_hosts(Duration time) {
 }
 
 void LocalOperation::conclude(const Status& status) {
+  if (helpers_) helpers_->end();
   for (const Part& part : parts_) part.reply.conclude(status);
 }
 

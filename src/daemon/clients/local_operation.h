@@ -12,6 +12,7 @@
 #include "core/collective/memory_storage.h"
 #include "core/collective/rank_records.h"
 #include "core/transport/request.h"
+#include "daemon/clients/helpers.h"
 #include "daemon/clients/plan_record.h"
 #include "daemon/clients/planner.h"
 
@@ -28,6 +29,7 @@ struct Part {
   std::span<std::byte> workspace;
   Incarnation incarnation = 0;
   std::span<uint64_t> peers;
+  pid_t process = 0;  // As for Helpers::place_for().
   Instant entered{};
 };
 
@@ -104,7 +106,7 @@ class LocalOperation final : public Requesters {
   void tell_those_without_room(Instant at);
 
   // Once the ready plan has room. Resumes from whatever progress the workspace holds.
-  Result<Request> start(OperationId id, const Settings& settings);
+  Result<Request> start(OperationId id, const Settings& settings, Helpers& helpers);
   bool is_resumed() const { return is_resumed_; }  // An earlier daemon had a part of it.
   bool is_running() const { return storage_ != nullptr; }
 
@@ -143,6 +145,7 @@ class LocalOperation final : public Requesters {
     std::span<uint64_t> progress;
     std::span<uint64_t> deliveries;
     std::span<std::byte> scratch;
+    std::span<std::byte> for_helpers;
   };
 
   Error no_part_for(int rank) const;
@@ -155,7 +158,10 @@ class LocalOperation final : public Requesters {
   const Part* receive() const;  // Null if it has none here.
   PlanRecords plan_records();
   Status check_workspace(size_t bytes);
-  Result<Workspace> open_workspace(const Schedule& schedule, const Settings& settings);
+  Result<Workspace> open_workspace(const Schedule& schedule, const Settings& settings,
+                                   uint64_t for_helpers);
+  Helpers::Place place_for(const Helpers& helpers, const Settings& settings) const;
+  Status finish_outputs();
   std::vector<RankMemory> rank_memories() const;
   Status identify_ranks(std::span<uint64_t> deliveries);
   Status read_rolls() const;
@@ -181,6 +187,7 @@ class LocalOperation final : public Requesters {
   Relief relief_;
   std::shared_ptr<PendingPlan> plan_;
   std::unique_ptr<MemoryStorage> storage_;
+  std::optional<Helpers::Hire> helpers_;  // After the storage, so that they leave it first.
   std::unique_ptr<Participants> participants_;
   std::atomic<int64_t> streams_unstored_ = 0;
   Instant copy_advanced_at_ = Instant::min();  // That of the receive, for which its sender waits.

@@ -351,7 +351,9 @@ bool Session::submit(std::string_view message, Instant now) {
             .buffers = std::move(buffers),
             .workspace = *workspace,
             .incarnation = submit->incarnation,
-            .peers = {reinterpret_cast<uint64_t*>(peers->data()), words}};
+            .peers = {reinterpret_cast<uint64_t*>(peers->data()), words},
+            // A tenant could keep a helper from its cores, and so make the packet thread wait.
+            .process = user_.is_tenant() ? 0 : owner_.process};
   const Instant due = services_.groups.add(*group, *submit, *finish, std::move(part), now);
   services_.next_expiry = std::min(services_.next_expiry, due);
   return true;

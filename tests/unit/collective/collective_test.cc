@@ -153,6 +153,43 @@ TEST(Executor, NoticesBadSchedules) {
   }));
 }
 
+// Each seed gives other hosts helpers. Most numbers are ordinary, since helpers leave the rest.
+TEST(Helpers, ChangeNoBitOfAnyReduction) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    Trial trial(seed % 3 == 0 ? kReduceScatter : kAllReduce,
+                seed % 3 == 1 ? Algorithm::kRing : Algorithm::kAuto, seed);
+    Collective& call = trial.collective;
+    call.element = std::array{Element::kFloat32, Element::kFloat64, Element::kBfloat16,
+                              Element::kFloat16}[trial.random.below(4)];
+    call.reduction = std::array{Reduction::kSum, Reduction::kAverage, Reduction::kPremultipliedSum,
+                                Reduction::kProduct, Reduction::kMax}[trial.random.below(5)];
+    call.count = std::min<uint64_t>(call.count, 1000);
+    trial.hosts.insert(trial.hosts.end(), 2, trial.hosts.front());
+    const Roster roster = roster_of(trial.hosts, trial.settings);
+    SCOPED_TRACE(describe(call, roster) + ", seed " + std::to_string(seed));
+    std::vector<Bytes> inputs = random_inputs(call, roster, trial.random);
+    std::vector<double> factors;
+    for (Bytes& input : inputs) {
+      factors.push_back(trial.random.unit());
+      for (size_t top = size_of(call.element) - 1; top < input.size();
+           top += size_of(call.element)) {
+        input[top] = trial.random.chance(0.002) ? input[top] | std::byte{0x7f}
+                                                : (input[top] & std::byte{0x87}) | std::byte{0x38};
+      }
+    }
+    Executor one(call, roster, trial.settings, inputs, seed);
+    Executor other(call, roster, trial.settings, inputs, seed + 1000);
+    if (call.reduction == Reduction::kPremultipliedSum) {
+      one.premultiply(factors);
+      other.premultiply(factors);
+    }
+    ASSERT_EQ(one.run(Executor::Manner::kSmoothly) + other.run(Executor::Manner::kSmoothly), "");
+    for (int rank = 0; rank < roster.ranks(); ++rank) {
+      ASSERT_TRUE(one.output_of(rank) == other.output_of(rank)) << "rank " << rank;
+    }
+  }
+}
+
 TEST(Barrier, EndsOnNoHostWhileAnyIsMissing) {
   const Settings settings = full_size();
   const Roster roster = roster_of(first_hosts(11), settings);

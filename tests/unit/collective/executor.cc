@@ -23,11 +23,18 @@ Executor::Executor(const Collective& collective, const Roster& roster, const Set
       settings_(settings),
       slot_bytes_(settings.slot_bytes()),
       random_(seed),
+      for_helpers_(mix(seed, settings.lanes)),
       inputs_(std::move(inputs)) {
   for (int rank = 0; rank < roster.ranks(); ++rank) {
     outputs_.emplace_back(buffer_sizes(collective, roster, rank).output_bytes, kRubbish);
   }
   hosts_.resize(roster.members());
+  for (int member = 0; member < roster.members(); ++member) {
+    if (for_helpers_.chance(0.5)) continue;
+    const RoomForHelpers room = RoomForHelpers::of(collective, roster, roster.hosts()[member]);
+    hosts_[member].for_helpers.assign(room.bytes(), kRubbish);
+    hosts_[member].pace_of_helpers = for_helpers_.unit();
+  }
   follow(relief, 0);
 }
 
@@ -57,6 +64,12 @@ std::string Executor::run(Manner manner) {
     if (saved_slots(flow) < flow.received.size()) {
       return fmt::format("deadlock: stream {} of member {}", flow.stream, flow.receiver);
     }
+  }
+  for (const Host& host : hosts_) {
+    RankWork& work = host.storage->rank_work();
+    while (work.help()) {
+    }
+    if (work.copies && !work.copies->is_complete()) return "a piece of a result never became final";
   }
   return "";
 }
@@ -125,12 +138,22 @@ std::vector<Executor::Slot> Executor::slots_of(const Stream& stream) const {
 
 void Executor::attach(int member) {
   Host& host = hosts_[member];
-  OperationMemory memory{.scratch = host.scratch, .progress = host.progress};
+  OperationMemory memory{.scratch = host.scratch,
+                         .progress = host.progress,
+                         .for_helpers = host.for_helpers,
+                         .call_helpers = [] {},
+                         .do_helpers_pay = for_helpers_.chance(0.8)};
   for (const int rank : roster_.ranks_of(member)) {
     memory.ranks.push_back({inputs_[rank], outputs_[rank], factors_[rank]});
   }
   host.storage = std::move(*MemoryStorage::make(collective_, roster_, roster_.hosts()[member],
                                                 host.schedule, slot_bytes_, std::move(memory)));
+}
+
+void Executor::let_helpers_work(int member) {
+  const Host& host = hosts_[member];
+  while (for_helpers_.chance(host.pace_of_helpers) && host.storage->rank_work().help()) {
+  }
 }
 
 void Executor::restart(int member) {
@@ -164,6 +187,8 @@ bool Executor::step(Flow& flow, double chance_of_crash) {
   }
   if (ready.empty()) return false;
 
+  let_helpers_work(flow.sender);
+  let_helpers_work(flow.receiver);
   const size_t index = ready[random_.below(ready.size())];
   const Slot& sent = flow.sent[index];
   const Slot& received = flow.received[index];

@@ -15,7 +15,8 @@ using Bytes = std::vector<std::byte>;
 
 // Runs the schedules of all hosts with none of the transport's code, and as badly as schedule.h
 // allows: slots out of order, streams starved for long spells, hosts crashing half way through a
-// write and redoing all that they had not saved. A hazard shows as a wrong result.
+// write and redoing all that they had not saved. A hazard shows as a wrong result. Half of the
+// hosts have helpers, of any speed.
 class Executor {
  public:
   Executor(const Collective& collective, const Roster& roster, const Settings& settings,
@@ -43,6 +44,8 @@ class Executor {
     Schedule schedule;
     Bytes scratch;
     std::vector<uint64_t> progress;
+    Bytes for_helpers;
+    double pace_of_helpers = 0;
     std::unique_ptr<MemoryStorage> storage;
   };
 
@@ -69,6 +72,7 @@ class Executor {
   void run_smoothly();
   std::vector<Slot> slots_of(const Stream& stream) const;
   void attach(int member);
+  void let_helpers_work(int member);
   void restart(int member);
   bool is_open(int member, const Slot& slot) const;
   size_t saved_slots(const Flow& flow) const;
@@ -81,6 +85,7 @@ class Executor {
   int slot_bytes_;
   std::vector<double> factors_ = std::vector<double>(roster_.ranks(), 1);
   Random random_;
+  Random for_helpers_;
   std::vector<Bytes> inputs_;
   std::vector<Bytes> outputs_;
   std::vector<Host> hosts_;
