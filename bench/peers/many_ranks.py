@@ -51,7 +51,7 @@ def time_ranks(fabric: Fabric, program: Path, size: int, memory: str, ranks: int
             host = rank // ranks
             command = ["taskset", "-c", ",".join(map(str, cores[host])), program, work, size, steps, rank, memory,
                        fabric.directory / f"host{host}/socket", "auto", *[0] * ranks, *[1] * ranks]
-            processes.append(stack.enter_context(subprocess.Popen(map(str, command))))
+            processes.append(stack.enter_context(subprocess.Popen([str(word) for word in command])))
             stack.callback(processes[-1].kill)
         if any(each.wait(PATIENCE_S) for each in processes):
             sys.exit(f"{program.name} failed")

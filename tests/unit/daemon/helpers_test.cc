@@ -65,7 +65,7 @@ TEST(SumsAhead, LeaveLittleToLanesAndAreSeldomWasted) {
 }
 
 // Lanes also repeat reads, and change their form, so that frames are freed at any moment.
-TEST(Helpers, NeverGiveLanesAnotherPiecesSum) {
+TEST(HelperThreads, NeverGiveLanesAnotherPiecesSum) {
   constexpr uint64_t kBytes = 12 << 20;
   constexpr uint64_t kLanes = 3;
   const Helpers::Rules rules;
@@ -87,7 +87,7 @@ TEST(Helpers, NeverGiveLanesAnotherPiecesSum) {
   }
 }
 
-TEST(Helpers, TouchNoOutputOnceTheirHireHasEnded) {
+TEST(HelperThreads, TouchNoOutputOnceTheirHireHasEnded) {
   constexpr uint64_t kBytes = 1 << 20;
   const Helpers::Rules rules;
   Helpers helpers(rules);
