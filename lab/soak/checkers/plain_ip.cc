@@ -21,8 +21,9 @@ class PlainIp final : public Checker {
   }
 
   std::optional<std::string> awaited() override {
-    if (state_.fabric.now() - last_sent_at_ > kRoundTripsOfQuiet * state_.plan.round_trip)
+    if (state_.fabric.now() - last_sent_at_ > kRoundTripsOfQuiet * state_.plan.round_trip) {
       return {};
+    }
     return fmt::format("{} still sends, long after all work has ended", last_sender_.name());
   }
 

@@ -14,9 +14,10 @@ constexpr size_t kRacksOfADeadPlane = 4;
 // The first may go only by a port that is dead too. Later ones take turns on a busy carrier.
 constexpr int kUrgentReminders = 2;
 
-// Each copy of a message may be answered by as many, and hashed paths are far more than routes. The
-// next repeat draws others.
-constexpr int kCopiesByHashedPaths = 3;
+// Hashed paths are far more than routes, and a copy by each could keep an overload going. The next
+// repeat draws others.
+constexpr int kHashedCopies = 15;
+constexpr int kHashedCopiesIfOverloaded = 3;
 
 }  // namespace
 
@@ -341,7 +342,8 @@ void Steering::send(const Packet& packet, HostId to, bool by_every_path) {
   by_every_path &= !messages_.has_urgent_backlog();
   if (PathGroup* const hashed = is_hashed() ? paths_.to_host(to) : nullptr) {
     messages_.send(packet, to, hashed->path(hashed->choose_for_control()));
-    for (int copy = 0; by_every_path && copy < kCopiesByHashedPaths; ++copy) {
+    const int copies = timing_.is_overloaded() ? kHashedCopiesIfOverloaded : kHashedCopies;
+    for (int copy = 0; by_every_path && copy < copies; ++copy) {
       messages_.send(packet, to);
     }
     return;

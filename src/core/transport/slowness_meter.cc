@@ -32,8 +32,9 @@ std::optional<double> SlownessMeter::packets_delivered(int packets, Duration que
   double slowness = std::min(ratio(longest_queue_.value(), full_queue_),
                              ratio(between_packets_.value(), packet_) / kHeadroom);
   if (slowness < kLeastSlowness) slowness = 1;
-  if (slowness < slowness_ * kLeastChange && slowness > slowness_ / kLeastChange)
+  if (slowness < slowness_ * kLeastChange && slowness > slowness_ / kLeastChange) {
     return std::nullopt;
+  }
   return slowness_ = slowness;
 }
 

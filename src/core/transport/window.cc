@@ -60,8 +60,9 @@ void Window::learn(Duration delay, Duration delay_in_all, int packets, float par
   state.receipts_until_growth.set(receipts_until_growth);
   if (error >= 0 && (size >= largest() || receipts_until_growth > 0)) return;
   if (error >= 0 && law_->is_hashed &&
-      2 * static_cast<float>(in_flight_on_all_lanes() + packets) < size)
+      2 * static_cast<float>(in_flight_on_all_lanes() + packets) < size) {
     return;
+  }
 
   // Packets that left under a larger window all tell of one queue, and must not each halve it.
   if (error < 0 && size < 1) {
