@@ -47,11 +47,15 @@ So the guess that slices could do all that reliefs do was wrong. Every earlier c
 A call with an empty relief is sliced if most of its hosts are in racks of 16 or more, and its tensor has six slices for each lane. `auto-fixed` has no relief to lose, and so slices from racks of 8.
 A group that is spread over many racks keeps the fixed plan.
 
+So does a tensor of under 16 KiB for each host. A sliced plan has state, and cannot be copied from the daemon's cache, which takes 10 to 30 us. To make one for up to 128 MiB takes 60 to 70 us on 32 hosts, 120 to 180 on 256, and 340 to 550 on 2,048 (the best of five, on a busy machine). The test of that cache found this.
+
 To the disputes, the sliced plan is only another least plan. That took three things:
 
 - **A host's sponsor is one of its partners,** so that a log goes there, and the sponsor has accepted the host's ranks before any data leaves. Only the last host of each row needed this.
 - **A relief keeps nothing of a sliced plan.** So a call that is under way gives way only if starting again is estimated to be quicker, or if two hosts have parted. Otherwise the deputies carry it to its end, and the next call has the relief.
 - **A stream that may grow holds nothing back** while it has all that is planned so far. A host may propose a relief only while it holds back a sum that all need.
+
+At first no relief of such a call kept its first epoch, even when one relief followed another. A step with cables that kept slowing and healing then took 2.71 instead of 1.48. It takes 1.61 since that was mended.
 
 `weft soak --with-slices` now uses `auto` in two seeds of three, and goes with `--disputes`.
 
@@ -59,10 +63,12 @@ To the disputes, the sliced plan is only another least plan. That took three thi
 
 | step | before | after |
 |---|---|---|
-| two racks of 16, 16 MB: a cable falls to half in mid-step; the next step | 1.35; 1.11 | 1.39; 1.11 |
-| the same with 64 MB | 1.17 | 1.24 |
+| two racks of 16, 16 MB: a cable falls to half in mid-step; the next step | 1.35; 1.11 | 1.37; 1.11 |
+| the same with 64 MB | 1.17 | 1.23 |
+| slow-cables on four racks: healthy; two cables slow; the next step | 1.049; 1.24; 1.11 | 1.051; 1.26; 1.10 |
+| bfloat16 on four racks: healthy; a cable slows; the next step | 1.052; 1.17; 1.10 | 1.055; 1.14; 1.11 |
 
-Cut to three or four racks, these public scenarios keep their limits with slices: rough-auto 1.055, oversubscribed 1.057, the first two steps of planes-faults 1.059 and 1.106, and survivors 1.07, with a longest step of 28 ms.
+Cut to three or four racks, these public scenarios keep their limits with slices: rough-auto 1.057, oversubscribed 1.056, the first two steps of planes-faults 1.059 and 1.090, and survivors 1.07, with a longest step of 28 ms.
 
 ## Every collective may forward
 

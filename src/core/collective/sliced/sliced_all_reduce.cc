@@ -20,6 +20,9 @@ constexpr size_t kSmallestRackWithRelief = 16;
 // The hosts of a shorter row would need much scratch as deputies.
 constexpr int kShortestRow = 6;
 
+// This plan has state, and so is made anew for every call, in a time that grows with the group.
+constexpr uint64_t kFewestBytesForEachHost = 16 << 10;
+
 // With fewer in each lane, all is decided before anybody can have fallen behind.
 constexpr uint64_t kFewestSlicesInLane = 6;
 
@@ -76,6 +79,7 @@ std::optional<Grid> choose_grid(const Collective& collective, const Roster& rost
     return std::nullopt;
   }
   const Load load = load_of(collective, roster, settings);
+  if (!is_forced && load.bytes < kFewestBytesForEachHost * roster.members()) return std::nullopt;
   const HostId anybody = roster.hosts().front();
   Builder unused(anybody, settings.slot_bytes(), {});
   if (!is_forced &&
