@@ -60,6 +60,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Balancing the fabric with only a few paths](few-paths.md). Eager swapping to better paths is a herd in slow motion. A balanced plan and fair windows did the work.
 - [Finding a silent fault, and blaming nothing else](finding-silent-faults.md). Guilt is decided on the shortest loop; long ones would condemn 63 innocent links.
 - [Steering's gains, for a host with many peers](gains-by-the-lap.md). A host with 31 peers samples a path once in many round trips. Its gains now count in half a lap of the rotation, if that is longer than a round trip.
+- [Paths that switches hash](hashed-paths.md). A source port is one more kind of path behind the same steering. The hard parts were the way back, delays with no priority class, and a rate that nobody knows.
 - [Lateness is not loss](lateness-is-not-loss.md). Each host learns one figure, how late things are, and waits longer and searches less by it. That ends the collapse at 2,048 hosts.
 - [Losses at the tail of a burst](losses-at-the-tail.md). A header behind the last packet on each path repairs it in one round trip, and not four.
 - [Nine packets in a bin of eight](nine-packets-in-a-bin.md). Five causes of overload on slow links, and how a trace told them apart.
