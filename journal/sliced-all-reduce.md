@@ -19,15 +19,21 @@ The grid is that of `auto-fixed`: rows of m hosts, a tensor cut into slices, and
 Between the two, the row's partial goes through the home's column exactly as in `auto-fixed`. That stage is about 2/m of a host's load, and is planned once.
 
 **The home alone decides who does each duty:** itself, or a **deputy**. Its deputies are the nearest 16 hosts of its row, and the nearest 8 of its column. Rows of over 128 have fewer, and a row under half as long as the home's gives none.
-So one mechanism serves a slow host and a slow rack. A deputy returns the partial to the home, and is sent the result that it is to spread, unless it has that from its own column.
+So one mechanism serves a slow host and a rack that has lost a leaf. A deputy returns the partial to the home. One in the home's column has the result already, and relays it to one in the home's row that is to spread it.
 
-**Decisions are a log with one writer.** A record of 40 bytes names the workers of the next few blocks. It also says how much its writer has left to receive and to send, how much it has sent, and what its cables are known to carry. It goes to the writer's row and deputies by an ordinary stream, lies in scratch, and is saved by an ordinary word of progress.
+**Decisions are a log with one writer.** A record of 40 bytes names the workers of the next few blocks. It also says how much its writer has left to receive and to send, how much it has done of each, and what its cables are known to carry. It goes to the writer's row and deputies by an ordinary stream, lies in scratch, and is saved by an ordinary word of progress.
 
-**Each pair of a home and a worker has its own streams and scratch,** which are opened at first use and only ever grow. What a stream holds therefore follows from one log, and logs can be applied in any interleaving.
+**Each pair of a home and a worker has its own streams and scratch,** which only ever grow. What a stream holds therefore follows from one log, and logs can be applied in any interleaving.
+A deputy's streams join the schedule at their first use, or when a peer that has heard of it sooner opens one. Their ordinals follow from the grid. Their indices, which say where their progress is saved, follow from the order of use, so each lane saves that order in scratch.
 
 **A home hands a duty over when it would finish after its deputies,** in the direction that this duty loads. That is what it has left, times their pace over its own, less what they have left.
-The pace is the ratio of their known cables, or of what they have lately sent if that is greater. It needs no clock and no verdict on anybody, and a host that has caught up keeps its blocks again.
+The pace is the ratio of their known cables, or of what they have lately sent if that is greater. For sums, what they have lately received counts too, but only while the home lags in the results that reach its whole row at once. It needs no clock and no verdict on anybody, and a host that has caught up keeps its blocks again.
 It goes by the mean of the deputies in its row, and by that of the others, and takes them in turns that follow their leads. A sum is decided two or three slices ahead of the operands that the home has sent. Spreading is decided as far ahead of the results, which may be much later.
+
+**Work leaves a rack only for cables that are known to be slower,** and only so much of it as keeps the uplinks no busier than the ports. A duty in another rack puts a whole slice on the uplinks, and [what slows a whole rack may be those very uplinks](slices-on-real-machines.md).
+A row whose cables are all known to be slower gives nothing to its own hosts. While a host hands over, it sends its operands, which every row waits for, before its own results.
+
+**Where hops take 50 us or more, nodes are processes and packets are dear.** A call then has 16 slices in place of 32, a record decides three of them, a host's own rings hold 32 MiB, and a host hands over only for a lead of four duties in place of one.
 
 **Each lane is an all-reduce of its own slices,** with its own logs, streams, scratch and decisions, so lanes share nothing. After a restart the first lane applies the saved records of all, before it hands them their slices: it must know which were complete.
 
@@ -35,7 +41,7 @@ It goes by the mean of the deputies in its row, and by that of the others, and t
 
 **Two hosts with no plane in common** keep their places, and a third forwards for them. On 8 hosts the next steps took 1.45 and 1.51, where `auto` makes one of them a guest and takes 1.16.
 
-**The transport knows only that a schedule grows** (`transport/growth.h`). After each event it lets the plan add ranges to the ends of streams, and opens a stream when it gets its first. No packet has changed.
+**The transport knows only that a schedule grows** (`transport/growth.h`). After each event it lets the plan add ranges to the ends of streams, and add streams, and opens a stream when it gets its first range. No packet has changed.
 
 ### Invariants
 
@@ -71,40 +77,58 @@ In the modes that count them, about a quarter as many parts are resumed by a new
 | Three timeouts that seemed early | In two the checker was wrong: it knew a stream's length only from the start, and so took a closed log for one that a host still waited for. It is now told of each change, and so is the checker of participation, which had not seen the deputies' streams at all. The third, seed 1390 of `--planes`, is open |
 
 Of over 12,000 fresh seeds since the first of these was mended, 4,500 of them on the final plan, none had a wrong answer or hung. Besides those timeouts, five broke promises about blame, detection and calls that are not sliced, and have not been traced.
-With starved hosts, 4 of 125 sent too much after their work had ended, as do 3 of the same seeds without slices. [The list](../tests/open_bugs/failing_seeds.txt) has those that still failed when they were last replayed.
+With starved hosts, 4 of 125 sent too much after their work had ended, as do 3 of the same seeds without slices. Since streams are added at first use, 3,000 more fresh seeds have had one failure, of a send, which failed before too. [The list](../tests/open_bugs/failing_seeds.txt) has those that still failed when they were last replayed.
 
 ## Measured
 
-Simulated on 256 hosts, with 25 MB and each file's own seed. Each figure is a step's time over its ideal. The first six cases have one plane of 400 Gb/s, and the rest four of 200 Gb/s.
-"At first" is the plan that went only by what was left. The figures for `auto` on one plane are of that time too.
+Simulated on 256 hosts, with 25 MB. Each figure is a step's time over its ideal. The first seven cases have one plane of 400 Gb/s, and the rest four of 200 Gb/s.
+"At first" went only by what was left, and "by pace" is 9a6ff86b. Those two and `auto` are on each file's own seed. "Now" is what ships as `auto`, on that seed and then on fresh ones.
 
-| | `auto` | at first | sliced | the limit |
-|---|---|---|---|---|
-| healthy | 1.070 | 1.077 | 1.077 | |
-| one host is a whole step late, which counts as 1.0 | 2.124 | 1.742 | 1.721 | 1.65 |
-| one pauses for half a step | 1.775 | 1.542 | 1.409 | 1.3 |
-| one receives a checkpoint; the next step | 1.922; 1.400 | 1.410; 1.404 | 1.338; 1.281 | 1.3 |
-| that checkpoint itself | | | 2.352 | 2.2 |
-| all are late by up to a step: the group's first step; its next two | 1.068; 1.081, 1.089 | 1.132; 0.956, 0.965 | **1.098; 0.913, 0.987** | 1.1 |
-| healthy, on four planes | 1.102 | 1.112 | 1.115 | |
-| a leaf dies; the next step | 1.355; 1.164 | 1.372; 1.376 | 1.338; 1.186 | 1.28 |
-| a port dies; the next step | 1.314; 1.132 | 1.374; 1.301 | **1.153; 1.170** | 1.22 |
-| many peers, on 512 hosts | 1.091 | | 1.112 | 1.095 |
-| full uplinks, on 1,024 hosts | | | **1.181** | 1.22 |
+| | `auto` | at first | by pace | now | fresh seeds | the limit |
+|---|---|---|---|---|---|---|
+| healthy | 1.070 | 1.077 | 1.077 | 1.075 | 1.075 | |
+| one host is a whole step late, which counts as 1.0 | 2.124 | 1.742 | 1.721 | 1.681 | 1.678 | 1.65 |
+| one pauses for half a step | 1.775 | 1.542 | 1.409 | 1.440 | 1.440 | 1.3 |
+| one receives a checkpoint | 1.922 | 1.410 | 1.338 | **1.248** | **1.261** | 1.3 |
+| that checkpoint itself | | | 2.352 | 2.270 | 2.285 | 2.2 |
+| one has half a processor, in freezes of 5 us | | | | 1.302 | | 1.3 |
+| all are late by up to a step: the group's first step; its next two | 1.068; 1.081, 1.089 | 1.132; 0.956, 0.965 | 1.098; 0.913, 0.987 | 1.108; 0.924, 0.946 | 1.082, 1.098, 1.104 | 1.1 |
+| healthy, on four planes | 1.102 | 1.112 | 1.115 | 1.111 | 1.113 | |
+| a leaf dies | 1.355 | 1.372 | 1.338 | **1.225** | **1.212 to 1.256** | 1.28 |
+| a port dies | 1.314 | 1.374 | 1.153 | **1.172** | **1.165** | 1.22 |
+| many peers, on 512 hosts, which `auto` does not slice | 1.091 | | 1.112 | **1.091** | | 1.095 |
 
-**It wins in every step in which something goes wrong, but for a group's first, and keeps three limits of these eight.** On two fresh seeds the dying port kept its limit (1.189, 1.179), and skewed hosts missed theirs in the first step (1.106, 1.102). It loses 0.01 to 0.02 if all is well, and 0.02 to 0.04 beside a cable that has long been dead.
-With 9 racks of 32 at 250 Mb/s, 96 MiB, and one rack frozen for two thirds of the time, `auto` took 3.10 and the sliced plan 1.97. That rack's share of the columns allows 1.7.
+The fresh seeds of the checkpoint and the port were run just before the last change of the pace's two constants.
+Where another cable falls to half every 0.3 to 0.7 ms, for 0.2 to 0.9, slices take 1.24 and 1.28 in two steps. The fixed plan with reliefs takes 1.63 and 1.48, and the two together, as `auto`, 1.24 and 1.61.
 
-On real processes, `weft run` had 6 racks of 8 hosts at 200 Mb/s, 16 MiB and three steps, on eight cores of a busy machine. The two algorithms ran in turn, three times each:
+What each change since 9a6ff86b gained by itself. Copies with fewer racks were used for the search:
 
-| | `auto` | sliced |
+| change | case | before | after |
+|---|---|---|---|
+| Streams are added at first use | memory, 256 hosts with a pause | 475 MB | 302 MB |
+| Work leaves a rack only for known cables, within its uplinks' room | a dead leaf, racks of 8 on 4 uplinks | 1.94 | 1.16 to 1.18 |
+| A mate in the column relays a deputy's result | 64 hosts: half a processor; a late host | 1.34, 1.38; 1.707 | 1.28, 1.27; 1.695 |
+| A host that hands over sends its operands first | a leaf dies, with the next two rows' changes | 1.335 | 1.272 |
+| A grant goes with the next acknowledgement | acknowledgements for 100 of data; a healthy step | 33.4; 1.071 | 30.5; 1.069 |
+| Sums go by what a host receives, while it lags in results | the checkpoint's step | 1.32 | 1.24 |
+| A row that has lost a leaf gives its own hosts nothing | 144 hosts, three seeds | 1.26, 1.37, 1.27 | 1.25, 1.24, 1.23 |
+| Its uplinks may be as busy as its ports, and not 0.8 of that | the same | 1.25, 1.24, 1.23 | 1.23, 1.21, 1.22 |
+| Six slices of inputs ahead at the end | skewed hosts' first step, two seeds | 1.101, 1.103 | 1.080, 1.103 |
+| A lead of one duty in the row, and not two | the same, two other seeds | 1.099, 1.103 | 1.089, 1.092 |
+| Fewer records, slices and grants where packets are dear | acknowledgements for 100 of data, on 2 racks of 32 of which one is starved; the fixed plan has 19.8 | 25.5 | 22.0 |
+
+The relay was measured together with the rule of 2bd87d8f below. The paused host lost 0.03 by the last changes to the margin and the end, which were not told apart.
+
+On real processes, `weft run` had 2 racks of 16 hosts at 100 Mb/s, 32 MiB and three steps, on four cores of a busy machine. Three runs of the sliced plan were followed by three of the fixed one, at 9a6ff86b:
+
+| | fixed | sliced |
 |---|---|---|
-| a step with no fault, after the first | 1.04 to 1.05 | 1.05 |
-| one host pauses for half a step | 1.52 | 1.38 to 1.40 |
-| one rack's hosts are frozen for two thirds of the time, for up to 200 ms: the first step | 3.47 to 3.49 | 2.97 to 3.49 |
-| the next two | 3.04 to 3.14 | 2.39 to 2.72 |
+| the first step | 1.06, 1.06, 1.10 | 1.08, 1.09, 1.15 |
+| one host pauses for half of the second | 1.57, 1.54, 1.55 | **1.34, 1.33, 1.27** |
+| the third | 1.04, 1.07, 1.07 | 1.05, 1.07, 1.07 |
+| the nodes' processor time, in s | 39, 35, 37 | 33, 32, 38 |
 
-Only the first plan has run on 2,048 real hosts. Its results there were right.
+[Real machines](slices-on-real-machines.md) have their own entry.
 
 ## What failed on the way
 
@@ -125,16 +149,27 @@ Only the first plan has run on 2,048 real hosts. Its results there were right.
 | 64 slices of six packets a block | The paused host took 1.37 and the late one 1.71, but a healthy step on four planes 1.14 instead of 1.11 |
 | Not asking what a host knows of its cables | The step after a dead leaf took 1.24 instead of 1.17 on 144 hosts. That was measured together with taking deputies in turn |
 | A record for every other slice | With blocks of four packets, records were 15% of the data packets on real processes. One now decides as many slices as make 24 packets of data for each partner |
+| Handing a starved rack's duties to other racks | In simulation 9 racks of 32, one of them frozen for two thirds of the time, took 1.97 against 3.10. On real machines it took twice as long as handing nothing over, and with 8 hosts on 4 uplinks a dead leaf cost 1.94 |
+| Deciding no further sum while three kept ones are outstanding (2bd87d8f) | The checkpoint took 1.33 and 1.31 with it, and 1.33 and 1.29 without. Operands do arrive at first, since no results compete with them yet |
+| Going by what a host receives, beside deputies that have less left | No gain. Handing over levels what is left, and so switches the rule off |
+| The same beside deputies that have received more (a281c046) | The checkpoint took 1.21, but 64 skewed hosts 1.04 to 1.14 instead of 0.85. A host that has handed over receives less for that very reason. The row's results do not depend on who works, so a lag in those is the test |
+| Sending results after one slice of inputs, or after five, instead of three | The paused host took 1.40 either way, against 1.38. What it has done before the pause, and could have handed over, is lost in one direction or the other |
+| Beginning to hand over only if four deputies in five lead | A dead leaf took 1.25 to 1.32 instead of 1.26 to 1.37. Giving such a row nothing gave 1.23 to 1.25 |
+| 48 slices | Half a processor and the checkpoint gained 0.04, and a dead leaf lost 0.05 to 0.07. A host's memory grew by a sixth |
+| Nine slices of inputs ahead at the end | The first step of skewed hosts took 1.11 and 1.13, where six gave 1.10 |
+| Rings of two sizes, so that a healthy call touches few pages and a late host can still be left far behind | Not built. A block's ring must be in the log, which is written three slices before it shows whether the small ring will be free |
 
 ## What stands in the way
 
 In the order in which to take them:
 
-1. **A relieved host still carries 1 + 3/m of a tensor,** for its column and the relays. With m = 16, the late host's port is full from its arrival to the end, and it cannot beat about 1.65, nor the paused one 1.33.
-   Sending partials from a deputy straight to the column would need each log to reach the whole column, and streams for each of its homes and their workers. So would making a column's piece a third duty, which saves only 1/m.
-2. **A host that wakes decides by old reports,** and keeps about five more duties. Its peers' records wait behind windows that have collapsed, since the simulated adapter has no clock, and packets that waited in the frozen host are taken for a queue. Daemons on sockets have the kernel's timestamps.
-   Ignoring such delays once gained 0.15. It changes every call's windows, and is still left out.
-3. **Small calls, and two hosts,** go as by `auto-fixed`, which fails if two hosts have no plane in common. Before epochs can go, every call must be allowed to forward.
-4. **A group's first call sends nothing until all first receivers have accepted it,** so nobody sums ahead in it.
-5. **Cost by peers.** All streams that a host might use are reserved: about 1,600 each way for m = 32, on each lane, and each lane also holds empty ones for all the others'. The plan is made again for every call, since it has state. Streams could be numbered at first use, if that order were saved.
-6. **Lookahead is 64 MiB,** in at least eight slices for each lane. A larger tensor's operands could wait in the part of the output that has no result yet.
+1. **A relieved host still carries 1 + 2/m of a tensor,** for its column. With m = 16 the late host's port is full from its arrival until 70 us before the end, and it cannot beat about 1.67.
+   The paused one has by then done 12 of its 32 sums and spreadings itself, and cannot beat about 1.33. Both limits need a deputy to take the home's place in the column.
+   Each log would have to reach the whole column, which at full size is 94 partners in place of 39.
+2. **Windows to a host collapse when it pauses.** In the 210 us after it woke, it received a third of what its link carries. The simulated adapter has no clock, so packets that waited in the frozen host are taken for a queue. Daemons on sockets have the kernel's timestamps.
+   That costs about 0.07 on 256 hosts. To ignore such delays would change every call's windows, and is still left out.
+3. **A group's first call sends nothing until all first receivers have accepted it,** so nobody sums ahead in it. Hosts then start up to 100 us apart, and the column of one that receives a little slowly ends last.
+4. **Each call learns the paces afresh,** and a slow host keeps about four sums meanwhile. That is 0.08 for half a processor. It is also why the checkpoint itself misses its limit: its host would have to receive 5 MB less of the two steps beside it.
+5. **`auto` takes a relief once a cable is known to be slow,** and that plan waits for the next cable that slows. So only `auto-fixed` keeps 1.3 beside cables that keep slowing and healing.
+6. **The plan is made again for every call,** since it has state, and each lane holds empty streams in the other lanes' places.
+7. **Lookahead is 64 MiB,** in at least eight slices for each lane. A larger tensor's operands could wait in the part of the output that has no result yet.
