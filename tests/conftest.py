@@ -10,7 +10,7 @@ ROOT = Path(__file__).resolve().parent.parent
 def pytest_addoption(parser):
     parser.addoption("--weft", type=Path, default=ROOT / "build/weft", help="the program to test")
     parser.addoption("--dpdk", action="store_true", help="put fabrics that name no kind of switch on DPDK")
-    parser.addoption("--ip", action="store_true", help="put them on an IP network: this machine's loopback")
+    parser.addoption("--ip", action="store_true", help="put them on an IP network: this machine's loopback. Tests that need switches then fail")
     parser.addoption("--hurry", action="store_true", help="run only as many open bugs as fit in four minutes")
 
 

@@ -329,12 +329,18 @@ function setVerdict(text, isGood) {
   Object.assign(byId("verdict"), { textContent: text, className: isGood ? "good" : "bad" });
 }
 
+function describeNetwork({ is_ip: isIp, leaves, spines, planes, link_rate: rate }) {
+  if (isIp) return "an IP network";
+  return planes.length > 1
+    ? `${leaves} leaves and ${spines} spines in ${planes.length} planes at ${rate}`
+    : `${leaves} leaves \u00d7 ${spines} spines at ${rate}`;
+}
+
 function draw(status) {
   const { fabric, controller, problems } = status;
+  byId("switches").hidden = fabric.is_ip;
   byId("summary").textContent = [
-    fabric.planes.length > 1
-      ? `${fabric.leaves} leaves and ${fabric.spines} spines in ${fabric.planes.length} planes at ${fabric.link_rate}`
-      : `${fabric.leaves} leaves \u00d7 ${fabric.spines} spines at ${fabric.link_rate}`,
+    describeNetwork(fabric),
     `${fabric.hosts_answering} of ${fabric.hosts} hosts`,
     `${controller.name}, epoch ${controller.epoch}`,
     controller.telemetry ? clock(status.time) : "telemetry is off: this is what `weft status` last saw",

@@ -48,12 +48,13 @@ std::string describe(const Settings& settings) {
 // A scenario's switches and rate describe an IP network only for the ideal, so just hosts count.
 Status check_ip_fit(const Scenario& scenario, const Cluster& cluster) {
   const int hosts = scenario.settings.shape.hosts();
-  if (hosts == cluster.settings().shape.hosts() && hosts == std::ssize(cluster.topology().hosts()))
+  if (hosts == cluster.settings().shape.hosts() &&
+      hosts == std::ssize(cluster.topology().hosts())) {
     return {};
+  }
   return Error{ErrorCode::kInvalid,
                fmt::format("the scenario needs {} hosts in racks of one size, but the fabric in {} "
-                           "has {} in {} racks; change "
-                           "one to match the other",
+                           "has {} in {} racks; change one to match the other",
                            hosts, cluster.directory().string(), cluster.topology().hosts().size(),
                            cluster.settings().shape.leaves)};
 }

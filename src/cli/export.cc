@@ -69,8 +69,9 @@ Result<std::string> export_configs(const Options& options) {
   const Result<Cluster> cluster = Cluster::load(options.directory);
   if (!cluster) return cluster.error();
   const Shape& shape = cluster->settings().shape;
-  if (shape.is_hashed())
+  if (shape.is_hashed()) {
     return Error{ErrorCode::kInvalid, "an IP network's switches need no configuration"};
+  }
   std::vector<NodeId> switches = cluster->topology().switches();
   if (!options.node.empty()) {
     const Result<NodeId> node = parse_node(options.node, shape);

@@ -235,8 +235,9 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   Settings& settings = scenario.settings;
   settings.shape = kDefaultShape;
   NetworkOptions network = network_;
-  if (switches_ == name_of(SwitchKind::kIp) && !link_rate_ && scenario_.empty())
+  if (switches_ == name_of(SwitchKind::kIp) && !link_rate_ && scenario_.empty()) {
     network.shaped = false;
+  }
   settings.link_rate = Rate::from_bits_per_second(network.shaped ? kDefaultRate : kNominalRate);
   if (!scenario_.empty()) {
     Result<Scenario> loaded = ScenarioOptions{.path = scenario_}.load();

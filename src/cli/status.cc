@@ -192,8 +192,9 @@ void add_probed_problems(const Cluster& outline, json& problems) {
     std::erase(hosts, NodeId::parse(problem.value("subject", "")));
   }
   const Result<check::IpReport> report = probe_ip_network(*cluster, hosts);
-  if (!report)
+  if (!report) {
     return fmt::print(stderr, "weft: ports and MTU were not tested: {}\n", report.error().message);
+  }
   json found = json::array();
   for (const auto& [kind, subjects, text, advice] : report->findings) {
     found.push_back({{"kind", kind},
@@ -216,8 +217,9 @@ Action declare(CLI::App& command) {
     const auto only = options->as_json ? std::nullopt : std::optional(LeafRange());
     const auto ask = [&](const Cluster& cluster) {
       Result<json> status = fetch_status(cluster, only);
-      if (status && cluster.plan().switches == SwitchKind::kIp)
+      if (status && cluster.plan().switches == SwitchKind::kIp) {
         add_probed_problems(cluster, (*status)["problems"]);
+      }
       return status;
     };
     return options->run(ask, print, is_well);

@@ -9,10 +9,13 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import Page, expect
 
+from browsers import browser  # noqa: F401
 from c_api import Library, check_sum
 from fabrics import PATIENCE, Fabric, wait_for
 from namespaces import WITHOUT_PRIVILEGE, Namespace, needs_root, new_namespace
+from operating import page_of, wait_for_status
 from scenarios import FILES, TRAIN, outcomes, write_scenario
 
 # These run again here, on the `fabric` below. `pytest --ip` runs all the others so too.
@@ -147,6 +150,18 @@ def test_a_stranger_is_counted_and_gets_no_answer(fabric: Fabric, library: Libra
         check_sum(library.form(fabric, HOSTS), 10_000)
         with pytest.raises(BlockingIOError):
             stranger.recv(100, socket.MSG_DONTWAIT)
+
+
+def test_without_a_rate_no_step_is_held_against_an_ideal(
+        make_fabric: Callable[..., Fabric], library: Library, browser: Page) -> None:
+    fabric = make_fabric("--switches", "ip")
+    check_sum(library.form(fabric, HOSTS), 8_000_000)
+    steps = wait_for_status(fabric, lambda status: status["steps"], "the step")["steps"]
+    assert {step["ideal_s"] for step in steps} == {0}
+    browser.goto(page_of(fabric))
+    expect(browser.locator("#summary")).to_contain_text("an IP network")
+    expect(browser.locator("#hosts [data-host]")).to_have_count(4)
+    expect(browser.locator("#switches")).to_be_hidden()
 
 
 def test_commands_about_switches_say_that_there_are_none(fabric: Fabric) -> None:

@@ -108,6 +108,10 @@ void TelemetryStore::take_answer(NodeId node, pb::Answer&& answer, Instant now) 
   take_traffic(node, answer.telemetry());
   take_links(node, answer.telemetry(), now);
   take_losses(node, answer.telemetry(), now);
+  // On an IP network whose rate was not given, an ideal would make every job seem slow.
+  if (shape_.is_hashed() && !rate_is_known_) {
+    for (auto& call : *answer.mutable_telemetry()->mutable_finished()) call.clear_ideal_seconds();
+  }
   take_steps(node, answer.telemetry(), now);
   pb::Telemetry& kept = view.telemetry = std::move(*answer.mutable_telemetry());
   free_lists(kept.mutable_ports(), kept.mutable_links(), kept.mutable_losses(),

@@ -48,6 +48,10 @@ Result<NodeId> parse_node(std::string_view text, const Shape& shape) {
 }
 
 Error no_such_number(std::string_view text, const Shape& shape) {
+  if (shape.is_hashed()) {
+    return invalid("there is no node \"{}\"; name one of host0 to host{}, or controller", text,
+                   shape.hosts() - 1);
+  }
   return invalid(
       "there is no node \"{}\"; name one of host0 to host{}, leaf0 to leaf{}, spine0 to spine{}, "
       "{}or controller",
