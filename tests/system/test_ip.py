@@ -17,6 +17,7 @@ from fabrics import PATIENCE, Fabric, wait_for
 from namespaces import WITHOUT_PRIVILEGE, Namespace, needs_root, new_namespace
 from operating import page_of, wait_for_status
 from scenarios import FILES, TRAIN, outcomes, write_scenario
+from surviving import Job, job  # noqa: F401
 
 # These run again here, on the `fabric` below. `pytest --ip` runs all the others so too.
 from test_api import test_every_collective_in_and_out_of_place  # noqa: F401
@@ -122,6 +123,27 @@ def test_a_blocked_port_a_small_mtu_and_a_silent_host_are_named(make_site: Calla
     site.router.run("ip link set port2 mtu 9000; ip link set port1 down")
     assert site.findings() == [("silent_host", ["host1"])]
     assert "host1" in site.weft("status", status=1)
+
+
+@needs_root
+def test_hosts_go_round_source_ports_that_are_lost(make_site: Callable[..., Site], library: Library) -> None:
+    """Of each host's 128, only the last twenty are left: none of those that it begins with."""
+    site = make_site()
+    site.bring_up("--lanes", 2)
+    ranks = library.form(site.fabric, HOSTS)
+    check_sum(ranks)
+    site.router.run("ip rule add ipproto udp sport 17018-17126 blackhole")
+    for count in 10, 2_000_000:
+        check_sum(ranks, count)
+
+
+@needs_root
+def test_the_others_go_on_without_a_host_that_is_cut_off(make_site: Callable[..., Site], job: Job) -> None:
+    site = make_site()
+    site.bring_up()
+    *players, _ = job.form(site.fabric, [0, 1, 3, 2], timeout=2)
+    site.router.run("ip link set port2 down")
+    assert job.step(players, 1) == (0, 1, 2)
 
 
 def page_seen_from(machine: Namespace, address: str, *options: str) -> str:
