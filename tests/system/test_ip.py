@@ -186,6 +186,13 @@ def test_without_a_rate_no_step_is_held_against_an_ideal(
     expect(browser.locator("#switches")).to_be_hidden()
 
 
+@pytest.mark.parametrize(("mtu", "cores", "lanes"), [(9000, 2, 1), (1500, 2, 2), (1500, 1, 1), (1500, 64, 4)])
+def test_lanes_follow_the_cores_and_the_mtu(program: Path, tmp_path: Path, mtu: int, cores: int, lanes: int) -> None:
+    fabric = Fabric(program, tmp_path / "fabric")
+    fabric.run("init", "--switches", "ip", "--mtu", mtu, "--cores", cores, "127.0.0.2", "127.0.0.3")
+    assert f"lanes = {lanes} " in (fabric.directory / "cluster.toml").read_text()
+
+
 def test_commands_about_switches_say_that_there_are_none(fabric: Fabric) -> None:
     for command in "drain leaf0", "trace host0 host3", "export linux", "fault blackhole host0>leaf0":
         assert "switches" in fabric.run(*command.split(), status=2).stderr
