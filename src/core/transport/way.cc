@@ -176,6 +176,12 @@ PathId Way::choose_path(const Slots& slots, Instant now) {
   if (slots.are_repeats && now - slots.moved_at > request_.timeout / kWaitsPerTimeout) {
     if (const std::optional<PathId> spare = paths_->choose_spare()) return *spare;
   }
+  // Hashed paths are not probed, so any number of those in use may be dead. A stream waits for its
+  // repeats, which therefore take the path that has delivered last.
+  const PathId last = destination_.delivered_by;
+  if (slots.are_repeats && context_.settings.shape.is_hashed() && paths_->contains(last)) {
+    return last;
+  }
   return paths_->choose_for_data(peer_, context_.start);
 }
 
@@ -489,6 +495,9 @@ Packet Way::take_scout(Instant now) {
 // A loss among long delays is congestion, and one among short delays is a fault.
 void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
   context_.lost_at = now;
+  if (context_.settings.shape.is_hashed() && destination_.delivered_by == loss.path) {
+    destination_.delivered_by = kNoPath;
+  }
   if (context_.steering.size() > 1 && loss.overdue > Duration()) {
     count_towards_silence(loss.packets, now);
   }
