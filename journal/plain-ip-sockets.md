@@ -55,7 +55,7 @@ Gloo computes no tag, and sums on its second core. Why a second lane gains nothi
 
 ## Most ports dead
 
-A router that dropped 108 of the 128 source ports stopped an all-reduce for good, though the soak had passed: path checks never left the first 16. With that mended, 16 MB still took 38 s to over 60, since 88% of repeats were lost too.
+A router that dropped 108 of the 128 source ports stopped an all-reduce for good, though the soak had passed: path checks never left the first 16. With that mended, 16 MB still took 38 s to over 60, and 88% of all data packets were repeats.
 Repeats now take the path that delivered last, and it takes 1 to 12 s. Checks that take every Nth path from a drawn offset also found the survivors, in 2 s against 4, and were dropped for the core's own mend.
 
 ## On 128 machines
