@@ -91,7 +91,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Checking inexact sums](checking-inexact-sums.md). Whole numbers hid W30. What a wide reference costs each check, and what it found in the mend.
 - [Checking lanes, frames and slices from outside](checking-lanes-and-frames.md). In 30 storms with tensors of tens of MiB, real clients got no wrong answer and lost no input. A daemon with 16 lanes grew by more than the judge allows.
 - [Checking 0.5 from outside, at peak traffic](checking-release-0.5.md). Real clients were recorded while nodes were killed, paused, starved and cut off: the C API gave no wrong answer, and PyTorch has one hole.
-- [Checking slices as the default, helper threads and plain IP from outside](checking-slices-helpers-and-ip.md). In 35 storms, real clients got no wrong answer, lost no input or confirmed file, and never hung. A daemon with helper threads kept 104 more mappings, where the judge allows 100.
+- [Checking slices as the default, helper threads and plain IP from outside](checking-slices-helpers-and-ip.md). In 41 storms, real clients got no wrong answer, lost no input or confirmed file, and never hung. A daemon with helper threads kept 104 more mappings, where the judge allows 100.
 - [Long checks of 0.4.1](checks-of-0.4.1.md)
 - [CI from a cache](ci-from-a-cache.md). Simulated results are kept under the program that made them, and the audit starts first, on cores of its own.
 - [CI's tiers side by side](ci-side-by-side.md). Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle.

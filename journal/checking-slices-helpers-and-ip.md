@@ -1,6 +1,6 @@
 # Checking slices as the default, helper threads and plain IP from outside
 
-> **Proof.** In 35 storms, real clients got no wrong answer, lost no input or confirmed file, and never hung. A daemon with helper threads kept 104 more mappings, where the judge allows 100.
+> **Proof.** In 41 storms, real clients got no wrong answer, lost no input or confirmed file, and never hung. A daemon with helper threads kept 104 more mappings, where the judge allows 100.
 
 The reader wrote none of the changes to the protocol, the plans or the data path since 9a6ff86b: slices under `auto`, helper threads for a host's ranks, kept hashes and wider sums, forwarding for every collective, and plain IP.
 It did write the bound on [ended groups](bugs/ended-groups-keep-every-tag.md) and the mends of backups, so those have had no independent check.
@@ -22,10 +22,10 @@ The recorder and its judge are those of [the last check](checking-lanes-and-fram
 
 - Eight ranks on each of up to three hosts, on 2 to 19 MiB, and single ranks that are paused or starved.
 - Groups of all hosts on racks of 8 to 16, since smaller ones are no longer sliced. Seeds 211 to 214 logged no handover, and their tensors were probably too small to be sliced.
-- An IP network of Linux routers that hash ports, with faults on their links. In seeds 207, 232 and 235 hosts were told neither their racks nor their rate.
+- An IP network of Linux routers that hash ports, with faults on their links. In seeds 207, 232, 235 and 242 hosts were told neither their racks nor their rate.
 - Pairs of hosts that lose their last common plane for 5 s.
 
-Each storm lasted 40 to 70 s, on three or six cores of a busy machine, so traffic was at the peak that those allowed. Calls and steps are counted on each rank, so a group of 16 made only 40 to 400 calls in one.
+Each storm lasted 40 to 70 s, on three or six cores of a busy machine, so traffic was at the peak that those allowed. Calls and steps are counted on each rank, so a group of 16 made only about 40 to 400 calls in one.
 
 | seed | code | fabric | racks x hosts, planes, lanes | faults: style and count | clients | calls and steps that succeeded, and that failed | handovers logged | objections |
 |---|---|---|---|---|---|---|---|---|
@@ -64,8 +64,14 @@ Each storm lasted 40 to 70 s, on three or six cores of a busy machine, so traffi
 | 234 | 22e85f09 | IP | 2x2, 1, 1 | paused and starved ranks, kills: 49 | eight ranks | 7,187, 256 | 0 | 0 |
 | 235 | 22e85f09 | IP | 3x2, 1, 2 | all: 53 | mixed, steps, files | 16,413, 1,921 | 0 | 0 |
 | 236 | 22e85f09 | what ships | 1x8, 2, 4 | restarts: 248 | all hosts | 1,462, 21 | 82 | 0 |
+| 237 | 806b454a | IP | 1x16, 1, 1 | restarts: 252 | all hosts | 1,962, 38 | 583 | 0 |
+| 238 | 806b454a | what ships | 1x10, 2, 1 | all: 84 | steps, files | 1,212, 0 | 195 | 0 |
+| 239 | 806b454a | DPDK | 2x2, 2, 1 | all: 65 | eight ranks, mixed | 20,854, 6,345 | 0 | 0 |
+| 240 | 806b454a | IP | 3x2, 1, 2 | restarts: 207 | mixed, large, files | 26,564, 253 | 0 | 0 |
+| 241 | d4857a5a | IP | 3x2, 1, 2 | links, for up to 25 s: 48 | mixed, large, files | 7,989, 1,620 | 0 | 0 |
+| 242 | d4857a5a | IP | 3x2, 1, 1 | all: 69 | mixed, steps | 41,893, 5,716 | 0 | 0 |
 
-In all there were 3,518 faults, 169,189 calls and steps that succeeded, 24,689 that failed, and 1,067 sends of files. The judge caught all 194 records that it spoilt itself. No bug was planted in the new code.
+In all there were 4,243 faults, 269,663 calls and steps that succeeded, 38,661 that failed, and 2,221 sends of files. The judge caught all 262 records that it spoilt itself. No bug was planted in the new code.
 
 ## The objections
 
@@ -77,7 +83,7 @@ With the whole fabric on one core, its 8,192 groups took 138 s at 9a6ff86b and 1
 
 ## The tests' own changes
 
-`tests`, `lab/soak`, `tools`, `scenarios` and `docs/promises.md` were compared from 9a6ff86b to 22e85f09. No limit of an existing scenario changed. These are looser:
+`tests`, `lab/soak`, `tools`, `scenarios` and `docs/promises.md` were compared from 9a6ff86b to d4857a5a. No limit of an existing scenario changed. These are looser:
 
 | what | before | now |
 |---|---|---|
@@ -88,7 +94,7 @@ With the whole fabric on one core, its 8,192 groups took 138 s at 9a6ff86b and 1
 | the soak's checkers of blame in errors and of freshness | | Only where switches hash, a host that no other answers may be named, and a packet to oneself is not checked |
 | `GuardedRenameTest`, which this reader changed | Nothing stays in `transfers/` | The empty marks of retired inodes may. Nobody else has read that change |
 | the planted bug `a-receive-fails-behind-its-slots-back` | caught by seed 53 | by seed 2223, since `--clients` now draws pauses and helpers. The tier's own 640 seeds of that mode may miss its like |
-| failing seeds | | One more is listed, in the new mode `--hashed` |
+| failing seeds | | Three more are listed, all in the new mode `--hashed` |
 
 Three more were looser for a while, and were mended after this reading: `LeavesASmallTensorToAFixedPlan` had racks that are never sliced, the soak did not check the bits of `auto`'s sliced calls, and `test_sliced.py` had only one row.
 
