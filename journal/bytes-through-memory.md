@@ -93,10 +93,15 @@ Eight hosts of three cores, once operands land past the caches:
 We had expected most from the frames. Writing took no less time and sending more, probably because a held frame leaves the cache, and is then a cold buffer for the next packet to be sent. It would also need a receiver that tells received from saved.
 A scratch of 8 MiB for the sliced plan, written through the caches, gave 18, 18, 20 and 18, as 64 MiB did. Short slices may be worth a look on more hosts.
 
+## As it ships
+
+`./dev datapath` then gave 49, 61 and 73 Gb/s on 4, 8 and 14 cores, and on eight 0.64 of Gloo's time and 2.2 of the roofline's. The 52, 66 and 72 from before lie within the runs' spread, or just above it on 4 cores. The two builds were not timed in turn.
+Its ranks refill their tensors between steps, and the trials' do not, which may be why the trials' rates are higher. One rack's daemons took 1.26, 1.46 and 1.53 core-seconds for a GB, now by the sliced plan, where they had taken 1.45, 1.45 and 1.63.
+
 ## What stands between Weft and 400 Gb/s
 
-1. **The bytes that cross to memory.** For 256 MiB, each of two hosts reads its input, writes its output, reads half of that again, and is sent 256 MiB of frames: 896 MiB. The roofline moves 512, in 17 ms, and so predicts 30 ms. A step takes 29.
-   All hosts of a VM together carry about 170 Gb/s each way, be they two or eight. At 400 Gb/s one host would move 175 GB/s, and this VM gives all its hosts about 65.
+1. **The bytes that cross to memory.** For 256 MiB, each of two hosts reads its input, writes its output, reads half of that again, and is sent 256 MiB of frames: 896 MiB. The roofline moves 512, in 17 ms, and so predicts 30 ms. A step of the trials takes 29.
+   All hosts of a VM together carry at most about 170 Gb/s each way, be they two or eight. At 400 Gb/s one host would move 175 GB/s, and this VM gives all its hosts about 65.
 2. **Lanes have equal shares, and cores are not equal.** On eight cores the busiest lane idles for 3 to 8% of a step, and the quickest for 30 to 57%. Which lane is last changes from run to run. Lanes that took work from each other could gain up to a quarter. That is a change to the transport.
 3. **Tags.** Two hashes of each byte take a Zen 4 core 0.1 ns, so 400 Gb/s needs five cores for them alone, even if memory were free. Only an adapter that tags, or wider multipliers, can change that.
 
