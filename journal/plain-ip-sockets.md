@@ -28,8 +28,10 @@ One answer is still given without a good tag: a host that cannot verify a poll f
 | the first version, with runs of one packet | 1.68 | 1.26 | | |
 | hops counted, and runs of two, as the SRv6 fabric has there | 1.07 | 1.06 | 2.08 | |
 | the kernel's queue kept short | 1.07 | 1.08 | 2.44, 2.49 | 1.34 |
+| the core's measure of the rate, as it ships: three runs | 1.07, 1.09, 1.09 | 1.05, 1.06, 1.06 | 1.16, 1.20, 1.25 | 1.60, 2.00, 1.89 |
 
-With a blackhole in mid-step the worst step was 1.22 and 1.24 for the ring, and 1.14 for `auto`.
+With a blackhole in mid-step the worst step of those three runs was 1.25 for the ring, and 1.15 for `auto`.
+**`auto` from a bare list got worse in the last row,** and the cause is not known. It took 17 processor seconds for each GB against 15, and the hypervisor withheld a tenth of the machine during those runs, so the change may not be all to blame. That is the worst gap left.
 
 **The first version had no congestion signal, and every test passed.** The NIC left the hop limit of an IPv4 packet at 0, which marks a packet that a host has forwarded, and those earn no receipt. Sums were right all the same.
 It was found by reading the receiver, while looking for something else. `IpNicTest` now checks the count. The two changes of the second row were not timed apart.
@@ -47,7 +49,7 @@ We guessed that this was the whole cause, and at 64 hosts it was not: 5% of pack
 | 9,000 | 34, 28, 35 | 50, 44, 45 | 54, 50, 47 | 48, 55, 40 | 41, 44, 43 |
 | 1,500 | 33, 29, 30 | 62, 59, 42 | 41, 39, 36 | 52, 53, 30 | 40, 45, 39 |
 
-So two cores get two lanes for small packets. Fixed runs of 64 packets, four paths and fewer acknowledgements changed nothing that the noise would show.
+As it ships, `./dev bridge` gives 1.32 and 1.29 of Gloo's time there, and 0.77 and 0.78 on two hosts. Two cores get two lanes for small packets. Fixed runs of 64 packets, four paths and fewer acknowledgements changed nothing that the noise would show.
 Those are in memory from `weft_alloc`; ordinary memory took 5 to 20 ms more. The first version took 0.61 and 0.98 of Gloo's time on two hosts, and 0.82 and 1.28 on four with one core each.
 
 **What stands in the way** of Gloo's time at 9,000: messages already hold 5.4 of a possible 7 packets. In the first version's profile, tags were 15% of the daemon, the kernel's two copies 24%, sums 8%, and much of the rest the kernel's path for each message.
