@@ -68,4 +68,25 @@ On the two groups without bad ports, the sliced plan of `9a6ff86b` took 1.141, 1
 
 ## What each change gained
 
-None changes a result: 111 replays of the soak and two scenarios were compared with the build before.
+None changes a result: 111 replays of the soak were compared with the build before, and every build below sent the same number of packets.
+
+Each row adds one change to the row above. Each cell has the processor time of three runs in seconds, and the peak memory in GB. All 21 simulations ran at once, on one thread each, on an otherwise idle VM of 32 AMD EPYC cores. Compare within a run, since runs differ more than builds.
+
+| | the target with 4 groups, its spine dead at 100 us and its leaf at 200, for 500 us | 1,536 hosts on 16 spines, in 12 groups, for 160 us | `sim-full-uplinks`, sliced, for 200 us |
+|---|---|---|---|
+| `9a6ff86b` | 80, 80, 66; 2.21 | 38, 31, 31; 1.79 | 57, 49, 42; 2.90 |
+| `955fab61`: no lists of paths are kept | 79, 79, 66; **1.96** | 37, 35, 30; 1.77 | 59, 48, 43; 2.88 |
+| `04927939`: prefetching by arrival, and a cursor for tail probes | 77, 73, 64; 1.96 | 40, 33, 28; 1.77 | **50, 43, 38**; 2.88 |
+| `60367a71`: idle paths' records are forgotten | 79, 73, 64; 1.95 | 39, 31, 27; 1.78 | 50, 44, 36; 2.85 |
+| `a8bc07be`: oversized buffers are freed, and switches fetch packets ahead | 76, 76, 65; **1.77** | 37, 32, 28; 1.72 | 52, 43, 39; 2.79 |
+| not kept: link-time optimisation | 75, 73, 63 | 36, 30, 26 | 50, 40, 36 |
+| not kept: that, guided by a profile | 68, 67, 57 | 31, 27, 23 | 46, 36, 33 |
+
+**Memory fell by a fifth on the copy with faults. Time fell by a tenth for sliced calls, and by no more than the noise for the rest.**
+
+- The lists of paths were 0.5 MB a host, which would be 8 GB at full size. Without that saving the run would probably not have fitted.
+- Sliced calls had had no prefetching, because a host with many streams was thought to touch few. For other calls, fetching only the streams that have arrivals, or 16 or 32 of the ready senders, or all senders, made no difference.
+- We had expected more of the scoreboard, whose records took 143 KB a host in a sliced call. Under `auto` they took 32 KB.
+- The switches' prefetching shows no gain, though the profile put their time at those very loads. It was timed only together with the freeing of buffers, which may cost as much. It should go unless it gains at full size.
+- Link-time optimisation gains 1 to 8%, and a profile 10 to 17% in all. The first takes the work of every link out of ccache's reach, and the second needs two builds and a run, so neither was adopted.
+- The soak's profile is flat too: `CableMonitor` has about 15% in a dozen functions, and none has 5%. Nothing was changed there, nor at the threads' barrier. So CI gains next to nothing from this work.
