@@ -10,12 +10,13 @@ ROOT = Path(__file__).resolve().parents[1]
 KINDS = {
     "wrong answer": ("Wrong answers and losses", ""),
     "hang": ("Hangs and crashes", ""),
-    "tenants": ("Tenants of a shared daemon", "Share one only among users who do not attack each other."),
+    "tenants": ("Tenants of a shared daemon", "A tenant is any other user of [a shared daemon](docs/service.md#several-users). "
+                "Share one only among users who do not attack each other."),
     "needless failure": ("Needless failures",
                          "Each gives an explicit error, and a longer timeout or a drain of the bad link often helps."),
-    "limit": ("The 5 ms, the 1.3, the 2 ms, and blame",
-              "In about 1% of [drawn worlds](docs/findings.md#drawn-worlds) one of these promises is broken. "
-              "No setting avoids that."),
+    "limit": ("Slow steps, late reactions and wrong blame",
+              "These break [the promises](docs/promises.md) of 1.3 times the ideal, of 5 ms and of 2 ms, or blame the wrong link. "
+              "[Drawn worlds](docs/findings.md#drawn-worlds) show how often."),
 }
 
 

@@ -47,8 +47,8 @@ def journal_index(folder: Path, introduction: str) -> str:
 
 def list_item(issue: Issue) -> str:
     files = {name: f"tests/open_bugs/{name}.py" for name in issue.scripts} | issue.cases
-    tests = ", ".join(f"[{name}]({file})" for name, file in files.items())
-    return "- " + " ".join(issue.text.split()) + (f" Shown by {tests}." if tests else "")
+    tests = ", ".join(f"[test]({file})" for file in dict.fromkeys(files.values()))
+    return "- " + " ".join(issue.text.split()) + (f" ({tests})" if tests else "")
 
 
 def known_issues_page(issues: list[Issue]) -> str:

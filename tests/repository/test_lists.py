@@ -49,7 +49,7 @@ def test_an_issue_is_listed_by_its_rank_and_its_headline_reaches_the_readme(chec
     (issues / "a.toml").write_text('kind = "hang"\ntext = "[Mild](docs/api.md)."')
     (issues / "b.toml").write_text('kind = "hang"\nrank = 1\ntext = "[Bad](journal/b.md)."\nheadline = "Worst."\n[scripts.b]')
     made = lists(checkout)
-    assert ("## Hangs and crashes\n\n- [Bad](../journal/b.md). Shown by [b](../tests/open_bugs/b.py).\n- [Mild](api.md).\n"
+    assert ("## Hangs and crashes\n\n- [Bad](../journal/b.md). ([test](../tests/open_bugs/b.py))\n- [Mild](api.md).\n"
             in made[checkout / "docs/known-issues.md"])
     assert made[checkout / "README.md"] == (checkout / "README.md").read_text().replace("Mended", "Worst")
 
