@@ -70,6 +70,14 @@ def test_cited_paths_exist(document):
                 if not any(ROOT.glob(path)) and not any(ROOT.glob(path + ".*"))]
 
 
+def test_the_manual_stays_short() -> None:
+    def words(*pages: Path) -> int:
+        return sum(len(page.read_text().split()) for page in pages)
+
+    assert words(ROOT / "README.md") <= 800
+    assert words(ROOT / "README.md", *(ROOT / "docs").glob("*.md")) <= 30_000
+
+
 def test_all_data_is_cited():
     cited = {(document.parent / path).resolve() for document in DOCUMENTS + ENTRIES
              for path, _ in relative_links(document)}
