@@ -289,6 +289,7 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   if (status) status = apply(stall_allowance_, parse_duration, plan.settings.stall_allowance);
   if (status) status = apply(telemetry_, parse_duration, plan.telemetry_period);
   if (!status) return status.error();
+  plan.network.bulk_tick = suitable_bulk_tick(plan);
   plan.network.far_tick = suitable_far_tick(plan);
   if (!network.shaped && plan.network.nic == NicKind::kSockets) fit_window_to_sockets(plan);
   return plan;

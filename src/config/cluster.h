@@ -49,7 +49,7 @@ enum class NicKind : uint8_t { kSockets, kDpdk };
 inline constexpr std::string_view kNicKindNames[] = {"sockets", "dpdk"};
 
 // How packets cross the real network. The protocol never sees these, and `weftd` ignores
-// those that concern emulated links: tick, far_tick and max_lag.
+// those that concern emulated links: the ticks and max_lag.
 struct NetworkOptions {
   bool shaped = true;     // If not, link_rate only sizes the windows.
   bool offload = true;    // Use GSO and GRO where the kernel has them.
@@ -68,6 +68,11 @@ struct NetworkOptions {
   // it delays packets. The planner sets it on crowded machines, where a datagram costs more than
   // its bytes. See journal/a-leaf-that-keeps-up.md.
   Duration far_tick{};
+
+  // How seldom a host may wake deep in a long call. Three ticks save a fifth of its processor time.
+  // Off, since its packets and news of links wait that long. The planner sets it on crowded
+  // machines. See journal/what-a-wake-costs.md.
+  Duration bulk_tick{};
 
   // Over shared memory, DPDK moves half as much again on each core. Off, since it needs huge
   // pages, privileges and a ConnectX, and has met no physical adapter. Turn it on where the

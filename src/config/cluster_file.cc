@@ -93,6 +93,7 @@ void read_network(TableReader& table, ClusterPlan& plan) {
   table.integer("run_length", plan.network.run_length, 0, 64);
   table.integer("mtu", plan.network.mtu, 0, 65536);
   table.parsed("tick", plan.network.tick, parse_duration);
+  table.parsed("bulk_tick", plan.network.bulk_tick, parse_duration);
   table.parsed("far_tick", plan.network.far_tick, parse_duration);
   table.parsed("max_lag", plan.network.max_lag, parse_duration);
   table.choice("nic", plan.network.nic, kNicKindNames);
@@ -159,6 +160,7 @@ bundling = {}  # Several packets in one datagram, where they fit.
 run_length = {}  # Packets in a row by one path. 0 for as many as a busy daemon needs.
 mtu = {}  # 0 asks the kernel.
 tick = "{}"  # How often a busy node wakes.
+bulk_tick = "{}"  # How seldom a host may wake in a long call.
 far_tick = "{}"  # How often a busy link between machines sends a datagram that is not full.
 max_lag = "{}"  # How long a switch waits for a process that is late.
 {}
@@ -253,11 +255,11 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   if (!plan.tuning.empty()) text += "\n[tuning]\n";
   for (const auto& [name, value] : plan.tuning) text += fmt::format("{} = {}\n", name, value);
   const NetworkOptions& network = plan.network;
-  text += fmt::format(kServicesText, network.shaped, network.offload, network.bundling,
-                      network.run_length, network.mtu, format_duration(network.tick),
-                      format_duration(network.far_tick), format_duration(network.max_lag),
-                      format_nic(plan), quoted(fmt::format("{}", fmt::join(plan.etcd, " "))),
-                      format_duration(plan.telemetry_period));
+  text += fmt::format(
+      kServicesText, network.shaped, network.offload, network.bundling, network.run_length,
+      network.mtu, format_duration(network.tick), format_duration(network.bulk_tick),
+      format_duration(network.far_tick), format_duration(network.max_lag), format_nic(plan),
+      quoted(fmt::format("{}", fmt::join(plan.etcd, " "))), format_duration(plan.telemetry_period));
   if (plan.switches == SwitchKind::kIp) {
     text +=
         fmt::format("public_page = {}  # Whether other machines may read it without the token.\n",

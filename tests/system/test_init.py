@@ -48,7 +48,7 @@ def test_crowded_machines_of_switch_processes_wake_seldom_and_may_stall(
                     "--link-rate", "250Mbps", "--cores", str(cores), "127.0.0.2", "127.0.0.3"], check=True, capture_output=True)
     written = (tmp_path / "cluster.toml").read_text()
     assert ('tick = "8ms"' in written, 'stall_allowance = "3s"' in written) == (is_crowded, is_crowded)
-    assert ('far_tick = "32ms"' in written) == is_crowded
+    assert ('far_tick = "32ms"' in written, 'bulk_tick = "24ms"' in written) == (is_crowded, is_crowded)
 
 
 def test_an_mtu_without_room_for_data_is_refused(program: Path, tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 #include "daemon/restore/inventory.h"
 #include "daemon/sharing.h"
 #include "lab/testbed/kernel/kernel_fabric.h"
+#include "lab/testbed/nodes/bulk_tick.h"
 #include "lab/testbed/nodes/metered_nic.h"
 #include "lab/testbed/nodes/node_process.h"
 #include "lab/testbed/nodes/power_cut/power_cut.h"
@@ -128,6 +129,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
   const Host& host = daemon.host();
   InventoryKeeper inventory(node.loop(), cluster.state_directory(self));
 
+  BulkTick bulk_tick(cluster.plan());
   Instant deadline;
   uint64_t version_seen = 0;
   uint64_t faults_seen = 0;
@@ -149,7 +151,10 @@ Status run_host(const Cluster& cluster, NodeId self) {
       node.note_hosts(digest_of_hosts(host.path_set().labels),
                       hosts_missing_from(host.path_set(), cluster.topology()));
     }
-    node.publish(host.is_ready() ? host.members() : 0, host.counters());
+    const TransportCounters counters = host.counters();
+    node.publish(host.is_ready() ? host.members() : 0, counters);
+    node.wake_limiter().set_tick(
+        bulk_tick.at(node.loop().now(), counters.bytes_sent, daemon.last_served()));
   } while (node.wait(deadline));
   daemon.prepare_to_end();
   write_last_inventory(cluster.state_directory(self));

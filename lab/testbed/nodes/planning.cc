@@ -31,6 +31,14 @@ bool has_bursts(const ClusterPlan& plan) {
   return plan.network.shaped && kUsualShortestTick > 6 * plan.settings.packet_time();
 }
 
+// On crowded machines. Packets that wait keep their dates only if the allowance for stalls is far
+// longer.
+bool may_hold_packets(const ClusterPlan& plan) {
+  return plan.switches == SwitchKind::kProcess && plan.network.shaped &&
+         plan.network.tick >= kCrowdedTick &&
+         plan.settings.stall_allowance >= kCrowdedStallAllowance;
+}
+
 // Hands out `items` things to `count` machines from `first` on, in runs of nearly equal length.
 size_t machine_for(int item, int items, int first, int count) {
   return first + int64_t{item} * count / items;
@@ -201,12 +209,12 @@ int suitable_run_length(const ClusterPlan& plan, int cores) {
   return length > 1 ? std::min(length, kLongestHarmlessRun) : 0;
 }
 
-// Packets that wait keep their dates only if the allowance for stalls is far longer.
+Duration suitable_bulk_tick(const ClusterPlan& plan) {
+  return may_hold_packets(plan) ? 3 * kCrowdedTick : 0s;
+}
+
 Duration suitable_far_tick(const ClusterPlan& plan) {
-  const bool is_crowded = plan.switches == SwitchKind::kProcess && plan.machines.size() > 1 &&
-                          plan.network.shaped && plan.network.tick >= kCrowdedTick &&
-                          plan.settings.stall_allowance >= kCrowdedStallAllowance;
-  return is_crowded ? 4 * kCrowdedTick : 0s;
+  return may_hold_packets(plan) && plan.machines.size() > 1 ? 4 * kCrowdedTick : 0s;
 }
 
 void fit_window_to_sockets(ClusterPlan& plan) {

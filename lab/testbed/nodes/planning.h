@@ -36,6 +36,7 @@ int suitable_lanes(const ClusterPlan& plan, int cores);
 // NetworkOptions::run_length, for a machine that carries kernel switches as well as their hosts.
 int suitable_run_length(const ClusterPlan& plan, int cores);
 
+Duration suitable_bulk_tick(const ClusterPlan& plan);
 Duration suitable_far_tick(const ClusterPlan& plan);
 
 }  // namespace weft

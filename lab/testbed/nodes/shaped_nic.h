@@ -5,6 +5,7 @@
 
 #include "daemon/arrival_batch.h"
 #include "daemon/nic.h"
+#include "lab/testbed/nodes/bulk_tick.h"
 #include "lab/testbed/nodes/ports.h"
 #include "lab/testbed/nodes/watermark.h"
 
@@ -18,7 +19,7 @@ class ShapedNic final : public Nic {
         ports_(ports),
         port_(port),
         max_lag_(plan.network.max_lag),
-        tick_(plan.network.shaped ? plan.network.tick : 0s),
+        tick_(BulkTick(plan).longest()),
         idle_lag_(2 * plan.settings.packet_time()) {}
 
   void receive(const Receiver& receiver) override {

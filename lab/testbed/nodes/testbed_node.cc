@@ -116,10 +116,13 @@ bool TestbedNode::wait(Instant deadline) {
   const Instant due = std::min(last_wait_.deadline, ports_->take_first_sending());
   tables_->core_waits().note_wait(
       last_wait_.ended - std::min(std::max(due, last_wait_.rested_until), last_wait_.ended));
+  // A longer tick can hold more packets than one turn of the daemon sends.
+  const bool has_backlog = wake_limiter_.is_slowed() && deadline < last_wait_.ended;
   last_wait_ = {.rested_until = loop_.now(), .deadline = deadline};
 
   // A host does not sleep while it may still be passing on news of a link.
-  if (loop_.now() > recorder_->last_link_change() + settings_.hop_delay + settings_.packet_time()) {
+  const Duration for_news = settings_.hop_delay + settings_.packet_time();
+  if (!has_backlog && loop_.now() > recorder_->last_link_change() + for_news) {
     if (const std::optional<Instant> wake = wake_limiter_.take_wake()) {
       last_wait_.rested_until = *wake;
       sleep_until(*wake);

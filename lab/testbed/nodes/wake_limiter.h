@@ -11,10 +11,11 @@ namespace weft {
 // moment a packet comes. A busy one wakes once a tick, and finds several on every port.
 class WakeLimiter {
  public:
-  explicit WakeLimiter(Duration tick) : tick_(tick) {}
+  explicit WakeLimiter(Duration tick) : usual_tick_(tick), tick_(tick) {}
 
   Duration tick() const { return tick_; }
   void set_tick(Duration tick) { tick_ = tick; }
+  bool is_slowed() const { return tick_ > usual_tick_; }
 
   // Call before each wait. Returns until when to sleep first, if at all.
   std::optional<Instant> take_wake() {
@@ -26,6 +27,7 @@ class WakeLimiter {
  private:
   static constexpr int kSavedWakes = 32;
 
+  Duration usual_tick_;
   Duration tick_;
   Instant next_wake_{};
 };
