@@ -17,7 +17,7 @@ from fabrics import Fabric
 REFUSAL = struct.pack("I44x", 0x77656675)  # What goes before the reason in every release.
 
 
-@pytest.mark.parametrize("version", [2, 3, 5, 6])
+@pytest.mark.parametrize("version", [2, 3, 5, 6, 7])
 def test_an_older_library_is_told_why_in_the_form_that_it_reads(fabric: Fabric, version: int) -> None:
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as client, protocol.make_memory() as memory:
         client.connect(str(fabric.socket(0)))
