@@ -18,6 +18,7 @@ struct Costs {
   SmallCosts quiet;            // For a tensor too small to keep anything busy.
   int spines = 0;
   int planes = 1;
+  bool knows_racks = true;  // A bare list of hosts makes each a rack, and says nothing of the real.
 
   static Costs of(const Settings& settings) {
     const uint64_t ports = settings.planes_to_reckon_with();
@@ -30,6 +31,7 @@ struct Costs {
                   .slot_bytes = settings.slot_bytes()},
         .spines = settings.spines_to_reckon_with(),
         .planes = settings.planes_to_reckon_with(),
+        .knows_racks = !settings.shape.is_hashed() || settings.shape.hosts_per_leaf > 1,
     };
   }
 
