@@ -7,7 +7,7 @@ from product import switches  # A fixture.
 
 
 @pytest.fixture
-def make_fabric(program, tmp_path, pytestconfig):
+def make_fabric(program, tmp_path, pytestconfig, request):
     """Brings up fabrics, given options of `weft up`, and takes them down after the test."""
     fabrics = []
 
@@ -16,6 +16,11 @@ def make_fabric(program, tmp_path, pytestconfig):
         if pytestconfig.getoption("--dpdk") and not {"--switches", "--nic"} & set(options):
             options += "--nic", "dpdk"
         if pytestconfig.getoption("--ip") and not {"--switches", "--nic"} & set(options):
+            fabrics[-1].lacks_its_switches = True
+            if marker := request.node.get_closest_marker("needs_switches"):
+                fabrics[-1].need_switches(*marker.args)
+            if {"--planes", "--cabling"} & set(options):
+                fabrics[-1].need_switches("it has planes or a cabling plan")
             # Tests that act in the middle of a transfer count on the usual rate.
             options += "--switches", "ip", *(() if {"--link-rate", "--unshaped"} & set(options) else ("--link-rate", "100Mbps"))
         switches = () if "ip" in options else ("--spines", spines)

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from unittest import SkipTest
 
 # Only a hang takes this long, even on two busy cores. Tests assert outcomes, never times.
 PATIENCE = 120
@@ -40,7 +41,12 @@ class Fabric:
         self.program = program
         self.directory = directory
         self.launcher = None
+        self.lacks_its_switches = False  # The test asked for some, and `pytest --ip` left them out.
         self._children = []
+
+    def need_switches(self, why: str) -> None:
+        if self.lacks_its_switches:
+            raise SkipTest(f"needs switches: {why}")
 
     def socket(self, host):
         """Where applications reach the daemon of a host, given by number."""
@@ -67,6 +73,8 @@ class Fabric:
         """Runs a command of weft, which must exit with `status` unless that is None."""
         process = self.start(*arguments, **options)
         output, errors = process.communicate(timeout=PATIENCE)
+        if process.returncode == 2 and re.search("knows no switches or links|no control over external switches", errors):
+            self.need_switches(f"`weft {arguments[0]}` acts on them or their links")
         assert status in (None, process.returncode), (
             f"{process.args[3:]} exited with {process.returncode}:\n{output}\n{errors}")
         return subprocess.CompletedProcess(arguments, process.returncode, output, errors)
@@ -87,6 +95,8 @@ class Fabric:
 
     def pid(self, node, launcher=None):
         """The process of a node such as "host1", or None while it has none."""
+        if node.startswith(("leaf", "spine")):
+            self.need_switches("it acts on their processes")
         for children in Path(f"/proc/{(launcher or self.launcher).pid}/task").glob("*/children"):
             for child in children.read_text().split():
                 try:

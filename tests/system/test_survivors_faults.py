@@ -72,6 +72,7 @@ def faults(make_fabric: Callable[..., Fabric], tmp_path: Path, monkeypatch: pyte
         environment.setenv("LD_PRELOAD", str(shim))
         environment.setenv("VOTE_FAULT", str(order))
         made = Faults(make_fabric(hosts_per_leaf=3), mmap.mmap(file.fileno(), 0))
+    made.fabric.need_switches("vote_faults.c reads the datagrams that go to one")
     yield made
     made.heal()
 
