@@ -12,9 +12,14 @@ constexpr int kAwakeForEachWindow = 4;
 
 }  // namespace
 
-void Line::add(Operation& operation, std::optional<HostId> peer) {
+void Line::add(Operation& operation, const OperationId& id, std::optional<HostId> peer) {
   const auto [entry, is_new] = places_.try_emplace(&operation, Place{&operation, peer, ++numbers_});
-  if (is_new) awake_.emplace_hint(awake_.end(), numbers_, &entry->second);
+  if (!is_new) return;
+  Place& place = entry->second;
+  awake_.emplace_hint(awake_.end(), numbers_, &place);
+  place.by_id = by_id_.emplace(id, &place);
+  // One whose plan has changed comes back after those behind it.
+  send_queue_to_back(place.by_id);
 }
 
 void Line::remove(const Operation& operation) {
@@ -23,16 +28,30 @@ void Line::remove(const Operation& operation) {
   wake(found->second);
   awake_.erase(found->second.number);
   wake_next_to(found->second.peer);
+  by_id_.erase(found->second.by_id);
   places_.erase(found);
 }
 
 void Line::send_to_back(const Operation& operation) {
-  if (places_.size() == 1) return;
-  Place& place = places_.at(&operation);
-  auto entry = awake_.extract(place.number);
-  entry.key() = place.number = ++numbers_;
-  awake_.insert(awake_.end(), std::move(entry));
+  if (are_in_one_queue(by_id_.begin()->first, by_id_.rbegin()->first)) return;
+  const Place& place = places_.at(&operation);
+  send_queue_to_back(by_id_.lower_bound(start_of_queue(place.by_id->first)));
   wake_next_to(place.peer);
+}
+
+// Only a few of a queue are under way: see OperationTable.
+void Line::send_queue_to_back(ById::iterator from) {
+  for (auto each = from; each != by_id_.end() && are_in_one_queue(each->first, from->first);
+       ++each) {
+    Place& place = *each->second;
+    const uint64_t former = std::exchange(place.number, ++numbers_);
+    const auto behind = place.is_awake ? behind_.end() : behind_.find(place.peer);
+    Places& list = behind != behind_.end() ? behind->second : awake_;
+    if (auto entry = list.extract(former)) {
+      entry.key() = place.number;
+      list.insert(list.end(), std::move(entry));
+    }
+  }
 }
 
 void Line::wake(const Operation& operation) {

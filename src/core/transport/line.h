@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/topology/node_id.h"
+#include "core/transport/request.h"
 
 namespace weft {
 
@@ -28,12 +29,16 @@ struct LinkUse {
 
 // Operations in line for the link. Each keeps its place until it is sent to the back, but those
 // that would only decline are passed over at no cost, however many there are.
+//
+// Those of one queue stay in their order, so the first ends as early as it can, and a later one
+// gets only what the earlier ones leave. It cannot time out for that, since their progress counts
+// for it.
 class Line {
  public:
   // `peer` is the host that it sends to, if there is only one.
-  void add(Operation& operation, std::optional<HostId> peer);
+  void add(Operation& operation, const OperationId& id, std::optional<HostId> peer);
   void remove(const Operation& operation);
-  void send_to_back(const Operation& operation);
+  void send_to_back(const Operation& operation);  // With the rest of its queue.
   bool empty() const { return places_.empty(); }
   size_t size() const { return places_.size(); }
   bool is_idle() const { return awake_.empty(); }
@@ -61,19 +66,24 @@ class Line {
   }
 
  private:
+  struct Place;
+  using ById = std::multimap<OperationId, Place*>;
   struct Place {
     Operation* operation;
     std::optional<HostId> peer;
     uint64_t number = 0;
     bool is_awake = true;
+    ById::iterator by_id;
   };
   using Places = std::map<uint64_t, Place*>;  // By number.
 
+  void send_queue_to_back(ById::iterator from);
   void note_refusal(Place& place, Use use);
   void wake(Place& place);
   void wake_next_to(std::optional<HostId> peer);
 
   std::unordered_map<const Operation*, Place> places_;
+  ById by_id_;
   Places awake_;
 
   // Those that wait for the same window as several that are awake. Whenever one of the latter

@@ -39,7 +39,7 @@ void Turns::add_to_group(Operation& operation, const Request& request) {
   if (is_new) entry->second = insert({.group = entry->first});
   const Classes::iterator found = entry->second;
   set_weight(*found, request.weight);
-  found->line.add(operation, only_peer(request));
+  found->line.add(operation, request.id, only_peer(request));
   class_of_[&operation] = found;
   wake(found);
 }
@@ -116,7 +116,7 @@ void Turns::put_first(Operation& operation, const Request& request) {
   const auto found = class_of_.find(&operation);
   if (found == class_of_.end()) return;
   Turns& among = found->second->groups != nullptr ? *found->second->groups : *this;
-  among.first_.add(operation, only_peer(request));
+  among.first_.add(operation, request.id, only_peer(request));
 }
 
 bool Turns::offer_to_control(Classes::iterator tenant, const SendControl& send_control) {

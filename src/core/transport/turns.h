@@ -16,7 +16,7 @@
 namespace weft {
 
 // Shares the host's outgoing link by start-time fair queueing: among groups in proportion to their
-// weights, and evenly among the operations of one group. All files of a user count as one group, so
+// weights, and evenly among the queues of one group. All files of a user count as one group, so
 // that a checkpoint takes no more for having many.
 //
 // Groups alternate burst by burst. Were each to send its weight's worth in a row, one round could
