@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -66,13 +67,19 @@ Error unknown_command(const std::string& word) {
 
 // glibc reads these only as a program starts. The user's own settings are kept. A privileged
 // program is never given the variable, and would restart for ever.
-void restart_with_large_heap(char** argv) {
+void restart_with_large_heap() {
   constexpr const char* kVariable = "GLIBC_TUNABLES";
   if (getenv(kVariable) != nullptr || getauxval(AT_SECURE) != 0) return;
   setenv(kVariable,
          "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.tcache_count=4096", 0);
+  // Unlike argv, this begins with the loader where one was named, as it is in a bundle.
+  std::ifstream command_line("/proc/self/cmdline");
+  std::vector<std::string> words;
+  for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);
+  std::vector<char*> arguments(words.size() + 1);
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   std::error_code ignored;  // Without a restart the command is only slower.
-  execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), argv);
+  execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), arguments.data());
 }
 
 int run(int argc, char** argv) {
@@ -94,7 +101,7 @@ int run(int argc, char** argv) {
   }
   for (const auto& [command, action] : actions) {
     if (!command->parsed()) continue;
-    if (commands().at(command->get_name()).heap == Heap::kLarge) restart_with_large_heap(argv);
+    if (commands().at(command->get_name()).heap == Heap::kLarge) restart_with_large_heap();
     try {
       return action();
     } catch (const std::system_error&) {  // So fmt tells of a failed write.

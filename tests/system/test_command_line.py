@@ -56,7 +56,8 @@ def test_a_step_bound_by_latency_is_not_compared_with_the_ideal(fabric):
     assert "times the ideal" in last_step_after("1MiB")
 
 
-def test_a_launcher_restarts_nodes_after_its_bundle_was_unpacked_anew(program, tmp_path):
+@pytest.fixture
+def bundled(program: Path, tmp_path: Path) -> Path:
     """A bundle's programs are run through a loader of its own, as here."""
     libraries = run("ldd", program).stdout
     if re.search(r"lib[at]san", libraries):
@@ -66,12 +67,22 @@ def test_a_launcher_restarts_nodes_after_its_bundle_was_unpacked_anew(program, t
     (tmp_path / "weft").symlink_to(program)
     command.write_text(f'#!/bin/sh\nexec {tmp_path}/ld.so {tmp_path}/weft "$@"\n')
     command.chmod(0o755)
-    with contextlib.closing(Fabric(command, tmp_path / "fabric")) as fabric:
+    return command
+
+
+def test_a_bundle_simulates(bundled: Path) -> None:
+    """The simulators start themselves again, for a larger heap."""
+    done = run("env", "--unset=GLIBC_TUNABLES", bundled, "soak", "--seeds", "1", "--threads", "1")
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_launcher_restarts_nodes_after_its_bundle_was_unpacked_anew(bundled: Path, tmp_path: Path) -> None:
+    with contextlib.closing(Fabric(bundled, tmp_path / "fabric")) as fabric:
         fabric.up("--leaves", 2, "--spines", 2, "--hosts-per-leaf", 1)
-        (tmp_path / "ld.so").unlink()
-        shutil.copy(loader, tmp_path / "ld.so")
+        shutil.copy(tmp_path / "ld.so", tmp_path / "new.so")
+        (tmp_path / "new.so").replace(tmp_path / "ld.so")
         os.kill(fabric.pid("host1"), signal.SIGKILL)
-        fabric.send_file(command, 0, 1)
+        fabric.send_file(bundled, 0, 1)
 
 
 @pytest.mark.parametrize("words", [["--help"], ["status"], ["status", "--json"]], ids=" ".join)
