@@ -69,31 +69,56 @@ Status Loan::Piece::lend(Arena& arena, bool earns_huge_pages) {
   return arena.commit(extent);
 }
 
+bool Loan::Piece::is_plain_row() const {
+  return pinned.empty() && buffers.is_one_row() && !buffers.has_accessor() &&
+         buffers.diversion() == nullptr;
+}
+
 // For a tensor of one row.
 std::span<std::byte> Loan::Piece::cut_out(uint64_t offset, uint64_t bytes) {
   buffers.leave_out(offset, bytes);
   return {buffers.hulls().front().data() + offset, bytes};
 }
 
-// Through shared memory, an all-to-all's own part would be copied three times. The daemon is told
-// that there is none.
+// Through shared memory, what a rank sends to itself would be copied three times. The daemon is
+// told that there is none.
 SlicedCopies::OwnPart Loan::take_own_part(Collective& collective, int rank) {
   constexpr uint64_t kLeastBytes = 256 << 10;
-  if (collective.kind != CollectiveKind::kUnevenAllToAll || overlaps_ || defers_output_) return {};
+  if (!has_pair_counts(collective.kind) || overlaps_ || defers_output_) return {};
   auto& counts = collective.pair_counts.at(rank);
-  const uint64_t element = size_of(collective.element);
-  const uint64_t bytes = counts.sent[rank] * element;
-  const auto is_plain = [&](const Piece& piece) {
-    return piece.pinned.empty() && piece.buffers.is_one_row() && !piece.buffers.has_accessor() &&
-           piece.buffers.diversion() == nullptr && piece.buffers.bytes() > bytes;
+  if (counts.sent.empty() || counts.received.empty()) return {};
+  // A gather's root sends only to itself, and a scatter's receives only from itself.
+  const auto up_to_own = [rank](std::span<uint64_t> list) {
+    return list.size() == 1 ? list : list.first(rank + 1);
   };
-  if (bytes < kLeastBytes || counts.received[rank] != counts.sent[rank] || !is_plain(input_) ||
-      !is_plain(output_)) {
+  const std::span<uint64_t> sent = up_to_own(counts.sent);
+  const std::span<uint64_t> received = up_to_own(counts.received);
+  const uint64_t element = size_of(collective.element);
+  const uint64_t bytes = sent.back() * element;
+  if (bytes < kLeastBytes || received.back() != sent.back() || !input_.is_plain_row() ||
+      !output_.is_plain_row()) {
     return {};
   }
-  counts.sent[rank] = counts.received[rank] = 0;
-  return {input_.cut_out(sum_of(std::span(counts.sent).first(rank)) * element, bytes),
-          output_.cut_out(sum_of(std::span(counts.received).first(rank)) * element, bytes)};
+  sent.back() = received.back() = 0;
+  return {input_.cut_out(sum_of(sent) * element, bytes),
+          output_.cut_out(sum_of(received) * element, bytes)};
+}
+
+// An all-gather's input is copied to where it belongs in the output's copy, which spares the daemon
+// that copy. Helpers would write there for a host's further ranks, while lanes read.
+bool Loan::place_input_in_output(const Collective& collective, const Membership& membership) {
+  const Roster& roster = membership.roster;
+  if (collective.kind != CollectiveKind::kAllGather || output_.copy.empty() ||
+      output_.device_pin != nullptr || !input_.is_plain_row() ||
+      roster.ranks_of(roster.member_of(membership.rank)).size() > 1) {
+    return false;
+  }
+  const auto [offset, bytes] = Parts(collective, roster).of(membership.rank);
+  input_.extent = {output_.extent.offset + offset, bytes};
+  input_.copy = output_.copy.subspan(offset, bytes);
+  input_.is_new = output_.is_new;
+  input_.lies_in_output = true;
+  return true;
 }
 
 Status Loan::pin(Arena& arena, const Call& call) {
@@ -118,7 +143,7 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   const SlicedCopies::OwnPart own = take_own_part(collective, membership.rank);
   const std::vector<uint64_t> counts = pack_counts(collective);
   const uint64_t input_bytes = call.sizes.input_bytes - own.from.size();
-  const uint32_t lead_bytes = lead_for(arena, call, input_bytes, fabric);
+  uint32_t lead_bytes = lead_for(arena, call, input_bytes, fabric);
   const auto place = [&](bool is_output) {
     return is_output ? output_.place(arena, call.sizes.output_bytes - own.to.size(),
                                      overlaps_ || defers_output)
@@ -128,7 +153,11 @@ Status Loan::arrange(Arena& arena, const Call& call, const Membership& membershi
   // The larger first, or the other might take a part of the only spare that fits it.
   const bool is_output_larger = call.sizes.output_bytes > call.sizes.input_bytes;
   Status status = place(is_output_larger);
-  if (status) status = place(!is_output_larger);
+  if (status && place_input_in_output(collective, membership)) {
+    lead_bytes = 0;
+  } else if (status) {
+    status = place(!is_output_larger);
+  }
   if (status) status = counts_.place(arena, counts.size() * sizeof(uint64_t), true);
   if (std::max(call.sizes.input_bytes, call.sizes.output_bytes) > CopyMeter::kStepBytes) {
     const Roster& roster = membership.roster;
@@ -182,7 +211,7 @@ Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awa
                                                                : std::span<std::byte>();
   };
   const bool fills_output = !if_new(output_).empty() && !defers_output_;
-  if (input.shared.empty() && output.shared.empty() && !fills_output) return {};
+  if (input.shared.empty() && output.shared.empty() && own.from.empty() && !fills_output) return {};
   if (Status placed = board_.place(arena, sizeof(StagingBoard), true); !placed) return placed;
   const uint32_t lead = input.shared.empty() ? 0 : lead_bytes;
   slices_ = std::make_unique<SlicedCopies>(
@@ -197,7 +226,7 @@ void Loan::return_to(Arena& arena) {
     if (piece->is_lent) arena.note_returned(piece->extent);
     if (piece->is_in_place) {
       arena.release_ends(piece->extent);
-    } else if (piece->extent.bytes > 0) {
+    } else if (piece->extent.bytes > 0 && !piece->lies_in_output) {
       arena.give_back(piece->extent);
     }
   }
@@ -241,7 +270,7 @@ Status Loan::probe_output() const {
 
 // An own part is copied without regard to a diversion, but waits for no other rank.
 bool Loan::can_divert_from(const Buffers& taken) const {
-  if (is_sliced() && !slices_->has_copied_own_part()) return false;
+  if (has_own_part_left()) return false;
   return !(output_.is_in_place && output_.buffers.share_bytes_with(taken));
 }
 
@@ -261,8 +290,10 @@ Status Loan::stage_input() const {
   for (DevicePin* const pin : {input_.device_pin, output_.device_pin}) {
     if (pin != nullptr) pin->make(team_);
   }
-  if (stages_slices()) return probe_input();
-  if (input_.copy.empty()) return {};
+  if (stages_slices() || has_own_part_left()) {
+    if (Status usable = probe_input(); !usable) return usable;
+  }
+  if (bytes_to_stage() == 0) return {};
   return input_.buffers.read(0, input_.copy) ? Status() : status_of(Fault::kInput);
 }
 
@@ -273,7 +304,7 @@ void Loan::report_copies_to(const CopyMeter& meter) {
 
 Status Loan::deliver_output() const {
   if (bytes_to_deliver() == 0) return {};
-  const bool in_slices = is_sliced() && slices_->takes_output();
+  const bool in_slices = has_own_part_left() || (is_sliced() && slices_->takes_output());
   const Fault fault = in_slices ? slices_->deliver_rest() : write_whole_output();
   if (fault != Fault::kNone && must_restore_input()) {
     if (Status restored = restore_input(); !restored) return restored;

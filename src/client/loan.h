@@ -60,7 +60,7 @@ class Loan {
   }
   Status stage_input() const;  // It makes those pins too.
   bool has_copied_input() const {
-    if (is_sliced() && !slices_->has_copied_own_part()) return false;
+    if (has_own_part_left()) return false;
     return stages_slices() ? slices_->has_whole_input() : !input_.copy.empty();
   }
 
@@ -95,15 +95,17 @@ class Loan {
     Buffers buffers;
     std::vector<Extent> pinned;  // Those of them that lie in the arena.
     Extent extent;
-    std::span<std::byte> copy;  // The extent, if it is borrowed for a copy.
-    bool is_in_place = false;   // The daemon uses the application's own bytes.
-    bool is_new = false;        // As in Arena::Mapped.
-    bool is_lent = false;       // As the arena has been told.
+    std::span<std::byte> copy;    // The extent, if it is borrowed for a copy.
+    bool is_in_place = false;     // The daemon uses the application's own bytes.
+    bool is_new = false;          // As in Arena::Mapped.
+    bool is_lent = false;         // As the arena has been told.
+    bool lies_in_output = false;  // Its copy is a part of the output's.
 
     DevicePin* device_pin = nullptr;
 
     bool is_pinned() const { return pinned.size() == buffers.hulls().size(); }
     bool is_for_device(const Arena& arena) const { return buffers.is_polled() && arena.pins(); }
+    bool is_plain_row() const;  // Of ordinary memory.
     Status pin(Arena& arena, const Buffers& given);
     std::span<std::byte> cut_out(uint64_t offset, uint64_t bytes);
     Status place(Arena& arena, uint64_t bytes, bool must_stage,
@@ -112,10 +114,12 @@ class Loan {
   };
 
   SlicedCopies::OwnPart take_own_part(Collective& collective, int rank);
+  bool place_input_in_output(const Collective& collective, const Membership& membership);
   uint32_t lead_for(const Arena& arena, const Call& call, uint64_t input_bytes,
                     const Welcome& fabric) const;
   Status arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awaited,
                         uint32_t lead_bytes);
+  bool has_own_part_left() const { return is_sliced() && !slices_->has_copied_own_part(); }
   bool stages_slices() const { return is_sliced() && slices_->stages_input(); }
   SlicedCopies::Fault write_whole_output() const;
   Status status_of(SlicedCopies::Fault fault) const;

@@ -39,10 +39,13 @@ class WatchedGroup:
         self.files = shared_files() - others
         self.most_mebibytes = 0
 
+    def mebibytes(self) -> int:
+        return max(os.stat(file).st_blocks >> 11 for file in self.files)
+
     def wait(self, requests: list[Request]) -> None:
         for request in requests:
             while request.wait(0.005) == PENDING:
-                self.most_mebibytes = max(self.most_mebibytes, *(os.stat(file).st_blocks >> 11 for file in self.files))
+                self.most_mebibytes = max(self.most_mebibytes, self.mebibytes())
 
 
 @pytest.fixture
@@ -84,8 +87,8 @@ def test_other_collectives_hold_only_their_output_and_outlast_a_restart(gigabit:
     group.wait(requests)
     assert all(map(np.array_equal, outputs, expected))
     assert all(np.array_equal(each, input_of(rank)) for rank, each in enumerate(inputs))
-    # The owner's operands wait in 32 MiB of scratch, and a rank's own part of an all-gather for its turn to be sent.
-    besides = {"all-reduce": 0, "reduce-scatter": 32, "all-to-all": -48, "all-gather": 96}[name]
+    # The owner's operands wait in 32 MiB of scratch.
+    besides = {"all-reduce": 0, "reduce-scatter": 32, "all-to-all": -48, "all-gather": 0}[name]
     assert group.most_mebibytes < outputs[0].nbytes // MEBIBYTE + besides + FRAMES_MIB
 
 
@@ -94,7 +97,7 @@ def test_a_call_that_waits_for_a_late_rank_has_copied_little(gigabit: Any, libra
     arrays = [input_of(0), np.zeros(COUNT, np.int32)]
     request = group.ranks[0].broadcast(arrays[0], 0)
     assert request.wait(0.5) == PENDING
-    assert max(os.stat(file).st_blocks >> 11 for file in group.files) < FRAMES_MIB
+    assert group.mebibytes() < FRAMES_MIB
     wait_all([group.ranks[1].broadcast(arrays[1], 0), request])
     assert np.array_equal(arrays[1], input_of(0))
 
