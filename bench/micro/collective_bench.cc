@@ -1,10 +1,13 @@
 #include <benchmark/benchmark.h>
 
+#include <array>
+#include <cmath>
 #include <numeric>
 #include <string>
 #include <vector>
 
 #include "core/collective/collective.h"
+#include "core/collective/headroom.h"
 #include "core/collective/summation.h"
 
 namespace weft {
@@ -63,6 +66,22 @@ void sum_a_slot(benchmark::State& state) {
   state.SetLabel(std::string(name_of(element)));
 }
 BENCHMARK(sum_a_slot)->DenseRange(0, static_cast<int>(Element::kByte));
+
+// One packet from each of two hosts of two ranks, whose gradients have overflowed.
+void sum_infinities(benchmark::State& state) {
+  const std::vector<float> inputs(1024, INFINITY);
+  const std::span bytes = std::as_bytes(std::span(inputs));
+  const Headroom headroom(Element::kFloat32, Reduction::kSum, 2);
+  std::vector<std::byte> partial(bytes.size()), sum(bytes.size());
+  for (auto _ : state) {
+    headroom.add(std::array{Partial{bytes.data()}, Partial{bytes.data()}}, partial.data(),
+                 Headroom::Form::kPartial, bytes.size());
+    headroom.add(std::array{Partial{partial.data(), 2}, Partial{partial.data(), 2}}, sum.data(),
+                 Headroom::Form::kElement, bytes.size());
+    benchmark::ClobberMemory();
+  }
+}
+BENCHMARK(sum_infinities);
 
 }  // namespace
 }  // namespace weft

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <memory>
 #include <vector>
 
 #include "core/base/cache.h"
@@ -30,6 +31,21 @@ class Codes {
 
   // Added to a magnitude, this reaches the sign unless the number is ordinary.
   Bits margin() const { return static_cast<Bits>(scaling_ + kBinade); }
+
+  // Between codes and elements, for numbers that are ordinary or not finite. decode() marks all
+  // others in `needing`, and leaves elements as they are.
+  using Vector [[gnu::vector_size(32)]] = Bits;
+  void decode(Vector& numbers, bool are_codes, Vector& needing) const {
+    const Vector magnitudes = numbers & kNan;
+    const Bits infinity = are_codes ? kCodeOfInfinity : kInfinity;
+    needing |= (magnitudes >= static_cast<Bits>(kInfinity - scaling_)) & (magnitudes < infinity);
+    numbers = magnitudes == infinity ? (numbers & kMinusZero) | kInfinity : numbers;
+  }
+  static void encode(Vector& numbers) {
+    const Vector magnitudes = numbers & kNan;
+    numbers = magnitudes == kInfinity ? numbers | kCodeOfInfinity : numbers;
+    numbers = magnitudes > kInfinity ? Vector{} + kNan : numbers;
+  }
 
   Bits scaled_from(Bits code) const {
     const Bits magnitude = magnitude_of(code);
@@ -111,6 +127,49 @@ std::byte* bytes_of(std::vector<Bits>& numbers) {
   return std::as_writable_bytes(std::span(numbers)).data();
 }
 
+// Copies numbers into the given form. False if any is finite and not ordinary.
+template <typename Coding>
+bool recode(const Coding& given, const std::byte* from, bool from_codes, std::span<std::byte> to,
+            bool to_codes) {
+  using Vector = typename Coding::Vector;
+  std::array<uint64_t, sizeof(Vector) / sizeof(uint64_t)> marks;
+  run_vectorised([&] {
+    Vector needing{};
+    const auto convert = [=, codes = given, &needing](size_t at, size_t bytes) {
+      Vector numbers{};
+      std::memcpy(&numbers, from + at, bytes);
+      codes.decode(numbers, from_codes, needing);
+      if (to_codes) Coding::encode(numbers);
+      std::memcpy(to.data() + at, &numbers, bytes);
+    };
+    const size_t whole = to.size() / sizeof(Vector) * sizeof(Vector);
+    for (size_t at = 0; at < whole; at += sizeof(Vector)) convert(at, sizeof(Vector));
+    convert(whole, to.size() - whole);
+    std::memcpy(marks.data(), &needing, sizeof(needing));
+  });
+  return marks == decltype(marks){};
+}
+
+// Once gradients have overflowed, whole tensors are infinite or NaN, which needs no headroom. The
+// operands must be too few to overflow by themselves. False if any other number does need it.
+template <typename Coding>
+bool add_beside_infinities(const Coding& codes, Element element, Reduction reduction,
+                           std::span<const Partial> operands, std::span<std::byte> to,
+                           Headroom::Form form) {
+  const auto elements = std::make_unique_for_overwrite<std::byte[]>(operands.size() * to.size());
+  std::vector<Partial> terms;
+  for (const Partial& operand : operands) {
+    const std::span own(&elements[terms.size() * to.size()], to.size());
+    if (operand.is_wide || operand.factor != 1 ||
+        !recode(codes, operand.bytes, is_partial(operand), own, false)) {
+      return false;
+    }
+    terms.push_back({own.data()});
+  }
+  combine(element, reduction, terms, to.data(), form == Headroom::Form::kWide, to.size());
+  return form != Headroom::Form::kPartial || recode(codes, to.data(), false, to, true);
+}
+
 // The wide form has the range to scale the large numbers up, and their sum down again.
 template <typename Coding>
 void add_large(const Coding& codes, Element element, Reduction reduction, double scale,
@@ -180,7 +239,11 @@ void Headroom::add(std::span<const Partial> operands, std::byte* to, Form form,
     return;
   }
   with_codes(element_, binades_, [&](const auto& codes) {
-    add_large(codes, element_, reduction_, std::ldexp(1.0, binades_), operands, {to, bytes}, form);
+    const double scale = std::ldexp(1.0, binades_);
+    if (static_cast<double>(operands.size()) > scale ||
+        !add_beside_infinities(codes, element_, reduction_, operands, {to, bytes}, form)) {
+      add_large(codes, element_, reduction_, scale, operands, {to, bytes}, form);
+    }
   });
 }
 

@@ -234,8 +234,24 @@ std::vector<Exact> terms_at_the_ends_of_the_range(Element element, int rank, int
           -0.0};
 }
 
-void check_sum_at_the_ends_of_the_range(AverageTrial& trial,
-                                        const std::vector<double>& factors = {}) {
+// No finite input is near the end of the range, though a partial may come to be.
+std::vector<Exact> terms_beside_infinities(Element element, int rank, int ranks) {
+  const int binades = std::bit_width(static_cast<unsigned>(ranks - 1));
+  const bool is_last = rank == ranks - 1;
+  return {INFINITY,
+          rank == 0 ? -INFINITY : 1,
+          is_last ? INFINITY : -1,
+          rank == 0 ? INFINITY : (is_last ? -INFINITY : 0),
+          rank == ranks / 2 ? NAN : 0,
+          is_last ? 3.0 : 0,
+          extremes_of(element)[2],
+          ranks % 2 == 0 ? 0 : std::ldexp(1.0L, std::ilogb(extremes_of(element)[0]) - binades),
+          -0.0};
+}
+
+void check_sum_at_the_ends_of_the_range(
+    AverageTrial& trial, const std::vector<double>& factors = {},
+    decltype(&terms_beside_infinities) terms_of = terms_at_the_ends_of_the_range) {
   SCOPED_TRACE(describe(trial.collective, trial.roster));
   const Element element = trial.collective.element;
   const int ranks = trial.roster.ranks();
@@ -243,7 +259,7 @@ void check_sum_at_the_ends_of_the_range(AverageTrial& trial,
   std::vector<Exact> sums(
       buffer_sizes(trial.collective, trial.roster, 0).input_bytes / size_of(element), -0.0L);
   for (int rank = 0; rank < ranks; ++rank) {
-    const std::vector<Exact> terms = terms_at_the_ends_of_the_range(element, rank, ranks);
+    const std::vector<Exact> terms = terms_of(element, rank, ranks);
     for (size_t index = 0; index < sums.size(); ++index) {
       append(element, inputs[rank], terms[index % terms.size()]);
       sums[index] += (factors.empty() ? 1 : factors[rank]) * terms[index % terms.size()];
@@ -266,6 +282,7 @@ TEST(Sum, OverflowsOnlyIfTheTotalDoes) {
       trial.collective.reduction = kSum;
       SCOPED_TRACE("seed " + std::to_string(seed));
       check_sum_at_the_ends_of_the_range(trial);
+      check_sum_at_the_ends_of_the_range(trial, {}, terms_beside_infinities);
     }
   }
 }
