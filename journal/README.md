@@ -111,6 +111,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [The soak on plain switches](soak-on-plain-switches.md). Why one seed in 700 failed once hosts did everything: replays taken for delay, probes that starved probes, and single lost queries.
 - [The soak: what it found, and where the checkers were wrong](soak.md). What random faults in simulated time found, and what it took to make groups misbehave.
 - [Survivors, checked from outside](survivors-from-outside.md). Real clients of a job that loses hosts recorded every call: no wrong answer, but votes that wait too long.
+- [The manual of 0.5, and its packages](the-manual-of-0.5.md). The manual went from 41,000 words to under 30,000, which a test now holds. Following it from a fresh clone found that the bundle could not simulate.
 - [The outside check, after the first mends](the-outside-check.md). All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak.
 - [The second reading of what 0.5 changed in its tests](the-second-reading-of-0.5.md). Every test, limit, checker, promise and tier that was changed or removed since 0.4.1, and whether it is as strict as before.
 - [Four things that the soak did not check](the-soaks-excuses.md). Three excuses were taken from the soak's checkers, and a loss of 2% is now checked.
