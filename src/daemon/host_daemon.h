@@ -35,7 +35,7 @@ class HostDaemon {
   // longer than until the time that it returns.
   Instant poll();
 
-  Instant last_served() const { return clients_->last_served(); }  // When a client last was.
+  int operations_under_way() { return host_.lane_meter().operations; }
 
   // After the loop has stopped. Runs it for a moment more, if the disk has yet to catch up.
   void prepare_to_end();

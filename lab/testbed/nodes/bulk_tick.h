@@ -21,10 +21,10 @@ class BulkTick {
 
   Duration longest() const { return longest_; }
 
-  // The tick, for a host that has ever sent `bytes`, and last heard from a client at `served_at`.
-  Duration at(Instant now, uint64_t bytes, Instant served_at) {
+  // The tick, for a host that has ever sent `bytes`, and has so many `operations` under way.
+  Duration at(Instant now, uint64_t bytes, int operations) {
     const bool has_paused = now > sent_at_ + kPause;
-    if (std::exchange(served_at_, served_at) != served_at || has_paused) bytes_ = 0;
+    if (std::exchange(operations_, operations) != operations || has_paused) bytes_ = 0;
     const uint64_t more = bytes - std::exchange(ever_sent_, bytes);
     if (more > 0) sent_at_ = now;
     bytes_ += more;
@@ -39,10 +39,10 @@ class BulkTick {
   Rate rate_;
   Duration usual_;
   Duration longest_;
-  Instant served_at_;
+  int operations_ = 0;
   Instant sent_at_;
   uint64_t ever_sent_ = 0;
-  uint64_t bytes_ = 0;  // Since the last client or pause.
+  uint64_t bytes_ = 0;  // Since a pause, or the start or end of an operation.
 };
 
 }  // namespace weft

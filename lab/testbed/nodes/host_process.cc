@@ -154,7 +154,7 @@ Status run_host(const Cluster& cluster, NodeId self) {
     const TransportCounters counters = host.counters();
     node.publish(host.is_ready() ? host.members() : 0, counters);
     node.wake_limiter().set_tick(
-        bulk_tick.at(node.loop().now(), counters.bytes_sent, daemon.last_served()));
+        bulk_tick.at(node.loop().now(), counters.bytes_sent, daemon.operations_under_way()));
   } while (node.wait(deadline));
   daemon.prepare_to_end();
   write_last_inventory(cluster.state_directory(self));

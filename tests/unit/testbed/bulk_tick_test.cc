@@ -15,13 +15,13 @@ class Sending {
   Duration tick_after(Duration time) {
     for (const Instant end = now_ + time; now_ < end; now_ += 10ms) {
       bytes_ += static_cast<uint64_t>(kRate.bytes_in(10ms));
-      tick_.at(now_, bytes_, served_at_);
+      tick_.at(now_, bytes_, 1);
     }
     return tick_after_silence(0s);
   }
 
-  Duration tick_after_silence(Duration time) { return tick_.at(now_ += time, bytes_, served_at_); }
-  void serve_client() { served_at_ = now_; }
+  Duration tick_after_silence(Duration time) { return tick_.at(now_ += time, bytes_, 1); }
+  void end_call() { tick_.at(now_, bytes_, 0); }
 
  private:
   static ClusterPlan plan_with(Duration bulk_tick) {
@@ -34,7 +34,6 @@ class Sending {
 
   BulkTick tick_;
   Instant now_{10s};
-  Instant served_at_;
   uint64_t bytes_ = 0;
 };
 
@@ -49,7 +48,7 @@ TEST(BulkTick, ShortCallsInARowKeepTheUsualTick) {
   Sending host(24ms);
   host.tick_after(5s);
   for (int call = 0; call < 100; ++call) {
-    host.serve_client();
+    host.end_call();
     EXPECT_EQ(host.tick_after(200ms), 8ms);
   }
 }
