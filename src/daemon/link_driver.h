@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "core/base/prefetcher.h"
 #include "core/settings/driver_state.h"
 #include "core/topology/shape.h"
 #include "daemon/nic.h"
@@ -114,21 +113,6 @@ class LinkDriver {
     return earliest;
   }
 
-  void prefetch(std::span<const Arrival> batch) {
-    static const int xp = getenv("XP") ? atoi(getenv("XP")) : 0;
-    if (!xp) return;
-    packets_.clear();
-    for (const Arrival& arrival : batch) packets_.push_back(&arrival.packet);
-    if constexpr (requires { machine_.prefetch(prefetcher_, packets_); }) {
-      if (first_arrival_ == kNever && (xp & 2)) {
-        machine_.prefetch(prefetcher_, packets_);
-      } else if (xp & 1) {
-        machine_.prefetch_streams(prefetcher_, packets_);
-      }
-    }
-    prefetcher_.run();
-  }
-
   // Returns when the last packet arrived, if any did.
   std::optional<Instant> receive(int most_reads) {
     std::optional<Instant> last_arrival;
@@ -136,7 +120,6 @@ class LinkDriver {
     for (int reads = 0; reads < most_reads && std::exchange(may_have_more, false); ++reads) {
       for (Port port = 0; port < ports(); ++port) {
         nics_[port]->receive([&](std::span<const Arrival> batch) {
-          prefetch(batch);
           machine_.receive(port, batch, loop_.now());
           last_arrival = std::max(last_arrival, std::optional(batch.back().time));
           first_arrival_ = std::min(first_arrival_, batch.front().time);
@@ -196,8 +179,6 @@ class LinkDriver {
   Machine& machine_;
   Port turn_ = 0;
   Burst burst_;  // Kept for the room that it has grown.
-  Prefetcher prefetcher_;
-  std::vector<const Packet*> packets_;  // Likewise.
   RunGovernor governor_{kLongestBurst};
   ProcessorMeter processor_;
   uint64_t overflows_ = 0;

@@ -192,10 +192,6 @@ void Host::prefetch(Prefetcher& prefetcher, std::span<const Packet* const> packe
   transport_->prefetch(prefetcher, packets);
 }
 
-void Host::prefetch_streams(Prefetcher& prefetcher, std::span<const Packet* const> packets) const {
-  transport_->prefetch_streams(prefetcher, packets);
-}
-
 Instant Host::deadline() const {
   Instant deadline =
       std::min({lanes_.deadline(), files_.deadline(), control_.deadline(), membership_.deadline()});

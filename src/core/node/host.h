@@ -105,9 +105,6 @@ class Host : private Reporter {
   // Names the state that these packets will need, and as many that it sends meanwhile.
   void prefetch(Prefetcher& prefetcher, std::span<const Packet* const> packets) const;
 
-  // Names only the streams of these packets.
-  void prefetch_streams(Prefetcher& prefetcher, std::span<const Packet* const> packets) const;
-
   // Time. Calling expire() early is harmless.
   Instant deadline() const;
   void expire(Instant now);

@@ -477,19 +477,11 @@ std::vector<OperationReport> Transport::operations(Instant now, size_t most) {
 }
 
 void Transport::prefetch(Prefetcher& prefetcher, std::span<const Packet* const> packets) const {
-  prefetch_streams(prefetcher, packets);
-  for (const Packet* packet : packets) {
-    const StreamTable::Holder* holder = operations_.streams.find(packet->stream_id);
-    if (holder != nullptr) prefetcher.follow_once(*holder->operation);
-  }
-}
-
-void Transport::prefetch_streams(Prefetcher& prefetcher,
-                                 std::span<const Packet* const> packets) const {
   for (const Packet* packet : packets) operations_.streams.prefetch(packet->stream_id);
   for (const Packet* packet : packets) {
     const StreamTable::Holder* holder = operations_.streams.find(packet->stream_id);
     if (holder == nullptr) continue;
+    prefetcher.follow_once(*holder->operation);
     if (holder->sender != nullptr) prefetcher.follow_once(*holder->sender);
     if (holder->receiver != nullptr) prefetcher.follow_once(*holder->receiver);
   }

@@ -161,7 +161,6 @@ class Transport final : private Lifecycle {
 
   // As in Host.
   void prefetch(Prefetcher& prefetcher, std::span<const Packet* const> packets) const;
-  void prefetch_streams(Prefetcher& prefetcher, std::span<const Packet* const> packets) const;
 
  private:
   struct Ending {
