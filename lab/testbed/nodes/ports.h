@@ -62,9 +62,6 @@ class Ports {
   // Hands the kernel the packets that have crossed their links by now, and returns when to call it
   // again. Borrowed payloads must last until this call.
   Instant flush();
-  void flush_full() {
-    for (End& end : ends_) end.link.flush_full(loop_);
-  }
 
   // For the load meter: a switch is about to be given this packet for `egress`.
   void offer(Port egress, const Packet& packet, Instant time);

@@ -18,8 +18,6 @@ constexpr double kLastHopLag = 4.0 / 3;
 
 constexpr int kMostThreads = 4;
 
-const size_t kPacketsInCache = getenv("PIC") ? atoi(getenv("PIC")) : 100000;
-
 // Replays, in the links' own time, all that has happened since it last woke. So the switch sees the
 // queues that it would have had if it never slept.
 class SwitchProcess {
@@ -73,9 +71,6 @@ class SwitchProcess {
     if (node_.update_faults()) restore_light();
     // Other turns may begin, and end, while this one is in receive() or flush().
     for (int reads = 0; reads < ports_.reads_per_wake() && ports_.receive(arrivals_); ++reads) {
-      if (!has_long_ticks_ || arrivals_.size() < kPacketsInCache) continue;
-      forward();
-      ports_.flush_full();
     }
     forward();
     const Instant now = node_.loop().refresh_now();
@@ -115,14 +110,7 @@ class SwitchProcess {
       direction->next_release = kNever;
     }
     const Instant replay_until = std::min({to_switches_.mark, to_hosts_.mark, now});
-    for (size_t next = 0; const auto& [time, arrival] : order_) {
-      if (++next + 8 < order_.size()) {
-        __builtin_prefetch(order_[next + 8].second);
-        __builtin_prefetch(reinterpret_cast<const char*>(order_[next + 8].second) + 64);
-        const std::byte* body = order_[next + 4].second->packet.payload.data();
-        __builtin_prefetch(body - 1);
-        __builtin_prefetch(body - kHeaderBytes);
-      }
+    for (const auto& [time, arrival] : order_) {
       admit_background(std::min(time, replay_until));
       Direction& direction = direction_of(arrival->packet);
       if (time > direction.mark && !arrival->packet.is_urgent()) {

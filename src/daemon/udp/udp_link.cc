@@ -94,21 +94,6 @@ void UdpLink::flush(EventLoop& loop) {
   }
 }
 
-void UdpLink::flush_full(EventLoop& loop) {
-  if (far_clock_ || !leaving_.empty() || outgoing_.size() < 6) return;
-  const Instant now = loop.refresh_now();
-  size_t whole = 0, bytes = 0;
-  for (size_t i = 0; i < outgoing_.size() && outgoing_[i].arrival <= now; ++i) {
-    if (bytes + outgoing_[i].size() + 20 > socket_.longest_datagram()) whole = i, bytes = 0;
-    bytes += outgoing_[i].size() + 4;
-  }
-  if (whole == 0) return;
-  leaving_.assign(std::move_iterator(outgoing_.begin()), std::move_iterator(outgoing_.begin() + whole));
-  outgoing_.erase(outgoing_.begin(), outgoing_.begin() + whole);
-  unlocked([&] { return socket_.send(leaving_, now); });
-  leaving_.clear();
-}
-
 Instant UdpLink::next_flush(Instant now) const {
   if (outgoing_.empty()) return kNever;
   return is_blocked_ ? now + kRetryFullSocket : due_at();

@@ -41,7 +41,6 @@ class UdpLink {
 
   // Sends the frames that are due, unless another thread is still sending earlier ones.
   void flush(EventLoop& loop);
-  void flush_full(EventLoop& loop);
   Instant next_flush(Instant now) const;
 
   // Whether the last flush() found the socket full.
