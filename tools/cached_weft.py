@@ -18,7 +18,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from result_cache import Entry, digest_of_file
+from result_cache import Entry, digest_of_file, identity_of
 
 BUILD = Path(os.environ.get("WEFT_BUILD") or Path(__file__).resolve().parents[1] / "build")
 STATUSES_OF_A_WHOLE_RUN = (0, 1, 3)
@@ -42,11 +42,7 @@ class Call:
     files: dict[str, Path]  # What it writes, by option.
 
     def entry(self) -> Entry:
-        listing = subprocess.run(["ldd", self.program], capture_output=True, text=True).stdout
-        libraries = [digest_of_file(path) for path in re.findall(r"(/\S+) \(0x", listing)]
-        # The libraries choose their code by the processor.
-        processor = re.findall(r"(?m)^(?:flags|Features)\b.*", Path("/proc/cpuinfo").read_text())[:1]
-        return Entry(digest_of_file(self.program), libraries, processor, self.inputs, sorted(self.files))
+        return Entry(*identity_of(self.program), self.inputs, sorted(self.files))
 
     def compute(self) -> Outcome:
         done = subprocess.run([self.program, *self.arguments], capture_output=True, text=True, errors="replace")

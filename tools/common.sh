@@ -172,8 +172,10 @@ use_weft_with_torch() {
 
 # They fill every core, so they give way to any test on real processes that runs beside them.
 # The timeout only ends a hang: under a sanitizer, a sound one can wait a quarter of an hour for its turns.
+# `unit_runner` may name a command that starts ctest.
+unit_runner=()
 unit_tests() {
-  nice -n 15 ctest --test-dir "$1" --parallel "$CORES" --timeout 2400 --output-on-failure \
+  nice -n 15 "${unit_runner[@]}" ctest --test-dir "$1" --parallel "$CORES" --timeout 2400 --output-on-failure \
     --no-tests=error --progress "${@:2}"
 }
 

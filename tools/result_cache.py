@@ -4,6 +4,8 @@ import gzip
 import hashlib
 import json
 import os
+import re
+import subprocess
 import tempfile
 import zlib
 from pathlib import Path
@@ -15,6 +17,15 @@ MOST_BYTES = 1 << 30
 
 def digest_of_file(path: Path | str) -> str:
     return hashlib.sha256(Path(path).read_bytes()).hexdigest()
+
+
+def identity_of(program: Path) -> tuple[str, list[str], list[str]]:
+    """All that decides what a program computes, but for its inputs."""
+    listing = subprocess.run(["ldd", program], capture_output=True, text=True).stdout
+    libraries = [digest_of_file(path) for path in re.findall(r"(/\S+) \(0x", listing)]
+    # The libraries choose their code by the processor.
+    processor = re.findall(r"(?m)^(?:flags|Features)\b.*", Path("/proc/cpuinfo").read_text())[:1]
+    return digest_of_file(program), libraries, processor
 
 
 class Entry:

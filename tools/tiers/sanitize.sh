@@ -25,7 +25,11 @@ for kind in "${kinds[@]}"; do
 done
 end_of_preparation "$@"
 
-units_under() { unit_tests "build-$1" --tests-regex "${unit_filter[$1]}"; }
+units_under() {
+  # shellcheck disable=SC2034
+  [[ $1 != address ]] || local unit_runner=(python3 tools/cached_units.py build-address)
+  unit_tests "build-$1" --tests-regex "${unit_filter[$1]}"
+}
 
 status=0
 if is_large_machine && [[ ${kinds[*]} == 'address thread' ]]; then # TSan's unit tests use few cores.
