@@ -18,16 +18,19 @@ constexpr int kSavedFarTicks = 16;
 Result<UdpLink> UdpLink::open(const Cluster& cluster, NodeId self, Port port) {
   const Shape& shape = cluster.settings().shape;
   const NodeId neighbour = shape.neighbour(self, port);
+  const bool is_far = cluster.machine_of(neighbour) != cluster.machine_of(self);
+  NetworkOptions network = cluster.plan().network;
+  if (!is_far && cluster.plan().machines.size() > 1) network.mtu = 0;  // That is between machines.
   Result<LinkSocket> socket = LinkSocket::open(
       cluster.link_address(self, port),
-      cluster.link_address(neighbour, shape.port_towards(neighbour, self)), cluster.plan().network);
+      cluster.link_address(neighbour, shape.port_towards(neighbour, self)), network);
   if (!socket) return socket.error();
   UdpLink link;
   link.socket_ = std::move(*socket);
   link.receive_capacity_ = link.socket_.capacity(cluster.settings().slot_bytes());
   link.oldest_age_ = oldest_age(cluster.settings());
   link.is_at_host_ = self.is_host();
-  if (cluster.machine_of(neighbour) != cluster.machine_of(self)) {
+  if (is_far) {
     link.far_clock_.emplace();
     link.far_tick_ = cluster.plan().network.far_tick;
   }
