@@ -81,8 +81,9 @@ class Outbox {
     if (need <= receiver.arranged || receiver.stream_id() == 0) return;
     receiver.arranged = need;
     if (need == AckNeed::kNow) return acks_.push(receiver.stream_id());
-    receiver.ack_due_at = now + timing_.ack_delay;
-    delayed_.push({receiver.stream_id(), receiver.ack_due_at});
+    const bool is_soon = need == AckNeed::kSoon;
+    receiver.ack_due_at = now + (is_soon ? timing_.ack_delay : timing_.long_ack_delay());
+    (is_soon ? soon_ : later_).push({receiver.stream_id(), receiver.ack_due_at});
   }
 
   bool empty() const { return acks_.empty() && packets_.empty(); }
@@ -134,11 +135,12 @@ class Outbox {
     return common_ != nullptr ? std::min(own, common_->sent_through(now)) : own;
   }
 
-  Instant deadline() const { return delayed_.empty() ? kNever : delayed_.front().due_at; }
+  Instant deadline() const { return std::min(first_due(soon_), first_due(later_)); }
 
   void expire(Instant now) {
     for (drop_overtaken(); deadline() <= now; drop_overtaken()) {
-      arrange_ack(*streams_.find(delayed_.pop().stream_id)->receiver, AckNeed::kNow, now);
+      Ring<Delayed>& due = first_due(soon_) <= now ? soon_ : later_;
+      arrange_ack(*streams_.find(due.pop().stream_id)->receiver, AckNeed::kNow, now);
     }
   }
 
@@ -165,6 +167,10 @@ class Outbox {
     uint64_t stream_id;
     Instant due_at;
   };
+
+  static Instant first_due(const Ring<Delayed>& delayed) {
+    return delayed.empty() ? kNever : delayed.front().due_at;
+  }
 
   bool is_itself_backlogged(Instant now) const { return busy_since_ <= now - timing_.round_trip; }
 
@@ -220,10 +226,14 @@ class Outbox {
 
   // Most delayed acknowledgements go early, with a full batch. Forgetting them saves a wake-up.
   void drop_overtaken() {
-    for (; !delayed_.empty(); delayed_.pop()) {
-      const StreamTable::Holder* holder = streams_.find(delayed_.front().stream_id);
-      if (holder != nullptr && holder->receiver->arranged == AckNeed::kSoon &&
-          holder->receiver->ack_due_at == delayed_.front().due_at) {
+    drop_overtaken(soon_, AckNeed::kSoon);
+    drop_overtaken(later_, AckNeed::kLater);
+  }
+  void drop_overtaken(Ring<Delayed>& delayed, AckNeed need) {
+    for (; !delayed.empty(); delayed.pop()) {
+      const StreamTable::Holder* holder = streams_.find(delayed.front().stream_id);
+      if (holder != nullptr && holder->receiver->arranged == need &&
+          holder->receiver->ack_due_at == delayed.front().due_at) {
         return;
       }
     }
@@ -247,7 +257,8 @@ class Outbox {
   FairQueue<uint64_t, uint64_t> overtaking_;
   bool has_overtaken_ = false;
   Ring<uint64_t> acks_;
-  Ring<Delayed> delayed_;
+  Ring<Delayed> soon_;
+  Ring<Delayed> later_;
 };
 
 }  // namespace weft

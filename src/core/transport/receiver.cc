@@ -10,6 +10,10 @@ namespace {
 // A receipt has one delay, and a sender's laws take one step for it, which must stay small.
 constexpr int kMostPacketsInReceipt = 16;
 
+// For AckNeed::kLater. A sender among few needs prompt answers to keep the link full.
+constexpr double kPacketsInAckPerSender = 2;
+constexpr double kMostPacketsInAck = Ack::kMostReceipts / 2.0;
+
 }  // namespace
 
 Receiver::Receiver(Context& context, const Request& request, int index, std::span<uint64_t> saved)
@@ -118,19 +122,27 @@ AckNeed Receiver::receive_slot(const Arrival& arrival) {
   gets_other_payload_ = false;
   const bool is_duplicate = has_arrived(slot);
   add_receipt(arrival, is_duplicate ? Receipt::Of::kCopy : Receipt::Of::kData, slot);
+  const Piece piece = map_.piece(slot);
   if (is_duplicate) {
     ++context_.counters.duplicate_packets;
   } else {
-    const Piece piece = map_.piece(slot);
     request_.storage->write(piece.range, piece.at, piece.length, packet.payload);
     context_.counters.bytes_received += piece.length;
     context_.counters.ports[context_.port].bytes_received += piece.length;
     ++batch_.new_slots;
     accept(slot);
   }
+  return need_after(packet, piece);
+}
 
-  const bool is_pressing = packet.wants_ack || received_ == map_.slots();
-  return is_pressing || unacknowledged_ >= context_.ack_every ? AckNeed::kNow : AckNeed::kSoon;
+AckNeed Receiver::need_after(const Packet& data, const Piece& piece) const {
+  if (data.wants_ack || received_ == map_.slots()) return AckNeed::kNow;
+  const bool may_wait = context_.spares_packets(request_) && is_within_rack(data.path) &&
+                        received_ == highest_ && piece.at + piece.length < piece.range.length;
+  if (unacknowledged_ < context_.ack_every) return may_wait ? AckNeed::kLater : AckNeed::kSoon;
+  if (!may_wait) return AckNeed::kNow;
+  const double batch = kPacketsInAckPerSender * context_.contenders.equals_of(bulk);
+  return unacknowledged_ < std::min(batch, kMostPacketsInAck) ? AckNeed::kLater : AckNeed::kNow;
 }
 
 Receiver::Batch Receiver::end_batch(Instant now) {

@@ -14,6 +14,7 @@ constexpr int kExtraReferencesAtFirst = 4;
 constexpr int kRoundTripsBetweenReferences = 64;
 
 constexpr int kMostReferenceStretch = 4;
+constexpr int kReferenceStretchInTurns = 16;
 
 // Lasting congestion would hide a lossy link for good, so one drop in this many is reported as a
 // possible fault all the same. Probes pass the queues, and cannot mistake one for the other.
@@ -76,8 +77,9 @@ void Way::restart() {
   has_scouted_plane_ = false;
   missed_on_.clear();
   // Where messages are dear, a new base would be a fifth of what a small operation costs.
-  const bool keeps_base =
-      context_.driver.packets_per_message > 1 && !is_reference_stale(context_.arrived_at);
+  const bool are_dear =
+      context_.driver.packets_per_message > 1 || context_.spares_packets(request_);
+  const bool keeps_base = are_dear && !is_reference_stale(context_.arrived_at);
   if (destination_.window.is_idle() && !keeps_base) {
     context_.congestion.start_measuring(destination_);
   }
@@ -137,8 +139,7 @@ Instant Way::share_opens_at() const {
 void Way::send(Burst& burst, const Slots& slots, Instant now) {
   const int packets = burst.size();
   burst.first().wants_ack =
-      slots.are_repeats || destination_.window.is_small() ||
-      destination_.window.in_flight() + packets >= destination_.receive_window;
+      slots.are_repeats || destination_.window.is_small() || asks_for_room(packets);
   table_.address(burst.first(), peer_, paths_ != nullptr ? choose_path(slots, now) : kNoPath);
   if (paths_ != nullptr && packets > 1) {
     const int length = run_length(slots);
@@ -158,6 +159,21 @@ void Way::send(Burst& burst, const Slots& slots, Instant now) {
   // A sender that wakes late may make up for a little of it.
   share_used_at_ = std::max(share_opens_at(), now - context_.timing.ack_delay) +
                    scaled(context_.timing.packet, (packets - 1.0) / share_);
+}
+
+// Whether so many more packets leave the sender unable to wait for its receiver's own time.
+bool Way::asks_for_room(int packets) {
+  const int in_flight = destination_.window.in_flight() + packets;
+  if (paths_ != nullptr || !context_.spares_packets(request_)) {
+    return in_flight >= destination_.receive_window;
+  }
+  // See AckNeed::kLater. Were every remnant of a window to ask, remnants would never join again.
+  const int window = std::min(destination_.window.packets(), destination_.receive_window);
+  int& unasked = destination_.packets_unasked;
+  unasked = std::min(unasked + packets, in_flight);
+  if (in_flight < window || 2 * unasked < window) return false;
+  unasked = 0;
+  return true;
 }
 
 int Way::run_length(const Slots& slots) const {
@@ -232,7 +248,9 @@ bool Way::is_reference_stale(Instant now) const {
 // of paths to teach, and follows only the clocks' drift.
 int Way::reference_stretch() const {
   const DriverState& driver = context_.driver;
-  if (paths_ == nullptr && driver.receive_capacity > 0) return kMostReferenceStretch;
+  if (paths_ == nullptr && driver.receive_capacity > 0) {
+    return context_.spares_packets(request_) ? kReferenceStretchInTurns : kMostReferenceStretch;
+  }
   return std::min(driver.burst_length, kMostReferenceStretch);
 }
 

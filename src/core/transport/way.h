@@ -145,6 +145,7 @@ class Way {
   }
   Instant share_opens_at() const;
   int burst_length() const;
+  bool asks_for_room(int packets);
   int run_length(const Slots& slots) const;
   PathId choose_path(const Slots& slots, Instant now);
   void pace(int bytes);
