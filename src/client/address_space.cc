@@ -57,6 +57,11 @@ void AddressSpace::give_back(uint64_t offset) {
   stretches_.erase(stretch);
 }
 
+void AddressSpace::shorten(uint64_t offset, uint64_t bytes) {
+  const auto stretch = stretches_.find(offset);
+  set_gap(stretch, stretch->second.gap + (std::exchange(stretch->second.bytes, bytes) - bytes));
+}
+
 // The limit can be set at any time.
 uint64_t AddressSpace::end_of_turn() const {
   const uint64_t limit = limit_on_addresses();

@@ -23,7 +23,8 @@ class AddressSpace {
 
   enum class Reuse { kLate, kSoon };
   std::optional<uint64_t> take(uint64_t bytes, Reuse reuse = Reuse::kLate);
-  void give_back(uint64_t offset);  // Needs no memory, and so cannot fail.
+  void give_back(uint64_t offset);                // Needs no memory, and so cannot fail.
+  void shorten(uint64_t offset, uint64_t bytes);  // Likewise.
 
  private:
   struct Stretch {

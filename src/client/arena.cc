@@ -27,6 +27,12 @@ constexpr uint64_t kTableBytes = round_up(sizeof(SlotTable), kPageBytes);
 constexpr size_t kMostGuards = 4096;
 constexpr size_t kMostIdleGuards = 1024;
 
+// For prepare_workspace(). A call on a larger buffer lasts too long for its faults to matter.
+constexpr uint64_t kLeastBufferPrepared = 32 << 20;
+constexpr uint64_t kMostBufferPrepared = 1 << 30;
+constexpr uint64_t kMostBytesPrepared = 40 << 20;  // What a sliced all-reduce touches.
+constexpr Duration kLongestPreparation = 60s;
+
 rlim_t limit_on(int resource) {
   rlimit limit{};
   return getrlimit(resource, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
@@ -121,6 +127,7 @@ Result<void*> Arena::allocate(uint64_t bytes, Contents wanted) {
     }
   }
   contents.allocated = bytes;
+  if (wanted == Contents::kZeros) largest_buffer_ = std::max(largest_buffer_, bytes);
   return static_cast<void*>(contents.address);
 }
 
@@ -298,7 +305,8 @@ Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
   const uint64_t size = Spares::size_for(bytes, kPageBytes);
   Spares& spares = spares_for(use);
   Spares::Place place(1);
-  const std::optional<Extent> spare = withdrawn_ ? std::nullopt : spares.take(size);
+  std::optional<Extent> spare = withdrawn_ ? std::nullopt : spares.take(size);
+  if (!spare && !withdrawn_ && use == Use::kWorkspace) spare = take_prepared(size);
   spares.note_need(spare ? spare->bytes : size, place);
   for (uint64_t freed = 0; !spare && freed <= size / 2;) {
     const std::optional<Extent> smaller = spares.take_superseded_by(size);
@@ -313,6 +321,43 @@ Result<Arena::Blocks::iterator> Arena::take(uint64_t bytes, Use use) {
   place.front().block = {offset, contents.reserved};
   if (spare || spares.is_worth_keeping(size)) contents.place = std::move(place);
   return block;
+}
+
+bool Arena::may_prepare_workspace() const {
+  return may_prepare_ && largest_buffer_ >= kLeastBufferPrepared &&
+         largest_buffer_ <= kMostBufferPrepared;
+}
+
+void Arena::prepare_workspace() {
+  if (!may_prepare_workspace()) return;
+  may_prepare_ = false;
+  const uint64_t buffer = round_up(largest_buffer_, 2 * kPageBytes);
+  const Result<Blocks::iterator> block = reserve(4 * buffer + kMostBufferPrepared);
+  if (!block) return;
+  const uint64_t bytes = std::min(buffer / 2, kMostBytesPrepared);
+  prepared_ = {*block, bytes};
+  void* const view = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor(),
+                          static_cast<off_t>((*block)->first));
+  if (view == MAP_FAILED) return;
+  madvise(view, bytes, MADV_POPULATE_WRITE);  // If it fails, the call is only slower.
+  munmap(view, bytes);
+}
+
+std::optional<Extent> Arena::take_prepared(uint64_t size) {
+  if (size >= kLeastBufferPrepared) may_prepare_ = false;  // That call pays for its own pages.
+  if (!prepared_ || size < prepared_->bytes_with_pages) return std::nullopt;
+  auto& [offset, block] = *prepared_->block;
+  if (size > block.reserved) {
+    release_prepared();
+    return std::nullopt;
+  }
+  offsets_.shorten(offset, block.reserved = size);
+  prepared_.reset();
+  return Extent{offset, size};
+}
+
+void Arena::release_prepared() {
+  if (prepared_) release(std::exchange(prepared_, std::nullopt)->block);
 }
 
 void Arena::give_back(Extent extent) {
@@ -349,6 +394,8 @@ void Arena::note_returned(Extent extent) {
 }
 
 void Arena::trim(Instant now) {
+  if (prepared_ && !prepared_->since) prepared_->since = now;
+  if (prepared_ && now - *prepared_->since >= kLongestPreparation) release_prepared();
   for (Spares& spares : spares_) {
     spares.set_time(now);
     while (const std::optional<Extent> stale = spares.take_stale()) {
@@ -358,6 +405,7 @@ void Arena::trim(Instant now) {
 }
 
 void Arena::release_spares() {
+  release_prepared();
   for (Spares& spares : spares_) {
     while (const std::optional<Extent> spare = spares.take_oldest()) {
       release(blocks_.find(spare->offset));

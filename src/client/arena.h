@@ -56,7 +56,13 @@ class Arena {
   Result<Extent> borrow(uint64_t bytes, Use use = Use::kWhole);
   void give_back(Extent extent);
 
-  // The same, for bytes that this process reads or writes too.
+  // A first large reduction would stop the daemon for every page of scratch that it touches. So
+  // once the application has a large buffer of zeros, this gives pages to the start of the
+  // workspace that such a call will borrow. Only once, and unused pages are freed after a minute.
+  bool may_prepare_workspace() const;
+  void prepare_workspace();
+
+  // The same as borrow(), for bytes that this process reads or writes too.
   struct Mapped {
     Extent extent;
     std::span<std::byte> bytes;
@@ -132,6 +138,12 @@ class Arena {
     int users = 0;
   };
 
+  struct Prepared {
+    Blocks::iterator block;  // Longer than any call on that buffer needs.
+    uint64_t bytes_with_pages;
+    std::optional<Instant> since;
+  };
+
   explicit Arena(Descriptor file);
 
   Status map(Blocks::iterator block);
@@ -140,6 +152,8 @@ class Arena {
   std::byte* address_of(uint64_t offset) const;
   Spares& spares_for(Use use) { return spares_[static_cast<size_t>(use)]; }
   Result<Blocks::iterator> take(uint64_t bytes, Use use);
+  std::optional<Extent> take_prepared(uint64_t size);
+  void release_prepared();
   std::optional<uint64_t> take_part(uint64_t bytes);
   Result<Blocks::iterator> reserve(uint64_t bytes);
   PrivateView map_privately(uint64_t offset, uint64_t bytes) const;
@@ -167,6 +181,9 @@ class Arena {
   bool withdrawn_ = false;
   std::array<Spares, 4> spares_{Spares(), Spares(/*are_workspaces=*/true), Spares(),
                                 Spares()};  // By use.
+  uint64_t largest_buffer_ = 0;             // Of zeros.
+  bool may_prepare_ = true;
+  std::optional<Prepared> prepared_;
   std::unique_ptr<PageCollapser> collapser_;
   std::unique_ptr<Copiers> copiers_;
   std::optional<weft_pinning> pinning_;

@@ -85,7 +85,21 @@ void Client::name_job(std::string_view name) {
 
 Result<void*> Client::allocate(uint64_t bytes, Arena::Contents wanted) {
   const std::lock_guard lock(mutex_);
-  return arena_.allocate(bytes, wanted);
+  Result<void*> buffer = arena_.allocate(bytes, wanted);
+  if (buffer && wanted == Arena::Contents::kZeros) prepare_workspace();
+  return buffer;
+}
+
+// Only a host's first rank in a group lends one, and needs scratch only beside other hosts.
+void Client::prepare_workspace() {
+  const auto lends = [](const auto& entry) {
+    const Membership& membership = *entry.second;
+    return membership.roster.members() > 1 &&
+           membership.roster.local_index_of(membership.rank) == 0;
+  };
+  if (arena_.may_prepare_workspace() && std::ranges::any_of(memberships_, lends)) {
+    arena_.prepare_workspace();
+  }
 }
 
 Status Client::set_pinning(const weft_pinning& pinning) {
@@ -181,10 +195,13 @@ Result<Operation*> Client::begin_join(const GroupKey& key, int rank, std::vector
 Result<std::shared_ptr<Membership>> Client::finish_join(Operation& join) {
   const std::shared_ptr<Membership> membership = join.membership;
   const Status admitted = release(join);
-  if (admitted) return membership;
   const std::lock_guard lock(mutex_);
-  forget(*membership);
-  return admitted.error();
+  if (!admitted) {
+    forget(*membership);
+    return admitted.error();
+  }
+  prepare_workspace();
+  return membership;
 }
 
 // The ranks agree on a subset's key by counting, so only one that has been formed may count.

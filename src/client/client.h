@@ -235,6 +235,7 @@ class Client final : private CallEngine::Driver {
   void run_watchdog();
   void log_notice();
   void wake_watchdog();
+  void prepare_workspace();
   void tend_link(Instant now);
   void reintroduce();
   void join_alone(const Join& join);

@@ -45,6 +45,38 @@ TEST_F(ArenaTest, AFreedBufferIsRefusedUntilFourGibibytesMoreHaveBeenHandedOut) 
   }
 }
 
+TEST_F(ArenaTest, ALargeBufferPreparesTheWorkspaceOfItsCalls) {
+  allocate(16 << 20);
+  arena_.prepare_workspace();
+  EXPECT_EQ(mebibytes_held(), 0);
+  allocate(64 << 20);
+  arena_.prepare_workspace();
+  ASSERT_EQ(mebibytes_held(), 32);
+
+  const Extent small = *arena_.borrow(1 << 20, Arena::Use::kWorkspace);
+  std::ranges::fill(*daemon_view_->find(small), std::byte{1});
+  EXPECT_EQ(mebibytes_held(), 33);
+  for (int call = 0; call < 2; ++call) {
+    const Extent large = *arena_.borrow(100 << 20, Arena::Use::kWorkspace);
+    std::ranges::fill(daemon_view_->find(large)->first(32 << 20), std::byte{1});
+    EXPECT_EQ(mebibytes_held(), 33);
+    arena_.give_back(large);
+    arena_.prepare_workspace();
+  }
+}
+
+TEST_F(ArenaTest, APreparedWorkspaceThatNoCallUsesIsFreed) {
+  allocate(64 << 20);
+  arena_.prepare_workspace();
+  const Instant now = clock_now();
+  arena_.trim(now);
+  arena_.trim(now + 59s);
+  EXPECT_EQ(mebibytes_held(), 32);
+  arena_.trim(now + 60s);
+  arena_.prepare_workspace();
+  EXPECT_EQ(mebibytes_held(), 0);
+}
+
 TEST_F(ArenaTest, TheDaemonSeesBuffersWithoutACopy) {
   char* buffer = allocate(100);
   const Extent extent = **arena_.pin(buffer + 10, 90);

@@ -45,7 +45,9 @@ Crews::Crews(const SlicedCall& call, Planning& planning, int lane, int slices, u
                          divide_up(call.rules.most_bytes_ahead, call.lanes) / homes_served);
       auto& crew = slot_of(home, static_cast<int>(own - workers.begin())) =
           std::make_unique<Crew>();
-      set_scratch_aside(home, *crew, room / call.length_of_row(seat));
+      crew->collector.emplace(builder_, call_.bytes, room / call.length_of_row(seat),
+                              input_widening(planning_));
+      if (home == call.own) crew->collector->allocate_rings(call.length_of_row(seat) - 1);
       if (home != call.own) most_streams_ += call.length_of_row(seat) + 2;
     }
     if (seat.row != self_.row) continue;
@@ -80,17 +82,20 @@ int Crews::most_sums_of_deputy(int home) const {
   return std::min(static_cast<int>(divide_up(kMostSharesOfDeputy * slices_, workers)), slices_);
 }
 
-void Crews::set_scratch_aside(int home, Crew& crew, uint64_t ring_bytes) {
-  const Seat seat = call_.partners[home].seat;
-  const int length = call_.length_of_row(seat);
-  crew.collector.emplace(builder_, call_.bytes, ring_bytes, input_widening(planning_));
-  crew.collector->allocate_rings(seat.row == self_.row ? length - 1 : length);
-  if (home == call_.own) return;
-  // Not in the output, where the partial of its own row may be waiting.
-  const uint64_t longest_block = round_up(
-      divide_up(std::min(call_.grid.slice_bytes, call_.bytes), length), builder_.slot_bytes());
-  crew.next_partial = builder_.allocate_scratch(most_sums_of_deputy(home) * longest_block,
-                                                call_.widening_of_partials());
+void Crews::set_scratch_aside_for_others() {
+  for (int home = 0; home < std::ssize(call_.partners); ++home) {
+    const auto& [seat, host, workers] = call_.partners[home];
+    const auto own = std::ranges::find(workers, self_);
+    if (home == call_.own || own == workers.end()) continue;
+    Crew& crew = *slot_of(home, static_cast<int>(own - workers.begin()));
+    const int length = call_.length_of_row(seat);
+    crew.collector->allocate_rings(seat.row == self_.row ? length - 1 : length);
+    // Not in the output, where the partial of its own row may be waiting.
+    const uint64_t longest_block = round_up(
+        divide_up(std::min(call_.grid.slice_bytes, call_.bytes), length), builder_.slot_bytes());
+    crew.next_partial = builder_.allocate_scratch(most_sums_of_deputy(home) * longest_block,
+                                                  call_.widening_of_partials());
+  }
 }
 
 void Crews::begin(Storage& storage) {

@@ -40,8 +40,12 @@ class Crews {
   // Of the records, for that order.
   static uint64_t bytes_for(const SlicedCall& call);
 
-  // Opens each home's own crew, and sets scratch aside for all that this host may have to sum.
+  // Opens each home's own crew, and sets scratch aside for this host's own sums.
   Crews(const SlicedCall& call, Planning& planning, int lane, int slices, uint64_t order_at);
+
+  // For all that it may have to sum as a deputy. That comes last, since it is seldom touched and a
+  // client gives pages beforehand only to the start of its scratch.
+  void set_scratch_aside_for_others();
 
   // Each way, that may yet join the schedule.
   size_t most_streams() const { return most_streams_; }
@@ -77,7 +81,6 @@ class Crews {
   std::unique_ptr<Crew>& slot_of(int home, int worker) { return crews_[first_of_[home] + worker]; }
   bool shares_result(Seat home, Seat worker) const;
   uint16_t ordinal_of(int home, int worker, Leg leg) const;
-  void set_scratch_aside(int home, Crew& crew, uint64_t ring_bytes);
   void add_streams(int home, int worker, Duty duty, Crew& crew);
 
   const SlicedCall& call_;

@@ -100,6 +100,7 @@ class SlicedLane final : public Growth {
                  least_lead_of(*call), call->room_abroad, mix(call->self, lane)),
         with_news_(partners_.size()),
         open_logs_(std::ssize(partners_)) {
+    crews_.set_scratch_aside_for_others();
     std::iota(with_news_.begin(), with_news_.end(), 0);
     for (int home = 0; home < std::ssize(partners_); ++home) {
       for (const Duty duty : kDuties) {
