@@ -91,7 +91,7 @@ Result<void*> Client::allocate(uint64_t bytes, Arena::Contents wanted) {
 }
 
 // Only a host's first rank in a group lends one, and needs scratch only beside other hosts.
-void Client::prepare_workspace() {
+void Client::prepare_workspace() try {
   const auto lends = [](const auto& entry) {
     const Membership& membership = *entry.second;
     return membership.roster.members() > 1 &&
@@ -100,6 +100,7 @@ void Client::prepare_workspace() {
   if (arena_.may_prepare_workspace() && std::ranges::any_of(memberships_, lends)) {
     arena_.prepare_workspace();
   }
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the call is only slower.
 }
 
 Status Client::set_pinning(const weft_pinning& pinning) {
