@@ -19,7 +19,8 @@ constexpr Duration kThreadPeriod = 20ms;
 constexpr Duration kMachinePeriod = 500ms;
 
 // Waking the worker costs some 30 us, so the longer a lane is busy, the less often it does.
-constexpr Duration kLongestWorkerPeriod = 200ms;
+constexpr Duration kUsualWorkerPeriod = 200ms;
+constexpr Duration kLongestWorkerPeriod = 1s;
 
 // A call that is shorter is not worth a reading at its end, nor waking the worker.
 constexpr Duration kLeastThreadPeriod = 2ms;
@@ -106,8 +107,10 @@ void ProcessorMeter::measure(LaneMeter& lane, Instant now, Duration overdue) {
   // A thread that is late again and again has the least time to spare, and the same cause as
   // before.
   const bool needs_cause = unsettled_ > 0s && !part_queued_;
-  const Duration between = std::clamp((now - busy_since_) / 2, kThreadPeriod,
-                                      needs_cause ? 2 * kThreadPeriod : kLongestWorkerPeriod);
+  const Duration busy = now - busy_since_;
+  const Duration most = std::clamp(busy / 8, kUsualWorkerPeriod, kLongestWorkerPeriod);
+  const Duration between =
+      std::clamp(busy / 2, kThreadPeriod, needs_cause ? 2 * kThreadPeriod : most);
   const bool is_due = queued_.read_at() < std::max(busy_since_, now - between);
   if (is_due && was_busy_ && now > busy_since_ + kLeastThreadPeriod &&
       errand_.load(std::memory_order_relaxed) == Errand::kNone) {
