@@ -74,7 +74,7 @@ Status update(const Options& options) {
   if (cluster->plan().switches == SwitchKind::kIp) {
     return Error{
         ErrorCode::kInvalid,
-        "an IP fabric has no cabling; to change its hosts, make it anew with `weft init --force`"};
+        "an IP fabric has no cabling; change its hosts with `weft hosts`"};
   }
   const Result<cabling::Drawing> drawing = cabling::read_drawing(options.plan);
   if (!drawing) return drawing.error();

@@ -250,6 +250,18 @@ Status Cluster::save_cabling(const Cabling& cabling) const {
                               directory_ / kClusterFile);
 }
 
+// A host that only cluster.toml lists does no harm, so it comes there first and leaves there last.
+Status Cluster::save_hosts(const ClusterPlan& changed) const {
+  const Result<Cluster> next = arrange(directory_, changed);
+  if (!next) return next.error();
+  const fs::path path = directory_ / kClusterFile;
+  const bool grows = next->places_.size() > places_.size();
+  Status status = grows ? replace_private_file(path, format_cluster_file(changed), path) : Status();
+  if (status && changed.cabling.is_planned()) status = next->save_cabling(changed.cabling);
+  if (status && !grows) status = replace_private_file(path, format_cluster_file(changed), path);
+  return status;
+}
+
 Status Cluster::copy_cabling_to(const fs::path& directory) const {
   unlink((directory / kCablingFile).c_str());
   if (!plan_.cabling.is_planned()) return {};

@@ -170,6 +170,9 @@ class Cluster {
   // Replaces cabling.toml, if the rest of the fabric agrees with it. This object stays as it was.
   Status save_cabling(const Cabling& cabling) const;
 
+  // Likewise both files, for a plan that has gained hosts or lost some.
+  Status save_hosts(const ClusterPlan& changed) const;
+
   // Puts the cabling that this was loaded with where a later load() can find it.
   Status copy_cabling_to(const std::filesystem::path& directory) const;
 

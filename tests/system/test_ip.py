@@ -210,3 +210,49 @@ def test_a_bad_list_is_refused(program: Path, tmp_path: Path, arguments: str, co
     fabric = Fabric(program, tmp_path / "fabric")
     assert complaint in fabric.run("init", "--switches", "ip", *arguments.split(), status=2).stderr
     assert not fabric.directory.exists()
+
+
+@pytest.mark.parametrize("racks", [("", "", "", ""), ("@a", "@a", "@b", "@b"), ("@a", "@a", "@b", "@c")])
+def test_hosts_come_and_go_and_the_rest_keep_what_they_have(
+        program: Path, tmp_path: Path, library: Library, racks: tuple[str, ...]) -> None:
+    fabric = Fabric(program, tmp_path / "fabric")
+    network = "127.{}.{}".format(1 + os.urandom(1)[0] % 254, os.urandom(1)[0])
+    *first, late = (f"{network}.{1 + host}{rack}" for host, rack in enumerate(racks))
+    (tmp_path / "file").write_text("kept")
+
+    def run_and_stop(hosts: list[int], advice: str = "") -> None:
+        with contextlib.closing(fabric), contextlib.closing(library):
+            for machine in range(len(hosts)):
+                launcher = fabric.start("start", "--machine", machine)
+                assert any("nodes are up" in line for line in launcher.stderr)
+            if "weft cabling apply" in advice:
+                fabric.run("cabling", "apply", "--timeout", f"{PATIENCE}s")
+            wait_for(lambda: f"{len(hosts)} of {len(hosts)} hosts answer" in fabric.run("status", status=None).stdout, "the hosts")
+            check_sum(library.form(fabric, hosts), 100_000)
+            fabric.run("send", tmp_path / "file", "--from", f"host{hosts[-1]}", "--to", "host1", "--as", f"from-{hosts[-1]}")
+
+    fabric.run("init", "--switches", "ip", "--lanes", 1, *first)
+    key = (fabric.directory / "key").read_text()
+    run_and_stop([0, 1, 2])
+    advice = fabric.run("hosts", "add", late).stdout
+    new = 4 if racks[-1] == "@c" else 3
+    assert f"{network}.4 is host{new}." in advice
+    run_and_stop([0, 1, 2, new], advice)
+    run_and_stop([1, 2, new], fabric.run("hosts", "remove", "host0").stdout)
+    assert fabric.received(1, "from-2").read_text() == "kept"
+    assert (fabric.directory / "key").read_text() == key
+
+
+@pytest.mark.parametrize(("arguments", "complaint"), [
+    ("add 127.0.0.5", "give each its @RACK"),
+    ("add 127.0.0.5@b 127.0.0.6@b", "b is full"),
+    ("add 127.0.0.3@b", "in the fabric already"),
+    ("add ::1@b", "give all the same kind"),
+    ("remove host0 host3", "no host called host3"),
+    ("remove host0 host1 host2", "leave no host")])
+def test_a_bad_change_of_hosts_changes_nothing(program: Path, tmp_path: Path, arguments: str, complaint: str) -> None:
+    fabric = Fabric(program, tmp_path / "fabric")
+    fabric.run("init", "--switches", "ip", "127.0.0.2@a", "127.0.0.3@a", "127.0.0.4@b")
+    before = {path: path.read_bytes() for path in fabric.directory.iterdir()}
+    assert complaint in fabric.run("hosts", *arguments.split(), status=2).stderr
+    assert {path: path.read_bytes() for path in fabric.directory.iterdir()} == before
