@@ -67,14 +67,14 @@ class Fabric:
 
     def start(self, *arguments, **options):
         """Starts a command of weft."""
+        if re.match(r"drain|undrain|trace|capture|cabling|fault .*\b(leaf|spine)\d", " ".join(map(str, arguments))):
+            self.need_switches(f"`weft {arguments[0]}` acts on them or their links")
         return self.spawn(self.program, *arguments, **options)
 
     def run(self, *arguments, status=0, **options):
         """Runs a command of weft, which must exit with `status` unless that is None."""
         process = self.start(*arguments, **options)
         output, errors = process.communicate(timeout=PATIENCE)
-        if process.returncode == 2 and re.search("knows no switches or links|no control over external switches", errors):
-            self.need_switches(f"`weft {arguments[0]}` acts on them or their links")
         assert status in (None, process.returncode), (
             f"{process.args[3:]} exited with {process.returncode}:\n{output}\n{errors}")
         return subprocess.CompletedProcess(arguments, process.returncode, output, errors)

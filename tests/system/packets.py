@@ -107,7 +107,6 @@ def datagram(packet):
 def capture(fabric, path, *arguments):
     """Runs `weft capture` around a block. The list then holds scapy's packets, each with the name
     of its link as `sniffed_on`."""
-    fabric.need_switches("they capture its packets")
     packets = []
     process = fabric.start("capture", "--write", path, *arguments)
     assert any("Capturing" in line for line in process.stderr)

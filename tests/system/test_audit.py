@@ -6,6 +6,8 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+
 from fabrics import PATIENCE
 
 AUDIT = Path(__file__).resolve().parent.parent / "audit"
@@ -17,6 +19,7 @@ def judge(records):
                           capture_output=True, env=os.environ | ENVIRONMENT, check=False)
 
 
+@pytest.mark.needs_switches("its false histories blame their links")
 def test_a_healthy_fabric_passes_and_mutated_histories_do_not(make_fabric, program, tmp_path):
     fabric = make_fabric("--link-rate", "20Mbps", hosts_per_leaf=1)
     records = tmp_path / "records"

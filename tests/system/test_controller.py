@@ -174,6 +174,7 @@ def test_a_handover_beside_a_hung_standby_is_not_taken_for_two_leaders(etcd, mak
         assert "both lead" not in draining.result().stderr
 
 
+@pytest.mark.needs_switches("it drains one")
 def test_etcd_refuses_a_leader_who_does_not_know_that_it_was_replaced(etcd, make_fabric):
     fabric = make_fabric("--etcd", etcd.url)
     page = page_of(fabric)

@@ -6,6 +6,7 @@ import struct
 import subprocess
 import sys
 import threading
+import tomllib
 
 import pytest
 
@@ -110,7 +111,8 @@ def test_a_flood_from_a_client_that_never_reads(fabric):
     finally:
         done.set()
         flooder.join()
-    assert len(os.listdir(f"/proc/{fabric.pid('host0')}/fd")) < 50
+    source_ports = tomllib.loads((fabric.directory / "cluster.toml").read_text())["fabric"].get("source_ports", 0)
+    assert len(os.listdir(f"/proc/{fabric.pid('host0')}/fd")) < 50 + source_ports
 
 
 def test_requests_groups_and_schedules_are_bounded(fabric):

@@ -25,6 +25,7 @@ GENUINE, FORGED = 0x600d_600d_600d_600d, 0xbad0_bad0_bad0_bad0  # Stream ids, to
 
 class Intruder:
     def __init__(self, fabric):
+        fabric.need_switches("it takes a host's place at a leaf")
         self.fabric = fabric
         self.key = bytes.fromhex((fabric.directory / "key").read_text())
         machine, = tomllib.loads((fabric.directory / "cluster.toml").read_text())["machine"]

@@ -39,6 +39,7 @@ def lost_on(fabric, spine):
 
 
 @pytest.mark.sanitized
+@pytest.mark.needs_switches("it counts them and traces paths")
 def test_a_healthy_fabric(fabric):
     with Job(fabric, STRIPED) as job:
         job.advance()
@@ -105,6 +106,7 @@ def test_status_names_the_rank_that_an_operation_waits_for(fabric, absent, who):
     job.close()
 
 
+@pytest.mark.needs_switches("it drains one")
 def test_status_names_a_paused_host(fabric):
     with Job(fabric, STRIPED):
         fabric.run("fault", "pause", "host2")

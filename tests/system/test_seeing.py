@@ -70,6 +70,7 @@ def test_the_page_calls_nothing_well_for_which_status_fails(fabric: Fabric, brow
         expect(browser.locator("#verdict")).to_have_text(verdict)
 
 
+@pytest.mark.needs_switches("it clicks on their links")
 def test_a_click_shows_history_and_evidence_and_a_drain_hides_no_failure(fabric, browser, monkeypatch):
     monkeypatch.setenv("WEFT_JOB", "llama-70b")
     browser.goto(page_of(fabric))

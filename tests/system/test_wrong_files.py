@@ -573,6 +573,7 @@ def test_a_controller_with_an_older_cabling_bears_out_no_salt(hall: Hall, hosts_
     assert (hall.directory / "gpu-2/state/received/weights").read_text() == "first"
 
 
+@pytest.mark.needs_switches("it changes their cabling")
 def test_a_return_to_an_earlier_fabric_waits_for_no_cabling_of_another(fabric: Fabric, tmp_path: Path) -> None:
     send(fabric, "first")
     fabric.run("down")
