@@ -185,11 +185,9 @@ int suitable_lanes(const ClusterPlan& plan, int cores) {
                             ? 8 * plan.settings.shape.planes *
                                   plan.settings.link_rate.bytes_in(1s) / kBitsPerSecondOfALane
                             : kMostIfUnshaped;
-  // Small packets take two lanes to keep up with TCP, even if a host has no more cores than that.
-  const bool has_small_packets =
-      plan.switches == SwitchKind::kIp && plan.settings.payload_bytes < Settings().payload_bytes;
-  const auto affordable = static_cast<int>(std::max(
-      cores / kCoresPerLane / hosts, has_small_packets ? std::min<int64_t>(cores / hosts, 2) : 0));
+  // It takes two lanes to keep up with TCP, even if a host has no more cores than that.
+  const int64_t least = plan.switches == SwitchKind::kIp ? std::min<int64_t>(cores / hosts, 2) : 0;
+  const auto affordable = static_cast<int>(std::max(cores / kCoresPerLane / hosts, least));
   return std::clamp(std::min(static_cast<int>(wanted), affordable), 1, kMostLanes);
 }
 

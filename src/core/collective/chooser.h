@@ -19,6 +19,7 @@ struct Costs {
   int spines = 0;
   int planes = 1;
   bool knows_racks = true;  // A bare list of hosts makes each a rack, and says nothing of the real.
+  bool pays_for_messages = false;  // The hosts' kernels, and not their links, set the pace.
 
   static Costs of(const Settings& settings) {
     const uint64_t ports = settings.planes_to_reckon_with();
@@ -32,6 +33,7 @@ struct Costs {
         .spines = settings.spines_to_reckon_with(),
         .planes = settings.planes_to_reckon_with(),
         .knows_racks = !settings.shape.is_hashed() || settings.shape.hosts_per_leaf > 1,
+        .pays_for_messages = settings.shape.is_hashed() && settings.rate_is_nominal,
     };
   }
 
