@@ -72,9 +72,8 @@ Status update(const Options& options) {
   const Result<Cluster> cluster = Cluster::load(options.fabric);
   if (!cluster) return cluster.error();
   if (cluster->plan().switches == SwitchKind::kIp) {
-    return Error{
-        ErrorCode::kInvalid,
-        "an IP fabric has no cabling; change its hosts with `weft hosts`"};
+    return Error{ErrorCode::kInvalid,
+                 "an IP fabric has no cabling; change its hosts with `weft hosts`"};
   }
   const Result<cabling::Drawing> drawing = cabling::read_drawing(options.plan);
   if (!drawing) return drawing.error();

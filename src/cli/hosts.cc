@@ -31,8 +31,8 @@ Result<NodeId> add_host(ClusterPlan& plan, const std::string& rack) {
   Topology& topology = plan.cabling.topology;
   const Shape& shape = plan.settings.shape;
   const std::vector<NodeId> leaves = topology.leaves();
-  const auto named = std::ranges::find(leaves, rack,
-                                       [&](NodeId leaf) { return topology.label_of(leaf).name; });
+  const auto named =
+      std::ranges::find(leaves, rack, [&](NodeId leaf) { return topology.label_of(leaf).name; });
   if (rack.empty() && shape.hosts_per_leaf > 1) {
     return invalid("this fabric's hosts have racks; give each its @RACK");
   }
@@ -112,12 +112,15 @@ Status change_hosts(const Options& options, decltype(add) change) {
     }
   }
   const bool is_planned = plan.cabling.is_planned();
+  const bool has_shrunk = plan.cabling.topology.hosts().size() < before->topology().hosts().size();
+  const std::string apply =
+      fmt::format(", and run `weft cabling apply{}`", has_shrunk ? " --ignore-silent" : "");
   fmt::print(
       "Wrote {}: {} hosts. Nothing has changed in the running fabric.\n"
       "Stop it on every machine. Copy cluster.toml{} to each, and to a new one also\n"
       "`key`, `token` and `salt`. Then start it again{}.\n",
       before->directory().string(), plan.cabling.topology.hosts().size(),
-      is_planned ? " and cabling.toml" : "", is_planned ? ", and run `weft cabling apply`" : "");
+      is_planned ? " and cabling.toml" : "", is_planned ? apply : "");
   return {};
 }
 
@@ -130,8 +133,9 @@ Action declare(CLI::App& command) {
     change->add_option("hosts", options->words, words)->delimiter(',')->required();
     return change;
   };
-  const CLI::App* adding = declare_change("add", "Give the fabric more hosts",
-                                          "Names or addresses, each with an optional :PORT and @RACK");
+  const CLI::App* adding =
+      declare_change("add", "Give the fabric more hosts",
+                     "Names or addresses, each with an optional :PORT and @RACK");
   declare_change("remove", "Take hosts out of the fabric", "Such as host3");
   command.footer("The other hosts keep their numbers, keys and files. All must then restart.");
   return [=] {

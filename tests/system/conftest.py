@@ -1,4 +1,6 @@
 """Fixtures for tests on real processes."""
+import re
+
 import pytest
 
 from c_api import Library
@@ -22,7 +24,7 @@ def make_fabric(program, tmp_path, pytestconfig, request):
             if {"--planes", "--cabling"} & set(options):
                 fabrics[-1].need_switches("it has planes or a cabling plan")
             # Tests that act in the middle of a transfer count on the usual rate.
-            options += "--switches", "ip", *(() if {"--link-rate", "--unshaped"} & set(options) else ("--link-rate", "100Mbps"))
+            options += "--switches", "ip", *(() if re.search("--link-rate|--unshaped", str(options)) else ("--link-rate", "100Mbps"))
         switches = () if "ip" in options else ("--spines", spines)
         fabrics[-1].up("--leaves", leaves, *switches, "--hosts-per-leaf", hosts_per_leaf, *options)
         return fabrics[-1]

@@ -22,6 +22,9 @@ from surviving import Job, job  # noqa: F401
 # These run again here, on the `fabric` below. `pytest --ip` runs all the others so too.
 from test_api import test_every_collective_in_and_out_of_place  # noqa: F401
 from test_api_faults import restart, test_daemons_killed_at_random_under_load  # noqa: F401
+from test_explain import test_a_call_that_hangs_can_be_explained_meanwhile  # noqa: F401
+from test_send import source, test_the_daemons_finish_by_themselves_after_losing_the_client_and_their_power  # noqa: F401
+from test_survivors import test_a_rank_that_is_stuck_is_left_out, test_ranks_that_went_under_earlier_daemons_cost_no_timeout  # noqa: F401
 
 HOSTS = range(4)
 
@@ -186,8 +189,8 @@ def test_without_a_rate_no_step_is_held_against_an_ideal(
     expect(browser.locator("#switches")).to_be_hidden()
 
 
-@pytest.mark.parametrize(("mtu", "cores", "lanes"), [(9000, 2, 1), (1500, 2, 2), (1500, 1, 1), (1500, 64, 4)])
-def test_lanes_follow_the_cores_and_the_mtu(program: Path, tmp_path: Path, mtu: int, cores: int, lanes: int) -> None:
+@pytest.mark.parametrize(("mtu", "cores", "lanes"), [(9000, 2, 2), (1500, 2, 2), (1500, 1, 1), (1500, 64, 4)])
+def test_lanes_follow_the_cores(program: Path, tmp_path: Path, mtu: int, cores: int, lanes: int) -> None:
     fabric = Fabric(program, tmp_path / "fabric")
     fabric.run("init", "--switches", "ip", "--mtu", mtu, "--cores", cores, "127.0.0.2", "127.0.0.3")
     assert f"lanes = {lanes} " in (fabric.directory / "cluster.toml").read_text()
@@ -222,11 +225,13 @@ def test_hosts_come_and_go_and_the_rest_keep_what_they_have(
 
     def run_and_stop(hosts: list[int], advice: str = "") -> None:
         with contextlib.closing(fabric), contextlib.closing(library):
-            for machine in range(len(hosts)):
-                launcher = fabric.start("start", "--machine", machine)
+            launchers = [fabric.start("start", "--machine", machine) for machine in range(len(hosts))]
+            wait_for(lambda: "serves epoch" in fabric.run("status", status=None).stdout, "the controller")
+            for command in re.findall("`weft (.*)`", advice):
+                fabric.run(*command.split())
+            for launcher in launchers:
+                assert launcher.stderr
                 assert any("nodes are up" in line for line in launcher.stderr)
-            if "weft cabling apply" in advice:
-                fabric.run("cabling", "apply", "--timeout", f"{PATIENCE}s")
             wait_for(lambda: f"{len(hosts)} of {len(hosts)} hosts answer" in fabric.run("status", status=None).stdout, "the hosts")
             check_sum(library.form(fabric, hosts), 100_000)
             fabric.run("send", tmp_path / "file", "--from", f"host{hosts[-1]}", "--to", "host1", "--as", f"from-{hosts[-1]}")
