@@ -85,6 +85,7 @@ def test_an_impostor_is_named_and_not_believed(fabric):
     assert "controller" in holders["unknown"]
 
 
+@pytest.mark.needs_switches("it drains one")
 def test_an_order_that_is_overheard_is_good_once_and_for_nothing_else(fabric, tmp_path):
     address = address_of(fabric)
     # An operator whose file gives the controller the address of a relay.

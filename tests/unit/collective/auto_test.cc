@@ -369,6 +369,31 @@ TEST(GridOfSoundHosts, HasTheSameRowsOnAnyNumberOfLanes) {
   }
 }
 
+Grid grid_from_a_bare_list(const std::vector<HostId>& hosts, Load load) {
+  Settings settings{.shape = Shape::hashed(1024, 1), .link_rate = Rate::from_bits_per_second(20e9)};
+  settings.hop_delay = 50us;
+  settings.rate_is_nominal = true;
+  return Grid::best(roster_of(hosts, settings), HostRates(hosts.size(), kFullRate), load,
+                    Costs::of(settings));
+}
+
+TEST(AutoAllReduce, SeatsTheNeighboursOfABareListTogether) {
+  for (const int spacing : {1, 16}) {
+    std::vector<HostId> hosts;
+    for (int index = 0; index < 64; ++index) {
+      if (index != 3) hosts.push_back(index * spacing);  // A gap must not shift the later rows.
+    }
+    for (const Row& row : grid_from_a_bare_list(hosts, {.bytes = 16 << 20}).rows) {
+      EXPECT_EQ(hosts[row.members.front()] / spacing / 8, hosts[row.members.back()] / spacing / 8);
+    }
+  }
+}
+
+TEST(AutoAllReduce, FillsSeveralMessagesWithEachBlockOfAFewHostsOnIp) {
+  const Grid grid = grid_from_a_bare_list(first_hosts(4), {.bytes = 25 << 20, .lanes = 2});
+  EXPECT_GE(grid.slice_bytes / 4, 256U << 10);
+}
+
 TEST(AutoAllReduce, KeepsItsPlansWhenRoomIsMadeForAnotherPlane) {
   Settings before{.shape = {3, 2, 2, 2}, .link_rate = Rate::from_bits_per_second(100e6)};
   before.planned_planes = 2;
