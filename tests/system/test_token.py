@@ -8,6 +8,8 @@ import time
 import urllib.parse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pytest
+
 from fabrics import PATIENCE, Fabric
 from operating import free_address, page_of, request, status_of, wait_for_status
 
