@@ -466,6 +466,17 @@ typedef struct weft_call {
  * functions above. If `request` is NULL, it waits for the outcome. */
 WEFT_API weft_status weft_start(weft_group* group, const weft_call* call, weft_request** request);
 
+/* weft_start for a receive that may never be needed. It takes its message as soon as that is sent,
+ * but until then it is dormant: no timeout runs for it, or for the receives behind it, and it fails
+ * only with its group, even if its sender leaves or any daemon is down. After that its timeout is
+ * held. The first weft_hold_timeout makes it a receive like any other, so call that before you
+ * wait. With a timeout of less than a second it is never dormant. */
+WEFT_API weft_status weft_post_receive(weft_group* group, const weft_call* call,
+                                       weft_request** request);
+
+/* Whether such a receive is still dormant, and has not ended. It asks no daemon. */
+WEFT_API weft_status weft_is_dormant(weft_request* request, int* is_dormant);
+
 /* Copies to and from memory that the processor cannot address, such as a GPU's. `offset` counts the
  * bytes of a call's input, or of its output, end to end. The functions return once the copy is
  * made, or return 0, which aborts the group. They may block, but must not call this library. */

@@ -68,6 +68,8 @@ _SIGNATURES: dict[str, list] = {
     "weft_forget_failed_output": [c_int, _HANDLE, _ARRAY, c_size_t],
     "weft_peek": [c_int, _HANDLE],
     "weft_hold_timeout": [c_int, _HANDLE, c_int],
+    "weft_post_receive": [c_int, _HANDLE, _ARRAY, _OUT],
+    "weft_is_dormant": [c_int, _HANDLE, _OUT],
     "weft_name_type": [c_int, _HANDLE, c_int, c_char_p, _OUT],
     "weft_allreduce": [c_int, _HANDLE, _ARRAY, _ARRAY, *_ELEMENTS, c_int, c_int, _OUT],
     "weft_reduce_scatter": [c_int, _HANDLE, _ARRAY, _ARRAY, *_ELEMENTS, c_int, _OUT],

@@ -23,6 +23,7 @@ struct Call {
   std::string type_name;
   std::optional<Duration> timeout;  // In place of the group's.
   bool is_awaited = false;          // Its caller waits for it next.
+  bool is_posted = false;           // A receive of weft_post_receive's, until it is needed.
   bool is_own = false;              // The library waits for it, and not the application.
 
   bool has_accessor() const { return inputs.has_accessor() || outputs.has_accessor(); }

@@ -44,6 +44,7 @@ Result<Operation*> CallEngine::start(const std::shared_ptr<Membership>& membersh
     if (roll_call != nullptr) discard(*roll_call);
   });
   operation.call = std::move(call);
+  if (timeout < kShortestTimeoutToHold) operation.call.is_posted = false;
   if (const Status usable = check_early(operation); !usable) return usable.error();
 
   uint64_t number = started;
@@ -83,6 +84,8 @@ void CallEngine::enqueue(Operation& call, uint64_t number) {
   call.weight = call.membership->weight;
   call.unreachable_timeout = call.membership->unreachable_timeout;
   queues_.add(call);
+  call.is_held = call.call.is_posted;
+  if (call.is_held) queues_.set_held(call, true);
 }
 
 void CallEngine::discard(Operation& call) {
@@ -125,7 +128,7 @@ bool CallEngine::advance(Instant now) {
       } else {
         pass_on_news(/*is_due=*/false, now);
         // Before looking, so that whatever is concluded afterwards rings.
-        if (queues_.has_waiting() || unattended_ > 0) doorbell.listen(Doorbell::kAnyConclusion);
+        if (needs_attention() && !has_attendant_) doorbell.listen(Doorbell::kAnyConclusion);
         if (collect()) continue;
         if (awaits_devices() && !awaited_devices) doorbell.ring(Doorbell::kCopyDue);
         return true;
@@ -197,6 +200,18 @@ void CallEngine::remove_waiter(Operation& call, Instant now) {
 
 void CallEngine::stop_expecting_caller(Operation& call, Instant now) {
   if (std::exchange(call.expects_caller, false)) remove_waiter(call, now);
+}
+
+bool CallEngine::begin_attending() {
+  if (has_attendant_ || !needs_attention()) return false;
+  arena_.table().doorbell.stop_listening(Doorbell::kAnyConclusion);
+  return has_attendant_ = true;
+}
+
+void CallEngine::end_attending(Instant now) {
+  has_attendant_ = false;
+  arena_.table().doorbell.stop_listening(Doorbell::kAnyForAttendant);
+  if (needs_attention()) advance(now);
 }
 
 // Tells whoever is to see to the call's next step.
@@ -382,10 +397,13 @@ void CallEngine::end(Operation& call, Status outcome) {
 }
 
 void CallEngine::publish(Operation& call, Status outcome) {
+  // A rank that leaves has no use for what it has merely posted, and may use the buffer elsewhere.
+  const bool is_discarded = call.call.is_posted && call.membership->fails_alone &&
+                            (call.slot == kNoSlot || !requests_.slot_of(call).has_run());
   for (Notification& each : call.notifications) each.outcome = outcome;
   call.outcome = std::move(outcome);
   call.stage = kEnded;
-  if (!call.outcome && !call.call.is_own) {
+  if (!call.outcome && !call.call.is_own && !is_discarded) {
     call.spoilt = spoilt_.add(call.membership, call.call.outputs, call.outcome.error());
   }
   drop_copy(call);

@@ -39,6 +39,7 @@ class CallEngine {
   // After an error or an exception the call has not counted.
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, Call call, Instant now);
   void hold_timeout(Operation& call, bool is_held, Instant now);
+  bool is_dormant(const Operation& call) const;  // See weft_post_receive.
   void notify(Operation& call, Notification notification, Instant now);
 
   // Does all that is due, but for large copies. Whenever more may fall due that nobody waits for,
@@ -70,6 +71,12 @@ class CallEngine {
   void add_waiter(Operation& call);
   void remove_waiter(Operation& call, Instant now);
   void stop_expecting_caller(Operation& call, Instant now);  // It has asked, and does not wait.
+
+  // One waiter at a time can also attend to the calls that have none, as an exchange's receive has
+  // while its send is awaited. It then calls advance() whenever the doorbell rings, and the
+  // progress thread is not woken for that. Returns false if there is no need, or another does it.
+  bool begin_attending();
+  void end_attending(Instant now);
 
   // Ends the calls of a group that has failed, unless they have begun or must end after one that
   // has.
@@ -107,6 +114,7 @@ class CallEngine {
   void await_copy(Operation& call, Operation::Copy::Kind kind);
   void deliver_and_end(Operation& call);
   void drop_copy(Operation& call);
+  bool needs_attention() const { return queues_.has_waiting() || unattended_ > 0; }
   void nudge(const Operation& call) const;
   Operation* next_quick_copy() const;
   void submit(Operation& call);
@@ -134,6 +142,7 @@ class CallEngine {
   void pass_on_progress_to_receives();
 
   // call_engine_timeouts.cc
+  void make_needed(Operation& posted, Instant now);
   void pass_on_timeouts(const Operation& call, Instant now);
   void pass_on_news(bool is_due, Instant now);
   void pass_on_ends_of_holds();
@@ -148,7 +157,8 @@ class CallEngine {
   CallQueues queues_;
   std::vector<Operation*> copies_;  // All that have one due, or taken.
   size_t unattended_ = 0;           // Calls that are watched, and have no waiter.
-  bool has_ended_holds_ = false;    // Since the last check of timeouts.
+  bool has_attendant_ = false;
+  bool has_ended_holds_ = false;  // Since the last check of timeouts.
 };
 
 }  // namespace weft::clients

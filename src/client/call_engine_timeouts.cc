@@ -23,9 +23,28 @@ void CallEngine::check_timeouts(Instant now) try {
 void CallEngine::hold_timeout(Operation& call, bool is_held, Instant now) {
   call.is_held = is_held;
   if (call.stage == kEnded) return;
+  const bool must_wake = is_dormant(call) && call.stage == kSubmitted;
+  make_needed(call, now);
   queues_.set_held(call, is_held);
   pass_on_timeouts(call, now);
+  if (must_wake) {
+    driver_.send(
+        {encode(ReviewTimeouts{.member = call.membership->number}, encode(*call.sequence))});
+  }
   advance(now);
+}
+
+bool CallEngine::is_dormant(const Operation& call) const {
+  if (!call.call.is_posted || call.membership->failure) return false;
+  if (call.stage != kSubmitted) return call.stage == kWaiting || call.stage == kStaging;
+  const Slot& slot = requests_.slot_of(call);
+  return !slot.has_run() && !slot.is_concluded();
+}
+
+// A daemon that is down has its whole timeout from now.
+void CallEngine::make_needed(Operation& posted, Instant now) {
+  if (is_dormant(posted)) posted.started = now;
+  posted.call.is_posted = false;
 }
 
 void CallEngine::pass_on_timeouts(const Operation& call, Instant now) {
@@ -37,7 +56,12 @@ void CallEngine::pass_on_timeouts(const Operation& call, Instant now) {
     if (each->slot == kNoSlot) continue;
     const uint32_t behind = shortest < each->timeout ? to_milliseconds(shortest) : 0;
     Slot& slot = requests_.slot_of(*each);
-    each->is_held && !queues_.inherits_timeout(call) ? slot.hold_timeout() : slot.let_timeout_run();
+    if (each->is_held && !queues_.inherits_timeout(call)) {
+      slot.hold_timeout(each->call.is_posted);
+    } else {
+      make_needed(*each, now);
+      slot.let_timeout_run();
+    }
     has_ended_holds_ |= slot.has_unseen_end_of_hold();
     unreachable = std::min(unreachable, each->unreachable_timeout);
     slot.limit_unreachable_timeout(unreachable);

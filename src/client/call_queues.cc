@@ -41,8 +41,9 @@ bool CallQueues::has_room(const Queue& queue, const Operation& call) const {
   for (const Operation* each : queue.under_way) bytes += size_of(*each);
   const uint64_t most_bytes =
       size_of(call) < kMostBytesInQueue ? kMostBytesInQueue : kMostBytesBeforeLargeCall;
+  // Receives that may never be needed must leave room for calls that are.
   return queue.under_way.size() < kMostCallsInQueue && bytes < most_bytes &&
-         under_way_ < kMostCallsInClient;
+         under_way_ < kMostCallsInClient / (call.call.is_posted ? 2 : 1);
 }
 
 // The place of an earlier call that has yet to read or write any of this one's output, or 0.

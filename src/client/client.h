@@ -123,6 +123,7 @@ class Client final : private CallEngine::Driver {
   Result<Operation*> start(const std::shared_ptr<Membership>& membership, Call call);
   SpoiltOutputs& spoilt_outputs() { return spoilt_; }
   void hold_timeout(Operation& call, bool is_held);
+  bool is_dormant(const Operation& call);
   void notify(Operation& call, std::function<void(const Status&)> tell);
 
   // Reads the whole file first, and gives up if `go_on`, which it asks now and then, says no.

@@ -15,6 +15,9 @@ constexpr Duration kPauseWithoutMemory = 10ms;
 constexpr Duration kBetweenLooksAtDevices = 100us;
 constexpr size_t kMostStandIns = 64;
 
+// In an exchange the doorbell rings for the receive's copy, its end and that of the send.
+constexpr int kSpinsForMessage = 4;
+
 // A small call, or anything for which a sleep would outlast the caller's patience.
 bool ends_soon(const Operation& operation, Duration patience) {
   if (!operation.sequence) return patience <= Spinner::kLongestSpin;
@@ -53,6 +56,11 @@ Result<Operation*> Client::start(const std::shared_ptr<Membership>& membership, 
 void Client::hold_timeout(Operation& call, bool is_held) {
   const std::lock_guard lock(mutex_);
   calls_.hold_timeout(call, is_held, surroundings_.now());
+}
+
+bool Client::is_dormant(const Operation& call) {
+  const std::lock_guard lock(mutex_);
+  return calls_.is_dormant(call);
 }
 
 void Client::notify(Operation& call, std::function<void(const Status&)> tell) {
@@ -135,27 +143,38 @@ bool Client::wait(Operation& operation, Instant deadline) {
   std::unique_lock lock(mutex_);
   if (operation.sends_file()) note_waiter(operation, deadline);
   calls_.add_waiter(operation);
-  const Undo stop_waiting([&] { calls_.remove_waiter(operation, surroundings_.now()); });
-  // A receive may hear from the daemon twice: before its copy, and after.
-  int spins_left = operation.call.receives ? 2 : 1;
-  if (!ends_soon(operation, deadline - surroundings_.now())) spins_left = 0;
+  bool attends = false;
+  const auto stop_attending = [&] {
+    if (std::exchange(attends, false)) calls_.end_attending(surroundings_.now());
+  };
+  const Undo stop_waiting([&] {
+    calls_.remove_waiter(operation, surroundings_.now());
+    stop_attending();
+  });
+  const bool is_message = operation.sequence.value_or(0) >= kFirstSendSequence;
+  const bool is_short = ends_soon(operation, deadline - surroundings_.now());
+  int spins_left = !is_short ? 0 : is_message ? kSpinsForMessage : 1;
   while (true) {
     const uint32_t rings = doorbell.rings();
     const Instant now = surroundings_.now();
     calls_.advance(now);
     if (has_ended(operation)) return true;
     if (now >= deadline) return false;
+    if (operation.copy.state == Operation::Copy::State::kLarge) stop_attending();
     if (make_copy(&operation, lock)) continue;
+    if (is_message && is_short && !attends) attends = calls_.begin_attending();
 
     const bool is_submitted = operation.stage == Operation::Stage::kSubmitted;
     Doorbell::Events events = is_submitted ? Doorbell::conclusion_of(operation.slot) : 0;
     const bool awaits_daemon = is_submitted && !slot_of(operation).is_concluded();
     if (!awaits_daemon || operation.loan.is_sliced()) events |= Doorbell::kCallMoved;
+    if (attends) events |= Doorbell::kAnyForAttendant;
     lock.unlock();
     if (surroundings_.yield) {
       surroundings_.yield();
     } else if (std::exchange(spins_left, std::max(spins_left - 1, 0)) == 0 ||
                !spinner_.spin(deadline, [&] { return doorbell.rings() != rings; })) {
+      spins_left = 0;
       doorbell.listen(events);
       doorbell.sleep(rings, events, std::min(deadline - now, kLongestSleep));
     }

@@ -325,6 +325,7 @@ void Client::repeat_announcements() {
 // it. Each counts only from its own start.
 Instant Client::end_of_patience(const Operation& operation, Instant silent_since, Duration least,
                                 double part) const {
+  if (calls_.is_dormant(operation)) return kNever;
   const auto end_of = [&](Instant start, Duration timeout) {
     return std::max({silent_since, operation.started, start}) +
            scaled(std::max(timeout, least), part);

@@ -12,10 +12,11 @@ namespace weft::clients {
 class Doorbell {
  public:
   using Events = uint32_t;
+  static constexpr Events kAnyForAttendant = 1U << 28;  // See CallEngine::begin_attending().
   static constexpr Events kAnyConclusion = 1U << 29;
   static constexpr Events kCopyDue = 1U << 30;
   static constexpr Events kCallMoved = 1U << 31;  // By another thread of the library.
-  static constexpr Events conclusion_of(uint32_t slot) { return 1U << slot % 29; }
+  static constexpr Events conclusion_of(uint32_t slot) { return 1U << slot % 28; }
 
   // A sleeper reads this, then looks whether it has anything to do, and only then sleeps.
   uint32_t rings() const { return rings_; }
@@ -25,6 +26,7 @@ class Doorbell {
 
   // No ring wakes anybody for an event unless this has been called for it since the last that did.
   void listen(Events events) { listened_ |= events; }
+  void stop_listening(Events events) { listened_ &= ~events; }
 
   void ring(Events events);
 

@@ -38,8 +38,7 @@ bool Slot::take_advance_of_copy() {
 }
 
 void Slot::let_timeout_run() {
-  uint32_t held = kHeld;
-  hold_.compare_exchange_strong(held, kHoldEnded);
+  if (is_timeout_held()) hold_ = kHoldEnded;
 }
 
 // In this order, so that the daemon never counts a new timeout from the start of an old one.
@@ -162,7 +161,8 @@ Status Slot::outcome() const {
 
 void SlotTable::announce(uint32_t slot) {
   announced[slot / 64] |= uint64_t{1} << slot % 64;
-  doorbell.ring(Doorbell::conclusion_of(slot) | Doorbell::kAnyConclusion);
+  doorbell.ring(Doorbell::conclusion_of(slot) | Doorbell::kAnyConclusion |
+                Doorbell::kAnyForAttendant);
 }
 
 void SlotTable::post_notice(std::string_view line) {

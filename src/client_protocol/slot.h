@@ -113,6 +113,7 @@ class Slot {
   // That of the host's ranks in the operation. Zero until it has started with this rank in it.
   // For a request about a file, it counts the fresh starts since the last lasting headway.
   std::atomic<uint64_t> incarnation;
+  bool has_run() const { return incarnation != 0; }
 
   // By the daemon alone, on its clock. `owner` tells this request from the slot's earlier ones.
   std::optional<LastProgress> last_progress(uint64_t owner, Instant now) const;
@@ -124,8 +125,8 @@ class Slot {
   void set_suspect(const std::optional<Suspect>& suspect);
 
   // By the library. While a message's timeout is held it does not run, and once it is let go it
-  // runs from the beginning.
-  void hold_timeout() { hold_ = kHeld; }
+  // runs from the beginning. A receive that is only posted need not begin before its send has.
+  void hold_timeout(bool is_posted = false) { hold_ = is_posted ? kPosted : kHeld; }
   void let_timeout_run();
 
   // By the library: the shortest timeout of the calls that wait there behind this one, if it is
@@ -141,7 +142,8 @@ class Slot {
   Duration unreachable_timeout() const;
 
   // By the daemon. take_end_of_hold() is true once after each hold.
-  bool is_timeout_held() const { return hold_ == kHeld; }
+  bool is_timeout_held() const { return hold_ % 2 == kHeld; }
+  bool is_posted() const { return hold_ == kPosted; }
   bool take_end_of_hold();
   bool has_unseen_end_of_hold() const { return hold_ == kHoldEnded; }
 
@@ -181,6 +183,7 @@ class Slot {
 
   static constexpr uint32_t kHeld = 1;
   static constexpr uint32_t kHoldEnded = 2;
+  static constexpr uint32_t kPosted = 2 + kHeld;
 
   static bool is_final(uint32_t state) {
     return state != kPending && state != kClaimed && state != kWithdrawn;

@@ -17,10 +17,13 @@ from jobs import await_ranks, start_case, succeed
     pytest.param("blocking_send_into_part_of_an_element", [0, 2], marks=pytest.mark.xfail(reason="a known issue")),
     pytest.param("passed_by_a_strided_receive", [0, 2], marks=pytest.mark.xfail(reason="a known issue")),
     pytest.param("second_receive_behind_one_that_is_put_off", [0, 2], marks=pytest.mark.xfail(reason="a known issue")),
+    ("named_receive_behind_one_that_is_put_off", [0, 2]),
     ("calls_that_never_begin_fail_the_group", [0, 2]),
     ("very_many_posted", [0, 0]),
     ("leaving_with_sends_waiting", [0, 0]),
     ("leaving_with_the_future_of_an_unmatched_receive", [0, 2]),
+    ("needless_receives_fail_nothing", [0, 0, 0, 2]),
+    ("long_batches", [0, 2]),
     ("messages_to_itself_once_alone", [0, 2]),
 ], ids=lambda value: value if isinstance(value, str) else len(value))
 def test_case(fabric: Fabric, tmp_path: Path, case: str, hosts: list[int]) -> None:

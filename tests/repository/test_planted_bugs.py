@@ -23,5 +23,6 @@ def test_every_checker_has_a_bug_to_catch():
                 for checker in (ROOT / "lab/soak/checkers").glob("*.cc")}
     for source in (ROOT / "lab/soak/elastic").glob("*.cc"):
         promises |= set(re.findall(r'\breport\(\s*"([^"]+)"', source.read_text()))
-    promises |= {"inputs are intact", "memory is left alone", "what is sent is received"}  # Of lab/soak/clients.
+    # Of lab/soak/clients.
+    promises |= {"inputs are intact", "memory is left alone", "what is sent is received", "a short outage fails nothing"}
     assert promises == {bug["breaks"] for bug in BUGS.values()}

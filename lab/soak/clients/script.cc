@@ -171,6 +171,40 @@ void add_call(Script& script, const Collective& call, uint64_t number, size_t co
   }
 }
 
+Script make_ranks(int ranks, size_t common, Random& random) {
+  Script script{std::vector<Script::Rank>(ranks)};
+  for (Script::Rank& rank : script.ranks) {
+    rank.first_memory.resize(common);
+    for (uint32_t& word : rank.first_memory) word = static_cast<uint32_t>(random.next());
+    rank.last_memory = rank.first_memory;
+  }
+  return script;
+}
+
+// Many more messages than a queue has under way, between two ranks and mostly one way. A few are
+// empty, and a few far larger than the rest, so that later ones can arrive first.
+Script draw_batch(int ranks, Random& random) {
+  constexpr uint64_t kLargeCount = 5000;
+  const uint64_t most_count = 1 + random.below(600);
+  const size_t common = kLargeCount << random.below(5);
+  Script script = make_ranks(ranks, common, random);
+  const int one = between(random, 0, ranks - 1);
+  const int other = (one + between(random, 1, ranks - 1)) % ranks;
+  const int tags = one_of(random, {1, 1, 3});
+  const double part_back = one_of(random, {0.0, 0.0, 0.5});
+  const uint64_t calls = 40 + random.below(200);
+  for (uint64_t made = 0; made < calls; ++made) {
+    Collective call{.kind = kSend, .element = Element::kInt32};
+    call.count = random.below(1 + (random.chance(0.05) ? kLargeCount : most_count));
+    if (random.chance(0.03)) call.count = 0;
+    call.root = random.chance(part_back) ? other : one;
+    call.peer = one + other - call.root;
+    call.tag = between(random, 0, tags - 1);
+    add_call(script, call, made, common, random);
+  }
+  return script;
+}
+
 }  // namespace
 
 Words Layout::read(std::span<const uint32_t> memory) const {
@@ -184,17 +218,13 @@ void Layout::write(std::span<uint32_t> memory, const Words& tensor) const {
 }
 
 Script draw_script(int ranks, bool is_sliced, Random& random) {
+  if (!is_sliced && random.chance(0.2)) return draw_batch(ranks, random);
   // Only large calls are copied apart from their start, and only many fill a queue.
   const bool is_large = random.chance(0.03);
   const uint64_t most_count = is_large ? 200'000 / ranks : 1 + random.below(is_sliced ? 6000 : 400);
   const uint64_t calls = 1 + random.below(is_large ? 5 : is_sliced ? 20 : 80);
   const size_t common = most_count * ranks << random.below(is_large || is_sliced ? 2 : 7);
-  Script script{std::vector<Script::Rank>(ranks)};
-  for (Script::Rank& rank : script.ranks) {
-    rank.first_memory.resize(common);
-    for (uint32_t& word : rank.first_memory) word = static_cast<uint32_t>(random.next());
-    rank.last_memory = rank.first_memory;
-  }
+  Script script = make_ranks(ranks, common, random);
   for (uint64_t made = 0; made < calls; ++made) {
     Collective call = draw_call_of_any_kind(ranks, most_count, random);
     if (is_sliced && (call.kind == kAllReduce || random.chance(0.5))) {

@@ -22,6 +22,7 @@ void ScriptedRank::act(clients::Client& client) {
     if (has_ended) note_outcome(each.first, client.release(*each.second));
     return has_ended;
   });
+  ask_for_posted(client);
   if (has_more() || !unfinished_.empty()) return;
   leave(client);
   finish();
@@ -83,6 +84,7 @@ void ScriptedRank::join(clients::Client& client) {
     const auto joined = client.finish_join(*joining_);
     if (joined) {
       membership_ = *joined;
+      if (random_.chance(part_posted_)) post_needless_receive(client);
     } else {
       failure_ = joined.error();
     }
@@ -100,6 +102,8 @@ void ScriptedRank::start_call(clients::Client& client) {
       membership_->operations_started.of(queue) == 0) {
     membership_->operations_started.set(queue, group_.earlier_messages);
   }
+  call.is_posted = step.receives && random_.chance(part_posted_);
+  if (call.is_posted) ask_in_turn_[succeeded_.size()] = turn_ + turns_until_asking_;
   const Result<clients::Operation*> started = client.start(membership_, std::move(call));
   if (started) {
     unfinished_[succeeded_.size()] = *started;
@@ -107,6 +111,27 @@ void ScriptedRank::start_call(clients::Client& client) {
   } else {
     failure_ = started.error();
   }
+}
+
+// Nobody sends with its tag. It must fail nothing, whether its sender or this rank leaves first.
+void ScriptedRank::post_needless_receive(clients::Client& client) {
+  Collective message{.kind = CollectiveKind::kSend, .element = Element::kInt32, .count = 1};
+  message.root = between(random_, 0, static_cast<int>(group_.hosts.size()) - 1);
+  message.peer = rank_;
+  message.tag = -1;
+  clients::Call call = *make_call(message, nullptr, &needless_output_, true, *membership_);
+  call.is_posted = true;
+  std::ignore = client.start(membership_, std::move(call));
+}
+
+void ScriptedRank::ask_for_posted(clients::Client& client) {
+  ++turn_;
+  std::erase_if(ask_in_turn_, [&](const auto& each) {
+    const auto call = unfinished_.find(each.first);
+    if (call == unfinished_.end()) return true;
+    if (turn_ >= each.second) client.hold_timeout(*call->second, false);
+    return turn_ >= each.second;
+  });
 }
 
 void ScriptedRank::note_outcome(size_t number, const Status& outcome) {

@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "lab/soak/checker.h"
 #include "lab/soak/clients/scripted_memory.h"
+#include "lab/soak/draws.h"
 
 namespace weft::soak {
 
@@ -49,6 +50,8 @@ class ScriptedRank {
  private:
   void join(clients::Client& client);
   void start_call(clients::Client& client);
+  void post_needless_receive(clients::Client& client);
+  void ask_for_posted(clients::Client& client);
   void note_outcome(size_t number, const Status& outcome);
   void finish();
   void check(bool holds, std::string_view promise, std::string_view otherwise);
@@ -58,6 +61,14 @@ class ScriptedRank {
   const Script::Rank& script_;
   Random random_;
   double pace_ = 0.2 + 0.79 * random_.unit();  // The chance of starting one more call in a turn.
+
+  // It posts this part of its receives, and asks for each so many turns later. The longest wait
+  // outlasts the timeout, so a send fails if a dormant receive does not wake by itself.
+  double part_posted_ = one_of(random_, {0.0, 0.5, 1.0});
+  int turns_until_asking_ = one_of(random_, {0, 20, 1500});
+  int turn_ = 0;
+  std::map<size_t, int> ask_in_turn_;  // By the number of their step.
+  uint32_t needless_output_ = 0;
 
   clients::Operation* joining_ = nullptr;
   std::shared_ptr<clients::Membership> membership_;

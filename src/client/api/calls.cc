@@ -152,6 +152,18 @@ weft_status weft_start(weft_group* group, const weft_call* call, weft_request** 
   return weft_start_with_accessors(group, call, nullptr, nullptr, request);
 }
 
+weft_status weft_post_receive(weft_group* group, const weft_call* call, weft_request** request) {
+  return with_client(client_of(group), [&](Client& client) -> Status {
+    if (call == nullptr || call->kind != WEFT_RECEIVE || request == nullptr) {
+      return invalid("weft_post_receive needs a receive, and somewhere to put its request");
+    }
+    Result<Call> made = check_call(*group, *call);
+    if (!made) return made.error();
+    made->is_posted = true;
+    return hand_over(client, client.start(group->membership(), std::move(*made)), request);
+  });
+}
+
 weft_status weft_start_with_accessors(weft_group* group, const weft_call* call,
                                       const weft_accessor* input, const weft_accessor* output,
                                       weft_request** request) {

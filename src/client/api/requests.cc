@@ -99,6 +99,14 @@ weft_status weft_notify(weft_request* request, void (*done)(void*, weft_status, 
   });
 }
 
+weft_status weft_is_dormant(weft_request* request, int* is_dormant) {
+  return with_request(request, [&](Client& client, Operation& operation) -> Status {
+    if (is_dormant == nullptr) return invalid("weft_is_dormant needs somewhere to put its answer");
+    *is_dormant = client.is_dormant(operation) ? 1 : 0;
+    return {};
+  });
+}
+
 weft_status weft_hold_timeout(weft_request* request, int is_held) {
   return with_request(request, [&](Client& client, Operation& operation) -> Status {
     if (operation.sequence.value_or(0) < kFirstSendSequence) {

@@ -176,7 +176,12 @@ Status Operation::claim_success_if_due() {
 void Operation::end_batch(Receiver& receiver, Instant now) {
   const uint64_t saved = saved_[receiver.index()];
   const Receiver::Batch batch = receiver.end_batch(now);
-  outbox_.for_acks().arrange_ack(receiver, batch.need, now);
+  // A short message's copy is made in a moment, and the acknowledgement of that says all.
+  const bool is_followed_soon = request_.id.sequence >= kFirstSendSequence &&
+                                receiver.awaits_requesters() &&
+                                receiver.slots() <= Ticket::kMostSlots;
+  outbox_.for_acks().arrange_ack(
+      receiver, is_followed_soon ? std::min(batch.need, AckNeed::kSoon) : batch.need, now);
   if (batch.new_slots > 0) {
     context_.meter.group(request_.id.group, now).received += batch.new_slots * context_.slot_bytes;
     receiver.heard_at = now;

@@ -15,6 +15,10 @@ class RankService {
   virtual std::optional<int> departed_rank_needed_by(const OperationId& id) const = 0;
   virtual void note_departure_elsewhere(const GroupRank& rank) = 0;
 
+  // A peer has opened an operation that the transport has not been given. Returns
+  // whether a dormant receive was waiting for that, and is about to be submitted.
+  virtual bool wake(const OperationId& id) = 0;
+
   // A rank for which its host's others wait, so that a timeout elsewhere can name it.
   virtual std::optional<int> late_rank_in(const OperationId& id) const = 0;
   virtual void note_late_rank(const OperationId& id, int rank, Instant now) = 0;

@@ -103,6 +103,7 @@ void Streams::receive_open(const Packet& packet, Instant now) {
     // To deny an operation that only waits for a path set or a plan would say that its memory is
     // lost.
     if (operation != nullptr || plans_.is_changing(id)) return;
+    if (context_.ranks != nullptr && context_.ranks->wake(id)) return;
     if (operations_.is_queued(id)) {
       return egress_.answer_open(
           packet, {.standing = Ack::Standing::kDisputed, .serial = open->serial}, now);

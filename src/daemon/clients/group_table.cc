@@ -104,6 +104,13 @@ void GroupTable::note_departure_elsewhere(const GroupRank& rank) {
   if (entry != groups_.end()) entry->second.group->note_departure_elsewhere(rank.rank);
 }
 
+bool GroupTable::wake(const OperationId& id) {
+  const auto entry = groups_.find(id.group);
+  if (entry == groups_.end() || !entry->second.group->is_dormant(id.sequence)) return false;
+  woken_.push_back(id);
+  return true;
+}
+
 std::optional<int> GroupTable::late_rank_in(const OperationId& id) const {
   const auto entry = groups_.find(id.group);
   return entry != groups_.end() ? entry->second.group->late_rank_in(id.sequence) : std::nullopt;
@@ -229,6 +236,12 @@ Instant GroupTable::take_completions(Instant now) {
     if (is_here) depart(rank, user, Departure::kUnseen, now);
   }
   Instant due = kNever;
+  for (const OperationId& id : std::exchange(woken_, {})) {
+    const auto entry = groups_.find(id.group);
+    if (entry == groups_.end()) continue;
+    LocalGroup& group = *entry->second.group;
+    due = std::min(due, look_by(group, group.wake(id.sequence, now)));
+  }
   while (const std::optional<Completion> completion = daemon_.host.take_completion()) {
     due = std::min(due, complete(*completion, now));
   }

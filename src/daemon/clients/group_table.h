@@ -83,6 +83,7 @@ class GroupTable : public RankDirectory, private RankService {
   bool look_for(const GroupRank& rank, Incarnation incarnation, bool was_here);
   void note_abort(GroupId id, HostId from, Instant now) override;
   void note_departure_elsewhere(const GroupRank& rank) override;
+  bool wake(const OperationId& id) override;
   std::optional<int> late_rank_in(const OperationId& id) const override;
   void note_late_rank(const OperationId& id, int rank, Instant now) override;
   std::optional<WaitForRoom> wait_for_room(const OperationId& id, Instant now) override;
@@ -100,6 +101,7 @@ class GroupTable : public RankDirectory, private RankService {
   std::set<GroupId> busy_;           // All that have operations, and some that had.
   GroupTimers timers_;
   std::vector<GroupId> newly_failed_;
+  std::vector<OperationId> woken_;          // They start once the host has returned.
   std::map<GroupRank, UserId> found_gone_;  // They depart once the host has returned.
   uint64_t joins_ = 0;
 };

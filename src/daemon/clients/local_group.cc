@@ -125,7 +125,7 @@ LastProgress LocalGroup::progress_before(Sequence sequence) const {
 }
 
 Status LocalGroup::check_nobody_left(const LocalOperation& operation) const {
-  if (!has_lost_ranks()) return {};
+  if (!has_lost_ranks() || operation.is_dormant()) return {};
   for (const int rank : operation.missing_ranks()) {
     if (has_gone(rank)) return left_without_starting(rank, daemon_.self, operation.description());
   }
@@ -213,7 +213,7 @@ void LocalGroup::withdraw_receives(int rank, const Error& error, Instant now) {
     if (receiving_rank(id.sequence) != rank || !operation.has_part_of(rank) ||
         daemon_.host.outcomes().succeeded_for(id)) {
       ++entry;
-    } else if (!operation.has_part_of(sending_rank(id.sequence)) &&
+    } else if (!operation.has_send() &&
                (!operation.is_running() || daemon_.host.withdraw(id, error, now))) {
       tell_of_leaving(rank, sending_rank(id.sequence));
       entry = conclude(entry, error, now);
@@ -311,6 +311,7 @@ Result<Instant> LocalGroup::look_at(Operations::iterator each, bool is_first, In
   LocalOperation& operation = *each->second.operation;
   if (is_first) watch_waiting_calls(sequence, now);
   if (operation.is_running()) return kNever;
+  if (stays_dormant(each, now)) return now + kGatheringCheckPeriod;
   if (operation.is_gathered()) {
     const Result<Instant> again = try_to_start(each, now);
     // The roll call that it may wait for is in the transport, which times it out.
@@ -320,6 +321,7 @@ Result<Instant> LocalGroup::look_at(Operations::iterator each, bool is_first, In
     if (operation.is_running()) watch_waiting_calls(sequence, now);
     return std::min(*again, *deadline);
   }
+  if (Status remain = check_nobody_left(operation); !remain) return remain.error();
   const Instant next = is_first ? follow_dependency(sequence, operation, now) : kNever;
   const Instant deadline =
       is_first ? deadline_of_queue(sequence, now).at() + time_for_dependency(sequence)
@@ -342,11 +344,12 @@ Result<Instant> LocalGroup::look_at(Operations::iterator each, bool is_first, In
 
 void LocalGroup::list_gatherings(std::vector<Gathering>& gatherings, Instant now) const {
   for (const auto& [sequence, entry] : operations_) {
-    if (entry.operation->is_running() || awaits_opening(sequence)) continue;
+    const LocalOperation& operation = *entry.operation;
+    if (operation.is_running() || operation.is_dormant() || awaits_opening(sequence)) continue;
     gatherings.push_back({{id_, sequence},
-                          entry.operation->description(),
-                          now - entry.operation->last_progress().at,
-                          entry.operation->missing_ranks()});
+                          operation.description(),
+                          now - operation.last_progress().at,
+                          operation.missing_ranks()});
   }
 }
 

@@ -71,6 +71,13 @@ class LocalGroup {
   Instant complete(const Completion& completion, Instant now);
   void restore(const PastSuccesses& past, Instant now);
 
+  // A receive that is only posted stays out of the transport, and so is neither timed nor failed
+  // for its sender's sake, until its send is known or its rank needs it. wake() says the first, of
+  // it and so of those before it, and review() looks for either. Both return as add() does.
+  bool is_dormant(Sequence sequence) const;
+  Instant wake(Sequence sequence, Instant now);
+  Instant review(Sequence sequence, Instant now);
+
   // A rank whose send to `rank` no receive has met, or -1. Fails if none could send, having left or
   // been unreachable for that timeout. `asker` is told of unreachable hosts before then.
   Result<int> next_sender_to(int rank, const FindSender& question, Duration unreachable_timeout,
@@ -142,6 +149,7 @@ class LocalGroup {
   Duration time_for_dependency(Sequence sequence) const;
   Instant follow_dependency(Sequence sequence, LocalOperation& operation, Instant now) const;
   LastProgress progress_before(Sequence sequence) const;
+  bool stays_dormant(Operations::iterator entry, Instant now);
   Instant start_from(Sequence sequence, Instant now);
   Result<Instant> try_to_start(Operations::iterator entry, Instant now);
   Result<bool> take_room(Operations::iterator entry, bool is_first, Instant now);

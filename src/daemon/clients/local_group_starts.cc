@@ -58,6 +58,36 @@ std::optional<RankService::WaitForRoom> LocalGroup::wait_for_room(const Operatio
   return RankService::WaitForRoom{ahead, share_};
 }
 
+bool LocalGroup::is_dormant(Sequence sequence) const {
+  const auto entry = operations_.find(sequence);
+  return entry != operations_.end() && entry->second.operation->is_dormant();
+}
+
+bool LocalGroup::stays_dormant(Operations::iterator entry, Instant now) {
+  LocalOperation& operation = *entry->second.operation;
+  if (!operation.is_dormant()) return false;
+  if (operation.is_posted() && !daemon_.host.early_opens().is_awaited({id_, entry->first})) {
+    return true;
+  }
+  operation.wake(now);
+  return false;
+}
+
+Instant LocalGroup::wake(Sequence sequence, Instant now) {
+  const Sequence first = start_of_queue({id_, sequence}).sequence;
+  for (auto entry = operations_.lower_bound(first);
+       entry != operations_.end() && entry->first <= sequence; ++entry) {
+    entry->second.operation->wake(now);
+  }
+  return start_from(first, now);
+}
+
+Instant LocalGroup::review(Sequence sequence, Instant now) {
+  const auto entry = operations_.find(sequence);
+  if (stays_dormant(entry, now)) return kNever;
+  return entry->second.operation->is_gathered() ? wake(sequence, now) : now;
+}
+
 // Starts as many as it can of the queue's operations from `sequence` on. Returns when to try again.
 Instant LocalGroup::start_from(Sequence sequence, Instant now) {
   for (auto entry = operations_.lower_bound(sequence);
@@ -81,6 +111,7 @@ Instant LocalGroup::start_from(Sequence sequence, Instant now) {
 Result<Instant> LocalGroup::try_to_start(Operations::iterator entry, Instant now) {
   const Sequence sequence = entry->first;
   LocalOperation& operation = *entry->second.operation;
+  if (stays_dormant(entry, now)) return now + kGatheringCheckPeriod;
   const bool is_first =
       entry == operations_.begin() || queue_of(std::prev(entry)->first) != queue_of(sequence);
   if (!is_first && !std::prev(entry)->second.operation->is_running()) {

@@ -77,6 +77,8 @@ Status LocalOperation::add(Part part) {
 void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_earlier,
                                   Instant now) {
   owner_ = mix(id.group, folded(id.sequence)) | 1;
+  wake(now);
+  is_dormant_ = parts_.size() == 1 && is_posted() && !has_run();
   std::optional<LastProgress> kept = parts_.back().reply.slot().last_progress(owner_, now);
   is_resumed_ |= kept.has_value();
   parts_.back().entered = now;
@@ -86,13 +88,24 @@ void LocalOperation::note_arrival(const OperationId& id, const LastProgress& of_
             .is_resumed = is_resumed_};
   const std::optional<Suspect> suspect = parts_.back().reply.slot().suspect();
   if (kept && suspect && std::ranges::count(roster_.hosts(), suspect->host) > 0) suspect_ = suspect;
-  if (kept && puts_off_timeout(now)) {
+  if (kept && (is_dormant_ || puts_off_timeout(now))) {
     kept->restarted_at = now;
   } else if (kept) {
     has_restarted_again_ |= !kept->note_restart(now);
   }
   last_progress_.follow(of_earlier);
   note_progress(kept.value_or(LastProgress{now}));
+}
+
+bool LocalOperation::is_posted() const {
+  const Part* const part = receive();
+  return part != nullptr && part->reply.slot().is_posted();
+}
+
+void LocalOperation::wake(Instant now) {
+  if (!std::exchange(is_dormant_, false)) return;
+  parts_.front().entered = entry_.first_at = entry_.last_at = now;
+  note_progress({now});
 }
 
 void LocalOperation::note_progress(const LastProgress& progress) {
@@ -165,8 +178,7 @@ std::optional<LocalOperation::CallBehind> LocalOperation::find_call_behind(Insta
 }
 
 bool LocalOperation::has_run() const {
-  return std::ranges::any_of(parts_,
-                             [](const Part& part) { return part.reply.slot().incarnation != 0; });
+  return std::ranges::any_of(parts_, [](const Part& part) { return part.reply.slot().has_run(); });
 }
 
 Status LocalOperation::check_restarts(Instant now) const {
@@ -194,6 +206,10 @@ std::vector<int> LocalOperation::missing_ranks() const {
 
 bool LocalOperation::awaits_receive() const {
   return std::ranges::any_of(missing_, &Role::receives);
+}
+
+bool LocalOperation::has_send() const {
+  return !std::ranges::all_of(parts_, &Part::receives);
 }
 
 bool LocalOperation::has_part_of(int rank) const {

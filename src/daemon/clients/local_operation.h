@@ -66,6 +66,11 @@ class LocalOperation final : public Requesters {
   // Whether it has been handed to the transport before, by this daemon or an earlier one.
   bool has_run() const;
 
+  // See LocalGroup::is_dormant(). Its time counts from when it wakes.
+  bool is_dormant() const { return is_dormant_; }
+  bool is_posted() const;  // By its rank, which does not need it yet.
+  void wake(Instant now);
+
   // An error if its timeout has run out over several restarts. This daemon may not last either.
   Status check_restarts(Instant now) const;
 
@@ -73,6 +78,7 @@ class LocalOperation final : public Requesters {
   std::vector<int> missing_ranks() const;
   bool is_gathered() const { return missing_.empty(); }
   bool awaits_receive() const;
+  bool has_send() const;  // Of a message: its sender is of this host, and has started it.
   bool has_part_of(int rank) const;
 
   // Whether every rank that has come was in it when it ran under this incarnation.
@@ -179,6 +185,7 @@ class LocalOperation final : public Requesters {
   CallEntry entry_;
   std::optional<Suspect> suspect_;
   std::optional<HostId> logged_;  // The unreachable host that its ranks have been told of.
+  bool is_dormant_ = false;
   bool is_resumed_ = false;
   bool has_restarted_again_ = false;
   bool has_lacked_room_ = false;

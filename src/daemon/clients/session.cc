@@ -368,7 +368,13 @@ bool Session::review_timeouts(std::string_view message, Instant now) {
         member->second.group->note_progress_before_receive(member->second.rank, *let_go,
                                                            std::min(*ahead, now));
       }
-      services_.daemon.host.look_at_queue_by({member->second.group->id(), *let_go}, now);
+      LocalGroup& group = *member->second.group;
+      if (group.is_dormant(*let_go) && receiving_rank(*let_go) == member->second.rank) {
+        const Instant due = services_.groups.look_by(group, group.review(*let_go, now));
+        services_.next_expiry = std::min(services_.next_expiry, due);
+        return true;
+      }
+      services_.daemon.host.look_at_queue_by({group.id(), *let_go}, now);
       return true;
     }
     const Instant due = services_.groups.review_timeouts(*member->second.group, now);

@@ -120,7 +120,7 @@ def passed_by_a_strided_receive() -> None:
     assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before < 20 * whole.nbytes >> 10
 
 
-def second_receive_behind_one_that_is_put_off() -> None:
+def second_receive_behind_one_that_is_put_off(sender: int | None = None) -> None:
     """The first writes to shared memory, and so ends only after the sum."""
     group = group_with(SHORT)
     first, second = weft.torch_backend.empty([4], group=group).fill_(1), torch.zeros(4)
@@ -129,8 +129,12 @@ def second_receive_behind_one_that_is_put_off() -> None:
             dist.send(torch.ones(4), 1, group)
         dist.all_reduce(first, group=group)
     else:
-        for work in dist.all_reduce(first, group=group, async_op=True), dist.irecv(first, 0, group), dist.irecv(second, 0, group):
+        for work in dist.all_reduce(first, group=group, async_op=True), dist.irecv(first, 0, group), dist.irecv(second, sender, group):
             work.wait()
+
+
+def named_receive_behind_one_that_is_put_off() -> None:
+    second_receive_behind_one_that_is_put_off(sender=0)
 
 
 def very_many_posted() -> None:
@@ -163,6 +167,47 @@ def leaving_with_the_future_of_an_unmatched_receive() -> None:
         dist.irecv(ones(), group=group).get_future()
         dist.destroy_process_group(group)
     dist.barrier()
+
+
+def needless_receives_fail_nothing() -> None:
+    """Rank 1 leaves with some unmatched, and the others have some from it."""
+    group = group_with(LONG)
+    works = [dist.irecv(ones(), sender, group, tag=9) for sender in range(SIZE) for _ in range(40)]
+    dist.barrier(group)
+    if RANK == 1:
+        dist.destroy_process_group(group)
+        return tell("left")
+    hear("left")
+    time.sleep(2.5)  # A receive that was needed would have found that out.
+    others = [rank for rank in range(SIZE) if rank not in (1, RANK)]
+    sends = [dist.isend(torch.tensor([RANK]), other, group) for other in others]
+    for other in others:
+        dist.recv(got := torch.tensor([-1]), other, group)
+        assert got.item() == other
+    assert all(work.wait() for work in sends)
+    tell(f"done {RANK}")
+    for other in others:
+        hear(f"done {other}")
+    with pytest.raises(weft.PeerLostError, match="rank 1"):
+        works[40 + RANK].wait(LONG * 2)
+
+
+def long_batches() -> None:
+    """Of mixed sizes, some too large to be posted to the library, and with receives from any rank among them."""
+    for seed in range(6):
+        chance = random.Random(seed)
+        sizes = chance.choices([0, 1, 1000, 70_000, 5_000_000], [10, 100, 200, 20, 1], k=300)
+        tags = chance.choices(range(chance.choice([1, 3, 40])), k=len(sizes))
+        tensors = [torch.full([size], -1 if RANK else number, dtype=torch.int32) for number, size in enumerate(sizes)]
+        if RANK == seed % 2:
+            time.sleep(0.1)
+        works = [dist.irecv(tensor, None if chance.random() < 0.01 else 0, tag=tag) if RANK else dist.isend(tensor, 1, tag=tag)
+                 for tensor, tag in zip(tensors, tags)]
+        if seed % 3 == 0:  # The sends must then end without anybody's asking for a receive.
+            assert RANK == 1 or all(work.wait() for work in works)
+            dist.barrier()
+        for number in chance.sample(range(len(works)), len(works)):
+            assert works[number].wait() and tensors[number].eq(number).all(), f"seed {seed}"
 
 
 def messages_to_itself_once_alone() -> None:

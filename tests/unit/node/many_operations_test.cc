@@ -97,6 +97,7 @@ class OneDeparture final : public RankService {
     return id.group == deserted ? std::optional(0) : std::nullopt;
   }
   void note_departure_elsewhere(const GroupRank&) override {}
+  bool wake(const OperationId&) override { return false; }
   std::optional<int> late_rank_in(const OperationId&) const override { return {}; }
   void note_late_rank(const OperationId&, int, Instant) override {}
   void note_abort(GroupId, HostId, Instant) override {}

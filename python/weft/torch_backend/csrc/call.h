@@ -61,6 +61,7 @@ struct Call {
   std::string shape;        // For errors, if the label has it.
   Seconds timeout{};        // If it is not positive, the group's.
   bool is_awaited = false;  // Whoever starts it must wait for it next.
+  bool is_posted = false;   // As by weft_post_receive.
 
   bool is_message() const { return kind == WEFT_SEND || kind == WEFT_RECEIVE; }
 

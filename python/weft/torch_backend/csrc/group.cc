@@ -257,7 +257,7 @@ std::shared_ptr<Task> Group::start(Call call) {
     task->finish(Error(WEFT_ABORTED, kDestroyed));
   } else if (call.kind == WEFT_RECEIVE) {
     handles();  // It may have been closed.
-    inbox_.hold(std::move(call), task);
+    inbox_.add(std::move(call), task);
   } else if (const std::optional<Error> refusal =
                  reads ? spoilt_outputs::refusal_to_read(call.inputs, *this) : std::nullopt) {
     task->refuse(*refusal);
@@ -343,8 +343,8 @@ bool Group::drain(Instant began, Instant deadline) {
   Instant callbacks_until = now() + timeout();
   const Instant messages_until = began + kLongestWaitForMessages;
   const auto is_needed = [&](const std::shared_ptr<Task>& task) {
-    return !task->is_message() ||
-           (task->is_launched() && !task->has_outlasted_wait() && now() < messages_until);
+    return !task->is_message() || (task->is_launched() && !task->is_dormant() &&
+                                   !task->has_outlasted_wait() && now() < messages_until);
   };
   const auto is_given_up = [](const std::shared_ptr<Task>& task) {
     // To stop waiting for one message says nothing of the other work.
@@ -354,8 +354,9 @@ bool Group::drain(Instant began, Instant deadline) {
   while (now() < deadline) {
     std::unique_lock lock(mutex_);
     const bool has_callbacks = std::ranges::any_of(with_callbacks_, &Task::has_ended);
-    const bool expects_sends = inbox_.expects_sends(began) && now() < messages_until;
     const Tasks tasks = unfinished();
+    const bool has_dormant = std::ranges::any_of(tasks, &Task::is_dormant);
+    const bool expects_sends = now() < messages_until && inbox_.expects_sends(began, has_dormant);
     lock.unlock();
     if (std::ranges::any_of(tasks, is_given_up)) return false;
     if (std::ranges::none_of(tasks, is_needed)) {
@@ -505,6 +506,7 @@ Tasks Group::unfinished() {
 void Group::forget(const Task& task) {
   const std::lock_guard lock(mutex_);
   unfinished_.erase(task.place());
+  if (task.place().first.kind == WEFT_RECEIVE) inbox_.note_end_of_receive();
 }
 
 void Group::set_timeout(Seconds timeout) {

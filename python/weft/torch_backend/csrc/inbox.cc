@@ -2,12 +2,18 @@
 
 #include "inbox.h"
 
+#include <climits>
 #include <utility>
 
 #include "group.h"
 
 namespace weft::pytorch {
 namespace {
+
+// A dormant receive keeps its place among the library's calls, and addresses for its copy. A larger
+// message takes far longer than the search for it.
+constexpr size_t kMostRoutesToPostOn = 16;
+constexpr size_t kLargestToPost = 16 << 20;
 
 uintptr_t address_of(std::span<const std::byte> hull) {
   return reinterpret_cast<uintptr_t>(hull.data());
@@ -20,8 +26,28 @@ bool Inbox::Receive::has_its_turn() const {
       follows, [](const auto& earlier) { return earlier->is_launched() || earlier->has_ended(); });
 }
 
-void Inbox::hold(Call call, std::shared_ptr<Task> task) {
+bool Inbox::may_post(const Call& call) {
+  size_t bytes = 0;
+  for (const std::span<const std::byte> hull : call.outputs.hulls) bytes += hull.size();
+  if (call.rank == kAnyRank || call.outputs.accessor || bytes > kLargestToPost ||
+      first_for_send_from(call.rank, call.tag) != held_.end()) {
+    return false;
+  }
+  if (launched_.contains(Route::of(call))) return true;
+  // While any are held, the search does this.
+  if (launched_.size() >= kMostRoutesToPostOn && held_.empty() && !is_asking_) {
+    forget_ended(INT_MIN, INT_MAX);
+  }
+  return launched_.size() < kMostRoutesToPostOn;
+}
+
+void Inbox::add(Call call, std::shared_ptr<Task> task) {
   Tasks follows = clear_the_way_for(call);
+  if (follows.empty() && may_post(call)) {
+    call.is_posted = true;
+    changed_at_ = now();
+    return launch({std::move(call), std::move(task)}, /*has_met_send=*/false);
+  }
   const Task::Place place = task->place();
   add_to_index(held_[place] = {std::move(call), std::move(task), std::move(follows)});
   begin_search();
@@ -135,8 +161,12 @@ void Inbox::launch_those_asked_for() {
 void Inbox::launch(Held::iterator held, int sender, bool has_met_send) {
   Receive receive = take(held);
   receive.call.rank = sender;
+  launch(std::move(receive), has_met_send);
+}
+
+void Inbox::launch(Receive receive, bool has_met_send) {
   launched_[Route::of(receive.call)] = {receive.task, has_met_send};
-  advancing_tags_.insert(receive.call.tag);
+  if (!receive.call.is_posted) advancing_tags_.insert(receive.call.tag);
   if (has_met_send) ++sends_met_;
   try {
     receive.task->launch(receive.call);

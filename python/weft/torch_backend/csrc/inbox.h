@@ -10,9 +10,10 @@ namespace weft::pytorch {
 // Receives that the library has not been given yet. They are matched in the order of their posting,
 // as in MPI.
 //
-// The library receives only from a named rank, and fails the group if that rank leaves first. A
-// script may post a receive that it never needs. So each waits here until the daemon knows of a
-// send, or, if it names its rank, until the script asks for it. The library's rules hold here too:
+// A script may post a receive that it never needs. The library takes those as dormant receives, but
+// only from a named rank, and each takes room there. So one that names no rank, is large, lies on a
+// device or is one of very many waits here until the daemon knows of a send, or, if it names its
+// rank, until the script asks for it. The library's rules hold here too:
 //
 // - None passes an earlier one whose send it could take away, or that shares its memory, unless
 //   that one can take the shared bytes elsewhere.
@@ -27,7 +28,8 @@ class Inbox {
  public:
   Inbox(Group& group, std::recursive_mutex& mutex) : group_(group), mutex_(mutex) {}
 
-  void hold(Call call, std::shared_ptr<Task> task);
+  void add(Call call, std::shared_ptr<Task> task);
+  void note_end_of_receive() { changed_at_ = now(); }
   void ask_for(const Task& receive);
 
   // For a thread that is about to wait for the task. Call it without the mutex.
@@ -38,7 +40,7 @@ class Inbox {
   Tasks clear_the_way_for(const Call& call);
 
   // False once a search that began after `since` has found that no send is about to be received.
-  bool expects_sends(Instant since) const;
+  bool expects_sends(Instant since, bool has_dormant);
 
  private:
   struct Receive {
@@ -57,6 +59,7 @@ class Inbox {
   };
 
   // inbox.cc: the order of receives.
+  bool may_post(const Call& call);
   Held::iterator first_from(int sender, int tag);
   Held::iterator first_for_send_from(int sender, int tag);
   void pass_earlier_receives(Receive& receive);
@@ -65,11 +68,13 @@ class Inbox {
   Tasks last_sharing_memory(const Call& call, bool (*meet)(const Buffers&, const Buffers&));
   void launch_those_asked_for();
   void launch(Held::iterator held, int sender, bool has_met_send);
+  void launch(Receive receive, bool has_met_send);
   Receive take(Held::iterator held);
   void fail_if(const Error& failure, const std::function<bool(const Call&)>& is_affected);
 
   // inbox_search.cc: the search for their sends.
   void begin_search();
+  void start_thread(Seconds pause);
   void shorten_pause(Seconds pause);
   void match_until_empty();
   bool search(const std::function<void()>& ask);
@@ -78,6 +83,7 @@ class Inbox {
   void match(int tag, Instant deadline);
   std::optional<int> first_tag_from(int64_t least);
   void forget_ended(int first_tag, int last_tag);
+  std::shared_ptr<Task> first_woken_on(const Route& route);
   void check_for_senders();
   void check_timeouts();
   void fail_overdue();
@@ -101,7 +107,8 @@ class Inbox {
   std::condition_variable_any posted_;
   Seconds pause_{};
   bool has_thread_ = false;
-  bool is_asking_ = false;        // Only one thread may at a time.
+  std::atomic<bool> is_draining_ = false;  // expects_sends() awaits another search.
+  bool is_asking_ = false;                 // Only one thread may at a time.
   bool has_news_ = false;         // A receive has been posted since the script last waited.
   bool is_in_use_ = false;        // One has been posted during the thread's present pause.
   bool is_thread_needed_ = true;  // The script did not launch the last receive itself.

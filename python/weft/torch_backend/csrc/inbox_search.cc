@@ -39,7 +39,11 @@ void Inbox::begin_search() {
   has_news_ = is_in_use_ = true;
   changed_at_ = now();
   const Seconds pause = is_thread_needed_ ? kShortestPause : kPauseWhileUnneeded;
-  if (std::exchange(has_thread_, true)) return shorten_pause(pause);
+  has_thread_ ? shorten_pause(pause) : start_thread(pause);
+}
+
+void Inbox::start_thread(Seconds pause) {
+  has_thread_ = true;
   pause_ = pause;
   run_apart([this, owner = group_.shared_from_this()] { match_until_empty(); });
 }
@@ -50,8 +54,11 @@ void Inbox::shorten_pause(Seconds pause) {
   posted_.notify_one();
 }
 
-bool Inbox::expects_sends(Instant since) const {
-  return !held_.empty() && found_nothing_at_ < std::max(since, changed_at_ + kLongestDelayOfNews);
+bool Inbox::expects_sends(Instant since, bool has_dormant) {
+  if (held_.empty() && !has_dormant) return false;
+  is_in_use_ = is_draining_ = true;
+  if (!has_thread_) start_thread(kPauseWhileUnneeded);
+  return found_nothing_at_ < std::max(since, changed_at_ + kLongestDelayOfNews);
 }
 
 void Inbox::match_before(Task& awaited) {
@@ -74,19 +81,24 @@ void Inbox::match_before(Task& awaited) {
 
 // It outlasts the last receive by a pause, so that a loop of exchanges need not start it each time.
 void Inbox::match_until_empty() {
+  const auto is_dormant = [](const auto& launched) {
+    const std::shared_ptr<Task> task = launched.second.task.lock();
+    return task && task->is_dormant();
+  };
   std::unique_lock lock(mutex_);
   while (!held_.empty() || is_in_use_) {
     is_in_use_ = false;
     posted_.wait_for(lock, pause_);
     pause_ = std::min(2 * pause_, is_in_use_ ? kPauseWhileUnneeded : kLongestPause);
     const Instant began = now();
+    const bool asks_daemon = is_draining_ || !held_.empty();
     lock.unlock();
     const bool has_matched = search([this] { match_all(); });
     lock.lock();
     if (has_matched) {
       pause_ = kShortestPause;
       is_thread_needed_ = true;
-    } else if (launched_.empty()) {
+    } else if (asks_daemon && std::ranges::all_of(launched_, is_dormant)) {
       found_nothing_at_ = began;
     }
   }
@@ -122,7 +134,10 @@ bool Inbox::search(const std::function<void()>& ask) {
 
 // The daemon's tags and the inbox's skip past each other, so many of either cost nothing.
 void Inbox::match_all() {
-  for (std::optional<int> least = first_tag_from(INT_MIN); least;) {
+  std::optional<int> least = first_tag_from(INT_MIN);
+  // A receive is dormant also while its daemon is down, so only an answer shows that no send waits.
+  if (is_draining_.exchange(false) && !least) least = INT_MAX;
+  while (least) {
     int tag = 0;
     const weft_status status = weft_find_tag(group_.handles()->group.get(), *least, &tag);
     if (status == WEFT_PENDING) break;
@@ -186,6 +201,15 @@ void Inbox::forget_ended(int first_tag, int last_tag) {
   }
 }
 
+// A receive that was posted to the library, and has since met its send, or null.
+std::shared_ptr<Task> Inbox::first_woken_on(const Route& route) {
+  for (const std::shared_ptr<Task>& task : group_.tasks_between({route, 0}, {route, UINT64_MAX})) {
+    if (!task->advance({})) return task->is_posted() && !task->is_dormant() ? task : nullptr;
+    advancing_tags_.insert(route.tag);
+  }
+  return nullptr;
+}
+
 void Inbox::check_for_senders() {
   std::unique_lock lock(mutex_);
   std::set<int> tags;
@@ -221,9 +245,11 @@ void Inbox::check_timeouts() {
   }
   for (const auto& [route, launched] : launched_) {
     const std::shared_ptr<Task> task = launched.task.lock();
-    if (task && timed_tags.contains(route.tag) && (launched.has_met_send || task->is_timed())) {
+    if (!task || !timed_tags.contains(route.tag)) continue;
+    const bool advances = launched.has_met_send || task->is_timed();
+    if (const std::shared_ptr<Task> first = advances ? task : first_woken_on(route)) {
       advancing_tags_.insert(route.tag);
-      ahead.push_back(task);
+      ahead.push_back(first);
     }
   }
   const std::set<int> advancing = std::exchange(advancing_tags_, {});

@@ -27,8 +27,9 @@ void Task::launch(const Call& call) {
   const weft_call view = call.view();
   weft_request* request = nullptr;
   const weft_status status =
-      weft_start_polled(handles->group.get(), &view, call.inputs.accessor.get(),
-                        call.outputs.accessor.get(), call.is_awaited, &request);
+      call.is_posted ? weft_post_receive(handles->group.get(), &view, &request)
+                     : weft_start_polled(handles->group.get(), &view, call.inputs.accessor.get(),
+                                         call.outputs.accessor.get(), call.is_awaited, &request);
   if (status != WEFT_OK) {
     const Error refusal(status, weft_last_error());
     if (status == WEFT_INVALID) throw refusal;
@@ -39,6 +40,7 @@ void Task::launch(const Call& call) {
   connection_ = handles->connection;
   reader_ = call.inputs.accessor;
   request_ = request;
+  is_request_held_ = is_request_posted_ = was_dormant_ = call.is_posted;
   peer_ = call.rank;
   update_request();
   changed_.notify_all();
@@ -167,19 +169,34 @@ bool Task::advance(Seconds time) {
 void Task::hold_timeout(bool is_held) {
   due_waiter_ = std::thread::id();
   if (place_.first.kind == WEFT_RECEIVE && !is_launched()) group_->ask_for(*this);
-  if (!is_message() || !set_held(is_held) || is_held) return;
+  if (!is_message() || !ask(is_held)) return;
   for (const std::shared_ptr<Task>& earlier : group_->tasks_between({place_.first, 0}, place_)) {
-    earlier->set_held(false);
+    earlier->ask(is_held ? std::nullopt : std::optional(false));
   }
 }
 
-// Tells whether that was a change.
-bool Task::set_held(bool is_held) {
+// Tells whether that was a change. Without `is_held`, the timeout stays as it is.
+bool Task::ask(std::optional<bool> is_held) {
   const std::lock_guard lock(mutex_);
-  if (is_held == (timed_from_ == kNever)) return false;
-  timed_from_ = is_held ? kNever : now();
+  const bool changes_hold = is_held && *is_held != (timed_from_ == kNever);
+  if (std::exchange(is_asked_for_, true) && !changes_hold) return false;
+  if (changes_hold) timed_from_ = *is_held ? kNever : now();
   update_request();
   return true;
+}
+
+bool Task::is_posted() {
+  const std::lock_guard lock(mutex_);
+  return is_request_posted_ && !is_asked_for_;
+}
+
+bool Task::is_dormant() {
+  const std::lock_guard lock(mutex_);
+  if (request_ == nullptr || is_asked_for_) return false;
+  if (int answer = 0; was_dormant_ && !is_in_wait_) {
+    was_dormant_ = weft_is_dormant(request_, &answer) == WEFT_OK && answer != 0;
+  }
+  return was_dormant_;
 }
 
 bool Task::is_timed() {
@@ -202,8 +219,9 @@ void Task::on_end(std::function<void()> job, bool is_urgent) {
 
 void Task::update_request() {
   if (request_ == nullptr || is_in_wait_) return;
-  if (is_request_held_ != (timed_from_ == kNever)) {
-    is_request_held_ = !is_request_held_;
+  if (is_request_held_ != (timed_from_ == kNever) || (is_request_posted_ && is_asked_for_)) {
+    is_request_held_ = timed_from_ == kNever;
+    is_request_posted_ = false;
     weft_hold_timeout(request_, is_request_held_);
   }
   if (!jobs_.empty() && !std::exchange(expects_notice_, true)) {

@@ -74,6 +74,8 @@ class Task : public std::enable_shared_from_this<Task> {
   }
 
   bool is_launched() const { return peer_ != kAnyRank; }
+  bool is_dormant();  // See weft_post_receive.
+  bool is_posted();   // So it was launched, and the script has not asked for it.
   bool is_timed();
   bool has_waiter() const { return waiters_ > 0; }
   // For one that is not launched: the library times the others.
@@ -86,7 +88,7 @@ class Task : public std::enable_shared_from_this<Task> {
   Group& group() const { return *group_; }
 
  private:
-  bool set_held(bool is_held);
+  bool ask(std::optional<bool> is_held);
   void update_request();
   void run_jobs();
   Error explain(const Error& failure) const;
@@ -120,7 +122,10 @@ class Task : public std::enable_shared_from_this<Task> {
   // so that thread passes their wishes on when it comes out.
   bool is_in_wait_ = false;
   Instant timed_from_;  // kNever while the timeout is held.
+  bool is_asked_for_ = false;
   bool is_request_held_ = false;
+  bool is_request_posted_ = false;
+  bool was_dormant_ = false;  // When the library was last asked.
   bool expects_notice_ = false;
   std::vector<std::function<void()>> jobs_;
 };
