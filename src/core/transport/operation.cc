@@ -177,8 +177,7 @@ void Operation::end_batch(Receiver& receiver, Instant now) {
   const uint64_t saved = saved_[receiver.index()];
   const Receiver::Batch batch = receiver.end_batch(now);
   // A short message's copy is made in a moment, and the acknowledgement of that says all.
-  const bool is_followed_soon = request_.id.sequence >= kFirstSendSequence &&
-                                receiver.awaits_requesters() &&
+  const bool is_followed_soon = request_.is_message() && receiver.awaits_requesters() &&
                                 receiver.slots() <= Ticket::kMostSlots;
   outbox_.for_acks().arrange_ack(
       receiver, is_followed_soon ? std::min(batch.need, AckNeed::kSoon) : batch.need, now);

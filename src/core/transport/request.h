@@ -152,6 +152,7 @@ struct Request {
   // Must live as long as the storage. A file has none: its offers and answers say who takes part.
   Participants* participants = nullptr;
   bool is_file() const { return participants == nullptr; }
+  bool is_message() const { return !is_file() && id.sequence >= kFirstSendSequence; }
   Incarnation own_incarnation() const { return is_file() ? 0 : participants->own_incarnation(); }
 
   // Must live as long as the storage. None if nobody can end the operation but this host.

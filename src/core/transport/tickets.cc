@@ -34,6 +34,8 @@ uint64_t Ticket::announced_sender_id(const Request& request) const {
 bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slots,
                      const DriverState& driver) {
   if (slots == 0 || slots > (announces_calls(driver) ? Ticket::kMostSlots : 1)) return false;
+  // A receiver that takes messages from any rank learns of each by its open.
+  if (request.is_message()) return announces_calls(driver);
   const auto has_bytes_with_peer = [&](const std::vector<Stream>& streams) {
     return std::ranges::any_of(streams, [&](const Stream& each) {
       return each.peer == stream.peer && !each.ranges.empty();

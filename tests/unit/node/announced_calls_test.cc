@@ -58,5 +58,67 @@ TEST_F(AnnouncedCalls, AnotherCallTakesOneRoundTrip) {
   for (const HostId id : {0, 1}) EXPECT_TRUE(hosts_.has_succeeded(id, kNext));
 }
 
+// A first message has gone from host 0 to host 1, and left a ticket for the second.
+class AnnouncedMessages : public AnnouncedCalls {
+ protected:
+  AnnouncedMessages() {
+    hosts_.send(0, 1, kFirst, 10s);
+    hosts_.receive(0, 1, kFirst, 10s);
+    hosts_.run_for(100ms);
+  }
+
+  bool have_both_succeeded() const {
+    return hosts_.has_succeeded(0, kSecond) && hosts_.has_succeeded(1, kSecond);
+  }
+
+  static constexpr OperationId kFirst{1, send_sequence(0, 1, 0, 0)};
+  static constexpr OperationId kSecond{1, send_sequence(0, 1, 0, 1)};
+};
+
+TEST_F(AnnouncedMessages, TakeOneRoundTrip) {
+  hosts_.receive(0, 1, kSecond, 10s);
+  hosts_.send(0, 1, kSecond, 10s);
+  hosts_.run_for(3 * BareHosts::kTick);
+  EXPECT_TRUE(have_both_succeeded());
+}
+
+TEST_F(AnnouncedMessages, WaitAtTheirReceiversHostAndDoNotSucceedThere) {
+  hosts_.send(0, 1, kSecond, 10s);
+  hosts_.run_for(1s);
+  EXPECT_EQ(hosts_.ending(0, kSecond), nullptr);
+  hosts_.receive(0, 1, kSecond, 10s);
+  hosts_.run_for(BareHosts::kTick);
+  EXPECT_TRUE(hosts_.has_succeeded(1, kSecond));
+}
+
+TEST_F(AnnouncedMessages, SucceedThoughEveryAcknowledgementIsLostUntilTheyHaveEnded) {
+  hosts_.loses = [](const Packet& packet) { return packet.kind == PacketKind::kAck; };
+  hosts_.receive(0, 1, kSecond, 10s);
+  hosts_.send(0, 1, kSecond, 10s);
+  hosts_.run_for(20ms);
+  ASSERT_TRUE(hosts_.has_succeeded(1, kSecond));
+  hosts_.loses = nullptr;
+  hosts_.run_for(2s);
+  EXPECT_TRUE(have_both_succeeded()) << hosts_.first_error();
+}
+
+TEST_F(AnnouncedMessages, AreSentAgainToAReceiverThatHasRestarted) {
+  hosts_.send(0, 1, kSecond, 10s);
+  hosts_.run_for(20ms);
+  hosts_.restart(1);
+  hosts_.receive(0, 1, kSecond, 10s);
+  hosts_.run_for(3s);
+  EXPECT_TRUE(have_both_succeeded()) << hosts_.first_error();
+  EXPECT_EQ(hosts_.host(1).counters().bytes_received, hosts_.settings().slot_bytes());
+}
+
+TEST_F(AnnouncedMessages, OfAnotherSizeAreNotTaken) {
+  hosts_.send(0, 1, kSecond, 10s, /*lanes=*/1, /*slots=*/2);
+  hosts_.receive(0, 1, kSecond, 10s);
+  hosts_.run_for(1s);
+  EXPECT_FALSE(hosts_.has_succeeded(0, kSecond) || hosts_.has_succeeded(1, kSecond));
+  EXPECT_FALSE(hosts_.first_error().empty());
+}
+
 }  // namespace
 }  // namespace weft::announced_calls_test
