@@ -12,8 +12,7 @@
 | each known issue's rarer cases, and the names of its tests | 1,150 | the entry and the test that it links |
 | the protocol's constants and rarest cases | 1,100 | the code's comments |
 | what `weft.h` says of calls, accessors and files, and what the Python page repeated of the C one | 2,200 | `weft.h` |
-| exit statuses and options | 400 | `--help` |
-| the rest: examples that were there twice, a second table of errors, and old releases' behaviour | 4,400 | |
+| the rest: exit statuses and options, examples that were there twice, rare cases, and old releases' behaviour | 4,800 | `--help`, the errors' own advice, and the journal |
 
 We considered moving the protocol and the wire format out of `docs/`, which would have met the number and shortened nothing. A second reading put back a dozen limits that the first cut had lost, such as the budget for probes and what `sys.exit()` waits for.
 
