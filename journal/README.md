@@ -14,6 +14,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [From a process group to a drop-in backend](a-drop-in-backend.md). Be a backend and not a group. Receiving from any rank, and exchanging with 16,384.
 - [Agreeing on the survivors](agreeing-on-survivors.md). One decree of Paxos, with waits counted in rounds and no refusals. What a walk of all states can and cannot see, how a host runs it, and its soak.
 - [Which all-reduce, and how its rounds overlap](all-reduce-algorithms.md). Which algorithm `auto` takes, and how rounds overlap.
+- [A bare list of hosts, and four hosts on a bridge](bare-lists.md). With no racks, `auto` put every host in one row. It now presumes that neighbours in the list share a rack. On a bridge, short blocks wasted the kernel's messages.
 - [One shared file per client, and a daemon that remembers nothing](client-memory-and-restarts.md). Progress lives with the application, and the daemon remembers nothing.
 - [How a rank waits, and how its bytes are copied](client-waiting-and-copies.md). How a rank waits, and how its bytes are copied.
 - [Copies and memory](copies-and-memory.md). Ordinary memory is copied slice by slice beside the transfer, and idle pages are freed.

@@ -76,7 +76,7 @@ With 1% lost on every uplink, `auto` takes 1.11 and a ring 1.26.
 ## Still open
 
 - A short call pays for a fault, since each pair finds it alone: 1.73 for 4 MiB, against 1.44.
-- Hosts that do not know their racks cannot keep a sum off thin uplinks: 1.9 with half the uplinks and shallow buffers, against 1.07. Racks could be inferred from round trips.
+- Hosts that do not know their racks cannot keep a sum off thin uplinks: 1.9 with half the uplinks and shallow buffers, against 1.07. They now [presume their racks](bare-lists.md), which serves a list in the racks' order.
 - Runs of packets meet on a spine by chance, which costs up to 0.09 on slow links.
 - No simulated routing protocol takes a dark link out of the hash, and so none moves the flows that were sound.
 - In about one seed of `--hashed --survivor` in 500, hosts are still answering stale packets when the run ends, as a link at a thousandth of its rate empties its queue. That and two timeouts are among [the failing seeds](../tests/open_bugs/failing_seeds.txt).

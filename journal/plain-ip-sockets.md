@@ -31,7 +31,7 @@ One answer is still given without a good tag: a host that cannot verify a poll f
 | the core's measure of the rate, as it ships: three runs | 1.07, 1.09, 1.09 | 1.05, 1.06, 1.06 | 1.16, 1.20, 1.25 | 1.60, 2.00, 1.89 |
 
 With a blackhole in mid-step the worst step of those three runs was 1.25 for the ring, and 1.15 for `auto`.
-**`auto` from a bare list got worse in the last row,** and the cause is not known. It took 17 processor seconds for each GB against 15, and the hypervisor withheld a tenth of the machine during those runs, so the change may not be all to blame. That is the worst gap left.
+**`auto` from a bare list got worse in the last row,** and the cause is not known. It took 17 processor seconds for each GB against 15, and the hypervisor withheld a tenth of the machine during those runs, so the change may not be all to blame. [It proved to be the plan](bare-lists.md).
 
 **The first version had no congestion signal, and every test passed.** The NIC left the hop limit of an IPv4 packet at 0, which marks a packet that a host has forwarded, and those earn no receipt. Sums were right all the same.
 It was found by reading the receiver, while looking for something else. `IpNicTest` now checks the count. The two changes of the second row were not timed apart.
@@ -53,7 +53,7 @@ As it ships, `./dev bridge` gives 1.32 and 1.29 of Gloo's time there, and 0.77 a
 Those are in memory from `weft_alloc`; ordinary memory took 5 to 20 ms more. The first version took 0.61 and 0.98 of Gloo's time on two hosts, and 0.82 and 1.28 on four with one core each.
 
 **What stands in the way** of Gloo's time at 9,000: messages already hold 5.4 of a possible 7 packets. In the first version's profile, tags were 15% of the daemon, the kernel's two copies 24%, sums 8%, and much of the rest the kernel's path for each message.
-Gloo computes no tag, and sums on its second core. Why a second lane gains nothing there is not known.
+Gloo computes no tag, and sums on its second core. A second lane gained nothing [until blocks were longer](bare-lists.md#four-hosts-on-a-bridge).
 
 ## Most ports dead
 
