@@ -13,7 +13,9 @@ namespace weft::clients {
 // cores busy that takes long, so each spin that does doubles the number of waits that do without.
 class Spinner {
  public:
-  static constexpr Duration kLongestSpin = 200us;
+  // It outlasts a small call in which every thread has to be woken. With less, a job that has once
+  // slept would find that spinning never pays.
+  static constexpr Duration kLongestSpin = 1ms;
 
   // Returns whether `is_over` came true meanwhile.
   template <typename Condition>

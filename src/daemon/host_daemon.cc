@@ -12,7 +12,7 @@ namespace weft {
 namespace {
 
 // An operation that lasts longer gains little from being spared its wake-ups.
-constexpr Duration kLongestSmallOperation = 300us;
+constexpr Duration kLongestSmallOperation = 1ms;
 
 void log_if_refused(const Host& host) {
   if (host.admissibility()) return;
@@ -101,7 +101,7 @@ Instant HostDaemon::poll() {
   }
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
-  loop_.expect_events_until(clients_->last_served() + kLongestSmallOperation);
+  loop_.expect_events_until(clients_->last_asked() + kLongestSmallOperation);
   return link_.deadline();
 }
 

@@ -300,6 +300,8 @@ bool ClientServer::serve_one(Connection& connection) {
   Received received = session.receive({buffer_.get(), kLongestMessage});
   if (received.transfer == Transfer::kLater) return false;
   const bool is_message = received.transfer == Transfer::kDone;
+  std::string_view front = received.message;
+  if (take<MessageKind>(front) != MessageKind::kPing) last_asked_ = loop_.now();
   const bool goes_on = is_message && session.handle(received, loop_.now());
   release_attachments(connection, received);
   if (goes_on && session.must_wait_for_room()) pause(connection);

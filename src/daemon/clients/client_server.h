@@ -30,8 +30,9 @@ class ClientServer {
 
   void deliver_completions(Instant now);
 
-  // When a client last asked for anything.
+  // When a client last sent anything.
   Instant last_served() const { return last_served_; }
+  Instant last_asked() const { return last_asked_; }  // Pings do not count.
 
   const GroupTable& groups() const { return groups_; }
 
@@ -94,6 +95,7 @@ class ClientServer {
   FileDispatcher files_;
   OutcomeLoader saved_outcomes_{loop_, daemon_};
   Instant last_served_{};
+  Instant last_asked_{};
   Instant next_expiry_ = kNever;
   Timer expiry_;
   std::map<int, Connection> connections_;

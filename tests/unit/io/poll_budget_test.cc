@@ -27,11 +27,22 @@ TEST(PollBudget, PollsEveryTimeWhileEventsComeSoon) {
 }
 
 TEST(PollBudget, WastesUnderOnePercentIfEventsComeLate) {
-  EXPECT_LT(Poller().share(200us, PollBudget::kLongestPoll, false), 0.01);
+  EXPECT_LT(Poller().share(600us, 300us, false), 0.01);
 }
 
 TEST(PollBudget, LosesUnderOnePercentToThreadsThatKeepTheCore) {
   EXPECT_LT(Poller().share(4ms, 3ms, true), 0.01);
+}
+
+TEST(PollBudget, PollsForAPeerThatHasToBeWoken) {
+  EXPECT_DOUBLE_EQ(Poller().share(1ms, 250us, true), 0.25);
+}
+
+TEST(PollBudget, GoesOnAfterOneLostTimeSlice) {
+  PollBudget budget;
+  const Instant later = Instant() + 4ms;
+  budget.note_poll(Instant(), later, true);
+  EXPECT_GT(budget.grant(later), later);
 }
 
 TEST(PollBudget, ResumesOnceItPaysAgain) {
