@@ -18,7 +18,6 @@ constexpr float kRoomKeptIfNearlyFull = 0.5F;
 // So many meet in a queue by chance. Hosts that share a link must not fill its buffer with them.
 constexpr float kPacketsBeyondChance = 32;
 constexpr float kHostsInABuffer = 8;
-constexpr float kShallowBuffer = 2 * kPacketsBeyondChance;
 
 float ticks(Duration duration, double factor = 1) {
   return static_cast<float>(static_cast<double>(duration.count()) * factor);
@@ -43,7 +42,6 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       incast_target(static_cast<float>(settings.tuning.incast_target)),
       buffer(ticks(timing.full_queue) / ticks(timing.packet)),
       floor(static_cast<float>(settings.tuning.window_floor) * full_rate),
-      wide_floor(buffer < kShallowBuffer ? 2 * floor : floor),
       is_hashed(settings.shape.is_hashed()),
       nearly_full(is_hashed ? ticks(timing.full_queue, 0.5) : INFINITY),
       least_packets(is_hashed ? std::min(kPacketsBeyondChance, buffer / kHostsInABuffer) : 0) {}

@@ -29,11 +29,6 @@ struct WindowLaw {
   float buffer;
   float floor;  // For a sender alone.
 
-  // The senders of a wide operation (see Claim) each have many receivers, and so cannot overload
-  // one for long. A shallow buffer fills by chance, and windows that gave way to that would only
-  // leave ports idle. See journal/shallow-buffers-and-faint-loss.md.
-  float wide_floor;
-
   // Where switches hash, no count of links gives a host a share to pace itself to, and an overflow
   // loses control packets too. So a window keeps closer to what is in flight: it grows only while
   // half of it is used, and loses more of the rest when a buffer is nearly full.
@@ -84,9 +79,6 @@ class Window {
   // At most this many senders share a link of this queue. Among very slow senders the targets
   // hardly differ, so chance could starve one; a floor well under its fair share prevents that.
   void set_floor(double contenders) { shared().most_contenders.set(std::max(contenders, 2.0)); }
-
-  // Whether the latest acknowledgement was for a wide operation, from a host with a sound cable.
-  void set_wide(bool is_wide) { is_wide_ = is_wide; }
 
   // A window of a packet or two cannot be clocked by acknowledgements alone, and is paced as well.
   bool is_small() const { return size() < kSmall; }
@@ -167,9 +159,7 @@ class Window {
   // Neither bound is stored, since the law changes with the measured round trip.
   float largest() const { return scale_ * law_->largest; }
   float smallest() const {
-    const auto among = static_cast<float>(*state().most_contenders);
-    auto share = static_cast<float>(law_->floor / *state().most_contenders);
-    if (is_wide_) share = std::max(share, std::min(law_->wide_floor / among, kSmall));
+    const auto share = static_cast<float>(law_->floor / *state().most_contenders);
     return std::min(std::max(share, law_->least_packets / static_cast<float>(*state().contenders)),
                     largest());
   }
@@ -188,7 +178,6 @@ class Window {
   State* shared_state_ = nullptr;
   int lanes_ = 1;
   float scale_;
-  bool is_wide_ = false;
   State own_state_;
   float target_ = 0;
   float size_at_retarget_ = 0;
