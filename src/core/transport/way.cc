@@ -336,7 +336,6 @@ void Way::learn(const Ack& ack, const Outcome& outcome, Instant now) {
   destination_.receive_wait =
       context_.timing.configured_round_trip() * ack.wait / Ack::kWaitsInRoundTrip;
   destination_.has_overflowed = ack.has_overflowed;
-  destination_.window.set_wide(is_wide_);
   share_ = ack.share * static_cast<float>(cable_share);
   if (Planes& planes = context_.steering; planes.size() > 1) {
     destination_.part_of_planes =

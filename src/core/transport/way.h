@@ -164,7 +164,6 @@ class Way {
   Context& context_;
   const Request& request_;
   HostId peer_;
-  bool is_wide_ = Claim::of(request_).kind == Claim::kWide;
   bool has_just_scouted_ = false;
   bool is_sending_ = false;  // Whether the last-hop window has been set up for this stream.
   Port port_;

@@ -42,7 +42,6 @@ WindowLaw::WindowLaw(const Settings& settings, const Timing& timing)
       incast_target(static_cast<float>(settings.tuning.incast_target)),
       buffer(ticks(timing.full_queue) / ticks(timing.packet)),
       floor(static_cast<float>(settings.tuning.window_floor) * full_rate),
-      is_shallow(buffer < 2 * kPacketsBeyondChance),
       is_hashed(settings.shape.is_hashed()),
       nearly_full(is_hashed ? ticks(timing.full_queue, 0.5) : INFINITY),
       least_packets(is_hashed ? std::min(kPacketsBeyondChance, buffer / kHostsInABuffer) : 0) {}
@@ -55,8 +54,7 @@ void Window::learn(Duration delay, Duration delay_in_all, int packets, float par
   const float stretch = 1 + ticks(delay_in_all) / law_->round_trip;
   const float rate = part_of_planes * std::min(size / (law_->full_rate * stretch), 1.0F);
 
-  const float target_scale = keeps_its_share_ ? 1 : *state.target_scale;
-  const float target = target_scale * (target_ + law_->target_rise * (1 - rate * rate));
+  const float target = *state.target_scale * (target_ + law_->target_rise * (1 - rate * rate));
   const float error = (target - ticks(delay)) / (law_->round_trip + ticks(delay));
   const int receipts_until_growth = std::max(*state.receipts_until_growth - packets, 0);
   state.receipts_until_growth.set(receipts_until_growth);

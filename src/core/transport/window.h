@@ -27,8 +27,7 @@ struct WindowLaw {
   float incast_allowance;
   float incast_target;
   float buffer;
-  float floor;      // For a sender alone.
-  bool is_shallow;  // The buffer fills by chance alone.
+  float floor;  // For a sender alone.
 
   // Where switches hash, no count of links gives a host a share to pace itself to, and an overflow
   // loses control packets too. So a window keeps closer to what is in flight: it grows only while
@@ -80,11 +79,6 @@ class Window {
   // At most this many senders share a link of this queue. Among very slow senders the targets
   // hardly differ, so chance could starve one; a floor well under its fair share prevents that.
   void set_floor(double contenders) { shared().most_contenders.set(std::max(contenders, 2.0)); }
-
-  // The senders of a wide operation (see Claim) each have many receivers, so a shallow buffer that
-  // overflows is no sign of an incast. They keep their whole fair shares, and the whole target.
-  // Higher floors are quicker, but overload links: see journal/shallow-buffers-and-faint-loss.md.
-  void set_wide(bool is_wide) { keeps_its_share_ = is_wide && law_->is_shallow; }
 
   // A window of a packet or two cannot be clocked by acknowledgements alone, and is paced as well.
   bool is_small() const { return size() < kSmall; }
@@ -165,8 +159,7 @@ class Window {
   // Neither bound is stored, since the law changes with the measured round trip.
   float largest() const { return scale_ * law_->largest; }
   float smallest() const {
-    const float floor = keeps_its_share_ ? law_->full_rate : law_->floor;
-    const auto share = static_cast<float>(floor / *state().most_contenders);
+    const auto share = static_cast<float>(law_->floor / *state().most_contenders);
     return std::min(std::max(share, law_->least_packets / static_cast<float>(*state().contenders)),
                     largest());
   }
@@ -185,7 +178,6 @@ class Window {
   State* shared_state_ = nullptr;
   int lanes_ = 1;
   float scale_;
-  bool keeps_its_share_ = false;
   State own_state_;
   float target_ = 0;
   float size_at_retarget_ = 0;
