@@ -5,7 +5,6 @@
 #include <unordered_map>
 #include <vector>
 
-#include "core/transport/contenders.h"
 #include "core/transport/delay_meter.h"
 #include "core/transport/pacer.h"
 #include "core/transport/request.h"
@@ -59,8 +58,8 @@ struct Destination {
   Instant waited_for_scout_at = Instant::min();  // For long enough to allow for a delay.
   Instant lost_open_at = Instant::min();  // When an open or its answer was last seen to be lost.
 
-  // How much of its link one stream may use. Less than all while it yields: see Contenders.
-  std::map<Claim, float> shares;
+  // By weight: how much of its link one stream may use. Less than all while heavier groups want it.
+  std::map<Weight, float> shares;
 };
 
 // A host's windows, which each plane has for itself. A packet counts against its destination's, and

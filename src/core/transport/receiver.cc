@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/wire/forwarding.h"
+#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
@@ -147,7 +148,7 @@ AckNeed Receiver::need_after(const Packet& data, const Piece& piece) const {
 
 Receiver::Batch Receiver::end_batch(Instant now) {
   if (batch_.new_slots > 0) {
-    context_.contenders.count_packets(context_.port, claim_, batch_.new_slots, now);
+    context_.contenders.count_packets(context_.port, request_.weight, batch_.new_slots, now);
     has_news_ = true;
     slots_read_ += batch_.new_slots;
   }
@@ -271,7 +272,7 @@ Packet Receiver::make_ack(Instant now) {
     }
   }
   const auto contenders =
-      static_cast<int>(context_.contenders.hosts(claim_.weight, peer(), now) / cable_share);
+      static_cast<int>(context_.contenders.among_jobs(0, peer(), context_.contenders.hosts(request_.weight, peer())) / cable_share);
   const Ack ack{.stream_id = stream_id_,
                 .serial = serial_,
                 .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
@@ -288,7 +289,7 @@ Packet Receiver::make_ack(Instant now) {
                 .has_overflowed = context_.receive_queue.has_overflowed(now),
                 .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
                 .choices = sender_knows_id_ ? 0 : request_.schedule.choices,
-                .share = context_.contenders.share(claim_, now),
+                .share = context_.contenders.share(request_.weight, now),
                 .echo = std::exchange(echo_, std::nullopt),
                 .bitmap = std::span(bitmap).first(bytes),
                 .receipts = receipts_};
@@ -308,10 +309,11 @@ Packet Receiver::make_ack(Instant now) {
 
 void Receiver::set_contending(bool contending) {
   if (std::exchange(contending_, contending) == contending) return;
+  context_.contenders.join(request_.hosts.size() == 2 ? 0 : request_.id.group, peer(), contending ? 1 : -1);
   if (contending) {
-    context_.contenders.add(claim_, peer(), bulk);
+    context_.contenders.add(request_.weight, peer(), bulk);
   } else {
-    context_.contenders.remove(claim_, peer());
+    context_.contenders.remove(request_.weight, peer());
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
