@@ -9,7 +9,6 @@
 #include "lab/sim/real_memory.h"
 #include "lab/sim/roll_call_memory.h"
 #include "lab/sim/watched_growth.h"
-#include "core/transport/zz.h" //ZZ
 
 namespace weft::sim {
 namespace {
@@ -141,7 +140,6 @@ void Applications::submit(Running& running, Host& host, Instant now) {
       .suspect = running.suspect,
       .keep_suspect = [&running](const auto& suspect) { running.suspect = suspect; },
       .entry = {.job = task.job_name, .first_at = running.entered, .last_at = running.entered}};
-  if (request.hosts.size() == 2) request.weight = KNOB(PW, 16);
   request.storage = &running.memory->attach(request.schedule, shared_epochs);
   if (context_.watcher != nullptr && request.growth != nullptr) {
     running.watched_growth = std::make_unique<WatchedGrowth>(

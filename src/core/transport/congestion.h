@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "core/transport/contenders.h"
 #include "core/transport/delay_meter.h"
 #include "core/transport/pacer.h"
 #include "core/transport/request.h"
@@ -58,8 +59,8 @@ struct Destination {
   Instant waited_for_scout_at = Instant::min();  // For long enough to allow for a delay.
   Instant lost_open_at = Instant::min();  // When an open or its answer was last seen to be lost.
 
-  // By weight: how much of its link one stream may use. Less than all while heavier groups want it.
-  std::map<Weight, float> shares;
+  // How much of its link one stream may use. Less than all while it yields: see Contenders.
+  std::map<Claim, float> shares;
 };
 
 // A host's windows, which each plane has for itself. A packet counts against its destination's, and

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/wire/forwarding.h"
-#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
@@ -148,7 +147,7 @@ AckNeed Receiver::need_after(const Packet& data, const Piece& piece) const {
 
 Receiver::Batch Receiver::end_batch(Instant now) {
   if (batch_.new_slots > 0) {
-    context_.contenders.count_packets(context_.port, request_.weight, batch_.new_slots, now);
+    context_.contenders.count_packets(context_.port, claim_, batch_.new_slots, now);
     has_news_ = true;
     slots_read_ += batch_.new_slots;
   }
@@ -272,7 +271,7 @@ Packet Receiver::make_ack(Instant now) {
     }
   }
   const auto contenders =
-      static_cast<int>(context_.contenders.among_jobs(0, peer(), context_.contenders.hosts(request_.weight, peer())) / cable_share);
+      static_cast<int>(context_.contenders.hosts(claim_.weight, peer(), now) / cable_share);
   const Ack ack{.stream_id = stream_id_,
                 .serial = serial_,
                 .contenders = static_cast<uint16_t>(std::min(contenders, UINT16_MAX)),
@@ -289,7 +288,7 @@ Packet Receiver::make_ack(Instant now) {
                 .has_overflowed = context_.receive_queue.has_overflowed(now),
                 .incarnation = sender_knows_id_ ? 0 : request_.own_incarnation(),
                 .choices = sender_knows_id_ ? 0 : request_.schedule.choices,
-                .share = context_.contenders.share(request_.weight, now),
+                .share = context_.contenders.share(claim_, now),
                 .echo = std::exchange(echo_, std::nullopt),
                 .bitmap = std::span(bitmap).first(bytes),
                 .receipts = receipts_};
@@ -309,11 +308,10 @@ Packet Receiver::make_ack(Instant now) {
 
 void Receiver::set_contending(bool contending) {
   if (std::exchange(contending_, contending) == contending) return;
-  context_.contenders.join(request_.hosts.size() == 2 ? 0 : request_.id.group, peer(), contending ? 1 : -1);
   if (contending) {
-    context_.contenders.add(request_.weight, peer(), bulk);
+    context_.contenders.add(claim_, peer(), bulk);
   } else {
-    context_.contenders.remove(request_.weight, peer());
+    context_.contenders.remove(claim_, peer());
   }
 }
 

@@ -129,6 +129,7 @@ class Receiver {
 
   Context& context_;
   const Request& request_;
+  const Claim claim_ = Claim::of(request_);
   int index_;
   std::span<uint64_t> saved_;
   StreamMap map_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <iterator>
 #include <utility>
-#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
@@ -13,7 +12,6 @@ constexpr uint64_t kVirtualTimePerPacket = 1 << 16;
 constexpr uint64_t kTenantsTimePerPacket = kVirtualTimePerPacket / kDefaultWeight;  // At least.
 
 std::optional<GroupId> class_of(const Request& request) {
-  if (KNOB(TX,0) && !request.is_file() && request.hosts.size() == 2) return GroupId(1);
   return request.is_file() ? std::nullopt : std::optional(request.id.group);
 }
 

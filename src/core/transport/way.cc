@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
-#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
@@ -63,7 +62,7 @@ Way::Way(Context& context, const Request& request, HostId peer, Port port, Insta
       table_(context.steering.paths(port)),
       paths_(table_.to_host(peer)),
       destination_(context.congestion.destination(peer, port, paths_ != nullptr)),
-      share_(destination_.shares.try_emplace(request.weight, 1).first->second),
+      share_(destination_.shares.try_emplace(Claim::of(request), 1).first->second),
       echoed_at_(now) {}
 
 void Way::start_by_ticket(Instant now) {

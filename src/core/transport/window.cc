@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
-#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
