@@ -195,6 +195,10 @@ struct Settings {
 
   Duration longest_stall() const { return std::max(stall_allowance, management_stall); }
 
+  // Whether a packet costs processors more than links, so that a short one is not much cheaper than
+  // a full one. Hops take this long only where nodes are processes that wait for a processor.
+  bool are_packets_dear() const { return packet_cost > 0s || hop_delay >= 50us; }
+
   // The bytes in a full packet: whole elements, and whole partial sums, of any type.
   int slot_bytes() const { return payload_bytes / 16 * 16; }
 

@@ -62,6 +62,10 @@ struct Timing {
   // What probe_return would be if no packet waited for this host's processor.
   Duration fabric_return() const { return 3 * std::max(round_trip, configured_round_trip_); }
 
+  // For a packet whose sender has more of its range to send: see AckNeed::kLater. A longer wait
+  // lets all of a receiver's windows fill and open together, which overflows its switch.
+  Duration long_ack_delay() const { return 2 * round_trip; }
+
   // The part of probe_patience that is not for switches that stall.
   Duration verdict_wait() const { return probe_patience - stall_allowance_; }
 

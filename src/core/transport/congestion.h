@@ -52,7 +52,7 @@ struct Destination {
   Instant silent_since = kNever;
   Instant scouted_at = Instant::min();
 
-  int packets_unasked = 0;  // Since one asked for an acknowledgement.
+  int packets_unasked = 0;  // In flight behind the last that asked for an acknowledgement.
   int packets_until_reference = 0;
   Instant reference_sent_at = Instant::min();
   Instant searched_at = Instant::min();          // The latest round of a PathSearch.

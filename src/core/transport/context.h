@@ -30,7 +30,6 @@ struct Context {
   HostId self;
   uint64_t slot_bytes;
   int ack_every;
-  const bool are_packets_dear = settings.hop_delay >= 50us || settings.packet_cost > 0s;
   Planes& steering;
   Observer& observer;
   Congestion congestion;
@@ -67,8 +66,11 @@ struct Context {
 
   Crowd crowd;
 
-  // Whether processors, and not links, are what packets cost.
-  bool spares_packets() const { return are_packets_dear || timing.is_overloaded(); }
+  // Streams that take turns each send a few slots at a time. Where packets are dear, they do
+  // without an acknowledgement and a tail probe for every such turn.
+  bool spares_packets(const Request& request) const {
+    return request.schedule.has_turns && settings.are_packets_dear();
+  }
 
   bool is_ready() const { return steering.paths().has_path_set() && steering.has_caught_up(); }
 };

@@ -4,7 +4,6 @@
 #include <numeric>
 #include <set>
 #include <unordered_map>
-#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
@@ -61,7 +60,6 @@ Operation::Operation(Context& context, StreamTable& streams, Outbox& outbox, Sta
 }
 
 Operation::~Operation() {
-  zz::dump(); //ZZ
   --context_.meter.operations;
   if (meter_ != nullptr && request_.is_on_side_lane) meter_->detach();
   for (const Receiver& receiver : receivers_) streams_.revoke(receiver.stream_id());

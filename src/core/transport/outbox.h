@@ -12,7 +12,6 @@
 #include "core/base/ring.h"
 #include "core/transport/receiver.h"
 #include "core/transport/stream_table.h"
-#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 
@@ -82,8 +81,9 @@ class Outbox {
     if (need <= receiver.arranged || receiver.stream_id() == 0) return;
     receiver.arranged = need;
     if (need == AckNeed::kNow) return acks_.push(receiver.stream_id());
-    receiver.ack_due_at = now + (need == AckNeed::kSoon ? timing_.ack_delay : scaled(timing_.round_trip, KNOB(LAZY, 2)));
-    (need == AckNeed::kSoon ? soon_ : later_).push({receiver.stream_id(), receiver.ack_due_at});
+    const bool is_soon = need == AckNeed::kSoon;
+    receiver.ack_due_at = now + (is_soon ? timing_.ack_delay : timing_.long_ack_delay());
+    (is_soon ? soon_ : later_).push({receiver.stream_id(), receiver.ack_due_at});
   }
 
   bool empty() const { return acks_.empty() && packets_.empty(); }
@@ -139,7 +139,6 @@ class Outbox {
 
   void expire(Instant now) {
     for (drop_overtaken(); deadline() <= now; drop_overtaken()) {
-      zz::add("timer", first_due(soon_) <= now ? "soon" : "later"); //ZZ
       Ring<Delayed>& due = first_due(soon_) <= now ? soon_ : later_;
       arrange_ack(*streams_.find(due.pop().stream_id)->receiver, AckNeed::kNow, now);
     }

@@ -3,13 +3,16 @@
 #include <algorithm>
 
 #include "core/wire/forwarding.h"
-#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
 
 // A receipt has one delay, and a sender's laws take one step for it, which must stay small.
 constexpr int kMostPacketsInReceipt = 16;
+
+// For AckNeed::kLater. A sender among few needs prompt answers to keep the link full.
+constexpr double kPacketsInAckPerSender = 2;
+constexpr double kMostPacketsInAck = Ack::kMostReceipts / 2.0;
 
 }  // namespace
 
@@ -98,7 +101,7 @@ AckNeed Receiver::receive_measuring_packet(const Arrival& arrival) {
   if (is_reference || !packet.wants_ack) {
     if (is_reference) echo_ = packet.sent_at;
     add_receipt(arrival, is_reference ? Receipt::Of::kReference : Receipt::Of::kScout, received_);
-    return KNOB(LAZY, 2) > 0 && is_reference && is_within_rack(packet.path) && request_.schedule.has_turns && context_.spares_packets() && false ? AckNeed::kLater : AckNeed::kSoon;
+    return AckNeed::kSoon;
   }
   const uint64_t slot = packet.offset / context_.slot_bytes;
   if (slot >= granted_ || has_arrived(slot)) return AckNeed::kNone;
@@ -119,23 +122,27 @@ AckNeed Receiver::receive_slot(const Arrival& arrival) {
   gets_other_payload_ = false;
   const bool is_duplicate = has_arrived(slot);
   add_receipt(arrival, is_duplicate ? Receipt::Of::kCopy : Receipt::Of::kData, slot);
+  const Piece piece = map_.piece(slot);
   if (is_duplicate) {
     ++context_.counters.duplicate_packets;
   } else {
-    const Piece piece = map_.piece(slot);
     request_.storage->write(piece.range, piece.at, piece.length, packet.payload);
     context_.counters.bytes_received += piece.length;
     context_.counters.ports[context_.port].bytes_received += piece.length;
     ++batch_.new_slots;
     accept(slot);
   }
+  return need_after(packet, piece);
+}
 
-  const bool is_pressing = packet.wants_ack || received_ == map_.slots();
-  if (KNOB(LAZY, 2) > 0 && !is_pressing && unacknowledged_ < KNOB(LEVERY, 32) && received_ == highest_ && is_within_rack(packet.path) && request_.schedule.has_turns && context_.spares_packets()) {
-    const Piece piece = map_.piece(slot);
-    if (KNOB(END,0) || piece.at + piece.length < piece.range.length) return AckNeed::kLater;
-  }
-  return is_pressing || unacknowledged_ >= (request_.schedule.has_turns && context_.spares_packets() ? KNOB(EVERY, 16) : context_.ack_every) ? AckNeed::kNow : AckNeed::kSoon;
+AckNeed Receiver::need_after(const Packet& data, const Piece& piece) const {
+  if (data.wants_ack || received_ == map_.slots()) return AckNeed::kNow;
+  const bool may_wait = context_.spares_packets(request_) && is_within_rack(data.path) &&
+                        received_ == highest_ && piece.at + piece.length < piece.range.length;
+  if (unacknowledged_ < context_.ack_every) return may_wait ? AckNeed::kLater : AckNeed::kSoon;
+  if (!may_wait) return AckNeed::kNow;
+  const double batch = kPacketsInAckPerSender * context_.contenders.equals_of(bulk);
+  return unacknowledged_ < std::min(batch, kMostPacketsInAck) ? AckNeed::kLater : AckNeed::kNow;
 }
 
 Receiver::Batch Receiver::end_batch(Instant now) {
@@ -223,7 +230,6 @@ AckNeed Receiver::review_limit() {
   const uint64_t limit = this->limit();
   if (limit <= granted_) return AckNeed::kNone;
   const uint64_t headroom = granted_ - highest_;
-  if (arranged != AckNeed::kNow && ((limit == map_.slots() && !may_grow_) || limit - granted_ >= std::max<uint64_t>(context_.ack_every, headroom))) zz::add("grant"); //ZZ
   if ((limit == map_.slots() && !may_grow_) ||
       limit - granted_ >= std::max<uint64_t>(context_.ack_every, headroom)) {
     return AckNeed::kNow;
@@ -245,7 +251,6 @@ bool Receiver::give_ticket() {
 }
 
 Packet Receiver::make_ack(Instant now) {
-  { const bool near = context_.settings.shape.rack_of(peer()) == context_.settings.shape.rack_of(context_.self); const bool rec = slots() > 0 && map_.piece(0).length < 1000; zz::add(rec ? "ack.rec" : near ? "ack.near" : "ack.far", unacknowledged_ == 0 ? (sender_knows_id_ ? "empty" : "first") : unacknowledged_ < 2 ? "1" : unacknowledged_ < 4 ? "2-3" : unacknowledged_ < 8 ? "4-7" : unacknowledged_ < 14 ? "8-13" : "14+"); } //ZZ
   std::array<std::byte, kBitmapBytes> bitmap;
   size_t bytes = 0;
   if (highest_ > received_) {

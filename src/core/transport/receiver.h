@@ -11,7 +11,9 @@
 
 namespace weft {
 
-// How soon a sender must hear.
+// How soon a sender must hear. kLater is for one that Context::spares_packets(), and that has more
+// of its range to send. It asks if it cannot wait. Only within a rack, where receipts steer
+// nothing.
 enum class AckNeed : uint8_t { kNone, kLater, kSoon, kNow };
 
 // The receiving end of one stream. Packets go straight to their place in any order, so all that it
@@ -116,6 +118,7 @@ class Receiver {
   uint64_t stored_slots() const;
   uint64_t limit();
   AckNeed receive_slot(const Arrival& arrival);
+  AckNeed need_after(const Packet& data, const Piece& piece) const;
   AckNeed receive_measuring_packet(const Arrival& arrival);
   void add_receipt(const Arrival& arrival, Receipt::Of of, uint64_t slot);
   bool continues_run(const Receipt& next) const;

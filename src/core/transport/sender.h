@@ -152,8 +152,7 @@ class Sender {
   bool has_received_from_peer() const;
   bool must_await_guesses(uint64_t slot) const;
   bool expects_losses(Instant now) const;
-  bool is_awaited_at_once() const;
-  uint64_t slots_at_once(const Range& range) const;
+  void note_what_is_awaited(const Packet& first, bool is_repeat, bool ends_range, Instant now);
 
   // In sender_stalls.cc.
   Duration part_of_timeout(int parts) const;
@@ -204,7 +203,7 @@ class Sender {
   bool may_grow_ = request_.schedule.is_growing && stream().grows;
   bool has_only_a_ticket_ = false;  // The receiver has yet to confirm it.
   bool wants_tail_probes_ = false;
-  bool may_be_answered_later_ = false;  // Its latest packet.
+  bool may_be_answered_later_ = false;  // Its latest packet: see AckNeed::kLater.
   bool unknown_there_ = false;
   bool is_disputed_ = false;  // It is unknown there only because the receiver runs another plan.
   // An early open is denied, and accepted when its operation starts. The denial may arrive last.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
-#include "core/transport/zz.h" //ZZ
 
 namespace weft {
 namespace {
@@ -15,6 +14,7 @@ constexpr int kExtraReferencesAtFirst = 4;
 constexpr int kRoundTripsBetweenReferences = 64;
 
 constexpr int kMostReferenceStretch = 4;
+constexpr int kReferenceStretchInTurns = 16;
 
 // Lasting congestion would hide a lossy link for good, so one drop in this many is reported as a
 // possible fault all the same. Probes pass the queues, and cannot mistake one for the other.
@@ -77,8 +77,9 @@ void Way::restart() {
   has_scouted_plane_ = false;
   missed_on_.clear();
   // Where messages are dear, a new base would be a fifth of what a small operation costs.
-  const bool keeps_base =
-      (context_.driver.packets_per_message > 1 || (KNOB(KEEP,1) && context_.are_packets_dear)) && !is_reference_stale(context_.arrived_at);
+  const bool are_dear =
+      context_.driver.packets_per_message > 1 || context_.spares_packets(request_);
+  const bool keeps_base = are_dear && !is_reference_stale(context_.arrived_at);
   if (destination_.window.is_idle() && !keeps_base) {
     context_.congestion.start_measuring(destination_);
   }
@@ -138,16 +139,7 @@ Instant Way::share_opens_at() const {
 void Way::send(Burst& burst, const Slots& slots, Instant now) {
   const int packets = burst.size();
   burst.first().wants_ack =
-      slots.are_repeats || destination_.window.is_small() ||
-      destination_.window.in_flight() + packets >= destination_.receive_window;
-  if (slots.are_answered_on_request && !slots.are_repeats && !destination_.window.is_small()) {
-    const int window = std::min(destination_.window.packets(), destination_.receive_window);
-    const int in_flight = destination_.window.in_flight() + packets;
-    destination_.packets_unasked = std::min(destination_.packets_unasked + packets, in_flight);
-    burst.first().wants_ack = in_flight >= window && destination_.packets_unasked >= KNOB(HALF, 0.5) * window;
-    if (burst.first().wants_ack) destination_.packets_unasked = 0;
-  }
-  { const char* w = paths_ ? "far" : "near"; zz::add("data", w, packets); if (slots.are_repeats) zz::add("repeat", w); else if (destination_.window.is_small()) zz::add("small", w); else if (burst.first().wants_ack) zz::add("wants", w); zz::add("avg.cwnd", "", destination_.window.packets()); zz::add("avg.rwnd", "", std::min(destination_.receive_window, 999)); zz::add("avg.rtt", "", 1e3 * to_seconds(context_.timing.round_trip)); zz::add("overloaded", "", context_.timing.is_overloaded()); } //ZZ
+      slots.are_repeats || destination_.window.is_small() || asks_for_room(packets);
   table_.address(burst.first(), peer_, paths_ != nullptr ? choose_path(slots, now) : kNoPath);
   if (paths_ != nullptr && packets > 1) {
     const int length = run_length(slots);
@@ -167,6 +159,21 @@ void Way::send(Burst& burst, const Slots& slots, Instant now) {
   // A sender that wakes late may make up for a little of it.
   share_used_at_ = std::max(share_opens_at(), now - context_.timing.ack_delay) +
                    scaled(context_.timing.packet, (packets - 1.0) / share_);
+}
+
+// Whether so many more packets leave the sender unable to wait for its receiver's own time.
+bool Way::asks_for_room(int packets) {
+  const int in_flight = destination_.window.in_flight() + packets;
+  if (paths_ != nullptr || !context_.spares_packets(request_)) {
+    return in_flight >= destination_.receive_window;
+  }
+  // See AckNeed::kLater. Were every remnant of a window to ask, remnants would never join again.
+  const int window = std::min(destination_.window.packets(), destination_.receive_window);
+  int& unasked = destination_.packets_unasked;
+  unasked = std::min(unasked + packets, in_flight);
+  if (in_flight < window || 2 * unasked < window) return false;
+  unasked = 0;
+  return true;
 }
 
 int Way::run_length(const Slots& slots) const {
@@ -241,7 +248,9 @@ bool Way::is_reference_stale(Instant now) const {
 // of paths to teach, and follows only the clocks' drift.
 int Way::reference_stretch() const {
   const DriverState& driver = context_.driver;
-  if (paths_ == nullptr && driver.receive_capacity > 0) return KNOB(STRETCH, 16);
+  if (paths_ == nullptr && driver.receive_capacity > 0) {
+    return context_.spares_packets(request_) ? kReferenceStretchInTurns : kMostReferenceStretch;
+  }
   return std::min(driver.burst_length, kMostReferenceStretch);
 }
 
@@ -254,7 +263,6 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
     destination_.packets_until_reference =
         destination_.delays.is_settled() ? spacing : spacing / kExtraReferencesAtFirst;
     destination_.reference_sent_at = now;
-    zz::add("ref", paths_ ? "far" : "near"); //ZZ
     packet.kind = PacketKind::kReference;
     address_urgent(packet);
     return true;
@@ -262,7 +270,6 @@ bool Way::take_measuring_packet(Packet& packet, uint64_t slots_unsent, Instant n
   if (paths_ == nullptr) return false;
   if (const std::optional<PathId> path = paths_->take_scout(now)) {
     if (paths_->is_suspended(*path)) scouted_since_.try_emplace(*path, now);
-    zz::add("scout"); //ZZ
     packet.kind = PacketKind::kScout;
     // No probe will find a hashed path's wrong MTU.
     if (paths_->path(*path).is_hashed()) {
@@ -506,7 +513,6 @@ Packet Way::take_scout(Instant now) {
 // A loss among long delays is congestion, and one among short delays is a fault.
 void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
   context_.lost_at = now;
-  zz::add("loss", paths_ ? "far" : "near", 100); //ZZ
   if (context_.settings.shape.is_hashed() && destination_.delivered_by == loss.path) {
     destination_.delivered_by = kNoPath;
   }
@@ -531,8 +537,6 @@ void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
       // A packet that is only overdue may still be in a slow link's queue.
       if (!is_overdue) steering_.report_overflow(peer_, path, now);
     }
-    if (KNOB(QUIET, 1) && (paths_ == nullptr || KNOB(QUIET, 1) > 1) && destination_.is_crowded && context_.dropped_runs % kDropsPerLongShot != 0) return;
-    zz::add("rep", destination_.is_crowded ? "crowded" : "drop", 100); //ZZ
     if (destination_.is_crowded || context_.dropped_runs % kDropsPerLongShot != 0) {
       return steering_.report_delay(peer_, path, now);
     }
@@ -541,7 +545,6 @@ void Way::learn_loss(const Scoreboard::Loss& loss, Instant now) {
     // It is most likely still on its way, and probes would only make the link slower.
     steering_.report_delay(peer_, path, now);
   } else {
-    zz::add("rep", "loss", 100); //ZZ
     context_.counters.lost_packets += loss.packets;
     if (paths_ != nullptr) paths_->replace(path, now);
     steering_.report_loss(peer_, path, now);

@@ -41,7 +41,6 @@ class Way {
     uint64_t range_bytes;  // The length of the range that they are part of.
     bool are_repeats;
     Instant moved_at;  // When the stream last got any further.
-    bool are_answered_on_request;
   };
   // These leave now. Gives them their paths, and counts them against the windows and the pace.
   void send(Burst& burst, const Slots& slots, Instant now);
@@ -101,7 +100,6 @@ class Way {
   void note_lost_open(Instant now) { destination_.lost_open_at = now; }
   bool may_lose_open(PathId path, Instant sent_at) const;
 
-  int receive_window() const { return destination_.receive_window; }
   bool crosses_spines() const { return paths_ != nullptr; }
   bool has_no_path() const { return paths_ != nullptr && !paths_->is_reachable(); }
   bool is_blocked(Instant now) const {
@@ -147,6 +145,7 @@ class Way {
   }
   Instant share_opens_at() const;
   int burst_length() const;
+  bool asks_for_room(int packets);
   int run_length(const Slots& slots) const;
   PathId choose_path(const Slots& slots, Instant now);
   void pace(int bytes);

@@ -64,6 +64,22 @@ TEST(Processors, PeersThatSendLittleLeaveTheRoomToTheOthers) {
   EXPECT_LT(result["packets_sent"]["ack"], 0.55 * result["data_packets"].get<double>());
 }
 
+// Two racks with the settings and the blocks of scenarios/run-full-size.toml, and a little loss.
+TEST(Processors, FewPacketsAreNotDataWherePacketsAreDear) {
+  const ScenarioResult result = simulate(
+      "fabric = {leaves = 2, spines = 16, hosts_per_leaf = 16, link_rate = '250Mbps', "
+      "payload = '8896B', link_delay = '2ms', assumed_link_delay = '4600us', host_jitter = '8ms', "
+      "receive_cost = '8us', receive_ring = 256}\n"
+      "job = [{kind = 'allreduce', size = '64MiB', timeout = '30s'}]\n"
+      "fault = [{kind = 'loss', link = 'host0-leaf0', share = 0.002}]");
+  expect_every_step_ok(result);
+  EXPECT_LT(result["jobs"][0]["p99_slowdown"], 1.12);
+  EXPECT_LT(result["packets_sent"]["scout"], 0.003 * result["data_packets"].get<double>());
+  double packets = 0;
+  for (const auto& of_kind : result["packets_sent"]) packets += of_kind.get<double>();
+  EXPECT_GT(result["data_packets"].get<double>() / packets, 0.83);
+}
+
 TEST(Processors, ThreadsChangeNoResult) {
   const char* const costs = "send_cost = '1us', receive_cost = '1us', switch_cost = '500ns'";
   const char* const faults =

@@ -43,17 +43,11 @@ constexpr uint64_t kMostSlices = 2048;
 // Tells this plan's Schedule::choices from those of any other on the same grid.
 constexpr uint64_t kSlicedChoice = 0x511ced;
 
-// Hops take this long only where nodes are processes that wait for a processor.
-bool are_packets_dear(const Settings& settings) {
-  constexpr Duration kHopOfSoftware = 50us;
-  return settings.packet_cost > 0s || settings.hop_delay >= kHopOfSoftware;
-}
-
 uint64_t longest_slice(const Grid& grid, Load load, const Costs& costs, const Settings& settings) {
   const SlicingRules& rules = settings.slicing;
   if (rules.fewest_slices > 0) return divide_up(load.bytes, rules.fewest_slices);
   const uint64_t wanted = std::min(
-      divide_up(load.bytes, are_packets_dear(settings) ? kDearSlicesWanted : kSlicesWanted),
+      divide_up(load.bytes, settings.are_packets_dear() ? kDearSlicesWanted : kSlicesWanted),
       rules.most_bytes_ahead / kSlicesAhead);
   return std::max({wanted / load.lanes, divide_up(load.bytes, kMostSlices), costs.latency_bytes / 2,
                    kFewestSlotsInBlock * costs.quiet.slot_bytes * grid.rows.front().owners()});
@@ -156,7 +150,7 @@ std::optional<Result<CallPlan>> plan_sliced(const Collective& collective, const 
       .lanes = std::min(load.lanes, slices),
       .slices = slices,
       .slices_in_latency = std::min(1.0, latency / static_cast<double>(grid->slice_bytes)),
-      .are_packets_dear = are_packets_dear(settings),
+      .are_packets_dear = settings.are_packets_dear(),
       .rules = settings.slicing,
       .chooser = chooser,
       .grid = std::move(*grid),
