@@ -58,6 +58,16 @@ class Traffic {
     }
   }
 
+  void add_parts(const Workload& workload, int step, int group) {
+    const std::span<const HostId> hosts = workload.group(group);
+    for (int from = 0; from < std::ssize(hosts); ++from) {
+      const std::vector<uint64_t> parts = workload.parts_sent(step, group, from);
+      for (int to = 0; to < std::ssize(hosts); ++to) {
+        if (parts[to] > 0) add(hosts[from], hosts[to], static_cast<double>(parts[to]));
+      }
+    }
+  }
+
   void add_all_reduce(std::span<const HostId> ranks, Algorithm algorithm, double size) {
     const size_t count = ranks.size();
     const double sent = 2 * size * static_cast<double>(count - 1) / static_cast<double>(count);
@@ -117,14 +127,13 @@ Ideal::Loads Ideal::loads(const Workload& workload, int step, const std::set<Hos
   const auto size = static_cast<double>(job.size);
   const bool has_fixed_pairs =
       job.algorithm == Algorithm::kRing || job.algorithm == Algorithm::kHalvingDoubling;
-  if (job.kind == JobKind::kAllReduce && !has_fixed_pairs) {
-    return loads_of_any_all_reduce(workload, left);
-  }
+  if (job.has_tensor() && !has_fixed_pairs) return loads_of_any_algorithm(workload, left);
   Traffic traffic(shape_);
   for (int group = 0; group < job.groups; ++group) {
     if (job.kind == JobKind::kAllToAll) {
       traffic.add_all_to_all(workload.group(group), size, with_harmed_cable_);
     }
+    if (job.kind == JobKind::kUnevenAllToAll) traffic.add_parts(workload, step, group);
     if (job.kind == JobKind::kAllReduce) {
       traffic.add_all_reduce(workload.group(group), job.algorithm, size);
     }
@@ -140,35 +149,49 @@ Ideal::Loads Ideal::loads(const Workload& workload, int step, const std::set<Hos
   return loads;
 }
 
-// Whatever the algorithm, each of a group's N hosts sends and receives the tensor once, and all
-// together do so 2(N-1) times. So do the leaves that it spans, whose uplinks all groups share.
-Ideal::Loads Ideal::loads_of_any_all_reduce(const Workload& workload,
-                                            const std::set<HostId>& left) const {
-  const auto size = static_cast<double>(workload.job().size);
+// What holds for a group's hosts holds for the leaves that it spans, whose uplinks all groups
+// share.
+Ideal::Loads Ideal::loads_of_any_algorithm(const Workload& workload,
+                                           const std::set<HostId>& left) const {
+  const Job& job = workload.job();
+  const auto size = static_cast<double>(job.size);
   Loads loads;
   Parties leaves;
-  for (int group = 0; group < workload.job().groups; ++group) {
-    std::set<NodeId> own_hosts;
-    std::set<NodeId> own_leaves;
+  for (int group = 0; group < job.groups; ++group) {
+    std::map<NodeId, double> own_hosts;
+    std::map<NodeId, double> own_leaves;
     for (const HostId host : workload.group(group)) {
       if (left.contains(host)) continue;
-      own_hosts.insert(NodeId::host(host));
-      own_leaves.insert(NodeId::leaf(shape_.rack_of(host)));
+      ++own_hosts[NodeId::host(host)];
+      ++own_leaves[NodeId::leaf(shape_.rack_of(host))];
     }
     if (own_hosts.size() < 2) continue;
     Parties hosts;
-    hosts.add(own_hosts, size);
+    hosts.add(job.kind, own_hosts, size);
     add_loads(loads, hosts);
-    leaves.add(own_leaves, size);
+    leaves.add(job.kind, own_leaves, size);
   }
   if (leaves.together > 0) add_loads(loads, leaves);
   return loads;
 }
 
-void Ideal::Parties::add(const std::set<NodeId>& group, double size) {
-  if (group.size() < 2) return;
-  for (const NodeId node : group) each[node] += size;
-  together += 2 * size * static_cast<double>(group.size() - 1);
+// In an all-gather each of N parties sends its own parts and receives the others, and all together
+// carry the tensor N - 1 times. A reduce-scatter is that backwards, and an all-reduce is both.
+void Ideal::Parties::add(JobKind kind, const std::map<NodeId, double>& hosts, double size) {
+  if (hosts.size() < 2) return;
+  double all = 0;
+  for (const auto& [node, count] : hosts) all += count;
+  for (const auto& [node, count] : hosts) {
+    const double own = size * count / all;
+    if (kind == JobKind::kAllReduce) {
+      sent[node] += size;
+      received[node] += size;
+    } else {
+      sent[node] += kind == JobKind::kAllGather ? own : size - own;
+      received[node] += kind == JobKind::kAllGather ? size - own : own;
+    }
+  }
+  together += (kind == JobKind::kAllReduce ? 2 : 1) * size * static_cast<double>(hosts.size() - 1);
 }
 
 void Ideal::add_loads(Loads& loads, const Parties& parties) const {
@@ -178,7 +201,7 @@ void Ideal::add_loads(Loads& loads, const Parties& parties) const {
   };
   for (const bool is_sending : {true, false}) {
     Profile together(changes_.size() - 1);
-    for (const auto& [node, bytes] : parties.each) {
+    for (const auto& [node, bytes] : is_sending ? parties.sent : parties.received) {
       const Link up{node, NodeId()};
       const Profile profile = profile_of_cut(is_sending ? up : up.reversed());
       std::ranges::transform(together, profile, together.begin(), std::plus());

@@ -23,7 +23,8 @@ class Ideal {
   // Of all cuts with the same profile only the most loaded matters, so only its bytes are kept.
   using Loads = std::map<Profile, double>;
 
-  // The result is the same for every step, except in a `transfers` job, or once hosts have `left`.
+  // The result is the same for every step, unless its transfers or parts are drawn, or hosts have
+  // `left`.
   Loads loads(const Workload& workload, int step, const std::set<HostId>& left = {}) const;
 
   // Infinite if some cut never carries its bytes.
@@ -37,15 +38,17 @@ class Ideal {
   };
   using Capacities = std::vector<Capacity>;  // In each period.
 
-  // Hosts or leaves, and the least that all-reduces make them carry each way.
+  // Hosts or leaves, and the least that a job's tensors make them carry.
   struct Parties {
-    std::map<NodeId, double> each;
-    double together = 0;
+    std::map<NodeId, double> sent;
+    std::map<NodeId, double> received;
+    double together = 0;  // Each way.
 
-    void add(const std::set<NodeId>& group, double size);
+    // `hosts` says how many of a group's each party has.
+    void add(JobKind kind, const std::map<NodeId, double>& hosts, double size);
   };
 
-  Loads loads_of_any_all_reduce(const Workload& workload, const std::set<HostId>& left) const;
+  Loads loads_of_any_algorithm(const Workload& workload, const std::set<HostId>& left) const;
   void add_loads(Loads& loads, const Parties& parties) const;
   Profile profile_of_cut(Link cut) const;
   Capacities between_hosts(Link cut, int plane) const;

@@ -65,10 +65,14 @@ bool NormalTensors::is_input(std::span<const uint16_t> tensor, int rank) const {
 }
 
 SumError NormalTensors::error_in_share(std::span<const uint16_t> sum, int rank) const {
-  const size_t end = sum.size() * (rank + 1) / ranks_;
+  const size_t first = sum.size() * rank / ranks_;
+  return error_in_part(sum.subspan(first, sum.size() * (rank + 1) / ranks_ - first), first);
+}
+
+SumError NormalTensors::error_in_part(std::span<const uint16_t> part, uint64_t first) const {
   SumError error;
-  for (size_t start = sum.size() * rank / ranks_; start < end; start += kChunkElements) {
-    error += error_in(sum.subspan(start, std::min(kChunkElements, end - start)), start);
+  for (size_t at = 0; at < part.size(); at += kChunkElements) {
+    error += error_in(part.subspan(at, std::min(kChunkElements, part.size() - at)), first + at);
   }
   return error;
 }

@@ -32,6 +32,8 @@ class NormalTensors {
   // An exact sum takes a pass over every rank's input, so each rank measures only its own share of
   // the elements. That covers them all, provided that the ranks' digests are equal.
   SumError error_in_share(std::span<const uint16_t> sum, int rank) const;
+  SumError error_in_part(std::span<const uint16_t> part,
+                         uint64_t first) const;  // From that element.
   static uint64_t digest_of(std::span<const uint16_t> sum);
 
  private:

@@ -51,6 +51,17 @@ Json describe_fabric(const Scenario& scenario) {
           {"control_delay", format_duration(scenario.delays.control_delay)}};
 }
 
+// For each of the job's hosts in rank order, what it sent to each of its group.
+Json describe_parts(const Workload& workload, int step) {
+  Json parts = Json::array();
+  for (int group = 0; group < workload.job().groups; ++group) {
+    for (int rank = 0; rank < workload.job().hosts_per_group(); ++rank) {
+      parts.push_back(workload.parts_sent(step, group, rank));
+    }
+  }
+  return parts;
+}
+
 Json describe_transfers(const std::vector<Transfer>& transfers, const StepRecord& step) {
   Json all = Json::array();
   for (size_t index = 0; index < transfers.size(); ++index) {
@@ -91,6 +102,7 @@ CallTable with_ideal(CallTable call, double ideal_seconds) {
 Json describe_job(const Workload& workload, const JobRecord& record, const Ideal& ideal) {
   const Job& job = workload.job();
   const bool is_drawn = job.kind == JobKind::kTransfers;
+  const bool has_parts = job.kind == JobKind::kUnevenAllToAll;
   Json steps = Json::array();
   std::vector<double> slowdowns(job.steps, kInfinite);
   Ideal::Loads loads;
@@ -104,7 +116,9 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
     }
     const StepRecord& step = record.steps[index];
     left.insert(step.left.begin(), step.left.end());
-    if (index == 0 || is_drawn || !step.left.empty()) loads = ideal.loads(workload, index, left);
+    if (index == 0 || is_drawn || has_parts || !step.left.empty()) {
+      loads = ideal.loads(workload, index, left);
+    }
     const double ideal_seconds = ideal.seconds(loads, step.start);
     steps.push_back(describe_step(step, ideal_seconds));
     for (const CallTable& call : step.calls) {
@@ -120,6 +134,7 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
       for (const CallTable& call : step.calls) seconds.push_back(to_seconds(call.took));
     }
     if (is_drawn) steps.back()["transfers"] = describe_transfers(workload.transfers(index), step);
+    if (has_parts) steps.back()["parts"] = describe_parts(workload, index);
     if (job.survive) steps.back()["left"] = step.left;
     if (step.status.ok()) slowdowns[index] = steps.back()["seconds"].get<double>() / ideal_seconds;
   }
@@ -136,10 +151,8 @@ Json describe_job(const Workload& workload, const JobRecord& record, const Ideal
     described["account"] = job_to_json(calls);
     described["account"]["slowest"]["step"] = step_of_call[slowest_of(calls)];
   }
-  if (job.kind == JobKind::kAllReduce) {
-    described["algorithm"] = name_of(job.algorithm);
-    described["type"] = name_of(job.type);
-  }
+  if (job.kind == JobKind::kAllReduce) described["algorithm"] = name_of(job.algorithm);
+  if (job.has_tensor()) described["type"] = name_of(job.type);
   return described;
 }
 

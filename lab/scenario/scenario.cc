@@ -15,8 +15,8 @@
 namespace weft {
 namespace {
 
-constexpr std::string_view kJobKinds[] = {"allreduce", "alltoall", "permutation", "incast",
-                                          "transfers"};
+constexpr std::string_view kJobKinds[] = {"allreduce", "reducescatter", "allgather", "alltoall",
+                                          "alltoallv", "permutation",   "incast",    "transfers"};
 constexpr std::string_view kPlacements[] = {"packed", "striped", "random"};
 constexpr std::string_view kTypeNames[] = {"float32", "bfloat16"};
 constexpr Element kTypes[] = {Element::kFloat32, Element::kBfloat16};
@@ -84,14 +84,27 @@ void read_groups(TableReader& table, Job& job) {
   job.groups = groups;
 }
 
-void read_all_reduce(TableReader& table, Job& job) {
-  size_t algorithm = 0;
-  table.choice("algorithm", algorithm, kAlgorithmNames);
-  job.algorithm = static_cast<Algorithm>(algorithm);
+void read_tensor(TableReader& table, Job& job) {
   size_t type = 0;
   table.choice("type", type, kTypeNames);
   job.type = kTypes[type];
   table.integer("ranks_per_host", job.ranks_per_host, 1, kMostRanksPerHost);
+  if (job.size % size_of(job.type) != 0) {
+    table.fail("size", fmt::format("a tensor holds {}; write a multiple of {}B", name_of(job.type),
+                                   size_of(job.type)));
+  }
+  const int64_t least = int64_t{job.ranks_per_group()} * size_of(job.type);
+  if (job.is_sharded() && job.size < least) {
+    table.fail("size", fmt::format("that is the whole tensor, of which each of {} ranks has a "
+                                   "part; write at least {}B",
+                                   job.ranks_per_group(), least));
+  }
+}
+
+void read_all_reduce(TableReader& table, Job& job) {
+  size_t algorithm = 0;
+  table.choice("algorithm", algorithm, kAlgorithmNames);
+  job.algorithm = static_cast<Algorithm>(algorithm);
   table.integer("regroup_at", job.regroup_at, 1, kMostSteps);
   table.boolean("survive", job.survive);
   if (job.survive && job.algorithm != Algorithm::kAuto) {
@@ -106,16 +119,11 @@ void read_all_reduce(TableReader& table, Job& job) {
                                         "change the hosts, or write \"ring\" or \"auto\"",
                                         job.hosts_per_group()));
   }
-  if (job.size % size_of(job.type) != 0) {
-    table.fail("size", fmt::format("a tensor holds {}; write a multiple of {}B", name_of(job.type),
-                                   size_of(job.type)));
-  }
 }
 
 void read_transfers(TableReader& table, Job& job) {
   table.require("count", "100");
   table.integer("count", job.count, 1, kMostTransfers);
-  table.number("zipf", job.zipf, 0, 100);
   table.parsed("min_size", job.min_size, parse_size);
   if (job.size > 0 && (job.min_size < 1 || job.min_size > job.size)) {
     table.fail("min_size", fmt::format("write a size from 1B to {}", format_size(job.size)));
@@ -157,6 +165,10 @@ Job read_job(TableReader& table, const Scenario& scenario) {
   if (job.timeout == 0s) table.fail("timeout", "every step would fail; write a longer time");
 
   if (job.kind != JobKind::kTransfers) read_groups(table, job);
+  if (job.has_tensor()) read_tensor(table, job);
+  if (job.kind == JobKind::kTransfers || job.kind == JobKind::kUnevenAllToAll) {
+    table.number("zipf", job.zipf, 0, 100);
+  }
   if (job.kind == JobKind::kAllReduce) read_all_reduce(table, job);
   if (job.kind == JobKind::kTransfers) read_transfers(table, job);
   return job;

@@ -15,7 +15,16 @@
 
 namespace weft {
 
-enum class JobKind : uint8_t { kAllReduce, kAllToAll, kPermutation, kIncast, kTransfers };
+enum class JobKind : uint8_t {
+  kAllReduce,
+  kReduceScatter,
+  kAllGather,
+  kAllToAll,
+  kUnevenAllToAll,
+  kPermutation,
+  kIncast,
+  kTransfers,
+};
 enum class Placement : uint8_t { kPacked, kStriped, kRandom };
 
 std::string_view name_of(JobKind kind);
@@ -32,7 +41,7 @@ struct Job {
   int ranks_per_host = 1;
   bool survive = false;  // A group that loses a host ends the step without it, and goes on.
   int regroup_at = 0;  // Simulated only: the step before which its ranks form a new group, if any.
-  int64_t size = 0;    // For an all-reduce, a whole number of elements.
+  int64_t size = 0;    // For a tensor, a whole number of elements.
   int steps = 1;
   Duration start{};
   Duration gap{};
@@ -41,13 +50,19 @@ struct Job {
       late;  // If there are any, these are late by the whole skew and no others are.
   Duration timeout = 10s;
 
+  double zipf = 0;  // Of the receivers of transfers, or of an uneven all-to-all.
+
   // kTransfers only.
   int count = 0;
-  double zipf = 0;
   int64_t min_size = 0;
   bool durable = false;
 
   int hosts_per_group() const { return static_cast<int>(hosts.size()) / groups; }
+  int ranks_per_group() const { return hosts_per_group() * ranks_per_host; }
+
+  // Whether each rank has a part of the tensor on one side of the call, and all of it on the other.
+  bool is_sharded() const { return kind == JobKind::kReduceScatter || kind == JobKind::kAllGather; }
+  bool has_tensor() const { return kind == JobKind::kAllReduce || is_sharded(); }
 };
 
 // A packet's cost to a processor, as a part of a full one's.

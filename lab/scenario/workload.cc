@@ -4,15 +4,20 @@
 #include <cmath>
 
 #include "core/base/random.h"
+#include "core/base/rounding.h"
 
 namespace weft {
 namespace {
 
 // Each kind of draw has a stream of its own, so that adding skew does not move the ranks.
-enum Draw : uint64_t { kPlacement, kLateness, kTransfers, kData };
+enum Draw : uint64_t { kPlacement, kLateness, kTransfers, kData, kParts };
 
 uint64_t seed_for(uint64_t job_seed, Draw draw, int step) {
   return mix(mix(job_seed, draw), step);
+}
+
+double popularity_of(size_t rank, const Job& job) {
+  return std::pow(static_cast<double>(rank + 1), -job.zipf);
 }
 
 std::vector<Transfer> draw_transfers(const Job& job, const std::vector<HostId>& ranks,
@@ -20,7 +25,7 @@ std::vector<Transfer> draw_transfers(const Job& job, const std::vector<HostId>& 
   std::vector<double> weight_up_to(ranks.size());
   double total = 0;
   for (size_t rank = 0; rank < ranks.size(); ++rank) {
-    weight_up_to[rank] = total += std::pow(static_cast<double>(rank + 1), -job.zipf);
+    weight_up_to[rank] = total += popularity_of(rank, job);
   }
   const double spread = static_cast<double>(job.size) / static_cast<double>(job.min_size);
   std::vector<Transfer> transfers(job.count);
@@ -84,8 +89,29 @@ std::vector<Transfer> Workload::transfers(int step) const {
 }
 
 int64_t Workload::part_bytes() const {
+  if (job_.is_sharded()) {
+    const int64_t element = size_of(job_.type);
+    return divide_up(job_.size / element, int64_t{job_.ranks_per_group()}) * element;
+  }
   const int64_t others = job_.hosts_per_group() - 1;
   return (job_.size + others - 1) / others;
+}
+
+// As tokens go to experts: by how popular each is, times a factor that differs from pair to pair.
+std::vector<uint64_t> Workload::parts_sent(int step, int group, int rank) const {
+  Random random(mix(mix(seed_for(seed_, kParts, step), group), rank));
+  std::vector<double> weight_up_to(job_.hosts_per_group());
+  double total = 0;
+  for (int to = 0; to < std::ssize(weight_up_to); ++to) {
+    weight_up_to[to] = total += to == rank ? 0 : popularity_of(to, job_) * (1 - random.unit());
+  }
+  std::vector<uint64_t> parts;
+  uint64_t dealt = 0;
+  for (const double weight : weight_up_to) {
+    parts.push_back(std::llround(weight / total * static_cast<double>(job_.size)) - dealt);
+    dealt += parts.back();
+  }
+  return parts;
 }
 
 uint64_t Workload::step_seed(int step, int group) const {

@@ -44,8 +44,13 @@ class Workload {
   std::vector<Transfer> transfers(int step) const;
 
   // What a host of an all-to-all sends to each other one of its group: size / (hosts - 1), rounded
-  // up.
+  // up. In a reduce-scatter or an all-gather, one rank's part: size / ranks, rounded up to
+  // elements.
   int64_t part_bytes() const;
+
+  // The bytes that one rank of a group sends to each in an uneven all-to-all. They add up to
+  // `size`, and none are for itself.
+  std::vector<uint64_t> parts_sent(int step, int group, int rank) const;
 
   // Differs for every scenario seed, job, step and group: for the step's data.
   uint64_t step_seed(int step, int group = 0) const;

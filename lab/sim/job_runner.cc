@@ -12,15 +12,36 @@ std::shared_ptr<const Roster> roster_of(std::span<const HostId> hosts, int ranks
   return std::make_shared<const Roster>(std::move(*Roster::make(host_of_rank, shape, round_trip)));
 }
 
-Collective collective_of(const Workload& workload) {
+Collective uneven_all_to_all(const Workload& workload, int step, int group) {
+  Collective call{.kind = CollectiveKind::kUnevenAllToAll, .element = Element::kByte};
+  const int ranks = workload.job().hosts_per_group();
+  for (int from = 0; from < ranks; ++from) {
+    const std::vector<uint64_t>& sent = call.pair_counts[from].sent =
+        workload.parts_sent(step, group, from);
+    for (int to = 0; to < ranks; ++to) call.pair_counts[to].received.push_back(sent[to]);
+  }
+  return call;
+}
+
+Collective collective_of(const Workload& workload, int step, int group) {
   const Job& job = workload.job();
   const auto bytes = static_cast<uint64_t>(job.size);
   const auto of_bytes = [](CollectiveKind kind, uint64_t count) {
     return Collective{.kind = kind, .element = Element::kByte, .count = count};
   };
+  const auto in_parts = [&](CollectiveKind kind) {
+    const auto count = static_cast<uint64_t>(workload.part_bytes() / size_of(job.type));
+    return Collective{.kind = kind, .element = job.type, .count = count};
+  };
   switch (job.kind) {
     case JobKind::kAllReduce:
       return {.algorithm = job.algorithm, .element = job.type, .count = bytes / size_of(job.type)};
+    case JobKind::kReduceScatter:
+      return in_parts(CollectiveKind::kReduceScatter);
+    case JobKind::kAllGather:
+      return in_parts(CollectiveKind::kAllGather);
+    case JobKind::kUnevenAllToAll:
+      return uneven_all_to_all(workload, step, group);
     case JobKind::kAllToAll:
       return of_bytes(CollectiveKind::kAllToAll, workload.part_bytes());
     case JobKind::kPermutation:
@@ -59,7 +80,7 @@ Task JobRunner::task_of(int step, int group) const {
   return {.job = index_,
           .job_name = workload_.job().name,
           .id = {groups_[group].id, static_cast<uint64_t>(step - first_step_of_group_)},
-          .collective = collective_of(workload_),
+          .collective = collective_of(workload_, step, group),
           .roster = groups_[group].roster,
           .data_seed = workload_.step_seed(step, group),
           .timeout = workload_.job().timeout,

@@ -89,16 +89,23 @@ bool Tensors::is_input(std::span<const float> tensor, int rank) const {
       tensor, [&](std::span<float> part, size_t start) { fill_sum(part, start, rank, rank + 1); });
 }
 
-bool Tensors::is_sum(std::span<const float> tensor) const {
+bool Tensors::is_sum(std::span<const float> part, uint64_t first) const {
   std::vector<float> input;
-  return equals(tensor, [&](std::span<float> part, size_t start) {
-    fill_sum(part, start, 0, ranks_);
+  const auto fill = [&](std::span<float> piece, uint64_t start) {
+    fill_sum(piece, start, 0, ranks_);
     for (const int rank : absent_ranks_) {
-      input.resize(part.size());
+      input.resize(piece.size());
       fill_sum(input, start, rank, rank + 1);
-      std::ranges::transform(part, input, part.begin(), std::minus());
+      std::ranges::transform(piece, input, piece.begin(), std::minus());
     }
-  });
+  };
+  // Elements are made in pairs.
+  if (first % 2 == 1 && !part.empty()) {
+    std::array<float, 2> pair{};
+    fill(pair, first - 1);
+    return pair[1] == part[0] && is_sum(part.subspan(1), first + 1);
+  }
+  return equals(part, [&](std::span<float> piece, size_t start) { fill(piece, first + start); });
 }
 
 void Tensors::fill_sum(std::span<float> part, uint64_t start, int first, int end) const {

@@ -21,7 +21,7 @@ class Tensors {
 
   void fill_input(std::span<float> tensor, int rank) const;
   bool is_input(std::span<const float> tensor, int rank) const;
-  bool is_sum(std::span<const float> tensor) const;
+  bool is_sum(std::span<const float> part, uint64_t first = 0) const;  // From that element on.
 
  private:
   // Of ranks [first, end), from element `start` on.

@@ -1,5 +1,6 @@
 """`weft sim` as a user runs it, held against the judge's own arithmetic."""
 import json
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -76,3 +77,18 @@ def test_a_bad_option_is_named(program, tmp_path, option, value, named):
 def test_the_soak_refuses_modes_that_it_cannot_mix(program, modes: str, status: int) -> None:
     done = subprocess.run([program, "soak", "--seeds", "1", "--except", "1", *modes.split()], capture_output=True, text=True)
     assert done.returncode == status and ("excludes" in done.stderr if status else "0 seeds from 1" in done.stdout)
+
+
+SHARDED = Path(__file__).parents[2] / "scenarios" / "sharded"
+
+
+@pytest.mark.parametrize("name", ["reduce-scatter", "all-gather", "uneven-all-to-all"])
+def test_sharded_training_keeps_the_promise_while_four_links_fail(program: Path, tmp_path: Path,
+                                                                  name: str) -> None:
+    scenario = Path(shutil.copy(SHARDED / f"sim-{name}.toml", tmp_path))
+    limits = json.loads((SHARDED / "expect.json").read_text())[scenario.name]
+    result = run_scenario(program, scenario, "--threads", "1", command="sim")
+    assert all(fault["last_packet_s"] - fault["at_s"] < 0.005 for fault in result["faults"])
+    assert result["jobs"][0]["p99_slowdown"] <= limits["p99_slowdown"]["train"]
+    assert set(result["blamed"]) == {"leaf3>spine0", "spine0>leaf3", "leaf3>spine5",
+                                     "spine6>leaf3", "spine5>leaf6"}

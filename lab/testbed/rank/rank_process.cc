@@ -14,9 +14,19 @@ namespace {
 constexpr Duration kReconnectPeriod = 10ms;
 
 std::unique_ptr<RankTask> make_task(Rank& rank) {
-  if (rank.job().kind == JobKind::kAllReduce) return make_all_reduce_task(rank);
-  if (rank.job().kind == JobKind::kAllToAll) return make_all_to_all_task(rank);
-  return rank.job().durable ? make_file_task(rank) : make_message_task(rank);
+  switch (rank.job().kind) {
+    case JobKind::kAllReduce:
+      return make_all_reduce_task(rank);
+    case JobKind::kReduceScatter:
+      return make_reduce_scatter_task(rank);
+    case JobKind::kAllGather:
+      return make_all_gather_task(rank);
+    case JobKind::kAllToAll:
+    case JobKind::kUnevenAllToAll:
+      return make_all_to_all_task(rank);
+    default:
+      return rank.job().durable ? make_file_task(rank) : make_message_task(rank);
+  }
 }
 
 class RankProcess {

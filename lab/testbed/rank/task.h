@@ -25,7 +25,7 @@ struct Rank {
 
   // Which of the job's groups it is in, how many ranks that has, and its own number there.
   int group_index() const { return role.rank() / count(); }
-  int count() const { return job().hosts_per_group() * job().ranks_per_host; }
+  int count() const { return job().ranks_per_group(); }
   int number() const { return role.rank() % count(); }
 };
 
@@ -47,9 +47,11 @@ class RankTask {
 };
 
 std::unique_ptr<RankTask> make_all_reduce_task(Rank& rank);
-std::unique_ptr<RankTask> make_all_to_all_task(Rank& rank);
-std::unique_ptr<RankTask> make_message_task(Rank& rank);  // Permutations, incasts and transfers.
-std::unique_ptr<RankTask> make_file_task(Rank& rank);     // Durable transfers.
+std::unique_ptr<RankTask> make_reduce_scatter_task(Rank& rank);
+std::unique_ptr<RankTask> make_all_gather_task(Rank& rank);
+std::unique_ptr<RankTask> make_all_to_all_task(Rank& rank);  // Even or not.
+std::unique_ptr<RankTask> make_message_task(Rank& rank);     // Permutations, incasts and transfers.
+std::unique_ptr<RankTask> make_file_task(Rank& rank);        // Durable transfers.
 
 using clients::status_of;
 

@@ -32,6 +32,23 @@ TEST(Ideal, OfEachKindOnAHealthyFabric) {
   EXPECT_DOUBLE_EQ(ideal_of(R"(job = [{kind = "allreduce", size = "2MB"}])"), 3);
 }
 
+TEST(Ideal, OfShardedCallsTellsSendingFromReceiving) {
+  const std::string scatter = R"(job = [{kind = "reducescatter", size = "4MB"}])";
+  const std::string gather = R"(job = [{kind = "allgather", size = "4MB"}])";
+  EXPECT_DOUBLE_EQ(ideal_of(scatter), 3);
+  EXPECT_DOUBLE_EQ(ideal_of(gather), 3);
+  const std::string slow = R"(fault = [{kind = "degrade", link = "host0>leaf0", share = 0.5}])";
+  EXPECT_DOUBLE_EQ(ideal_of(scatter, slow), 6);
+  EXPECT_DOUBLE_EQ(ideal_of(gather, slow), 12 / 3.5) << "the others can pass its part on";
+  const std::string narrow = R"(fault = [{kind = "degrade", link = "leaf0>spine0", share = 0.25},
+                                         {kind = "down", link = "leaf0-spine1"}])";
+  EXPECT_DOUBLE_EQ(ideal_of(gather, narrow), 8) << "a rack's half leaves it once";
+}
+
+TEST(Ideal, OfAnUnevenAllToAllIsThatOfItsBusiestHost) {
+  EXPECT_NEAR(ideal_of(R"(job = [{kind = "alltoallv", size = "1MB", zipf = 50}])"), 3, 1e-3);
+}
+
 TEST(Ideal, FollowsTheFaultsOverTime) {
   const std::string down =
       R"(fault = [{kind = "down", link = "leaf0-spine0", at = "500ms", until = "1s"}])";

@@ -89,6 +89,12 @@ TEST(Scenario, ErrorsNameTheFileTheLineAndTheMend) {
   EXPECT_THAT(error_of("hosts = '0-9'"), says(9, "0 to 3"));
   EXPECT_THAT(error_of("hosts = '0-2'\nalgorithm = 'halving-doubling'"), says(10, "power of two"));
   EXPECT_THAT(error_of("[[job]]\nkind = 'incast'"), says(9, "size = "));
+  const std::string sharded = "[[job]]\nkind = 'allgather'\n";
+  EXPECT_THAT(error_of(sharded + "size = '12B'"), says(11, "at least 16B"));
+  EXPECT_THAT(error_of(sharded + "size = '1001B'"), says(11, "multiple of 4B"));
+  EXPECT_THAT(error_of(sharded + "size = '1MB'\nsurvive = true"), says(12, "of kind allgather"));
+  EXPECT_THAT(error_of("[[job]]\nkind = 'alltoall'\nsize = '1MB'\nzipf = 1"),
+              says(12, "of kind alltoall"));
   EXPECT_THAT(error_of("[fault]\nkind = 'down'"), says(9, "[[fault]]"));
   EXPECT_THAT(error_of("[[fault]]\nkind = 'melt'"), says(10, "blackhole"));
   EXPECT_THAT(error_of("[[fault]]\nkind = 'down'\nlink = 'host0-leaf1'"), says(11, "own leaf"));

@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
+#include <array>
+#include <numeric>
+
 #include "unit/scenario/examples.h"
 
 namespace weft::workload_test {
@@ -33,6 +37,23 @@ TEST(Workload, TransfersFollowTheirLaws) {
   EXPECT_NEAR(small, 10000, 250);
   EXPECT_EQ(workload.transfers(1), workload.transfers(1));
   EXPECT_NE(workload.transfers(1), workload.transfers(0));
+}
+
+TEST(Workload, UnevenPartsAddUpToTheSizeAndFavourTheFirstRanks) {
+  const Workload workload(
+      on_small_fabric(R"(job = [{kind = "alltoallv", size = "1000003B", zipf = 1}])"), 0);
+  std::array<uint64_t, 4> received{};
+  for (int step = 0; step < 100; ++step) {
+    for (int rank = 0; rank < 4; ++rank) {
+      const std::vector<uint64_t> parts = workload.parts_sent(step, 0, rank);
+      EXPECT_EQ(std::reduce(parts.begin(), parts.end()), 1000003);
+      EXPECT_EQ(parts[rank], 0);
+      std::ranges::transform(received, parts, received.begin(), std::plus());
+    }
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(received, std::greater()));
+  EXPECT_GT(received[0], 2 * received[3]);
+  EXPECT_NE(workload.parts_sent(1, 0, 0), workload.parts_sent(0, 0, 0));
 }
 
 TEST(Workload, LatenessIsDrawnAfreshEachStepWithinTheSkew) {

@@ -131,7 +131,9 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"Ring", "kind = 'allreduce', algorithm = 'ring', ranks_per_host = 3"},
         Case{"Halving", "kind = 'allreduce', algorithm = 'halving-doubling', hosts = '3-10'"},
         Case{"AllToAll", "kind = 'alltoall'"}, Case{"Permutation", "kind = 'permutation'"},
-        Case{"Incast", "kind = 'incast'"},
+        Case{"ReduceScatter", "kind = 'reducescatter', ranks_per_host = 2, groups = 3"},
+        Case{"AllGather", "kind = 'allgather', type = 'bfloat16'"},
+        Case{"UnevenAllToAll", "kind = 'alltoallv', zipf = 1.0"}, Case{"Incast", "kind = 'incast'"},
         Case{"Transfers", "kind = 'transfers', count = 40, zipf = 1.0, min_size = '1B'"},
         Case{"Files", "kind = 'transfers', count = 9, min_size = '1B', durable = true"}),
     testing::PrintToStringParamName());
