@@ -44,6 +44,9 @@ Settings settings_in_simulation(const Scenario& scenario) {
       (delays.assumed_link_delay > 0s ? delays.assumed_link_delay : delays.link_delay) +
       delays.host_delay / 4;
   settings.auto_measures = true;
+  // As for hosts on DPDK, which those of an IP network never are.
+  settings.cheap_packets =
+      !scenario.hashing && delays.driver.receive_cost + delays.driver.send_cost < 1us;
   if (delays.switch_cost > 0s) {
     settings.stall_allowance = std::max(settings.stall_allowance, kStallOfSoftwareSwitches);
   }

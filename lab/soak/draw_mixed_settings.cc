@@ -19,6 +19,8 @@ Settings draw_other_settings(const Plan& plan, Random& random) {
     settings.packet_cost = spread_up_to(random, plan.round_trip);
   } else if (key == 3) {
     settings.planned_spines = between(random, 1, 8);
+  } else if (key == 4 && factor < 1) {
+    settings.cheap_packets = false;
   } else {
     settings.hop_delay = scaled(settings.hop_delay, factor);
   }

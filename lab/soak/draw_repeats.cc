@@ -42,6 +42,43 @@ void add_subtle_disagreement(Random& random, Session& session) {
   session.other_calls[session.hosts()[random.below(session.hosts().size())]] = calls;
 }
 
+// Many racks of hosts whose packets are cheap. Their small tensors go by exchanges in several
+// rounds, and the next larger by two levels, in pieces that are shorter than a slot.
+Plan draw_plan_on_many_racks(uint64_t seed) {
+  Plan plan;
+  Random random(mix(seed, 8));
+  const auto is_quick = [](const Scenario& scenario) {
+    return scenario.settings.packet_time() < 400ns &&
+           scenario.delays.link_delay <= scenario.settings.packet_time();
+  };
+  do {
+    plan = {};
+    plan.scenario.seed = seed;
+    draw_fabric(plan, random);
+  } while (!is_quick(plan.scenario));
+  Settings& settings = plan.scenario.settings;
+  settings.shape.leaves = between(random, 6, 10);
+  settings.shape.hosts_per_leaf = between(random, 3, 5);
+  draw_work(plan, random);
+
+  const int absent = random.chance(0.5) ? 0 : between(random, 1, 8);
+  Session session =
+      draw_group(plan, random, plan.shape().hosts() - absent, between(random, 2, 6), 1);
+  const uint64_t slots = one_of(random, {1, 1, 8, 12});
+  const Collective call{.count = 1 + random.below(slots * settings.slot_bytes() / sizeof(float))};
+  for (std::shared_ptr<const sim::Task>& each : session.tasks) {
+    auto task = std::make_shared<sim::Task>(*each);
+    task->collective = call;
+    each = std::move(task);
+  }
+  session.start = up_to(random, plan.fault_phase_ends / 2);
+  plan.fault_phase.front() = std::move(session);
+  draw_faults(plan, random);
+  draw_group_behaviour(plan);
+  draw_rough_world(plan);
+  return plan;
+}
+
 }  // namespace
 
 Plan draw_repetitive_plan(uint64_t seed) {
@@ -64,6 +101,7 @@ Plan draw_repetitive_plan(uint64_t seed) {
 }
 
 Plan draw_plan_with_small_costs(uint64_t seed) {
+  if (seed % 8 == 5) return draw_plan_on_many_racks(seed);
   Plan plan = seed % 4 == 0 ? draw_disputed_plan(seed, 1) : draw_repetitive_plan(seed);
   Random random(mix(seed, 7));
   Settings& settings = plan.scenario.settings;

@@ -283,7 +283,10 @@ Result<ClusterPlan> PlanOptions::plan(const std::vector<std::string>& machines) 
   plan.state_root = state_root_;
   plan.is_shared = is_shared_;
   set_tick(plan, tick);
-  if (plan.switches == SwitchKind::kExternal) suit_to_hardware(plan.settings);
+  if (plan.switches == SwitchKind::kExternal) {
+    suit_to_hardware(plan.settings);
+    plan.settings.cheap_packets = plan.network.nic == NicKind::kDpdk;
+  }
   if (plan.switches == SwitchKind::kIp) plan.settings.auto_measures = !machines.empty();
   if (status) status = apply(hop_delay_, parse_duration, plan.settings.hop_delay);
   if (status) status = apply(stall_allowance_, parse_duration, plan.settings.stall_allowance);

@@ -79,6 +79,7 @@ void read_fabric(TableReader& table, ClusterPlan& plan) {
   table.integer("controllers", settings.controllers, 1, 16);
   table.parsed("hop_delay", settings.hop_delay, parse_duration);
   table.parsed("quiet_hop_delay", settings.quiet_hop_delay, parse_duration);
+  table.boolean("cheap_packets", settings.cheap_packets);
   table.boolean("auto_measures", settings.auto_measures);
   table.parsed("stall_allowance", settings.stall_allowance, parse_duration);
   size_t policy = 0;
@@ -237,6 +238,9 @@ std::string format_cluster_file(const ClusterPlan& plan) {
   }
   if (settings.auto_measures) {
     text += "auto_measures = true  # A small all-reduce may choose by the measured round trip.\n";
+  }
+  if (settings.cheap_packets) {
+    text += "cheap_packets = true  # A short all-reduce may take more packets and fewer rounds.\n";
   }
   if (settings.packet_cost > 0s) {
     text += fmt::format(

@@ -1,5 +1,6 @@
 """The simulator, with exactly the settings that `weft init` writes for a network of real switches."""
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -58,3 +59,12 @@ def test_a_fabric_of_another_shape_is_refused(program, simulate, tmp_path):
                           capture_output=True, text=True)
     assert done.returncode == 2
     assert "4 spines" in done.stderr and "3 spines" in done.stderr
+
+
+@pytest.mark.parametrize("nic", ["sockets", "dpdk"])
+def test_only_hosts_on_dpdk_trade_packets_for_rounds(program: Path, tmp_path: Path, nic: str) -> None:
+    scenario = write_scenario(tmp_path, [{"kind": "allreduce", "size": "8B"}], **FABRIC)
+    subprocess.run([program, "init", "--switches", "external", "--nic", nic, "--fabric", tmp_path / "fabric",
+                    "--scenario", scenario, "127.0.0.1"], check=True, capture_output=True)
+    result = run_scenario(program, scenario, "--fabric", tmp_path / "fabric", command="sim")
+    assert result["data_packets"] == 8 * (7 if nic == "dpdk" else 3)

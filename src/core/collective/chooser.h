@@ -22,6 +22,7 @@ struct Costs {
   bool pays_for_messages = false;  // The hosts' kernels, and not their links, set the pace.
 
   static Costs of(const Settings& settings) {
+    const Duration round_of_hardware = settings.cheap_packets ? 10us : 0us;
     const uint64_t ports = settings.planes_to_reckon_with();
     return {
         .latency_bytes = ports * settings.latency_bytes(),
@@ -29,7 +30,9 @@ struct Costs {
                   .packet = ports * static_cast<uint64_t>(
                                         settings.link_rate.bytes_in(settings.packet_cost)),
                   .shared_cores = settings.shared_cores,
-                  .slot_bytes = settings.slot_bytes()},
+                  .slot_bytes = settings.slot_bytes(),
+                  .latency_of_hardware = ports * static_cast<uint64_t>(settings.link_rate.bytes_in(
+                                                     round_of_hardware))},
         .spines = settings.spines_to_reckon_with(),
         .planes = settings.planes_to_reckon_with(),
         .knows_racks = !settings.shape.is_hashed() || settings.shape.hosts_per_leaf > 1,

@@ -1,6 +1,7 @@
 #include "core/collective/columns.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace weft {
 
@@ -37,14 +38,16 @@ void send_result(Builder& builder, const std::vector<GridPeer*>& team, size_t ow
   }
 }
 
-Columns::Columns(const Planning& planning, const std::vector<Row>& rows)
+Columns::Columns(const Planning& planning, const std::vector<Row>& rows, int pieces_in_slot)
     : roster_(planning.roster),
       builder_(planning.builder),
       tensor_bytes_(planning.bytes),
       rows_(rows),
       widening_(widening_for_rows(planning.collective)),
+      least_piece_(builder_.slot_bytes() / pieces_in_slot),
       own_partials_(builder_.local_work()),
       own_results_(builder_.local_work()) {
+  if (pieces_in_slot > 1) own_slots_ = builder_.local_work();
   const int self = roster_.member_at(planning.self);
   std::vector<int> shares_of_columns;
   for (const Row& row : rows_) {
@@ -85,7 +88,7 @@ Gate Columns::reduce(const Slice& slice, Extent block, const Term& of_row) {
   Gate whole;
   for (uint64_t at = block.offset; at < block.end();) {
     const Extent stretch = stretch_at(slice, at);
-    const Split pieces(stretch, pieces_, slice.phase + skew_at(slice, at), builder_.slot_bytes());
+    const Split pieces(stretch, pieces_, slice.phase + skew_at(slice, at), least_piece_);
     while (at < stretch.end()) {
       const int row = pieces.part_at(at);
       const Extent piece = pieces.part(row);
@@ -93,13 +96,32 @@ Gate Columns::reduce(const Slice& slice, Extent block, const Term& of_row) {
       const Gate result =
           row == own_.row ? reduce_own_piece(slice, piece, partial)
                           : owner_in(row, slice, at).hand_over(builder_, piece, partial, widening_);
-      const Gate passed =
-          builder_.add(own_results_, Range{.length = piece.length, .gates = {result}}, at);
-      if (at == block.offset) whole = passed;
+      const Gate passed = note_result(block, piece, result);
+      if (whole.is_open()) whole = passed;
       at = piece.end();
     }
   }
   return whole;
+}
+
+// Returns the gate of the first slot of the block that this piece completes, or an open one.
+Gate Columns::note_result(Extent block, Extent piece, Gate result) {
+  const Gate noted =
+      builder_.add(own_results_, Range{.length = piece.length, .gates = {result}}, piece.offset);
+  const uint64_t slot = builder_.slot_bytes();
+  if (std::cmp_equal(least_piece_, slot)) return noted;
+
+  // Each piece has taken whole slots of that stream, so another must keep step with the block.
+  const Gate last = noted + (piece.length - 1) / slot * slot;
+  Gate first;
+  for (uint64_t at = piece.offset - (piece.offset - block.offset) % slot; at < piece.end();
+       at += slot) {
+    const uint64_t length = std::min(slot, block.end() - at);
+    if (at + length > piece.end()) break;
+    const Gate gate = builder_.add(own_slots_, Range{.length = length, .gates = {last}}, at);
+    if (first.is_open()) first = gate;
+  }
+  return first;
 }
 
 GridPeer& Columns::owner_in(int row, const Slice& slice, uint64_t offset) {

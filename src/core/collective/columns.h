@@ -78,7 +78,7 @@ void send_result(Builder& builder, const std::vector<GridPeer*>& team, size_t ow
 // Knows which bytes belong to each seat, and plans the two stages that cross rows.
 class Columns {
  public:
-  Columns(const Planning& planning, const std::vector<Row>& rows);
+  Columns(const Planning& planning, const std::vector<Row>& rows, int pieces_in_slot = 1);
 
   Seat own_seat() const { return own_; }
   const Row& own_row() const { return rows_[own_.row]; }
@@ -103,6 +103,7 @@ class Columns {
   GridPeer& owner_in(int row, const Slice& slice, uint64_t offset);
   uint32_t skew_at(const Slice& slice, uint64_t offset) const;
   Extent stretch_at(const Slice& slice, uint64_t offset) const;
+  Gate note_result(Extent block, Extent piece, Gate result);
   Gate reduce_own_piece(const Slice& slice, Extent piece, const Term& partial);
 
   const Roster& roster_;
@@ -110,8 +111,10 @@ class Columns {
   uint64_t tensor_bytes_;
   const std::vector<Row>& rows_;
   unsigned widening_;
+  int least_piece_;  // In bytes.
   Inlet own_partials_;
   Inlet own_results_;
+  Inlet own_slots_;  // Of results, where pieces are shorter than slots.
   std::set<Marks> kinds_of_row_;
   std::vector<const Marks*> blocks_in_row_;
   std::vector<int> ranks_in_row_;

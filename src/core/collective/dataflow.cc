@@ -68,13 +68,20 @@ void Dataflow::receive_and_reduce(Inlet& inlet, const Extents& extents, Outcome 
   }
 }
 
-void Dataflow::receive_and_reduce_alike(Inlet& inlet, Extent extent, bool own_first,
+// By a balanced tree of pairs. A reduction of many terms at once would tell the transport that no
+// host can finish before this one has made it (Operation::first_byte_held_back), and others can.
+void Dataflow::receive_and_reduce_alike(std::span<Inlet> inlets, size_t before_own, Extent extent,
                                         Outcome outcome) {
   for (const Piece& own : pieces_of(extent)) {
-    const Piece other = land(inlet, own.extent);
-    const Place to =
-        outcome == Outcome::kResult ? output_at(own.extent.offset) : scratch_for(own.extent);
-    reduce(local_work_for(inlet), own_first ? own : other, own_first ? other : own, to);
+    std::vector<Piece> operands;
+    for (Inlet& inlet : inlets) operands.push_back(land(inlet, own.extent));
+    operands.insert(operands.begin() + static_cast<ptrdiff_t>(before_own), own);
+    for (size_t pair = 0; pair < inlets.size(); ++pair) {
+      const bool is_result = pair + 1 == inlets.size() && outcome == Outcome::kResult;
+      const Place to = is_result ? output_at(own.extent.offset) : scratch_for(own.extent);
+      reduce(local_work_for(inlets[pair]), operands[2 * pair], operands[2 * pair + 1], to);
+      operands.push_back(pieces_.at(own.extent.offset));
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -51,9 +52,11 @@ class Dataflow {
     guard_bits_kept_ = kept;
   }
 
-  // For two hosts that each reduce what the other sends, and must get the same bits: the operands
-  // keep one order. Neither learns what the other has saved, so call set_aside() before sending.
-  void receive_and_reduce_alike(Inlet& inlet, Extent extent, bool own_first, Outcome outcome);
+  // For hosts that each reduce what the others send, and must get the same bits: the operands keep
+  // one order, in which `before_own` of the inlets' come before this host's. No host learns what
+  // another has saved, so call set_aside() before sending.
+  void receive_and_reduce_alike(std::span<Inlet> inlets, size_t before_own, Extent extent,
+                                Outcome outcome);
 
   // Moves any partial out of the output.
   void set_aside(Extent extent);

@@ -32,12 +32,13 @@ struct Row {
 struct Grid {
   std::vector<Row> rows;
   uint64_t slice_bytes = 0;  // The tensor goes through the grid in parts of this length.
+  int pieces_in_slot = 1;    // A column may share out a slot among so many owners.
   double on_hosts = 0;       // For how long the busiest owner's ports are in use.
   double on_uplinks = 0;     // The same for the busiest rack.
   double idle = 0;           // The time to fill and to empty the pipeline of slices.
 
   // For Chooser. The rest only says how good the grid is.
-  auto as_tuple() const { return std::tie(rows, slice_bytes); }
+  auto as_tuple() const { return std::tie(rows, slice_bytes, pieces_in_slot); }
 
   // The quickest. At least one host must have its full rate.
   static Grid best(const Roster& roster, const HostRates& rates, Load load, const Costs& costs);

@@ -27,6 +27,18 @@ Team Team::in_leaf_order(const Roster& roster, HostId self) {
   return {roster, std::move(members), self};
 }
 
+Team Team::of_leaf(const Roster& roster, HostId self) {
+  const size_t width = roster.by_leaf().front().size();
+  return {roster, roster.by_leaf()[in_leaf_order(roster, self).own_position() / width], self};
+}
+
+Team Team::of_column(const Roster& roster, HostId self) {
+  const int place = of_leaf(roster, self).own_position();
+  std::vector<int> members;
+  for (const std::vector<int>& leaf : roster.by_leaf()) members.push_back(leaf[place]);
+  return {roster, std::move(members), self};
+}
+
 Team Team::one_in(int step) const {
   std::vector<int> members;
   for (int position = 0; position < size(); position += step) members.push_back(member(position));

@@ -27,6 +27,11 @@ class Team {
   // Neighbours share a leaf wherever they can.
   static Team in_leaf_order(const Roster& roster, HostId self);
 
+  // Where all leaves have as many hosts: those of this host's leaf, and those that have its place
+  // in each.
+  static Team of_leaf(const Roster& roster, HostId self);
+  static Team of_column(const Roster& roster, HostId self);
+
   // Positions 0, `step`, 2 `step` and so on. This host's must be among them.
   Team one_in(int step) const;
 

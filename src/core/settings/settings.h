@@ -156,6 +156,13 @@ struct Settings {
   // packet_cost. See journal/small-tensors.md.
   int shared_cores = 0;
 
+  // Whether a packet costs a host far less than a trip across the fabric. A short all-reduce then
+  // takes more packets and fewer rounds: in simulation, on 2,048 hosts, 19 us instead of 47 for
+  // 4 KiB, and 62 instead of 79 for 1 MiB. Off, since hosts that take 3 us a packet, as on sockets,
+  // were up to 2.9 times slower. `weft init` turns it on for DPDK on external switches. It does not
+  // follow `nic`, in which hosts may differ. See journal/small-calls-on-many-hosts.md.
+  bool cheap_packets = false;
+
   // One way across the management network, at the usual worst.
   Duration control_delay = 500us;
 

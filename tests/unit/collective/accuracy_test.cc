@@ -151,6 +151,11 @@ struct AverageTrial : Trial {
     collective.count = 8 + collective.count % 700;
     settings.lanes = random.chance(0.3) ? 3 : 1;
     settings.tuning.least_slice = 1;
+    // Otherwise it would only repeat the plans of kAuto. On such a fabric it takes exchanges.
+    if (collective.algorithm == Algorithm::kAutoFixed) {
+      settings.link_rate = Rate::from_bits_per_second(100e9);
+      settings.cheap_packets = true;
+    }
     const Relief of_first = relief_of({hosts[0]}, roster);
     if (seed % 10 == 2 && plan(collective, roster, hosts[0], settings, of_first)) relief = of_first;
   }

@@ -12,7 +12,7 @@ double slowdown_over(int hosts, int spines, const char* algorithm, const char* s
 
 TEST(AutoAllReduce, IsNearlyAsQuickAsTheBestAlgorithmAtEverySize) {
   for (const int hosts : {13, 32}) {
-    for (const char* size : {"4KiB", "512KiB", "8MiB"}) {
+    for (const char* size : {"4KiB", "511KiB", "8MiB"}) {
       const double chosen = slowdown_over(hosts, 8, "auto", size);
       for (const char* other : {"ring", "recursive-doubling", "circulant", "two-level"}) {
         EXPECT_LT(chosen, 1.05 * slowdown_over(hosts, 8, other, size))
@@ -20,6 +20,25 @@ TEST(AutoAllReduce, IsNearlyAsQuickAsTheBestAlgorithmAtEverySize) {
       }
     }
   }
+}
+
+double seconds_on_many_racks(const char* algorithm, const char* size, const char* fabric = "") {
+  const ScenarioResult result = simulate(fmt::format(
+      "fabric = {{leaves = 16, spines = 16, hosts_per_leaf = 16, link_rate = '100Gbps'{}}}\n"
+      "job = [{{kind = 'allreduce', algorithm = '{}', size = '{}', steps = 2}}]",
+      fabric, algorithm, size));
+  expect_every_step_ok(result);
+  return result["jobs"][0]["steps"].back()["seconds"];
+}
+
+TEST(AutoAllReduce, IsFarQuickerThanRecursiveDoublingForATinyTensor) {
+  EXPECT_LT(seconds_on_many_racks("auto", "1KiB"),
+            0.75 * seconds_on_many_racks("recursive-doubling", "1KiB"));
+}
+
+TEST(AutoAllReduce, SpreadsTheColumnsOfAShortTensorWherePacketsAreCheap) {
+  EXPECT_LT(seconds_on_many_racks("auto", "128KiB"),
+            0.9 * seconds_on_many_racks("auto", "128KiB", ", packet_cost = '1ns'"));
 }
 
 // The last step of a job whose ranks form a new group on the way, and whose hosts are told of

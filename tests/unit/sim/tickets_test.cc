@@ -17,7 +17,8 @@ TEST(Tickets, SpareARepeatedCallItsHandshake) {
 }
 
 TEST(Tickets, HoldDataForARankThatIsLate) {
-  const ScenarioResult result = repeat_small_sums(20, "skew = '200us'");
+  const ScenarioResult result =
+      repeat_small_sums(20, "skew = '200us', algorithm = 'recursive-doubling'");
   expect_every_step_ok(result);
   EXPECT_EQ(result["retransmitted_packets"], 0);
   EXPECT_EQ(result["data_packets"], 20 * 16 * 4);

@@ -33,13 +33,9 @@ Algorithm choose_for_one_level(const Costs& costs, int positions, uint64_t bytes
 
 // Equal leaves each reduce-scatter, the holders of a block all-reduce it, and each leaf gathers.
 void run_leaf_by_leaf(const Planning& planning, Dataflow& flow) {
-  const Roster& roster = planning.roster;
-  const auto width = static_cast<int>(roster.by_leaf().front().size());
-  const int position = Team::in_leaf_order(roster, planning.self).own_position();
-  const Team leaf(roster, roster.by_leaf()[position / width], planning.self);
-  std::vector<int> holders;
-  for (const std::vector<int>& each : roster.by_leaf()) holders.push_back(each[position % width]);
-  const Team column(roster, std::move(holders), planning.self);
+  const Team leaf = Team::of_leaf(planning.roster, planning.self);
+  const Team column = Team::of_column(planning.roster, planning.self);
+  const int width = leaf.size();
 
   const int slot_bytes = flow.builder().slot_bytes();
   const Partition blocks = in_whole_slots({0, planning.bytes}, width, slot_bytes);
@@ -118,8 +114,11 @@ std::optional<SmallPlan> choose_rounds(const Planning& planning, const Costs& co
         costs.ring_hides_latency(bytes, hosts, static_cast<int>(planning.roster.by_leaf().size()));
     return SmallPlan{is_long ? Algorithm::kRing : Algorithm::kRecursiveDoubling};
   }
+  const auto or_exchanges = [&](const SmallPlan& usual) {
+    return exchanges_if_quicker(usual, costs.quiet, bytes, hosts, leaves);
+  };
   if (costs.quiet.packet > 0) {
-    if (is_small) return choose_small_plan(costs.quiet, bytes, hosts, leaves);
+    if (is_small) return or_exchanges(choose_small_plan(costs.quiet, bytes, hosts, leaves));
     // Where packets are dear, a stream to every host of the leaf needs several to pay for itself.
     if (leaves > 1 && !has_slot_for_each) return SmallPlan{Algorithm::kTwoLevel};
   }
@@ -132,7 +131,7 @@ std::optional<SmallPlan> choose_rounds(const Planning& planning, const Costs& co
     return SmallPlan{Algorithm::kTwoLevel};
   }
   if (!is_small || (has_slot_for_each && hosts > 1 << kLatenciesOfTwoLevels)) return std::nullopt;
-  return SmallPlan{choose_for_one_level(costs, hosts, bytes)};
+  return or_exchanges({choose_for_one_level(costs, hosts, bytes)});
 }
 
 void run_ring(const Planning& planning, Dataflow& flow, const Team& team) {
@@ -148,6 +147,18 @@ void run_ring(const Planning& planning, Dataflow& flow, const Team& team) {
   ring.all_gather();
 }
 
+// A call ends when its last packets have been acknowledged, which takes half as long within a rack.
+// So columns go first.
+void run_exchanges(const Planning& planning, Dataflow& flow, const Team& team,
+                   const SmallPlan& plan) {
+  const auto among = [&](const Team& some, Outcome outcome) {
+    exchanges(flow, some, {0, planning.bytes}, plan.hosts_in_exchange, outcome);
+  };
+  if (plan.algorithm != Algorithm::kTwoLevel) return among(team, Outcome::kResult);
+  among(Team::of_column(planning.roster, planning.self), Outcome::kPartial);
+  among(Team::of_leaf(planning.roster, planning.self), Outcome::kResult);
+}
+
 void run_in_rounds(const Planning& planning, const Team& team, const SmallPlan& plan) {
   Dataflow flow(planning.builder,
                 {.landing = planning.chooser.landing_limit(),
@@ -155,7 +166,9 @@ void run_in_rounds(const Planning& planning, const Team& team, const SmallPlan& 
                  .widening = team.size() > 1 ? widening_of_partials(planning) : 0});
   const Extent tensor{0, planning.bytes};
   flow.hold(tensor, input_at(0));
-  if (plan.algorithm == Algorithm::kTwoLevel) {
+  if (plan.hosts_in_exchange > 0) {
+    run_exchanges(planning, flow, team, plan);
+  } else if (plan.algorithm == Algorithm::kTwoLevel) {
     run_leaf_by_leaf(planning, flow);
   } else if (plan.algorithm == Algorithm::kRing && team.size() > 1) {
     run_ring(planning, flow, team);

@@ -27,10 +27,10 @@ constexpr uint64_t kSlicesInScratch = 4;
 
 class TwoLevels {
  public:
-  TwoLevels(const Planning& planning, const std::vector<Row>& rows)
+  TwoLevels(const Planning& planning, const Grid& grid)
       : planning_(planning),
         builder_(planning.builder),
-        columns_(planning, rows),
+        columns_(planning, grid.rows, grid.pieces_in_slot),
         own_(columns_.own_seat()) {
     for (const int member : row().members) {
       peers_.push_back(GridPeer::with(planning.roster.hosts()[member], builder_, kPhasesOfRow));
@@ -106,9 +106,11 @@ void plan_two_levels(const Planning& planning, const Relief& relief) {
   for (const EpochPlan& epoch : epochs) {
     if (epoch.start == epoch.end) continue;
     planning.builder.advance_to_epoch(&epoch - epochs.data());
-    TwoLevels(planning, epoch.grid.rows).plan(cut_into_slices(planning.builder, epoch));
+    TwoLevels(planning, epoch.grid).plan(cut_into_slices(planning.builder, epoch));
   }
-  planning.builder.expect_incast();
+  // A column that sends a packet or two from each host would only shrink the windows of the row.
+  // Senders are still counted once they have data.
+  if (epochs.back().grid.pieces_in_slot == 1) planning.builder.expect_incast();
 }
 
 }  // namespace weft

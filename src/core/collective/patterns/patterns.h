@@ -39,4 +39,9 @@ void halving_doubling(Dataflow& flow, const Team& team, Extent tensor);
 // An all-reduce in log2 N rounds of S bytes each, and two more unless N is a power of two.
 void recursive_doubling(Dataflow& flow, const Team& team, Extent tensor);
 
+// The same in fewer rounds, for any N, in each of which up to `hosts_in_exchange` swap S bytes. It
+// starts from the input, or from a partial in scratch.
+void exchanges(Dataflow& flow, const Team& team, Extent tensor, int hosts_in_exchange,
+               Outcome outcome);
+
 }  // namespace weft

@@ -35,7 +35,7 @@ void recursive_doubling(Dataflow& flow, const Team& team, Extent tensor) {
     Inlet inlet = builder.inlet_from(host);
     flow.send(outlet, {tensor});
     flow.receive_and_reduce_alike(
-        inlet, tensor, participant < partner,
+        {&inlet, 1}, participant < partner ? 0 : 1, tensor,
         2 * distance == participants ? Outcome::kResult : Outcome::kPartial);
   }
 
