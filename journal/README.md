@@ -38,6 +38,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [An all-reduce whose owners change slice by slice](sliced-all-reduce.md). The order of summation stays fixed, and each host decides for its own blocks who sums and who spreads them. There is no leader, and no call is aborted. It is [the usual plan of `auto` on large racks](slices-beside-reliefs.md). Below, `auto` stands for the fixed plan with reliefs, and `sliced` for this one.
 - [Slices beside reliefs, and not in their place](slices-beside-reliefs.md). `auto` slices its calls on large racks, and still takes a relief for a cable that is known to be slow. Slices alone lost three public scenarios, so epochs, sponsors and disputes stay.
 - [Not waiting for the slowest host's cable](slow-cables.md). Sparing a host whose cable is slow: finding it, the plan, and how hosts agree on one without a vote.
+- [Small calls on many hosts: exchanges, and pieces under a packet](small-calls-on-many-hosts.md). Where the cluster file says `cheap_packets`, a tiny all-reduce takes a few exchanges among up to 16 hosts, and the columns of a short one share out quarters of a packet. Hosts on sockets keep their plans.
 - [A failed call's output is spoilt until its error is given](spoilt-outputs.md). One record of failed outputs for each client, which every call and step consults. It costs a call 38 ns.
 - [Steps with one outcome](steps-with-one-outcome.md). The library's half of going on without a host: daemons vote for busy ranks, and newcomers carry tickets.
 - [The ring of requests, and a soak of the real client](the-ring-and-the-clients-soak.md). Requests go through shared memory, the soak runs the library, and why the side files stay.

@@ -85,7 +85,7 @@ SHARDED = Path(__file__).parents[2] / "scenarios" / "sharded"
 @pytest.mark.parametrize("name", ["reduce-scatter", "all-gather", "uneven-all-to-all"])
 def test_sharded_training_keeps_the_promise_while_four_links_fail(program: Path, tmp_path: Path,
                                                                   name: str) -> None:
-    scenario = Path(shutil.copy(SHARDED / f"sim-{name}.toml", tmp_path))
+    scenario = Path(shutil.copy(SHARDED / f"{name}.toml", tmp_path))
     limits = json.loads((SHARDED / "expect.json").read_text())[scenario.name]
     result = run_scenario(program, scenario, "--threads", "1", command="sim")
     assert all(fault["last_packet_s"] - fault["at_s"] < 0.005 for fault in result["faults"])
