@@ -8,6 +8,7 @@
 #include "daemon/sharing.h"
 #include "io/record_file.h"
 
+#include "io/knob.h"
 namespace weft {
 namespace {
 
@@ -101,7 +102,7 @@ Instant HostDaemon::poll() {
   }
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
-  loop_.expect_events_until(clients_->last_asked() + kLongestSmallOperation);
+  loop_.expect_events_until(clients_->last_asked() + KNOB("X_EXPECT", 1000) * 1us);
   return link_.deadline();
 }
 
