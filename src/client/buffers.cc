@@ -9,7 +9,6 @@
 #include "client/usable_memory.h"
 #include "core/base/cache.h"
 
-#include "io/knob.h"
 namespace weft::clients {
 namespace {
 
@@ -373,7 +372,7 @@ bool Buffers::copy(const Region& region, uint64_t offset, std::span<std::byte> f
     const uint64_t number = offset / row_bytes;
     uint64_t length = std::min(flat.size(), row_bytes - offset % row_bytes);
     std::byte* const first = region.row(number) + offset % row_bytes;
-    if (bytes_ > uint64_t(KNOB("X_CACHED", kMostBytesCached)) && length >= kShortestRowStreamed) {
+    if (bytes_ > kMostBytesCached && length >= kShortestRowStreamed) {
       copy_past_cache(kWrites ? first : flat.data(), kWrites ? flat.data() : first, length);
     } else if (length < row_bytes || region.axes.empty()) {
       move(first, flat.data(), length);

@@ -7,7 +7,6 @@
 #include "core/collective/counts.h"
 #include "io/huge_pages.h"
 
-#include "io/knob.h"
 namespace weft::clients {
 
 using Fault = SlicedCopies::Fault;
@@ -201,7 +200,7 @@ Status Loan::arrange_slices(Arena& arena, SlicedCopies::OwnPart own, bool is_awa
   // to here that costs more than slices save.
   constexpr uint64_t kMostBytesStagedAhead = 2 << 20;
   const bool stages_ahead =
-      is_awaited && !input_.buffers.has_accessor() && input_.copy.size() <= uint64_t(KNOB("X_AHEAD", kMostBytesStagedAhead));
+      is_awaited && !input_.buffers.has_accessor() && input_.copy.size() <= kMostBytesStagedAhead;
   SlicedCopies::Tensor input = stages_ahead ? SlicedCopies::Tensor() : sliced(input_);
   can_restore_ = output_.buffers.cover(input_.buffers) && !input_.copy.empty() && lead_bytes == 0;
   SlicedCopies::Tensor output =

@@ -7,7 +7,6 @@
 #include "io/clock.h"
 #include "io/thread.h"
 
-#include "io/knob.h"
 namespace weft::clients {
 namespace {
 
@@ -155,9 +154,6 @@ bool Client::wait(Operation& operation, Instant deadline) {
   const bool is_message = operation.sequence.value_or(0) >= kFirstSendSequence;
   const bool is_short = ends_soon(operation, deadline - surroundings_.now());
   int spins_left = !is_short ? 0 : is_message ? kSpinsForMessage : 1;
-  static Spinner middling;
-  const bool is_middling = operation.sequence && !is_short && std::max(operation.call.sizes.input_bytes, operation.call.sizes.output_bytes) < uint64_t(KNOB("X_MID", 0));
-  if (is_middling) spins_left = 64;
   while (true) {
     const uint32_t rings = doorbell.rings();
     const Instant now = surroundings_.now();
@@ -177,7 +173,7 @@ bool Client::wait(Operation& operation, Instant deadline) {
     if (surroundings_.yield) {
       surroundings_.yield();
     } else if (std::exchange(spins_left, std::max(spins_left - 1, 0)) == 0 ||
-               !(is_middling ? middling : spinner_).spin(deadline, [&] { return doorbell.rings() != rings; })) {
+               !spinner_.spin(deadline, [&] { return doorbell.rings() != rings; })) {
       spins_left = 0;
       doorbell.listen(events);
       doorbell.sleep(rings, events, std::min(deadline - now, kLongestSleep));

@@ -16,7 +16,6 @@
 
 #include "io/descriptor.h"
 
-#include "io/knob.h"
 namespace weft::clients {
 namespace {
 
@@ -92,7 +91,6 @@ uint64_t page_bytes() {
 // To ask for every page costs up to two thirds of the copy, so one may stand for its whole mapping.
 // New memory is still asked for whole, which is quicker than a fault for each page.
 bool is_usable(std::byte* data, uint64_t bytes, bool for_writing) {
-  if (KNOB("X_NOCHECK", 0)) return true;
   if (bytes >= kLeastBytesForOneQuery && is_one_anonymous_mapping({data, bytes}) &&
       is_resident({data, bytes})) {
     bytes = 1;

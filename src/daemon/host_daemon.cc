@@ -8,7 +8,6 @@
 #include "daemon/sharing.h"
 #include "io/record_file.h"
 
-#include "io/knob.h"
 namespace weft {
 namespace {
 
@@ -102,7 +101,7 @@ Instant HostDaemon::poll() {
   }
   clients_->deliver_completions(loop_.now());
   while (const auto message = host_.take_control()) devices_.send_control(*message);
-  loop_.expect_events_until(clients_->last_asked() + KNOB("X_EXPECT", 1000) * 1us);
+  loop_.expect_events_until(clients_->last_asked() + kLongestSmallOperation);
   return link_.deadline();
 }
 

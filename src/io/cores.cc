@@ -6,7 +6,6 @@
 #include <fstream>
 #include <string>
 
-#include "io/knob.h"
 namespace weft {
 namespace {
 
@@ -27,7 +26,7 @@ bool run_on(const cpu_set_t& cores) {
 }  // namespace
 
 std::optional<cpu_set_t> CoreShare::of(const cpu_set_t& cores) const {
-  if (CPU_COUNT(&cores) < KNOB("X_FEWEST", 2) * count) return std::nullopt;
+  if (CPU_COUNT(&cores) < kFewestInShare * count) return std::nullopt;
   cpu_set_t share{};
   for (int core = 0, dealt = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &cores) && dealt++ % count == index) CPU_SET(core, &share);
