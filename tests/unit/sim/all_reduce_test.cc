@@ -12,7 +12,7 @@ double slowdown_over(int hosts, int spines, const char* algorithm, const char* s
 
 TEST(AutoAllReduce, IsNearlyAsQuickAsTheBestAlgorithmAtEverySize) {
   for (const int hosts : {13, 32}) {
-    for (const char* size : {"4KiB", "511KiB", "8MiB"}) {
+    for (const char* size : {"4KiB", "512KiB", "8MiB"}) {
       const double chosen = slowdown_over(hosts, 8, "auto", size);
       for (const char* other : {"ring", "recursive-doubling", "circulant", "two-level"}) {
         EXPECT_LT(chosen, 1.05 * slowdown_over(hosts, 8, other, size))
