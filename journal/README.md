@@ -205,7 +205,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [How often a process wakes](ticks.md). Shaping links exactly with processes that wake late, and seldom.
 - [Two planes across machines](two-planes-across-machines.md). Whether a slow or dead leaf's machine still sets the pace.
 - [Links in virtual time](virtual-time.md). Shaping links exactly with processes that wake late, and seldom.
-- [What a wake costs](what-a-wake-costs.md). On a crowded machine a host wakes less often deep in a long call, which saves a fifth of its processor time.
+- [What a wake costs](what-a-wake-costs.md). On a crowded machine a host wakes less often deep in a long call, and a first call finds its scratch ready. Prefetching gained nothing, and 256 hosts on four cores still take over three times Gloo's time.
 - [What health still needs](what-health-still-needs.md). Of 34 mechanisms that were switched off, two could go. What shows the others, and what slowed `sim-crawling-links`.
 - [What waiting threads gain](what-waiting-threads-gain.md). A thread that waits makes its own copies and matches its own receives: quicker rings, and the same training steps.
 - [Drawn worlds with planes](worlds-with-planes.md). Why 3.4% of drawn worlds with planes missed a limit: bursts on a port, bit errors on slow ones, and equal shares for unequal hosts.
