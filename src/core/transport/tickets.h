@@ -53,7 +53,7 @@ struct Ticket {
 
 // Whether a stream, going either way, may have a ticket. Its hosts must also exchange bytes the
 // other way: if the only acknowledgement is lost, those show the sender that its receiver has made
-// the same call. A message needs no such sign: see Sender::was_accepted().
+// the same call. A message needs no such sign: see Sender::receive_completed().
 bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slots,
                      const DriverState& driver = {});
 

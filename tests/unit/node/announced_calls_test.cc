@@ -112,6 +112,29 @@ TEST_F(AnnouncedMessages, AreSentAgainToAReceiverThatHasRestarted) {
   EXPECT_EQ(hosts_.host(1).counters().bytes_received, hosts_.settings().slot_bytes());
 }
 
+// A sender believes "completed" without having been accepted, so that must be said of no other.
+TEST_F(AnnouncedMessages, DoNotSucceedForTheSuccessOfThoseAroundThem) {
+  constexpr OperationId kThird{1, send_sequence(0, 1, 0, 2)};
+  hosts_.receive(0, 1, kSecond, 10s);
+  hosts_.run_for(10ms);
+  ASSERT_TRUE(hosts_.host(1).withdraw(kSecond, {ErrorCode::kAborted, "left"}, hosts_.now()));
+  hosts_.send(0, 1, kSecond, 10s);
+  hosts_.send(0, 1, kThird, 10s);
+  hosts_.receive(0, 1, kThird, 10s);
+  hosts_.run_for(2s);
+  ASSERT_TRUE(hosts_.has_succeeded(0, kThird));
+  EXPECT_EQ(hosts_.ending(0, kSecond), nullptr);
+
+  hosts_.restart(1);
+  for (const OperationId& id : {kFirst, kThird}) {
+    hosts_.host(1).restore_successes(id.group, /*incarnation=*/2, id.sequence, id.sequence,
+                                     kOperator);
+  }
+  hosts_.run_for(15s);
+  ASSERT_NE(hosts_.ending(0, kSecond), nullptr);
+  EXPECT_FALSE(hosts_.has_succeeded(0, kSecond));
+}
+
 TEST_F(AnnouncedMessages, OfAnotherSizeAreNotTaken) {
   hosts_.send(0, 1, kSecond, 10s, /*lanes=*/1, /*slots=*/2);
   hosts_.receive(0, 1, kSecond, 10s);
