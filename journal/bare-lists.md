@@ -88,8 +88,9 @@ That is 1.26 and 1.19 of Gloo's time at 9,000, where the limit is 1.0, and 1.19 
 
 Under `pytest --ip` the first whole run of the system tests had 957 pass, 158 skipped and 42 fail, and that of the Python tests 328, 14 and 5. None of the failures was the product's.
 All but three act on switches, and are now skipped too. One counted the 128 source ports as leaked descriptors, one was given its rate twice by the option, and one lacked a build folder to install from.
-A second whole run of the system tests, eight at a time on four busy cores, had 968 pass, 197 skipped and 4 fail. Those four had passed the first time, and each missed a time that it depends on:
-400 synced sends in 8 s, a disk that answers before `weft up` stops waiting (two tests), and enough random stops, on kernel switches. No run has yet passed whole.
+A second whole run of the system tests, eight at a time on four busy cores, had 968 pass, 197 skipped and 4 fail. Those four had passed the first time. No run has yet passed whole.
+Two ran out of time: 400 synced sends in 8 s, and enough random stops on kernel switches. We first took the other two for the same, but they showed a race on any network.
+A starved `weft up` saw a node's end and its own timer in one turn, and said "is up" before it failed. At idle priority beside a busy process it did so 6 times of 6, and never after the mend.
 
 ## Still open
 

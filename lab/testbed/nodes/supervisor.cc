@@ -62,6 +62,7 @@ class Supervisor {
   }
 
   void report_progress() {
+    if (!outcome_) return;  // In the same turn of the loop. A node that has ended is not awaited.
     size_t waiting = launcher_.not_up(static_cast<int>(cluster_.topology().hosts().size())).size();
     have_joined_ |= waiting == 0;
     judging_ = launcher_.judging_disks();
