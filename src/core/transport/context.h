@@ -67,9 +67,12 @@ struct Context {
   Crowd crowd;
 
   // Streams that take turns each send a few slots at a time. Where packets are dear, they do
-  // without an acknowledgement and a tail probe for every such turn.
+  // without an acknowledgement and a tail probe for every such turn. Among a few hosts, a stream's
+  // turns come so soon after each other that they share those anyway.
   bool spares_packets(const Request& request) const {
-    return request.schedule.has_turns && settings.are_packets_dear();
+    constexpr size_t kFewestHosts = 8;
+    return request.schedule.has_turns && request.hosts.size() >= kFewestHosts &&
+           settings.are_packets_dear();
   }
 
   bool is_ready() const { return steering.paths().has_path_set() && steering.has_caught_up(); }
