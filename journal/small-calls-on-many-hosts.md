@@ -20,7 +20,7 @@ In a round, each host swaps its sum with one host of each other part of its team
 |---|---|---|
 | recursive doubling, 11 rounds | 56 us | 47.0 |
 | an earlier trial: 2 rounds, with 94 peers and more tickets | | 20 |
-| **4 rounds with 24 peers, the rack's last** | 28.6 | **19.3**, or 118 times the ideal (seeds 11 and 21 to 23) |
+| **4 rounds with 24 peers, the rack's last** | 28.6 | **19.3**, or 118 times the ideal (seeds 11, 21 to 23 and 31) |
 
 Four rounds fit in the 32 streams that have tickets. With the rack's rounds last, the last acknowledgement crosses two links and not four.
 The aim of 100 times the ideal would need a plan that also cuts the packet up, with some 125 peers. That was not tried.
@@ -44,7 +44,7 @@ The tensor has 256 packets, so one host in eight owned a piece of a column. It t
 | pieces of a quarter of a packet; of an eighth | 72.3; 72.1 |
 | quarters, and counting late | 67.0 |
 | halves, counting late, 4 slices | 68.4 |
-| **quarters, counting late, 4 slices** | **61.5**, or 1.47. Seed 21: 1.47 |
+| **quarters, counting late, 4 slices** | **61.5**, or 1.47. So are seeds 21, 31 and 32 |
 
 The guess had been that this needed streams that last from call to call. It needed nothing of the transport. The order of a sum is as before.
 On 24 racks of 24 at 100 Gb/s, 100, 250 and 550 KB gained 6, 23 and 10%. With buffers of 128 KiB, jitter or two planes the gain stayed. Beside one late host there was none, and with shallow buffers too it lost 6%.
@@ -59,7 +59,7 @@ Both trade packets for rounds, which is wrong where packets are dear.
 |---|---|
 | simulated, 0.3 us a packet | 0.41 to 1.07 of the time |
 | simulated, 3 us a packet, and told of hardware's delays | 0.53 to 2.9 |
-| processes on seven shared cores, kernel or process switches, 1,200 B, exchanges forced | 0.7 to 2.3, on a machine so busy that one plan's runs differed as much |
+| processes on seven shared cores, kernel or process switches, 1,200 B, exchanges forced | 0.7 to 2.3 of the time, on a machine so busy that one plan's runs differed as much |
 
 | way to choose | verdict |
 |---|---|
@@ -72,7 +72,8 @@ So the figures above hold for the settings of `weft init --nic dpdk`, and no fab
 
 ## The small all-to-all
 
-No order of sending hides the first open's round trip, or more than 2 us of the last two trips, so the plan cannot reach 1.45. Tickets for streams of up to four packets, 512 in all, gave 1.38, 1.38 and 1.38 on seeds 11 to 13.
+No order of sending hides the first open's round trip, or more than 2 us of the last two trips, so the plan cannot reach 1.45. Tickets for streams of up to four packets, 512 in all, gave 1.38, 1.38 and 1.38 on seeds 11 to 13, and passed the simulated unit tests and 2,300 seeds of the soak.
+**That change to the transport was not taken in, so the call still takes 1.70 and misses its limit.** It gives `Ticket::after` the stream's real length, and bounds slots where `may_have_ticket` bounds streams. It was not tried on processes.
 
 ## Reduce-scatter, all-gather and an uneven all-to-all
 
