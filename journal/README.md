@@ -15,10 +15,12 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Agreeing on the survivors](agreeing-on-survivors.md). One decree of Paxos, with waits counted in rounds and no refusals. What a walk of all states can and cannot see, how a host runs it, and its soak.
 - [Which all-reduce, and how its rounds overlap](all-reduce-algorithms.md). Which algorithm `auto` takes, and how rounds overlap.
 - [A bare list of hosts, and four hosts on a bridge](bare-lists.md). With no racks, `auto` put every host in one row. It now presumes that neighbours in the list share a rack. On a bridge, short blocks wasted the kernel's messages.
+- [Calls get the link in their order](calls-in-their-order.md). The first of eight buckets ends after 310 us and not 2,227. Sliced all-reduces pay up to 11% in all for it.
 - [One shared file per client, and a daemon that remembers nothing](client-memory-and-restarts.md). Progress lives with the application, and the daemon remembers nothing.
 - [How a rank waits, and how its bytes are copied](client-waiting-and-copies.md). How a rank waits, and how its bytes are copied.
 - [Copies and memory](copies-and-memory.md). Ordinary memory is copied slice by slice beside the transfer, and idle pages are freed.
 - [CUDA tensors in the PyTorch backend](cuda-tensors.md). The library slices, the backend stages in pinned memory, and a lazy device stands in for a GPU.
+- [Receives that are posted before they are needed](dormant-receives.md). A batch of 1,024 messages went from 5 times Gloo's time to 1.2 to 1.4. Ping-pong and large messages still miss 1.2.
 - [What the code assumed of GPUs and adapters that it has never met](gpu-and-adapter-mismatches.md). Suspected mismatches with PyTorch, CUDA, NCCL, mlx5 and Linux: which are real, and what was done about each.
 - [A float32 ring that errs no more than a tree, and products that do not overflow](guard-bits.md). A float32 ring that errs no more than a tree, and premultiplied sums that do not overflow.
 - [Helpers for a host's several ranks](helpers-for-ranks.md). The daemon's helper threads sum ahead of the lanes and copy results behind them, on the ranks' cores. Eight ranks gain up to half, and still miss their limit.
