@@ -62,6 +62,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Findings that later designs replaced](earlier-findings.md). What plain switches cost, and the figures for drawn worlds and slow cables under earlier designs.
 - [Finding failures from the hosts' evidence alone](failure-from-hosts-alone.md). The same over switches that only forward: probes of two sizes, one test, one budget, and news from host to host.
 - [Balancing the fabric with only a few paths](few-paths.md). Eager swapping to better paths is a herd in slow motion. A balanced plan and fair windows did the work.
+- [Fewer control packets where packets are dear](fewer-control-packets.md). Within a rack, a sender that takes turns is acknowledged when it asks or ends a block, and not after each turn. Longer turns save as many acknowledgements, but overflow the leaf.
 - [Finding a silent fault, and blaming nothing else](finding-silent-faults.md). Guilt is decided on the shortest loop; long ones would condemn 63 innocent links.
 - [Steering's gains, for a host with many peers](gains-by-the-lap.md). A host with 31 peers samples a path once in many round trips. Its gains now count in half a lap of the rotation, if that is longer than a round trip.
 - [Paths that switches hash](hashed-paths.md). A source port is one more kind of path behind the same steering. The hard parts were the way back, delays with no priority class, and a rate that nobody knows.
@@ -76,7 +77,9 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Queues that creep](queues-that-creep.md). An excess of 1% is the longest overload of all. Senders pause together, timed by the queue that they share.
 - [Making the rivals as good as we could](rival-policies.md). Rotation was losing to our windows, not to our weights. Tuning it cut a claimed gain from 23% to 5%.
 - [The settings that ship](settings-that-ship.md). A real network got the lab's delays, and took 100 ms over a blackhole. Now an operator sets none.
+- [Shallow buffers, and a faint loss everywhere](shallow-buffers-and-faint-loss.md). Both limits are still missed. Larger windows take shallow buffers from 1.37 to 1.12, but overload links for 4 ms beside faults, so they were not kept.
 - [Shallow buffers behind foreign traffic](shallow-buffers.md). A buffer shorter than a round trip cannot say how much too much is sent, and weights that leak came to rest in overload.
+- [Sharing a receiver's link between jobs](sharing-between-jobs.md). Several messages to one host yield to a wide all-reduce, which then takes 1.24 of its ideal in place of 2.38. The messages pay for it.
 - [Streams, tickets and gates: one mechanism for loss, restart and replay](streams-and-tickets.md). No connections and no retransmission timer. One packet is handshake, tail probe and recovery.
 - [The crowd over plain switches](the-crowd-over-plain-switches.md). 2,048 processes keep their limit on a warm machine, and still miss it on a fresh one.
 - [Three timeouts without cause, and two hangs that were none](timeouts-without-cause.md). Fair turns at the link can starve a group of a window; and two hangs that were the checker's.
