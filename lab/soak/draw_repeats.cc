@@ -15,8 +15,10 @@ void repeat_small_calls(const Plan& plan, Random& random, Session& session) {
   for (int count = between(random, 3, 24); count > 0; --count) {
     if (session.tasks.empty() || random.chance(0.1)) {
       task.collective = {.count = 1 + random.below(slot_bytes / sizeof(float))};
+      if (task.collective.count % 3 == 0) task.collective.count *= 4;  // Up to four slots.
       task.collective.algorithm =
           one_of(random, {kAuto, kRecursiveDoubling, kRecursiveDoubling, kCirculant, kRing});
+      if (task.collective.count % 5 == 0) task.collective.kind = CollectiveKind::kAllToAll;
       if (random.chance(0.1)) task.collective = {.kind = CollectiveKind::kBarrier};
     }
     task.id.sequence = session.tasks.size();

@@ -245,7 +245,7 @@ bool Receiver::give_ticket() {
     return false;
   }
   if (!std::exchange(has_given_ticket_, true)) {
-    context_.tickets_given.keep(Ticket::after(request_, stream, sender_id_, stream_id_));
+    context_.tickets_given.keep(Ticket::after(request_, stream, slots(), sender_id_, stream_id_));
   }
   return true;
 }

@@ -7,15 +7,19 @@
 namespace weft {
 namespace {
 
-// Recursive doubling over the largest fabric has fewer. An all-to-all would push out all tickets.
-constexpr size_t kMostStreamsWithTickets = 32;
+// A repeated call's data leaves before any word on the receiver's other senders.
+constexpr uint64_t kMostSlotsRepeated = 4;
+
+// Of all an operation's streams, were they as long as this one. That bounds what a late host must
+// hold, and keeps one all-to-all from pushing out all other tickets.
+constexpr uint64_t kMostSlotsInOperation = 512;
 
 }  // namespace
 
-Ticket Ticket::after(const Request& request, const Stream& stream, uint64_t sender_id,
-                     uint64_t receiver_id) {
+Ticket Ticket::after(const Request& request, const Stream& stream, uint64_t slots,
+                     uint64_t sender_id, uint64_t receiver_id) {
   return {.name = {{request.id.group, request.id.sequence + 1}, stream.peer, stream.ordinal},
-          .fingerprint = fingerprint_of(request.description, stream, 1),
+          .fingerprint = fingerprint_of(request.description, stream, slots),
           .incarnation = request.own_incarnation(),
           .sender_id = StreamTable::successor_of(sender_id),
           .receiver_id = StreamTable::successor_of(receiver_id),
@@ -33,7 +37,8 @@ uint64_t Ticket::announced_sender_id(const Request& request) const {
 
 bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slots,
                      const DriverState& driver) {
-  if (slots == 0 || slots > (announces_calls(driver) ? Ticket::kMostSlots : 1)) return false;
+  const uint64_t most = announces_calls(driver) ? Ticket::kMostSlots : kMostSlotsRepeated;
+  if (slots == 0 || slots > most) return false;
   // A receiver that takes messages from any rank learns of each by its open.
   if (request.is_message()) return announces_calls(driver);
   const auto has_bytes_with_peer = [&](const std::vector<Stream>& streams) {
@@ -43,7 +48,7 @@ bool may_have_ticket(const Request& request, const Stream& stream, uint64_t slot
   };
   const Schedule& schedule = request.schedule;
   return !request.is_file() && !schedule.sponsor && request.growth == nullptr &&
-         schedule.outgoing.size() <= kMostStreamsWithTickets &&
+         schedule.outgoing.size() * slots <= kMostSlotsInOperation &&
          has_bytes_with_peer(schedule.outgoing) && has_bytes_with_peer(schedule.incoming);
 }
 

@@ -11,7 +11,7 @@
 
 namespace weft {
 
-// Lets a stream of one packet skip its handshake, if the group's next operation has that very
+// Lets a stream of a few packets skip its handshake, if the group's next operation has that very
 // stream again. Both ends keep a copy, with stream ids that follow from those that they have just
 // used. A ticket is used once. To lose one is harmless: the sender then asks with an open.
 //
@@ -38,8 +38,8 @@ struct Ticket {
   std::vector<Arrival> early_data;
 
   // For the successor of a stream that has just ended.
-  static Ticket after(const Request& request, const Stream& stream, uint64_t sender_id,
-                      uint64_t receiver_id);
+  static Ticket after(const Request& request, const Stream& stream, uint64_t slots,
+                      uint64_t sender_id, uint64_t receiver_id);
 
   // Whether the same ranks make the same call as when it was issued.
   bool fits(const Request& request, const Stream& stream, uint64_t slots) const;

@@ -24,6 +24,15 @@ TEST(Tickets, HoldDataForARankThatIsLate) {
   EXPECT_EQ(result["data_packets"], 20 * 16 * 4);
 }
 
+TEST(Tickets, SpareARepeatedAllToAllOfAFewPacketsItsOpens) {
+  const ScenarioResult result = simulate(R"(
+      fabric = {leaves = 6, spines = 8, hosts_per_leaf = 8, link_rate = '400Gbps'}
+      job = [{name = 'a', kind = 'alltoall', size = '500KB', steps = 3, gap = '100us'}])");
+  expect_every_step_ok(result);
+  const auto& steps = result["jobs"][0]["steps"];
+  EXPECT_LT(steps[2]["seconds"].get<double>(), 0.8 * steps[0]["seconds"].get<double>());
+}
+
 ScenarioResult exchange_over_sockets(const std::string& rest) {
   return simulate(
       "fabric = {leaves = 2, spines = 4, hosts_per_leaf = 1, link_rate = '400Gbps', "
