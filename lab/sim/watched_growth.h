@@ -22,6 +22,9 @@ class WatchedGrowth final : public Growth {
   void follow_cables(std::function<double()> rate) override {
     inner_.follow_cables(std::move(rate));
   }
+  void follow_queue(std::function<bool()> is_behind) override {
+    inner_.follow_queue(std::move(is_behind));
+  }
   void note_saved(int incoming, uint64_t offset) override { inner_.note_saved(incoming, offset); }
   void note_open(HostId peer, uint16_t ordinal) override { inner_.note_open(peer, ordinal); }
   void note_delivered(int outgoing, const Stream& stream, uint64_t offset) override {

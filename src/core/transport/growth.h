@@ -47,6 +47,9 @@ class Growth {
   // thread, and is good for as long as the operation calls extend().
   virtual void follow_cables(std::function<double()> rate) = 0;
 
+  // Likewise for whether an earlier call of the queue is still under way on this lane.
+  virtual void follow_queue(std::function<bool()> is_behind) = 0;
+
   // More of this incoming stream has been saved here, or of this outgoing one at its receiver.
   virtual void note_saved(int incoming, uint64_t offset) = 0;
   virtual void note_delivered(int outgoing, const Stream& stream, uint64_t offset) = 0;

@@ -75,6 +75,11 @@ void Transport::admit(Request request, Instant now) {
   Operation& operation = operations_.add(
       std::make_unique<Operation>(context_, operations_.streams, outbox,
                                   deadlines_.news_of(id.group), std::move(request), now));
+  // Only while it grows is the planner surely this lane's own.
+  if (operation.request().schedule.is_growing) {
+    operation.request().growth->follow_queue(
+        [this, id, &operation] { return operations_.first_in_queue(id) != &operation; });
+  }
   if (earlier) {
     operation.progress() = earlier->progress;
     operation.watch() = earlier->watch;

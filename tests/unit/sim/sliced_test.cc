@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "unit/sim/simulate.h"
 
 namespace weft::sim::sliced_test {
@@ -17,6 +19,46 @@ double second_step(const char* algorithm, const std::string& faults = "") {
 
 TEST(SlicedAllReduce, CostsLittleIfAllIsWell) {
   EXPECT_LT(second_step("auto-fixed"), 1.03 * second_step("two-level"));
+}
+
+struct LastData : Watcher {
+  void packet_offered(Link /*link*/, const Packet& packet, Instant now) override {
+    if (packet.kind == PacketKind::kData) at = now;
+  }
+  Instant at;
+};
+
+// Four rows of sixteen start eight calls at once, after a job that only brings the fabric up.
+double seconds_for_queued_calls(Algorithm algorithm) {
+  const Scenario scenario = *parse_scenario(
+      "fabric = {leaves = 4, spines = 16, hosts_per_leaf = 16, link_rate = '400Gbps'}\n"
+      "job = [{kind = 'allreduce', size = '8B'}]\n",
+      "test");
+  LastData last;
+  Simulation simulation(scenario, {.watcher = &last});
+  EXPECT_TRUE(simulation.run());
+  std::vector<HostId> hosts(scenario.settings.shape.hosts());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  Task task{
+      .collective = {.algorithm = algorithm, .element = Element::kFloat32, .count = 1'500'000},
+      .roster = std::make_shared<const Roster>(*Roster::make(hosts, scenario.known_shape())),
+      .timeout = 1s};
+  const Instant start = simulation.origin() + 1ms;
+  for (uint64_t call = 0; call < 8; ++call) {
+    task.id = {7, call};
+    for (const HostId id : hosts) {
+      SimulatedHost& host = simulation.fabric().host(id);
+      host.at(start, [&host, own = std::make_shared<const Task>(task)] { host.begin(own); });
+    }
+  }
+  simulation.run_until(5ms);
+  EXPECT_GT(last.at, start + 1800us);  // What their bytes take.
+  return to_seconds(last.at - start);
+}
+
+TEST(SlicedAllReduce, TakesNoHostForSlowWhileAnEarlierCallHasItsLink) {
+  EXPECT_LT(seconds_for_queued_calls(Algorithm::kAuto),
+            1.03 * seconds_for_queued_calls(Algorithm::kTwoLevel));
 }
 
 TEST(SlicedAllReduce, SumsAheadOfALateHostAndSparesIt) {

@@ -48,6 +48,7 @@ class Balance {
 
   Standing standing() const;
   void hear(int deputy, const Standing& standing);
+  void forget_pace(int deputy) { deputies_[deputy].lately = deputies_[deputy].lately_here = {}; }
   void note_given(Duty duty, int deputy, int64_t cost);  // By another home.
 
   bool is_handing_over(Duty duty) const { return is_handing_over_[duty]; }

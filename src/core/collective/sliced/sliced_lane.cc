@@ -140,6 +140,7 @@ class SlicedLane final : public Growth {
   }
 
   void follow_cables(std::function<double()> rate) override { rate_of_cables_ = std::move(rate); }
+  void follow_queue(std::function<bool()> is_behind) override { is_behind_ = std::move(is_behind); }
 
   void note_saved(int incoming, uint64_t offset) override {
     if (const std::optional<int> writer = logs_.writer_of(incoming)) {
@@ -294,6 +295,7 @@ class SlicedLane final : public Growth {
     }
     if (const std::optional<int> deputy = as_own_deputy(partners_[home].seat)) {
       balance_.hear(*deputy, record.standing);
+      if (is_behind_()) balance_.forget_pace(*deputy);
     }
     if (has_decided_all(home)) {
       logs_.close(home);
@@ -342,6 +344,8 @@ class SlicedLane final : public Growth {
     const ByDuty<int> wanted = slices_to_decide(storage, further_in_record());
     Decisions record{.standing = balance_.standing()};
     record.standing.rate = static_cast<uint32_t>(std::lround(100 * rate_of_cables_()));
+    // A call gets only what earlier ones leave of each link, which says nothing of a host's pace.
+    const bool may_hand_over = !is_behind_();
     for (const Duty duty : kDuties) {
       const int first = streams_.decided(own_, duty);
       const int blocks = std::clamp(wanted[duty] - first, 0, Decisions::kMostBlocks);
@@ -349,7 +353,7 @@ class SlicedLane final : public Growth {
       for (int block = 0; block < blocks; ++block) {
         const auto has_room = [&](int deputy) {
           const auto chosen = std::ranges::count(workers.first(block), deputy);
-          return streams_.may_assign(own_, duty, deputy, static_cast<int>(chosen));
+          return may_hand_over && streams_.may_assign(own_, duty, deputy, static_cast<int>(chosen));
         };
         workers[block] = static_cast<uint8_t>(
             balance_.choose(duty, cost_of(own_, duty, first + block), record.standing, has_room));
@@ -385,6 +389,7 @@ class SlicedLane final : public Growth {
   int64_t usual_cost_ = in_slots(call_->grid.slice_bytes);
   int duties_handed_over_ = 0;
   std::function<double()> rate_of_cables_ = [] { return 0; };
+  std::function<bool()> is_behind_ = [] { return false; };
   Forecast forecast_;
   Status status_;
 };
