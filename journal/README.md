@@ -49,6 +49,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Why training steps were slower than their calls](training-steps.md). Page faults, short runs, needless wakeups and copies, all hidden by a loop of one call.
 - [Uneven calls and tags](uneven-calls-and-tags.md). The two ends of a stream compare its counts, and a tag is part of the sequence.
 - [Sums and averages that are accurate on any number of hosts (W30)](w30-sums-and-averages.md). Why owners take their inputs directly, and which partial sums are wide.
+- [Wake-ups, own parts and infinities](waking-and-infinities.md). Ranks and daemons look for long enough to outlast a wake-up, which halves small calls. Calls of a few MiB and DDP still miss their limits.
 - [What is left to delete](what-is-left-to-delete.md). The transport and the service to clients held 175 lines of duplicates, and what the real client's soak draws.
 - [An answer holds only for the ranks that took part](who-took-part.md). Ranks have incarnations, and a sender believes "completed" only of a stream that was accepted from it.
 
