@@ -1,6 +1,6 @@
 # Calls get the link in their order
 
-> **Collectives and clients.** The first of eight buckets ends after 310 us and not 2,227. Sliced all-reduces pay up to 11% in all for it.
+> **Collectives and clients.** The first of eight buckets ends after 310 us and not 2,227. A sliced all-reduce hands no work over while it waits behind another.
 
 **The problem.** A group's calls took turns on the link, burst by burst. So the first of several buckets ended with the last, and nothing that waited for it could overlap the rest.
 
@@ -23,6 +23,15 @@ Simulated: 256 hosts at 400 Gb/s, placed at random, each of which starts eight a
 | 6.25 MB, `auto` (sliced) | 2,227 | 310 | 2,227 | **2,472** |
 | 12.5 MB, `auto`, two steps | 4,310; 4,327 | 549; 571 | 4,334; 4,336 | **4,494; 4,667** |
 
-"At no cost in total" holds for `two-level`, on which it was first tried, and **not for sliced calls**. Those end at uneven intervals (310, 435, 283, 404, 271, 317, 276, 176), and send 1.6% more data.
-The guess is that a later call, which gets only what the first leaves on each host, takes some hosts for slow and hands their work over. That was not traced, and no mend was tried.
-One to try: a sliced call judges nobody until it is the first of its queue.
+"At no cost in total" holds for `two-level`, on which it was first tried, and at first **not for sliced calls**. Those ended at uneven intervals (310, 435, 283, 404, 271, 317, 276, 176), and sent 1.6% more data.
+A later call gets only what the first leaves on each host, so it took some hosts for slow and handed their work over.
+
+| the last of eight sliced calls ends, in us | 6.25 MB | 12.5 MB, on another seed |
+|---|---|---|
+| as above | 2,470 | |
+| no call ever hands over | 2,230 | |
+| none does while an earlier call is under way | 2,250 | 4,390 |
+| **and it forgets the paces that it hears meanwhile** | 2,240 | 4,270 |
+| it ignores all reports meanwhile | 2,200 | 4,260 |
+
+The last is quickest. But deputies that wait for a slow host write no more records, so that host might never hear of them. Queued calls were not timed beside a slow host.

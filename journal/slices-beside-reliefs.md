@@ -89,4 +89,5 @@ Forwarded data earns no receipts, which is the likely reason why it is so slow.
 
 - A group with one slow cable or dead port has a fixed plan, and waits for late hosts as before. Slices on a relief's grid would mend that. They need guests and unequal shares.
 - Racks of under 16 hosts, and groups that have few hosts in each rack, gain nothing under `auto`.
+- Cables that keep slowing and healing. On a fresh draw, with 48 hosts, five steps of `auto` took 1.24 to 1.51, and of slices alone 1.19 to 1.43. So to put off reliefs would gain 0.04, and not reach 1.3.
 - The bits of `auto` still depend on cables. A relief that kept the rows, and changed only the shares, would not change them.

@@ -73,7 +73,7 @@ So the figures above hold for the settings of `weft init --nic dpdk`, and no fab
 ## The small all-to-all
 
 No order of sending hides the first open's round trip, or more than 2 us of the last two trips, so the plan cannot reach 1.45. Tickets for streams of up to four packets, 512 in all, gave 1.38, 1.38 and 1.38 on seeds 11 to 13, and passed the simulated unit tests and 2,300 seeds of the soak.
-**That change to the transport was not taken in, so the call still takes 1.70 and misses its limit.** It gives `Ticket::after` the stream's real length, and bounds slots where `may_have_ticket` bounds streams. It was not tried on processes.
+That change ships. It gives `Ticket::after` the stream's real length, and bounds slots where `may_have_ticket` bounds streams. It was not timed on processes.
 
 ## Reduce-scatter, all-gather and an uneven all-to-all
 
