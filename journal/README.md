@@ -15,7 +15,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Agreeing on the survivors](agreeing-on-survivors.md). One decree of Paxos, with waits counted in rounds and no refusals. What a walk of all states can and cannot see, how a host runs it, and its soak.
 - [Which all-reduce, and how its rounds overlap](all-reduce-algorithms.md). Which algorithm `auto` takes, and how rounds overlap.
 - [A bare list of hosts, and four hosts on a bridge](bare-lists.md). With no racks, `auto` put every host in one row. It now presumes that neighbours in the list share a rack. On a bridge, short blocks wasted the kernel's messages.
-- [Calls get the link in their order](calls-in-their-order.md). The first of eight buckets ends after 310 us and not 2,227. Sliced all-reduces pay up to 11% in all for it.
+- [Calls get the link in their order](calls-in-their-order.md). The first of eight buckets ends after 310 us and not 2,227. A sliced all-reduce hands no work over while it waits behind another.
 - [One shared file per client, and a daemon that remembers nothing](client-memory-and-restarts.md). Progress lives with the application, and the daemon remembers nothing.
 - [How a rank waits, and how its bytes are copied](client-waiting-and-copies.md). How a rank waits, and how its bytes are copied.
 - [Copies and memory](copies-and-memory.md). Ordinary memory is copied slice by slice beside the transfer, and idle pages are freed.
@@ -119,6 +119,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [The soak on plain switches](soak-on-plain-switches.md). Why one seed in 700 failed once hosts did everything: replays taken for delay, probes that starved probes, and single lost queries.
 - [The soak: what it found, and where the checkers were wrong](soak.md). What random faults in simulated time found, and what it took to make groups misbehave.
 - [Survivors, checked from outside](survivors-from-outside.md). Real clients of a job that loses hosts recorded every call: no wrong answer, but votes that wait too long.
+- [The last runs at full size](the-last-runs-at-full-size.md). 2,048 real hosts took a median of 1.14 in one run and 1.36 in the other. A call keeps the goal until the hypervisor withholds half of some rack's cores.
 - [The manual of 0.5, and its packages](the-manual-of-0.5.md). The manual went from 41,000 words to under 30,000, which a test now holds. Following it from a fresh clone found that the bundle could not simulate.
 - [The outside check, after the first mends](the-outside-check.md). All 84 promises were tried on real processes: which broke, two new bugs, and where the check is weak.
 - [The second reading of what 0.5 changed in its tests](the-second-reading-of-0.5.md). Every test, limit, checker, promise and tier that was changed or removed since 0.4.1, and whether it is as strict as before.
