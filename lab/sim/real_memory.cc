@@ -19,6 +19,17 @@ int weight_of(int rank, int edition) {
   return (rank % 29 + 1) * (edition + 1);
 }
 
+// Sums of 16 bits are soon rounded, so each element has only one term that is not zero.
+void fill_with_short_terms(std::span<std::byte> bytes, int rank, int ranks, uint64_t seed) {
+  constexpr uint16_t kOrdinaryInBothTypes = 0x3c00;
+  for (size_t at = 0; at < bytes.size(); at += sizeof(uint16_t)) {
+    const uint64_t drawn = mix(seed + at);
+    const bool has_it = rank == Expectation::kSumOfAll || static_cast<int>(drawn % ranks) == rank;
+    const auto value = static_cast<uint16_t>(has_it ? kOrdinaryInBothTypes + (drawn >> 54) : 0);
+    std::memcpy(&bytes[at], &value, sizeof value);
+  }
+}
+
 }  // namespace
 
 RealMemory::RealMemory(const Task& task, HostId host, int slot_bytes)
@@ -41,11 +52,14 @@ RealMemory::RealMemory(const Task& task, HostId host, int slot_bytes)
 void RealMemory::fill(std::span<std::byte> bytes, int rank, uint64_t offset,
                       const Editions& editions) const {
   const auto edition_of = [&](int each) { return editions[task_.roster->member_of(each)]; };
-  if (task_.collective.element == Element::kByte) {
+  const bool is_short = size_of(task_.collective.element) == sizeof(uint16_t);
+  if (task_.collective.element == Element::kByte || (is_short && !reduces(task_.collective))) {
     const uint64_t seed = mix(task_.data_seed + edition_of(rank), rank);
     for (std::byte& byte : bytes) byte = static_cast<std::byte>(mix(seed + offset++));
     return;
   }
+  if (is_short)
+    return fill_with_short_terms(bytes, rank, task_.roster->ranks(), task_.data_seed + offset);
   const bool is_sum = rank == Expectation::kSumOfAll;
   const uint64_t terms = is_sum ? task_.roster->ranks() : 1;
   uint64_t weight = 0;

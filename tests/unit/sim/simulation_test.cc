@@ -132,6 +132,8 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"Halving", "kind = 'allreduce', algorithm = 'halving-doubling', hosts = '3-10'"},
         Case{"AllToAll", "kind = 'alltoall'"}, Case{"Permutation", "kind = 'permutation'"},
         Case{"ReduceScatter", "kind = 'reducescatter', ranks_per_host = 2, groups = 3"},
+        Case{"ShortSum", "kind = 'allreduce', type = 'bfloat16'"},
+        Case{"ShortReduceScatter", "kind = 'reducescatter', type = 'bfloat16'"},
         Case{"AllGather", "kind = 'allgather', type = 'bfloat16'"},
         Case{"UnevenAllToAll", "kind = 'alltoallv', zipf = 1.0"}, Case{"Incast", "kind = 'incast'"},
         Case{"Transfers", "kind = 'transfers', count = 40, zipf = 1.0, min_size = '1B'"},
