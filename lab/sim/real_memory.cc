@@ -58,8 +58,9 @@ void RealMemory::fill(std::span<std::byte> bytes, int rank, uint64_t offset,
     for (std::byte& byte : bytes) byte = static_cast<std::byte>(mix(seed + offset++));
     return;
   }
-  if (is_short)
+  if (is_short) {
     return fill_with_short_terms(bytes, rank, task_.roster->ranks(), task_.data_seed + offset);
+  }
   const bool is_sum = rank == Expectation::kSumOfAll;
   const uint64_t terms = is_sum ? task_.roster->ranks() : 1;
   uint64_t weight = 0;
