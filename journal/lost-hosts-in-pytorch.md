@@ -23,4 +23,4 @@ Starting one 4 s late showed that at once. The test at first set PyTorch's own v
 - **A grace of 1 s,** and not the default: if a leaf dies, only one of its hosts is blamed, and the others would be given the whole 30 minutes. A host that is wrongly left out is admitted again.
 - **Rounds in the lobby.** A ticket of a process that has died costs the job a vote, and [at first cost 30 s](bugs/a-dead-newcomer-stalls-its-group.md). Rank 0 therefore takes only offers made since its last look.
 
-`bench/torch_recovery.py` times all this; [the figures](../docs/performance.md#lost-hosts-and-the-control-plane) are with the others.
+`bench/torch_recovery.py` times all this; the figures are in `docs/performance.md` as of `0182ec2c`, with the others.

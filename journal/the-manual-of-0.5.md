@@ -32,3 +32,27 @@ Four were missing: helpers run outside a daemon's `taskset`, a metric leaves out
 
 The simulators start themselves again to get a larger heap. A bundle runs its programs through its own loader, so `/proc/self/exe` was the loader, and `argv` no longer named the program. They now repeat the kernel's copy of the command line.
 No test had run them from a bundle; `test_a_bundle_simulates` does.
+
+## `pip install` misses its aim
+
+**A clean wheel takes 1,843 core-seconds at `4276d421`, and 3,876 at `44f8f1da`. That is 0.48, and the aim was a third.** Each was built once, in turn, on an idle VM of 32 cores with ccache off. The wall times were 89 and 139 s.
+On a busy machine, `pip install . torch` took 1,591 at `0182ec2c`. We trusted [an earlier 1,070](ci-from-a-cache.md), guessed that the load explained the difference, and compared like with like only when the code could no longer change. The sources have grown by over a tenth since that figure, and the rest is not explained.
+
+The wheel compiles about 140 objects, since its `weft` command holds the daemon, the controller and the whole lab. None of these was tried: larger batches, a wheel without the soak, and less optimisation for cold code.
+`src/client/api/` is compiled twice, nine files each time. One attempt to link the layer's objects into the library failed in CMake, and was dropped.
+
+## The figures, measured again
+
+[Performance](../docs/performance.md) has them. Simulated ones ran once, and the others three times. These were not measured again:
+
+| figure | what became of it |
+|---|---|
+| the first study of the findings, and its two pictures, which take over 11 core-hours | stay, and name `794c509` |
+| 16,384 simulated hosts | stays, and names `a8bc07be` |
+| drawn worlds under `ecmp`, `spray` and `flowlet`, for which the time ran out | removed |
+| the controller with 16,384 stand-ins, which ran out of the 20,000 descriptors allowed | removed; [its entry](n-the-control-planes-limits.md) has earlier ones |
+| `sim-planes-faults`, `sim-slow-cables`, DDP's recovery, the protocol alone, many peers, the accounts' cost, and runs on 128 and 321 VMs | removed |
+| the known issues' times for a dying leaf and for a drain | removed; the issues stay |
+
+With 2,048 stand-ins (`./dev control 64x32x32:long`), the first plan took 0.3 s, a drain 1.0 s and a status 0.3 s. **All three runs then failed the check "a dead plane is 0 events".** The status named the plane as one problem, but its events did not have it.
+CI's case, `33x8x64:long` with 20 failed cables in place of 200, passes. The cause was not traced.
