@@ -101,7 +101,7 @@ To add an entry, write its title, a blank line, and then `> **Topic.** The short
 - [Checking 0.5 from outside, at peak traffic](checking-release-0.5.md). Real clients were recorded while nodes were killed, paused, starved and cut off: the C API gave no wrong answer, and PyTorch has one hole.
 - [Checking slices as the default, helper threads and plain IP from outside](checking-slices-helpers-and-ip.md). In 41 storms, real clients got no wrong answer, lost no input or confirmed file, and never hung. A daemon with helper threads kept 104 more mappings, where the judge allows 100.
 - [Long checks of 0.4.1](checks-of-0.4.1.md)
-- [The last checks of 0.5](checks-of-0.5.md). On the final code, 274 reproducers, 16 upgrades and 30 storms showed no wrong answer, loss or hang. The library of 0.4.1 had been let in by mistake, and CI now skips five soak runs that used to pass.
+- [The last checks of 0.5](checks-of-0.5.md). On the final code, 274 reproducers, 16 upgrades and 30 storms showed no wrong answer, loss or hang. The library of 0.4.1 had been let in by mistake, and CI now skips six soak runs that used to pass.
 - [CI from a cache](ci-from-a-cache.md). Simulated results are kept under the program that made them, and the audit starts first, on cores of its own.
 - [CI's tiers side by side](ci-side-by-side.md). Tests on real processes mostly wait, so simulations now run beside them, on whatever cores are idle.
 - [Collectives in detail](collectives-in-detail.md). Each collective's pattern and cost, how hosts agree on a plan for slow cables, and the vote.

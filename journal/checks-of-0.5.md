@@ -1,6 +1,6 @@
 # The last checks of 0.5
 
-> **Proof.** On the final code, 274 reproducers, 16 upgrades and 30 storms showed no wrong answer, loss or hang. The library of 0.4.1 had been let in by mistake, and CI now skips five soak runs that used to pass.
+> **Proof.** On the final code, 274 reproducers, 16 upgrades and 30 storms showed no wrong answer, loss or hang. The library of 0.4.1 had been let in by mistake, and CI now skips six soak runs that used to pass.
 
 The checker wrote none of the product but the one line below. The last run was of 6ddc4e95, whose `src/` is that of 4276d421. It took 12 minutes on 20 cores, beside simulations at idle priority.
 
@@ -86,11 +86,12 @@ Another 31 storms ran while the changes landed, with 2,106 faults. Two drew obje
 
 ## The tests' own changes
 
-Every change to an existing test, checker or limit from 22e85f09 to 6ddc4e95 was read. No limit of an existing scenario changed. These are looser:
+Every change to an existing test, checker or limit from 22e85f09 to f104fa7e was read. No limit of an existing scenario changed. These are looser:
 
 | what | before | now |
 |---|---|---|
 | CI's soak seeds 1597 and 1365 | passed | Five runs of them fail since short all-reduces go by exchanges, by wrong blame or a needless timeout. They are listed, and so skipped. **That regression was not traced or mended.** |
+| CI's plain soak seed 25342 | passed at 0182ec2c | Its timeout blames a sound peer. It too is listed and skipped, and was not traced |
 | other listed seeds | | five more entries |
 | `Culprit.IsThisHostIfItsChokedCableHasDied` | | It failed once acknowledgements were spared. That change was narrowed to groups of eight, and the test is as it was. The wrong blame that it had met is older, and is only listed, as seed 820137008 |
 | `WastesUnderOnePercentIfEventsComeLate` | late is 200 us | 600 us, since a daemon now polls for 300 |
