@@ -98,3 +98,8 @@ Only the eight longest scenarios get several threads, and they start first. Befo
 
 Both scenarios' results were identical. That would save about 5,000 core-seconds, but the two builds and the training cost 1,400, and three minutes before the first simulation can start. So the gain is under two minutes, and only when the cache is cold.
 For that CI would judge code that does not ship. GCC also refused the profile in one build of two, saying that source locations had changed. `-O3` was not tried, since the simulator waits for memory.
+
+## Sanitized unit tests that only simulate
+
+Six layers' unit tests touch no clock, file or socket, and are most of the sanitizers' 14,000 core-seconds. `tools/cached_units.py` keeps that a layer's very program has passed, and then runs one test in twenty. A failure forgets all. No whole run has yet been timed with it warm.
+At 4276d421 a cold run needed about 90,000 core-seconds, which is 47 minutes on these 32 cores: the judge 28,000, the soak 16,000, the sanitizers and their builds 20,000, and the worlds 11,000. Warm, the audit and the system tests each take 14 to 15 minutes by themselves. **So neither aim is met.**
