@@ -102,7 +102,28 @@ Every change to an existing test, checker or limit from 22e85f09 to f104fa7e was
 `IsNearlyAsQuickAsTheBestAlgorithmAtEverySize` had gone from 512 to 511 KiB without need, and has 512 again. `test_hostile_clients.py` allows an IP fabric's source ports besides its 50 descriptors, and is otherwise as strict.
 The new `TakesNoHostForSlowWhileAnEarlierCallHasItsLink` times the last data packet, and does not ask whether its calls end. Seeds 501 and 503 do.
 
+## Fresh seeds, and the hard scenarios
+
+50,000 fresh seeds ran at 6ddc4e95: 38,000 plain ones from 926000000, and 12,000 in the nine modes that the last changes bear on. None hung, and eight failed. Seven of those fail at 0182ec2c too.
+**One gave a sum that is less accurate than promised.** In seed 917000387 of `--inexact`, `circulant` over hosts of two, one and one ranks erred by 1.4 units in the last place. 0.4.1 does the same, and it is not mended.
+A host adds its own ranks first, which seems to give two terms three roundings, where a balanced tree of four has two. The other seven broke promises about blame, healing, reaction or timeouts, and are listed.
+
+**No fresh worlds were run.** Of CI's own 256, 255 kept every limit, and one took 1.302.
+
+The hard scenarios ran at 4276d421 on one fresh seed. Bold figures miss their limits.
+
+| | slowdown | limit | | slowdown | limit |
+|---|---|---|---|---|---|
+| leaf-dies | 1.24 | 1.28 | tiny-tensors | 118 | 135 |
+| port-dies | 1.14 | 1.22 | small-tensors | 1.48 | 1.65 |
+| many-peers | 1.092 | 1.095 | small-all-to-all | 1.38 | 1.45 |
+| late-host | **1.69** | 1.65 | hot-experts: training; experts | 1.24; 2.21 | 1.3; 3.0 |
+| paused-host | **1.44** | 1.3 | shallow-buffers | **1.35** | 1.27 |
+| skewed-hosts | **1.12** | 1.1 | faint-loss | **1.19** | 1.13 |
+| full-uplinks | **1.225** | 1.22 | eight-lanes | 1.04 | 1.08 |
+| checkpoint: training; itself | 1.23; **2.26** | 1.3; 2.2 | bursts-return | 1.09 | 1.3 |
+
 ## Not tried
 
 More than 34 hosts, the bounds on time, real power cuts, real devices and adapters, and switches that hash. NCCL and etcd met only their reproducers and the upgrades, and no storm. Tenants sent no files, and no tenant's state of an earlier release was opened.
-`weft hosts add` and `remove` were not tried. Exchanges ran on sockets with `cheap_packets` set by hand, and not on DPDK. Fresh seeds and worlds are no part of this check.
+`weft hosts add` and `remove` were not tried. Exchanges ran on sockets with `cheap_packets` set by hand, and not on DPDK.
